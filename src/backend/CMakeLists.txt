@@ -1,0 +1,1 @@
+add_component(backend LIBRARIES twinblk_io)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/future.h"
+#include "base/status.h"
+#include "base/types.h"
+
+namespace twinblk {
+
+// Consecutive blocks that either all have data or all read as zeroes.
+struct Extent {
+  BlockRange range;
+  BlockData data;  // Empty for zeroes.
+
+  bool is_zero() const { return data.bytes.is_empty(); }
+};
+
+// What a tenant bought. One paid I/O is a request of up to 16 KiB.
+struct VolumeRate {
+  std::uint64_t paid_iops = 0;
+  std::uint64_t weight = 0;
+  std::uint64_t limit_iops = 0;  // Zero is unlimited.
+};
+
+// One lease holder's access to a volume's destaged data, used by one thread. Operations retry
+// through node failures for as long as it takes; destroying a Future abandons the operation.
+class BackendVolume {
+ public:
+  virtual ~BackendVolume() = default;
+
+  // Returns verified extents that cover `range` exactly, in order. It reflects every write() that
+  // completed earlier, under this or any earlier epoch. Blocks of an unfinished write() may have
+  // their old or new contents. Fails only if no replica has an intact copy of a block.
+  virtual Future<Result<std::vector<Extent>>> read(BlockRange range) = 0;
+
+  // Stores sorted, disjoint extents and completes once they are synced on every in-sync replica.
+  // At most one call may be outstanding, and none follows an abandoned or failed one: the next
+  // lease holder writes those blocks again, with the same or newer contents, in batches of its own
+  // choice. Fails with kFenced if a higher epoch has written one of the chunks.
+  virtual Future<Status> write(std::vector<Extent> extents) = 0;
+
+  // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
+  virtual Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) = 0;
+
+  virtual void set_rate(const VolumeRate& rate) = 0;
+};
+
+// A host's only view of the storage nodes.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // Call after the previous lease holder was fenced, and at most once for each epoch that writes.
+  // Waits until the current placement is known. The Backend outlives the result.
+  virtual Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) = 0;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,50 @@
+#include "base/checksum.h"
+
+#include <isa-l/crc.h>
+
+#include <utility>
+
+#include "base/types.h"
+
+namespace twinblk {
+
+std::uint32_t compute_crc32c(std::span<const std::byte> bytes, std::uint32_t previous) {
+  // ISA-L omits the initial and final inversion, and does not modify its non-const input.
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
+}
+
+BlockData BlockData::from_bytes(Buffer bytes) {
+  CHECK(bytes.get_size() % kBlockSize == 0, "size={} is not whole blocks", bytes.get_size());
+  BlockData data{.bytes = std::move(bytes)};
+  data.checksums.reserve(data.bytes.get_size() / kBlockSize);
+  for (std::size_t offset = 0; offset < data.bytes.get_size(); offset += kBlockSize) {
+    data.checksums.push_back(compute_crc32c(data.bytes.get_bytes().subspan(offset, kBlockSize)));
+  }
+  return data;
+}
+
+BlockData BlockData::get_slice(std::size_t first_block, std::size_t block_count) const {
+  return {bytes.get_slice(first_block * kBlockSize, block_count * kBlockSize),
+          BlockChecksums(checksums.begin() + first_block,
+                         checksums.begin() + first_block + block_count)};
+}
+
+Status BlockData::verify_checksums() const {
+  if (bytes.get_size() != checksums.size() * kBlockSize) {
+    return make_error(ErrorCode::kCorruption, "size_bytes={} does not match checksum_count={}",
+                      bytes.get_size(), checksums.size());
+  }
+  for (std::size_t index = 0; index < checksums.size(); ++index) {
+    const std::uint32_t actual =
+        compute_crc32c(bytes.get_bytes().subspan(index * kBlockSize, kBlockSize));
+    if (actual != checksums[index]) {
+      return make_error(ErrorCode::kCorruption,
+                        "block_offset={} has checksum={:#010x}, expected {:#010x}", index, actual,
+                        checksums[index]);
+    }
+  }
+  return {};
+}
+
+}  // namespace twinblk

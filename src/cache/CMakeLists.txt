@@ -1,0 +1,1 @@
+add_component(cache LIBRARIES twinblk_backend)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "backend/backend.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+
+namespace twinblk {
+
+struct ReadStatistics {
+  std::uint64_t hit_bytes = 0;
+  std::uint64_t miss_bytes = 0;
+};
+
+// One shard's cache of clean data, at the end of the shard's device. Used by one thread. It is a
+// write-through cache of the backend and knows nothing about dirty data. A device error or a
+// checksum mismatch is a miss, never a failed request.
+class ReadCache {
+ public:
+  virtual ~ReadCache() = default;
+
+  // Returns a view of `backend` whose reads use the cache and whose writes keep it coherent. The
+  // view starts empty and its destruction drops its data, so nothing cached under one lease is used
+  // under another. The ReadCache and `statistics` outlive the view, and the view outlives the
+  // Futures that it returned.
+  virtual std::unique_ptr<BackendVolume> wrap_volume(std::unique_ptr<BackendVolume> backend,
+                                                     std::uint64_t volume_size_bytes,
+                                                     ReadStatistics& statistics) = 0;
+
+  // Restricts the cache to the device space from `offset` on, evicting as needed. Completes when no
+  // cache write below `offset` is in flight. At most one call may be outstanding.
+  virtual Future<> set_start_offset(std::uint64_t offset) = 0;
+
+  virtual std::uint64_t get_index_size_bytes() const = 0;
+};
+
+// The cache has no space until set_start_offset() is called, with at least `min_start_offset`.
+std::unique_ptr<ReadCache> create_read_cache(EventLoop& loop, Device& device,
+                                             std::uint64_t min_start_offset);
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(frontend LIBRARIES twinblk_io)

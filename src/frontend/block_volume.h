@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "base/status.h"
+#include "base/types.h"
+
+namespace twinblk {
+
+inline constexpr std::uint64_t kMaxRequestBytes = 32 * kMiB;
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+
+  bool operator==(const ByteRange&) const = default;
+};
+
+// An attached volume as a guest protocol sees it, used on the volume's shard. Ranges may have any
+// byte alignment; the frontend ensures that they are non-empty and inside the volume, and that a
+// read or write is at most kMaxRequestBytes. Requests wait through faults and backpressure. They
+// fail with kFenced after the attachment has ended, and with kRefused or kCorruption if data has no
+// usable copy.
+//
+// A completed modification is durable on two hosts, so flush and FUA need no call. Overlapping
+// modifications take effect in call order, even if the Future of the earlier one is destroyed.
+class BlockVolume {
+ public:
+  virtual ~BlockVolume() = default;
+
+  virtual std::uint64_t get_size_bytes() const = 0;
+  virtual Future<Result<BufferList>> read(ByteRange range) = 0;
+  // `data` is retained, so it must have an allocation of its own and must not change.
+  virtual Future<Status> write(std::uint64_t offset, Buffer data) = 0;
+  // Makes the range read as zeroes and releases its whole blocks. It also implements discard.
+  virtual Future<Status> write_zeroes(ByteRange range) = 0;
+  // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
+  virtual Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) = 0;
+};
+
+// Serves one BlockVolume to guests until it is destroyed.
+class Export {
+ public:
+  virtual ~Export() = default;
+};
+
+}  // namespace twinblk

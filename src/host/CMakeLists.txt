@@ -1,0 +1,1 @@
+add_component(host LIBRARIES twinblk_frontend)

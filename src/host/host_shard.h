@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/future.h"
+#include "base/status.h"
+#include "frontend/block_volume.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "io/network.h"
+#include "metadata/shard_options.h"
+
+namespace twinblk {
+
+// Connects attached volumes to guests. A shard destroys a volume's Export before it creates the
+// next one with that name, and before it destroys the BlockVolume.
+class ExportFactory {
+ public:
+  virtual ~ExportFactory() = default;
+
+  virtual Result<std::unique_ptr<Export>> create_export(const std::string& volume_name,
+                                                        BlockVolume& volume) = 0;
+  virtual std::string get_nbd_socket_path(const std::string& volume_name) const = 0;
+};
+
+struct HostOptions {
+  ShardOptions shard;
+  // The share of the device for the host's own dirty data, and again for what it mirrors.
+  double dirty_fraction = 0.2;
+  // The longest time that a write stays in the log to be merged with later ones.
+  Duration destage_delay = std::chrono::milliseconds(200);
+  // Memory for recently written data, which spares destage and reads a device access.
+  std::uint64_t recent_data_bytes = 128 * kMiB;
+};
+
+// One thread's part of a host: its volumes, the copies that it stores for other hosts, and its read
+// cache. It runs until it is destroyed. Destruction at any moment is as safe as a crash.
+class HostShard {
+ public:
+  virtual ~HostShard() = default;
+};
+
+// Returns once the log is replayed and the shard listens; it registers in the background. `device`
+// is this shard's part of the cache device, at least 4 MiB. If it is unreadable, the shard runs
+// without it. The arguments outlive the result.
+Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
+                                                            Device& device,
+                                                            ExportFactory& export_factory,
+                                                            HostOptions options);
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(io LIBRARIES twinblk_base)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "base/status.h"
+
+namespace twinblk {
+
+enum class Durability : std::uint8_t {
+  kVolatile,  // Durable only after a sync() that starts after the write completes.
+  kSynced,    // Durable on completion.
+};
+
+// A fixed-size block device, used by one thread. A new device reads as zeroes. Offsets and sizes
+// are multiples of kBlockSize. Concurrent operations complete in any order. A crash keeps or drops
+// each 512-byte sector that is not yet durable. Destroying a Future does not cancel its operation.
+// After one failed write or sync, every later write and sync fails with kIoError.
+class Device {
+ public:
+  virtual ~Device() = default;
+
+  virtual std::uint64_t get_size_bytes() const = 0;
+  virtual Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) = 0;
+  // Only the total size must be whole blocks, but block-aligned buffers avoid a copy.
+  virtual Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) = 0;
+  virtual Future<Status> sync() = 0;
+};
+
+}  // namespace twinblk

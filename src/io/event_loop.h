@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/future.h"
+#include "base/status.h"
+#include "base/types.h"
+
+namespace twinblk {
+
+// The clock, scheduler and random source of one thread. It outlives every object that uses it.
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+
+  // The current monotonic time, which also advances while the process is paused or the machine is
+  // suspended. It is never cached, because lease checks depend on it.
+  virtual TimePoint get_time() const = 0;
+
+  // Destroying the returned Future cancels the timer.
+  virtual Future<> sleep_until(TimePoint deadline) = 0;
+
+  // Completes after the coroutines that are ready have run, queued stream data was submitted and
+  // I/O was polled once. Use it to collect a batch, and to divide long computations.
+  virtual Future<> yield() = 0;
+
+  virtual std::uint64_t generate_random() = 0;
+
+  Future<> sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
+};
+
+// Returns the operation's Status or Result, or cancels it and returns kTimeout.
+template <typename T>
+Future<T> limit_duration(EventLoop& loop, Duration timeout, Future<T> operation) {
+  Future<> timer = loop.sleep_for(timeout);
+  co_await wait_for_any(operation, timer);
+  if (operation.is_ready()) {
+    co_return operation.take_value();
+  }
+  co_return make_error(ErrorCode::kTimeout, "no result within timeout_ms={}",
+                       timeout / std::chrono::milliseconds(1));
+}
+
+// Completes when `event` does or after `timeout`, whichever is first.
+inline Future<> wait_at_most(EventLoop& loop, Duration timeout, Future<> event) {
+  Future<> timer = loop.sleep_for(timeout);
+  co_await wait_for_any(event, timer);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "base/status.h"
+
+namespace twinblk {
+
+// A node to connect to. Its certificate must have `name`; `address` is HOST:PORT.
+struct Endpoint {
+  std::string name;
+  std::string address;
+
+  auto operator<=>(const Endpoint&) const = default;
+};
+
+// The authenticated identity of the other side of a stream; empty on a Unix socket.
+struct PeerIdentity {
+  std::string name;
+  std::string role;  // "host", "storage", "manager", "etcd" or "admin".
+};
+
+// An ordered byte stream, used by one thread. Destruction closes it and may drop unsent data.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  virtual const PeerIdentity& get_peer() const = 0;
+
+  // Returns at least one byte, or kUnavailable at the end of the stream. At most one call may be
+  // outstanding. The result may share a large allocation, so copy what is retained for long.
+  virtual Future<Result<Buffer>> receive() = 0;
+
+  // Queues data. Everything queued before the event loop next polls is sent together. Data for a
+  // broken stream is dropped; receive() reports the failure.
+  virtual void send(Buffer data) = 0;
+
+  virtual std::size_t get_unsent_bytes() const = 0;
+
+  // Completes when at most `limit_bytes` are unsent or the stream is broken. Any number of calls
+  // may be outstanding.
+  virtual Future<> wait_until_sent(std::size_t limit_bytes) = 0;
+
+  // True if the peer has closed its side, even while received data is still unread.
+  virtual bool is_peer_closed() const = 0;
+};
+
+// Destruction stops listening.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Returns the next authenticated stream. At most one call may be outstanding.
+  virtual Future<std::unique_ptr<Stream>> accept() = 0;
+};
+
+// Mutually authenticated TCP connections between nodes.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
+  // Has no timeout of its own; destroy the Future to abandon the attempt.
+  virtual Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) = 0;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(log LIBRARIES twinblk_io)

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/future.h"
+#include "base/status.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "log/record.h"
+
+namespace twinblk {
+
+// The durable records of one (volume, epoch) above the volume's trim point.
+struct FragmentContents {
+  Epoch epoch{};
+  // Sorted and maximal. While the process runs, only trim() and discard_records() remove a
+  // sequence: a record that fails verification stays here and also appears in `damaged`.
+  std::vector<SequenceRange> ranges;
+  std::vector<Sequence> damaged;
+};
+
+// The write log of one shard: the records of every volume that it owns or mirrors, on a prefix of
+// the shard's device. Used by one thread. Destroying a returned Future does not cancel the
+// operation, and operations may be outstanding when the log is destroyed.
+class WriteLog {
+ public:
+  virtual ~WriteLog() = default;
+
+  // Random, assigned when the device is formatted.
+  virtual std::uint64_t get_format_id() const = 0;
+  // Increases with durable writes and never decreases across a crash, so a lower value than one
+  // reported earlier shows that the device was rolled back.
+  virtual std::uint64_t get_high_water_mark() const = 0;
+  // The error of the first failed write or sync. All later append() and trim() calls return it.
+  virtual Status get_device_status() const = 0;
+
+  // Completes when the record is durable. Concurrent appends share one device write. Records may
+  // arrive in any order and with gaps. A duplicate completes when the original is durable, or
+  // replaces it if it is damaged. A record at or below the trim point is ignored. Waits while space
+  // is being reclaimed, and fails with kNoSpace if live records fill the space limit.
+  virtual Future<Status> append(Record record) = 0;
+
+  // Durably raises the volume's trim point and only then frees its records through `sequence`, in
+  // all epochs. It succeeds even if the log is full.
+  virtual Future<Status> trim(VolumeId volume_id, Sequence sequence) = 0;
+  // Frees the records of one epoch above `last_kept`. They may reappear after a restart.
+  virtual void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept) = 0;
+  // Frees the volume's records and its trim point. Either may reappear after a restart.
+  virtual void remove_volume(VolumeId volume_id) = 0;
+
+  // Sorted; includes volumes that have only a trim point.
+  virtual std::vector<VolumeId> list_volumes() const = 0;
+  virtual Sequence get_trim_sequence(VolumeId volume_id) const = 0;
+  // Sorted by epoch. The time is proportional to the size of the result.
+  virtual std::vector<FragmentContents> list_fragments(VolumeId volume_id) const = 0;
+  // Answers from memory, for durable records only.
+  virtual std::optional<RecordHeader> find_header(const RecordKey& key) const = 0;
+  // Returns blocks of a data record, verified against their checksums and identity. `range` is in
+  // volume blocks. Fails with kNotFound, kInvalidArgument, kIoError or kCorruption; the last two
+  // mark the record as damaged.
+  virtual Future<Result<BlockData>> read(RecordKey key, BlockRange range) = 0;
+
+  // The sum of get_cost_bytes() over the live and pending records of one volume, or of all.
+  virtual std::uint64_t get_cost_bytes(VolumeId volume_id) const = 0;
+  virtual std::uint64_t get_total_cost_bytes() const = 0;
+
+  // The log lends the end of the device to the read cache. It allocates only below the limit,
+  // lowest offsets first. get_used_end() is the end of the space that it still occupies; it falls
+  // to a lowered limit as records are freed or relocated. The limit starts at the larger of
+  // get_used_end() and WriteLogOptions::initial_limit_bytes.
+  virtual void set_space_limit(std::uint64_t limit_bytes) = 0;
+  virtual std::uint64_t get_used_end() const = 0;
+};
+
+struct WriteLogOptions {
+  std::uint64_t initial_limit_bytes = 0;
+  // Used when formatting. Zero selects a size that suits the device.
+  std::uint64_t segment_size_bytes = 0;
+};
+
+// Formats a blank device or replays an existing log. Replayed records are durable when it returns.
+// With a limit of at least 16 segments, appends succeed while get_total_cost_bytes() is below 75%
+// of the limit, whatever volumes have stopped trimming.
+Future<Result<std::unique_ptr<WriteLog>>> open_write_log(EventLoop& loop, Device& device,
+                                                         WriteLogOptions options);
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(metadata LIBRARIES twinblk_io twinblk_proto)

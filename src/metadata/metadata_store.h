@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/future.h"
+#include "base/status.h"
+
+namespace twinblk {
+
+// Increases with every committed transaction. Zero denotes a key that does not exist.
+using Revision = std::int64_t;
+
+struct KeyValue {
+  std::string key;
+  std::optional<std::string> value;  // Empty for a missing or deleted key.
+  Revision revision = 0;             // Of the last modification.
+};
+
+struct KeyValueList {
+  std::vector<KeyValue> entries;
+  Revision revision = 0;  // The entries reflect every transaction through this revision.
+};
+
+struct Transaction {
+  struct Comparison {
+    std::string key;
+    Revision expected_revision = 0;
+  };
+  struct Mutation {
+    std::string key;
+    std::optional<std::string> value;  // Empty deletes the key.
+  };
+
+  std::vector<Comparison> comparisons;  // At most 100.
+  std::vector<Mutation> mutations;      // At most 100.
+};
+
+// The cluster's linearizable key-value store (etcd), used by one thread. Every call completes in
+// bounded time. After kUnavailable or kTimeout a transaction may still commit.
+class MetadataStore {
+ public:
+  virtual ~MetadataStore() = default;
+
+  virtual Future<Result<KeyValue>> read_key(std::string key) = 0;
+  // Returns one snapshot, in key order.
+  virtual Future<Result<KeyValueList>> read_prefix(std::string prefix) = 0;
+  // Returns the new revision, or kConflict if a comparison failed.
+  virtual Future<Result<Revision>> commit(Transaction transaction) = 0;
+  // Returns the changes after `revision` in commit order, waiting a bounded time for the first;
+  // the list may be empty. Returns kNotFound if that history is gone: call read_prefix again.
+  virtual Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) = 0;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+
+namespace twinblk {
+
+// The identity and addresses of one shard of a host or storage node.
+struct ShardOptions {
+  std::string node_name;
+  std::string rack;
+  std::uint32_t shard_index = 0;
+  std::uint32_t shard_count = 1;
+  std::uint64_t incarnation = 0;  // Random and non-zero for each process start.
+  std::string listen_address;
+  std::string advertised_address;
+  std::string metrics_url;
+  std::vector<Endpoint> managers;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(rpc LIBRARIES twinblk_io twinblk_proto)
