@@ -1,0 +1,74 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/future.h"
+#include "base/status.h"
+#include "base/types.h"
+#include "io/event_loop.h"
+#include "metadata/metadata_store.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+class RpcClient;
+class RpcServer;
+
+struct PlacementOptions {
+  // These two are fixed when the first map is created. A simulation uses about 64 KiB and 8.
+  // A power of two from 16 KiB to 16 MiB.
+  std::uint64_t chunk_size_bytes = 4 * kMiB;
+  // From 1 to 32,768; about 30 for each storage shard that the cluster will have.
+  std::uint32_t group_count = 256;
+  // A replica that is unreachable or slow for this long is evicted, so that writes continue.
+  Duration eviction_delay = std::chrono::seconds(1);
+  // An evicted replica that has not returned after this long is replaced on another node.
+  Duration replacement_delay = std::chrono::seconds(5);
+};
+
+enum class RedundancyLevel : std::uint8_t {
+  kOk,        // Every group has three reachable, caught-up replicas without a known bad block.
+  kDegraded,  // Every group is readable and writable, but some lack a copy.
+  kCritical,  // There is no map, or some group cannot be read or written.
+};
+
+struct RedundancyReport {
+  RedundancyLevel level = RedundancyLevel::kCritical;
+  std::vector<std::string> problems;  // A few lines for an operator; empty if level is kOk.
+};
+
+// Maintains the placement map under the key prefix "placement/", and serves it to hosts and storage
+// nodes through methods that it registers on `rpc_server`. Every manager runs one; they need no
+// election. It runs until it is destroyed, and the constructor's references outlive it.
+class PlacementController {
+ public:
+  // `list_storage_nodes` returns the current records of all storage nodes, removed ones included.
+  // It may lag behind the store.
+  PlacementController(EventLoop& loop, MetadataStore& store, RpcClient& rpc_client,
+                      RpcServer& rpc_server,
+                      std::function<std::vector<proto::NodeRecord>()> list_storage_nodes,
+                      PlacementOptions options);
+  ~PlacementController();
+
+  // True once a map exists, which needs registered storage nodes in three racks. From then on
+  // volumes can be opened.
+  bool is_ready() const;
+
+  // Asks every storage shard for its state now. Takes at most about a second.
+  Future<RedundancyReport> check_redundancy();
+
+  // The number of groups that still need the node's data. A node that is draining or removed can
+  // be switched off once this is zero.
+  std::uint32_t count_groups_on_node(const std::string& node_name) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinblk
