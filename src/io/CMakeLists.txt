@@ -1,1 +1,1 @@
-add_component(io LIBRARIES twinblk_base)
+add_component(io LIBRARIES twinblk_base OpenSSL::SSL OpenSSL::Crypto PkgConfig::uring)

@@ -1,0 +1,1 @@
+add_component(floor LIBRARIES twinblk_io)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+
+#include "io/network.h"
+#include "io/uring_event_loop.h"
+
+namespace twinblk {
+
+struct TlsOptions {
+  // PEM files.
+  std::filesystem::path ca_certificate_path;
+  std::filesystem::path certificate_path;
+  std::filesystem::path private_key_path;
+  // A listener closes a connection whose handshake takes longer.
+  Duration handshake_timeout = std::chrono::seconds(10);
+};
+
+// Returns a Network of mutual TLS 1.3 connections for use on the thread of `loop`. Listeners and
+// streams may outlive it. Addresses are HOST:PORT, or [HOST]:PORT for an IPv6 literal. connect()
+// returns kPermissionDenied if the peer's certificate is invalid or has another name.
+Result<std::unique_ptr<Network>> create_tls_network(UringEventLoop& loop,
+                                                    const TlsOptions& options);
+
+// Returns the name and role in a PEM certificate.
+Result<PeerIdentity> read_certificate_identity(const std::filesystem::path& certificate_path);
+
+}  // namespace twinblk

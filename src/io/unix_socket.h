@@ -1,0 +1,26 @@
+#pragma once
+
+// Unencrypted streams. Their PeerIdentity is empty.
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "io/network.h"
+#include "io/uring_event_loop.h"
+
+namespace twinblk {
+
+// Creates a socket file with mode 0600, which the Listener removes on destruction. Replaces a
+// socket file that has no listener; returns kAlreadyExists if it has one or `path` is not a socket.
+Result<std::unique_ptr<Listener>> listen_on_unix_socket(UringEventLoop& loop,
+                                                        const std::filesystem::path& path);
+
+Future<Result<std::unique_ptr<Stream>>> connect_to_unix_socket(UringEventLoop& loop,
+                                                               std::filesystem::path path);
+
+// For load generators; nodes use create_tls_network(). `address` is HOST:PORT.
+Future<Result<std::unique_ptr<Stream>>> connect_to_plain_tcp(UringEventLoop& loop,
+                                                             std::string address);
+
+}  // namespace twinblk

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+
+#include "io/event_loop.h"
+
+namespace twinblk {
+
+class Reactor;
+
+struct UringEventLoopOptions {
+  // The longest time that the loop polls for I/O after activity before it sleeps; zero disables
+  // polling. The loop polls only while doing so finds work (see journal/event-loop.md).
+  Duration max_poll_duration = std::chrono::microseconds(200);
+};
+
+// The production EventLoop. Create, run and destroy it on one thread; only post() and stop() may be
+// called from others. Destruction waits for the device operations that are still in the kernel.
+class UringEventLoop final : public EventLoop {
+ public:
+  static Result<std::unique_ptr<UringEventLoop>> create(const UringEventLoopOptions& options = {});
+  ~UringEventLoop() override;
+
+  TimePoint get_time() const override;
+  Future<> sleep_until(TimePoint deadline) override;
+  Future<> yield() override;
+  std::uint64_t generate_random() override;
+
+  // Calls `function` on the loop's thread, in the order of the calls. Functions that have not run
+  // when the loop is destroyed are dropped.
+  void post(std::function<void()> function);
+
+  // Runs until stop() is called. A stop() before run() makes it return at once.
+  void run();
+  // Async-signal-safe.
+  void stop();
+
+  // Runs until `future` is ready, regardless of stop(), and returns its value. Must not be called
+  // from a coroutine or a posted function.
+  template <typename T>
+  T run_until_ready(Future<T> future) {
+    run_while_pending(future);
+    return future.take_value();
+  }
+
+  // For the devices and sockets of this component.
+  Reactor& get_reactor() { return *reactor_; }
+
+ private:
+  struct State;
+
+  UringEventLoop(std::unique_ptr<Reactor> reactor, std::unique_ptr<State> state);
+  void run_while_pending(const internal::FutureBase& future);
+
+  std::unique_ptr<Reactor> reactor_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace twinblk
