@@ -1,0 +1,1 @@
+add_component(admin LIBRARIES twinblk_etcd twinblk_grpc twinblk_manager)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "io/network.h"
+#include "io/tls_network.h"
+#include "proto/admin.pb.h"
+
+namespace twinblk {
+
+// A blocking client of the operator API, used by one thread.
+class AdminClient {
+ public:
+  // `managers` holds the names and the operator API addresses. It connects on demand.
+  static Result<AdminClient> create(std::vector<Endpoint> managers, const TlsOptions& tls);
+  AdminClient(AdminClient&&) noexcept;
+  AdminClient& operator=(AdminClient&&) noexcept;
+  ~AdminClient();
+
+  // Calls the method of proto/admin.proto that takes `Request`, as in
+  // `client.call<admin::v1::Volume>(create_request, timeout)`. Repeats the call on the next manager
+  // if one is dead, paused or cut off. Returns the manager's error, kTimeout, or kUnavailable once
+  // no manager has accepted a connection for a few seconds.
+  template <typename Response, typename Request>
+  Result<Response> call(const Request& request, Duration timeout) {
+    Response response;
+    RETURN_IF_ERROR(call_method(request, response, timeout));
+    return response;
+  }
+
+ private:
+  struct State;
+
+  explicit AdminClient(std::unique_ptr<State> state);
+  Status call_method(const google::protobuf::Message& request, google::protobuf::Message& response,
+                     Duration timeout);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace twinblk

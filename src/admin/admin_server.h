@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "io/tls_network.h"
+#include "io/uring_event_loop.h"
+#include "manager/manager.h"
+
+namespace twinblk {
+
+// Serves proto/admin.proto to clients whose certificate has the role "admin". Create and destroy it
+// on the thread of the manager's loop. Destruction cancels the calls in progress.
+class AdminServer {
+ public:
+  virtual ~AdminServer() = default;
+};
+
+// `listen_address` is HOST:PORT. The certificate must have the manager's name as a DNS alternative
+// name. `loop` and `manager` outlive the result.
+Result<std::unique_ptr<AdminServer>> start_admin_server(UringEventLoop& loop, Manager& manager,
+                                                        const std::string& listen_address,
+                                                        const TlsOptions& tls);
+
+}  // namespace twinblk

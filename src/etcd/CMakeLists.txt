@@ -1,0 +1,1 @@
+add_component(etcd LIBRARIES twinblk_grpc twinblk_metadata)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "io/tls_network.h"
+
+namespace twinblk {
+
+struct EtcdMemberAddress {
+  std::string name;
+  std::string client_address;  // HOST:PORT
+  std::string peer_address;    // HOST:PORT
+};
+
+struct EtcdMemberOptions {
+  std::string name;
+  // Every member, this one included; the same list on all of them.
+  std::vector<EtcdMemberAddress> members;
+  // IP:PORT; empty selects this member's entry in `members`.
+  std::string listen_client_address;
+  std::string listen_peer_address;
+  std::filesystem::path data_directory;
+  // Used on client and peer links, as server and as client. The certificate's alternative names
+  // must include `name` (DNS) and the HOST of both addresses (IP or DNS).
+  TlsOptions tls;
+  // If set, only certificates with this DNS alternative name may connect. Give it to the members
+  // and the managers, so that a host's certificate cannot write to etcd.
+  std::string authorized_dns_name;
+  std::string etcd_program = "etcd";  // Looked up in PATH.
+};
+
+// Replaces this process by etcd, and returns only on failure. If the other members have a quorum,
+// this one first rejoins as a learner, so that it cannot vote from an empty or old disk. It may
+// wait for other members, so start all of them before waiting for any. The process must still be
+// single-threaded.
+Status run_etcd_member(const EtcdMemberOptions& options);
+
+}  // namespace twinblk

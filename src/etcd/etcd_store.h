@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "io/network.h"
+#include "io/tls_network.h"
+#include "io/uring_event_loop.h"
+#include "metadata/metadata_store.h"
+
+namespace twinblk {
+
+struct EtcdStoreOptions {
+  // The client addresses. A member's certificate must have its name as a DNS alternative name.
+  std::vector<Endpoint> members;
+  TlsOptions tls;
+};
+
+// Returns a MetadataStore for use on the thread of `loop`, which outlives it. It connects on demand
+// and moves to another member when one is dead, paused or has no leader.
+Result<std::unique_ptr<MetadataStore>> create_etcd_store(UringEventLoop& loop,
+                                                         const EtcdStoreOptions& options);
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(manager LIBRARIES twinblk_backend twinblk_metadata twinblk_placement twinblk_rpc)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/future.h"
+#include "base/status.h"
+#include "base/types.h"
+#include "io/event_loop.h"
+#include "io/network.h"
+#include "metadata/metadata_store.h"
+#include "placement/placement_controller.h"
+#include "proto/admin.pb.h"
+
+namespace twinblk {
+
+struct ManagerOptions {
+  std::string node_name;
+  std::string rack;
+  // Of the node RPC protocol, not of the operator API.
+  std::string listen_address;
+  std::string advertised_address;
+  std::string metrics_url;
+  PlacementOptions placement;
+};
+
+// A stateless manager: it answers the nodes' control messages and performs the operator's commands.
+// Any number may be active. It runs on one thread until it is destroyed, and destruction at any
+// moment is as safe as a crash.
+//
+// proto/admin.proto describes the operations. Each retries through transient failures until
+// `timeout`, and then returns kTimeout with what it was waiting for; it may have taken effect and
+// is safe to repeat. Destroy the Futures before the Manager.
+class Manager {
+ public:
+  virtual ~Manager() = default;
+
+  virtual Future<Result<admin::v1::Volume>> create_volume(admin::v1::CreateVolumeRequest request,
+                                                          Duration timeout) = 0;
+  virtual Future<Result<admin::v1::AttachVolumeResponse>> attach_volume(
+      admin::v1::AttachVolumeRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> detach_volume(admin::v1::DetachVolumeRequest request,
+                                                          Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> show_volume(admin::v1::ShowVolumeRequest request,
+                                                        Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListVolumesResponse>> list_volumes(
+      admin::v1::ListVolumesRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> destage_volume(admin::v1::DestageVolumeRequest request,
+                                                           Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> update_volume(admin::v1::UpdateVolumeRequest request,
+                                                          Duration timeout) = 0;
+  virtual Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(
+      admin::v1::DeleteVolumeRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> salvage_volume(admin::v1::SalvageVolumeRequest request,
+                                                           Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Node>> drain_node(admin::v1::DrainNodeRequest request,
+                                                     Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Node>> undrain_node(admin::v1::UndrainNodeRequest request,
+                                                       Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Node>> remove_node(admin::v1::RemoveNodeRequest request,
+                                                      Duration timeout) = 0;
+  // Takes at most a few seconds, and also answers while the metadata store is unavailable.
+  virtual Future<Result<admin::v1::ClusterStatus>> get_status(admin::v1::GetStatusRequest request,
+                                                              Duration timeout) = 0;
+};
+
+// Returns a manager that listens for nodes; it connects to `store` in the background. The
+// references outlive the result.
+Result<std::unique_ptr<Manager>> start_manager(EventLoop& loop, Network& network,
+                                               MetadataStore& store, ManagerOptions options);
+
+}  // namespace twinblk
