@@ -1,0 +1,246 @@
+#include "rpc/client_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+#include "proto/control.pb.h"
+
+namespace twinblk::rpc {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The minimum time between the starts of two connection attempts.
+constexpr Duration kConnectInterval = 20ms;
+// A new attempt restarts the kernel's exponential SYN back-off.
+constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kIdleTimeout = 60s;
+// After an abandoned call, the silence before a ping and the silence after it that ends the stream.
+constexpr Duration kPingDelay = 1s;
+constexpr Duration kPingTimeout = 2s;
+// Transmitting this much during kPingTimeout shows that the ping is only queued behind bulk data.
+constexpr std::uint64_t kMinProgressBytes = 256 * kKiB;
+// No call has this identifier, so the response to a ping is ignored.
+constexpr std::uint64_t kPingCallId = 0;
+
+constexpr std::size_t kMaxUnsentBytes = 4 * kMiB;
+constexpr std::size_t kMaxCallCount = 262144;
+
+}  // namespace
+
+ClientConnection::PendingCall::~PendingCall() {
+  if (connection != nullptr) {
+    connection->abandon_call(*this);
+  }
+}
+
+ClientConnection::ClientConnection(EventLoop& loop, Network& network, Endpoint endpoint)
+    : loop_(loop), network_(network), endpoint_(std::move(endpoint)) {}
+
+ClientConnection::~ClientConnection() {
+  fail_calls(make_error(ErrorCode::kUnavailable, "the RPC client was destroyed"));
+}
+
+Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
+                                                    const google::protobuf::MessageLite& request,
+                                                    BufferList payload, Duration timeout) {
+  if (calls_.size() >= kMaxCallCount) {
+    co_return make_error(ErrorCode::kUnavailable, "peer={} already has call_count={} outstanding",
+                         endpoint_.name, calls_.size());
+  }
+  Result<EncodedFrame> frame =
+      encode_frame(FrameKind::kRequest, next_call_id_, method_id, request, std::move(payload));
+  CO_RETURN_IF_ERROR(frame);
+  last_call_time_ = loop_.get_time();
+
+  PendingCall call;
+  call.call_id = next_call_id_++;
+  call.deadline = last_call_time_ + std::min(timeout, TimePoint::max() - last_call_time_);
+  call.request = *std::move(frame);
+  Future<Result<Frame>> response = call.response.get_future();
+  Future<> timer = loop_.sleep_until(call.deadline);
+  add_call(call);
+
+  co_await wait_for_any(response, timer);
+  if (response.is_ready()) {
+    co_return response.take_value();
+  }
+  // The connection still exists, because its destructor completes every response.
+  co_return make_error(ErrorCode::kTimeout,
+                       "no response from peer={} address={} within timeout_ms={}", endpoint_.name,
+                       endpoint_.address, timeout / 1ms);
+}
+
+void ClientConnection::add_call(PendingCall& call) {
+  call.connection = this;
+  calls_.emplace_hint(calls_.end(), call.call_id, &call);
+  if (stream_ == nullptr) {
+    if (!connect_task_.is_pending()) {
+      connect_task_ = connect_while_needed();
+    }
+  } else if (!send_task_.is_pending()) {
+    if (stream_->get_unsent_bytes() <= kMaxUnsentBytes && call.deadline > last_call_time_) {
+      send_request(call);
+    } else {
+      send_task_ = send_queued_requests();
+    }
+  }
+}
+
+void ClientConnection::abandon_call(const PendingCall& call) {
+  calls_.erase(call.call_id);
+  if (stream_ != nullptr) {
+    needs_probe_ = true;
+    probe_needed_.notify_all();
+  }
+}
+
+void ClientConnection::fail_calls(const Status& cause) {
+  const Status error = make_error(ErrorCode::kUnavailable, "peer={} address={} is unavailable: {}",
+                                  endpoint_.name, endpoint_.address, cause);
+  for (const auto& [call_id, call] : calls_) {
+    call->connection = nullptr;
+    call->response.set_value(error);
+  }
+  calls_.clear();
+}
+
+void ClientConnection::send_request(PendingCall& call) {
+  first_unsent_call_id_ = call.call_id + 1;
+  queued_bytes_ += send_frame(*stream_, std::move(call.request));
+}
+
+Future<> ClientConnection::send_queued_requests() {
+  while (true) {
+    co_await stream_->wait_until_sent(kMaxUnsentBytes);
+    const auto entry = calls_.lower_bound(first_unsent_call_id_);
+    if (entry == calls_.end()) {
+      co_return;
+    }
+    if (entry->second->deadline > loop_.get_time()) {
+      send_request(*entry->second);
+    } else {
+      first_unsent_call_id_ = entry->first + 1;
+    }
+  }
+}
+
+Future<Status> ClientConnection::receive_responses() {
+  while (true) {
+    Future<Result<Frame>> read = read_frame(*reader_, FrameKind::kResponse);
+    co_await wait_for_any(read);
+    Result<Frame>& frame = read.get_value();
+    CO_RETURN_IF_ERROR(frame);
+    const auto entry = calls_.find(frame->header.call_id.value());
+    if (entry == calls_.end()) {
+      continue;
+    }
+    if (entry->first >= first_unsent_call_id_) {
+      co_return make_error(ErrorCode::kCorruption, "RPC response has the unsent call_id={}",
+                           entry->first);
+    }
+    PendingCall& call = *entry->second;
+    calls_.erase(entry);
+    call.connection = nullptr;
+    if (Status error = frame->get_error(); !error.is_ok()) {
+      call.response.set_value(std::move(error));
+    } else {
+      call.response.set_value(std::move(frame));
+    }
+  }
+}
+
+// Calls that arrive during the reconnect delay wait for the next attempt. Failing them with the
+// previous error would report a restarted peer as dead and let a retry loop spin.
+Future<> ClientConnection::connect_while_needed() {
+  while (!calls_.empty()) {
+    const TimePoint next_attempt_time = loop_.get_time() + kConnectInterval;
+    Future<Result<std::unique_ptr<Stream>>> attempt = network_.connect(endpoint_);
+    Result<std::unique_ptr<Stream>> stream =
+        co_await limit_duration(loop_, kConnectTimeout, std::move(attempt));
+    if (stream.is_ok()) {
+      stream_ = *std::move(stream);
+      reader_.emplace(*stream_);
+      queued_bytes_ = 0;
+      send_task_ = send_queued_requests();
+      receive_task_ = receive_responses();
+      co_await monitor_stream();
+    } else if (stream.get_status().get_code() != ErrorCode::kTimeout) {
+      fail_calls(stream.get_status());
+    }
+    co_await loop_.sleep_until(next_attempt_time);
+  }
+}
+
+// Closes the stream when it fails, is idle or is silent, and then completes.
+Future<> ClientConnection::monitor_stream() {
+  while (!receive_task_.is_ready()) {
+    const TimePoint now = loop_.get_time();
+    if (calls_.empty() && now >= last_call_time_ + kIdleTimeout) {
+      close_stream(make_error(ErrorCode::kUnavailable, "the connection is idle"));
+      co_return;
+    }
+    if (std::exchange(needs_probe_, false)) {
+      Future<bool> probe = probe_stream();
+      co_await wait_for_any(receive_task_, probe);
+      if (probe.is_ready() && !probe.get_value()) {
+        COUNT_PROBE("rpc.silent_connection_closed");
+        close_stream(make_error(ErrorCode::kUnavailable, "no data within timeout_ms={}",
+                                (kPingDelay + kPingTimeout) / 1ms));
+        co_return;
+      }
+    } else {
+      Future<> timer = loop_.sleep_until((calls_.empty() ? last_call_time_ : now) + kIdleTimeout);
+      Future<> probe_needed = probe_needed_.wait();
+      co_await wait_for_any(receive_task_, timer, probe_needed);
+    }
+  }
+  const Status cause = receive_task_.take_value();
+  if (is_protocol_error(cause)) {
+    spdlog::error("closing the RPC connection to peer={} address={}: {}", endpoint_.name,
+                  endpoint_.address, cause);
+  }
+  close_stream(cause);
+}
+
+// Returns false if the stream is silent. The ping distinguishes that from a slow handler.
+Future<bool> ClientConnection::probe_stream() {
+  const std::uint64_t received_bytes = reader_->get_received_bytes();
+  co_await loop_.sleep_for(kPingDelay);
+  if (reader_->get_received_bytes() != received_bytes) {
+    co_return true;
+  }
+  queued_bytes_ += send_frame(
+      *stream_, *encode_frame(FrameKind::kRequest, kPingCallId, get_method_id<proto::PingRequest>(),
+                              proto::PingRequest(), {}));
+  std::uint64_t transmitted_bytes = 0;
+  do {
+    transmitted_bytes = get_transmitted_bytes();
+    co_await loop_.sleep_for(kPingTimeout);
+    // If this process was paused, the timer expires before the response is polled.
+    co_await loop_.yield();
+    if (reader_->get_received_bytes() != received_bytes) {
+      co_return true;
+    }
+  } while (get_transmitted_bytes() >= transmitted_bytes + kMinProgressBytes);
+  co_return false;
+}
+
+std::uint64_t ClientConnection::get_transmitted_bytes() const {
+  // The unsent bytes may include TLS overhead.
+  return queued_bytes_ - std::min<std::uint64_t>(queued_bytes_, stream_->get_unsent_bytes());
+}
+
+void ClientConnection::close_stream(const Status& cause) {
+  send_task_ = {};
+  receive_task_ = {};
+  reader_.reset();
+  stream_.reset();
+  needs_probe_ = false;
+  fail_calls(cause);
+}
+
+}  // namespace twinblk::rpc

@@ -1,0 +1,36 @@
+#include "rpc/rpc_client.h"
+
+#include <algorithm>
+
+#include "rpc/client_connection.h"
+
+namespace twinblk {
+
+RpcClient::RpcClient(EventLoop& loop, Network& network) : loop_(loop), network_(network) {}
+
+RpcClient::~RpcClient() = default;
+
+Future<Result<rpc::Frame>> RpcClient::start_call(const Endpoint& endpoint, std::uint32_t method_id,
+                                                 const google::protobuf::MessageLite& request,
+                                                 CallOptions options, BufferList payload) {
+  auto entry = connections_.find(endpoint);
+  if (entry == connections_.end()) {
+    erase_inactive_endpoints();
+    entry = connections_.try_emplace(endpoint).first;
+  }
+  std::unique_ptr<rpc::ClientConnection>& connection = entry->second[to_integer(options.channel)];
+  if (connection == nullptr) {
+    connection = std::make_unique<rpc::ClientConnection>(loop_, network_, endpoint);
+  }
+  return connection->call_method(method_id, request, std::move(payload), options.timeout);
+}
+
+void RpcClient::erase_inactive_endpoints() {
+  std::erase_if(connections_, [](const auto& entry) {
+    return std::ranges::none_of(entry.second, [](const auto& connection) {
+      return connection != nullptr && connection->is_active();
+    });
+  });
+}
+
+}  // namespace twinblk

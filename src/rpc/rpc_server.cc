@@ -1,0 +1,185 @@
+#include "rpc/rpc_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/probe.h"
+#include "base/synchronization.h"
+#include "io/stream_reader.h"
+#include "proto/control.pb.h"
+
+namespace twinblk {
+namespace {
+
+// At one of these limits, the server stops reading from the connection.
+constexpr std::size_t kMaxConnectionRequestCount = 4096;
+constexpr std::uint64_t kMaxConnectionRequestBytes = 128 * kMiB;
+constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
+
+// Handlers outlive connections, so a client that reconnects could exceed the limits above without
+// bound. Past this total, requests are refused.
+constexpr std::uint64_t kMaxServerRequestBytes = kGiB;
+// An estimate of the coroutine frames of one request.
+constexpr std::uint64_t kRequestOverheadBytes = kKiB;
+constexpr std::size_t kMaxConnectionCount = 65536;
+
+// Clients close idle connections sooner. This releases those whose client vanished.
+constexpr Duration kIdleTimeout = std::chrono::minutes(3);
+
+}  // namespace
+
+struct RpcServer::Connection {
+  RpcServer& server;
+  PeerIdentity peer;
+  Stream* stream = nullptr;  // Null after the connection has closed.
+  std::size_t request_count = 0;
+  std::uint64_t request_bytes = 0;
+  std::uint64_t completed_count = 0;
+  Condition request_completed;
+};
+
+RpcServer::IncomingCall::IncomingCall(std::shared_ptr<Connection> connection, rpc::Frame frame)
+    : connection_(std::move(connection)), frame_(std::move(frame)) {
+  ++connection_->request_count;
+  connection_->request_bytes += get_memory_bytes();
+  connection_->server.request_bytes_ += get_memory_bytes();
+}
+
+RpcServer::IncomingCall::~IncomingCall() {
+  if (connection_ == nullptr) {
+    return;
+  }
+  --connection_->request_count;
+  ++connection_->completed_count;
+  connection_->request_bytes -= get_memory_bytes();
+  connection_->server.request_bytes_ -= get_memory_bytes();
+  connection_->request_completed.notify_all();
+}
+
+std::uint64_t RpcServer::IncomingCall::get_memory_bytes() const {
+  return kRequestOverheadBytes + frame_.header.body_bytes + frame_.header.payload_bytes;
+}
+
+const PeerIdentity& RpcServer::IncomingCall::get_peer() const { return connection_->peer; }
+
+void RpcServer::IncomingCall::send_response(const google::protobuf::MessageLite& body,
+                                            BufferList payload) {
+  if (connection_->stream == nullptr) {
+    return;
+  }
+  Result<rpc::EncodedFrame> response =
+      rpc::encode_frame(rpc::FrameKind::kResponse, frame_.header.call_id, frame_.header.method_id,
+                        body, std::move(payload));
+  if (response.is_ok()) {
+    rpc::send_frame(*connection_->stream, *std::move(response));
+  } else {
+    send_error(make_error(ErrorCode::kInternal, "cannot send {}: {}", body.GetTypeName(),
+                          response.get_status()));
+  }
+}
+
+void RpcServer::IncomingCall::send_error(const Status& error) {
+  if (connection_->stream != nullptr) {
+    rpc::send_frame(*connection_->stream,
+                    rpc::encode_error_frame(frame_.header.call_id, frame_.header.method_id, error));
+  }
+}
+
+RpcServer::RpcServer(EventLoop& loop) : loop_(loop) {}
+
+RpcServer::~RpcServer() = default;
+
+void RpcServer::start(std::unique_ptr<Listener> listener) {
+  tasks_.add_task(accept_connections(std::move(listener)));
+}
+
+void RpcServer::add_method(Method method) {
+  const std::uint32_t method_id = rpc::compute_method_id(method.name);
+  CHECK(!methods_.contains(method_id) && method_id != rpc::get_method_id<proto::PingRequest>(),
+        "method_id={:#x} of method={} is already registered", method_id, method.name);
+  methods_.emplace(method_id, std::move(method));
+}
+
+Future<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
+  while (true) {
+    std::unique_ptr<Stream> stream = co_await listener->accept();
+    if (connection_count_ < kMaxConnectionCount) {
+      tasks_.add_task(serve_connection(std::move(stream)));
+    } else {
+      spdlog::warn("closing the RPC connection from peer={}: connection_count={} is the limit",
+                   stream->get_peer().name, connection_count_);
+    }
+  }
+}
+
+Future<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) {
+  const auto connection = std::make_shared<Connection>(
+      Connection{.server = *this, .peer = stream->get_peer(), .stream = stream.get()});
+  ++connection_count_;
+  StreamReader reader(*stream);
+  Future<Status> receiver = receive_requests(connection, reader);
+  const auto count_activity = [&] {
+    return reader.get_received_bytes() + connection->completed_count;
+  };
+  bool is_idle = false;
+  while (!receiver.is_ready() && !is_idle) {
+    const std::uint64_t activity_count = count_activity();
+    Future<> timer = loop_.sleep_for(kIdleTimeout);
+    co_await wait_for_any(receiver, timer);
+    is_idle = connection->request_count == 0 && count_activity() == activity_count;
+  }
+  if (receiver.is_ready() && rpc::is_protocol_error(receiver.get_value())) {
+    spdlog::error("closing the RPC connection from peer={}: {}", connection->peer.name,
+                  receiver.get_value());
+  }
+  connection->stream = nullptr;
+  --connection_count_;
+}
+
+Future<Status> RpcServer::receive_requests(std::shared_ptr<Connection> connection,
+                                           StreamReader& reader) {
+  while (true) {
+    while (connection->request_count >= kMaxConnectionRequestCount ||
+           connection->request_bytes >= kMaxConnectionRequestBytes) {
+      co_await connection->request_completed.wait();
+    }
+    if (connection->stream->get_unsent_bytes() > kMaxUnsentBytes) {
+      co_await connection->stream->wait_until_sent(kMaxUnsentBytes);
+    }
+    Future<Result<rpc::Frame>> read = rpc::read_frame(reader, rpc::FrameKind::kRequest);
+    co_await wait_for_any(read);
+    CO_RETURN_IF_ERROR(read.get_value());
+    dispatch_call(IncomingCall(connection, std::move(*read.get_value())));
+  }
+}
+
+void RpcServer::dispatch_call(IncomingCall call) {
+  const std::uint32_t method_id = call.get_frame().header.method_id;
+  if (method_id == rpc::get_method_id<proto::PingRequest>()) {
+    call.send_response(proto::EmptyResponse(), {});
+    return;
+  }
+  const auto entry = methods_.find(method_id);
+  if (entry == methods_.end()) {
+    call.send_error(make_error(ErrorCode::kUnsupported, "unknown RPC method_id={:#x}", method_id));
+    return;
+  }
+  const Method& method = entry->second;
+  const PeerIdentity& peer = call.get_peer();
+  if (std::ranges::find(method.allowed_roles, peer.role) == method.allowed_roles.end()) {
+    call.send_error(make_error(ErrorCode::kPermissionDenied,
+                               "peer={} with role={} may not call method={}", peer.name, peer.role,
+                               method.name));
+  } else if (request_bytes_ > kMaxServerRequestBytes) {
+    COUNT_PROBE("rpc.server_overloaded");
+    call.send_error(make_error(ErrorCode::kUnavailable,
+                               "RPC server is overloaded: request_bytes={} exceeds the limit {}",
+                               request_bytes_, kMaxServerRequestBytes));
+  } else {
+    tasks_.add_task(method.start_handler(std::move(call)));
+  }
+}
+
+}  // namespace twinblk
