@@ -1,0 +1,244 @@
+#include "metadata/lease_transitions.h"
+
+#include <algorithm>
+
+namespace twinblk {
+namespace {
+
+using Copies = google::protobuf::RepeatedPtrField<proto::Copy>;
+using Request = proto::UpdateLeaseRequest;
+
+Status validate_epoch(const proto::VolumeRecord& record, std::uint64_t expected_epoch) {
+  if (record.epoch() != expected_epoch) {
+    return make_error(ErrorCode::kConflict, "volume={}: expected_epoch={} differs from epoch={}",
+                      record.name(), expected_epoch, record.epoch());
+  }
+  return {};
+}
+
+Status validate_holder(const proto::VolumeRecord& record, const Request& request) {
+  const proto::Lease& lease = record.lease();
+  if (lease.host() != request.caller().host() ||
+      lease.incarnation() != request.caller().incarnation() ||
+      lease.epoch() != request.lease_epoch()) {
+    return make_error(ErrorCode::kFenced,
+                      "volume={}: host={} with lease_epoch={} does not hold the lease",
+                      record.name(), request.caller().host(), request.lease_epoch());
+  }
+  return {};
+}
+
+// I1.
+Status validate_copies(const Copies& copies, const RackLookup& find_rack) {
+  if (copies.size() != 2) {
+    return make_error(ErrorCode::kInvalidArgument, "a fragment needs 2 copies, not copy_count={}",
+                      copies.size());
+  }
+  const std::optional<std::string> first_rack = find_rack(copies[0].host());
+  const std::optional<std::string> second_rack = find_rack(copies[1].host());
+  if (!first_rack || !second_rack || *first_rack == *second_rack) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "copies on {} and {} are not on known hosts in different racks",
+                      copies[0].host(), copies[1].host());
+  }
+  return {};
+}
+
+Status acquire_lease(proto::VolumeRecord& record, const Request& request) {
+  RETURN_IF_ERROR(validate_epoch(record, request.acquire().expected_epoch()));
+  const std::string& host = request.caller().host();
+  if (host.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "caller.host is empty");
+  }
+  if (host != record.attachment().host()) {
+    if (host != record.lease().host() && !has_copy_on_host(record, host)) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "volume={}: host={} is not attached and holds neither the lease nor a copy",
+                        record.name(), host);
+    }
+    record.set_takeover_count(record.takeover_count() + 1);
+  }
+  record.set_epoch(record.epoch() + 1);
+  record.mutable_lease()->set_host(host);
+  record.mutable_lease()->set_incarnation(request.caller().incarnation());
+  record.mutable_lease()->set_epoch(record.epoch());
+  return {};
+}
+
+// I7.
+Status seal_open_fragment(proto::VolumeRecord& record, std::uint64_t last_sequence) {
+  const std::uint64_t last_sealed = to_integer(get_last_sealed_sequence(record));
+  const bool is_open = find_open_fragment(record) != nullptr;
+  if (last_sequence < std::max(last_sealed, record.trim_sequence()) ||
+      (!is_open && last_sequence != last_sealed)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume={}: last_sequence={} contradicts last_sealed_sequence={} or "
+                      "trim_sequence={}",
+                      record.name(), last_sequence, last_sealed, record.trim_sequence());
+  }
+  if (is_open) {
+    proto::Fragment& fragment = *record.mutable_fragments()->rbegin();
+    fragment.set_last_sequence(last_sequence);
+    fragment.set_is_sealed(true);
+  }
+  return {};
+}
+
+void remove_trimmed_fragments(proto::VolumeRecord& record) {
+  auto& fragments = *record.mutable_fragments();
+  const auto is_trimmed = [&](const proto::Fragment& fragment) {
+    return fragment.is_sealed() && (fragment.last_sequence() <= record.trim_sequence() ||
+                                    fragment.last_sequence() < fragment.first_sequence());
+  };
+  fragments.erase(std::remove_if(fragments.begin(), fragments.end(), is_trimmed), fragments.end());
+}
+
+Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_sequence) {
+  if (find_open_fragment(record) == nullptr &&
+      Sequence{trim_sequence} > get_last_sealed_sequence(record)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume={}: trim_sequence={} exceeds last_sequence={}", record.name(),
+                      trim_sequence, get_last_sealed_sequence(record));
+  }
+  if (trim_sequence > record.trim_sequence()) {
+    record.set_trim_sequence(trim_sequence);
+    record.set_takeover_count(0);
+  }
+  remove_trimmed_fragments(record);
+  return {};
+}
+
+Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
+                       const RackLookup& find_rack) {
+  const Request::Reconfigure& transition = request.reconfigure();
+  RETURN_IF_ERROR(validate_epoch(record, transition.expected_epoch()));
+  RETURN_IF_ERROR(seal_open_fragment(record, transition.last_sequence()));
+  remove_trimmed_fragments(record);
+  record.set_epoch(record.epoch() + 1);
+  if (transition.copies().empty()) {
+    return {};
+  }
+  if (record.attachment().host() != request.caller().host()) {
+    return make_error(ErrorCode::kFenced, "volume={} is not attached to host={}", record.name(),
+                      request.caller().host());
+  }
+  if (record.fragments_size() >= kMaxFragmentCount) {
+    return make_error(ErrorCode::kNoSpace, "volume={} has fragment_count={}; destage must catch up",
+                      record.name(), record.fragments_size());
+  }
+  RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
+  proto::Fragment& fragment = *record.add_fragments();
+  fragment.set_epoch(record.epoch());
+  fragment.set_first_sequence(transition.last_sequence() + 1);
+  *fragment.mutable_copies() = transition.copies();
+  *fragment.mutable_owner() = request.caller();
+  fragment.set_attachment_generation(record.attachment().generation());
+  record.set_takeover_count(0);
+  return {};
+}
+
+Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies& transition,
+                      const RackLookup& find_rack) {
+  RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
+  for (proto::Fragment& fragment : *record.mutable_fragments()) {
+    if (fragment.epoch() != transition.fragment_epoch()) {
+      continue;
+    }
+    if (!fragment.is_sealed()) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume={}: fragment_epoch={} is open",
+                        record.name(), fragment.epoch());
+    }
+    *fragment.mutable_copies() = transition.copies();
+  }
+  return {};
+}
+
+Status release_lease(proto::VolumeRecord& record) {
+  if (!record.fragments().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume={} still has fragment_count={}",
+                      record.name(), record.fragments_size());
+  }
+  record.clear_lease();
+  record.clear_refusal();
+  record.set_takeover_count(0);
+  record.set_epoch(record.epoch() + 1);
+  return {};
+}
+
+}  // namespace
+
+const proto::Fragment* find_open_fragment(const proto::VolumeRecord& record) {
+  if (record.fragments().empty() || record.fragments().rbegin()->is_sealed()) {
+    return nullptr;
+  }
+  return &*record.fragments().rbegin();
+}
+
+Sequence get_last_sealed_sequence(const proto::VolumeRecord& record) {
+  if (record.fragments().empty()) {
+    return Sequence{record.trim_sequence()};
+  }
+  const proto::Fragment& last = *record.fragments().rbegin();
+  return Sequence{last.is_sealed() ? last.last_sequence() : last.first_sequence() - 1};
+}
+
+bool has_copy_on_host(const proto::Fragment& fragment, const std::string& host) {
+  return std::ranges::any_of(fragment.copies(),
+                             [&](const proto::Copy& copy) { return copy.host() == host; });
+}
+
+bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host) {
+  return std::ranges::any_of(record.fragments(), [&](const proto::Fragment& fragment) {
+    return has_copy_on_host(fragment, host);
+  });
+}
+
+std::set<std::string> list_volume_hosts(const proto::VolumeRecord& record) {
+  std::set<std::string> hosts{record.attachment().host(), record.lease().host()};
+  for (const proto::Fragment& fragment : record.fragments()) {
+    for (const proto::Copy& copy : fragment.copies()) {
+      hosts.insert(copy.host());
+    }
+    if (!fragment.is_sealed()) {
+      hosts.insert(fragment.owner().host());
+    }
+  }
+  hosts.erase("");
+  return hosts;
+}
+
+void set_attachment(proto::VolumeRecord& record, const std::string& host) {
+  record.mutable_attachment()->set_host(host);
+  record.mutable_attachment()->set_generation(record.attachment().generation() + 1);
+  record.set_epoch(record.epoch() + 1);
+}
+
+bool requires_silent_holder(const proto::VolumeRecord& record, const Request& request) {
+  const std::string& host = request.caller().host();
+  return request.has_acquire() && !record.lease().host().empty() && host != record.lease().host() &&
+         host != record.attachment().host();
+}
+
+Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
+                          const RackLookup& find_rack) {
+  if (request.has_acquire()) {
+    return acquire_lease(record, request);
+  }
+  RETURN_IF_ERROR(validate_holder(record, request));
+  RETURN_IF_ERROR(raise_trim_sequence(record, request.trim_sequence()));
+  if (request.has_reconfigure()) {
+    return reconfigure_log(record, request, find_rack);
+  }
+  if (request.has_replace_copies()) {
+    return replace_copies(record, request.replace_copies(), find_rack);
+  }
+  if (request.has_release()) {
+    return release_lease(record);
+  }
+  if (request.has_set_refusal()) {
+    record.set_refusal(request.set_refusal().refusal());
+  }
+  return {};
+}
+
+}  // namespace twinblk

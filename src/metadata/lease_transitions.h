@@ -1,0 +1,48 @@
+#pragma once
+
+// The rules for changing a volume's attachment, lease and fragments. These functions perform no
+// I/O: a manager applies one to the current record and commits the result with a compare-and-swap.
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "proto/control.pb.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+inline constexpr int kMaxFragmentCount = 128;
+
+// Returns a host's rack, or nothing for an unknown host.
+using RackLookup = std::function<std::optional<std::string>(const std::string& host)>;
+
+// Returns null if every fragment is sealed.
+const proto::Fragment* find_open_fragment(const proto::VolumeRecord& record);
+
+// The last sequence that precedes the open fragment, or that would precede a new one.
+Sequence get_last_sealed_sequence(const proto::VolumeRecord& record);
+
+bool has_copy_on_host(const proto::Fragment& fragment, const std::string& host);
+bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host);
+
+// The attached host, the lease holder, the owner of the open fragment and every copy.
+std::set<std::string> list_volume_hosts(const proto::VolumeRecord& record);
+
+// Attaches the volume to `host`, or detaches it if `host` is empty. The lease does not move: the
+// hosts act on the new record themselves.
+void set_attachment(proto::VolumeRecord& record, const std::string& host);
+
+// True if the request may be applied only when the lease holder does not answer a ping.
+bool requires_silent_holder(const proto::VolumeRecord& record,
+                            const proto::UpdateLeaseRequest& request);
+
+// Fails with kConflict for an outdated expected_epoch and kFenced if the caller lost the lease.
+// After a failure `record` is unspecified.
+Status apply_lease_update(proto::VolumeRecord& record, const proto::UpdateLeaseRequest& request,
+                          const RackLookup& find_rack);
+
+}  // namespace twinblk
