@@ -1,1 +1,1 @@
-add_component(metadata LIBRARIES twinblk_io twinblk_proto)
+add_component(metadata LIBRARIES twinblk_io twinblk_proto twinblk_rpc)

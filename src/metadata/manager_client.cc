@@ -1,0 +1,91 @@
+#include "metadata/manager_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kRegistrationTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxRegistrationTimeout = std::chrono::seconds(4);
+constexpr Duration kInitialBackoff = std::chrono::milliseconds(20);
+constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
+constexpr std::uint64_t kFirstLoggedFailureCount = 8;
+
+proto::RegisterShardRequest make_registration(const ShardOptions& shard, proto::NodeRole role,
+                                              std::uint64_t format_id,
+                                              std::uint64_t high_water_mark) {
+  proto::RegisterShardRequest request;
+  request.set_name(shard.node_name);
+  request.set_role(role);
+  request.set_rack(shard.rack);
+  request.set_shard_index(shard.shard_index);
+  request.set_shard_count(shard.shard_count);
+  request.set_metrics_url(shard.metrics_url);
+  request.mutable_shard()->set_address(shard.advertised_address);
+  request.mutable_shard()->set_incarnation(shard.incarnation);
+  request.mutable_shard()->set_format_id(format_id);
+  request.mutable_shard()->set_high_water_mark(high_water_mark);
+  return request;
+}
+
+}  // namespace
+
+ManagerClient::ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector<Endpoint> managers)
+    : loop_(loop),
+      rpc_client_(rpc_client),
+      managers_(std::move(managers)),
+      current_index_(managers_.empty() ? 0 : loop.generate_random() % managers_.size()) {}
+
+Status ManagerClient::record_failure(std::size_t index, bool was_sent_before, const Status& error) {
+  const ErrorCode code = error.get_code();
+  // Concurrent calls that fail on one manager must advance the index only once.
+  if ((code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout) && index == current_index_) {
+    COUNT_PROBE("manager_client.failover");
+    current_index_ = (index + 1) % managers_.size();
+  }
+  if (was_sent_before && (code == ErrorCode::kConflict || code == ErrorCode::kFenced ||
+                          code == ErrorCode::kFailedPrecondition)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the request may have taken effect on another manager: {}", error);
+  }
+  return error;
+}
+
+Future<std::uint64_t> ManagerClient::register_shard(ShardOptions shard, proto::NodeRole role,
+                                                    std::uint64_t format_id,
+                                                    std::uint64_t high_water_mark) {
+  proto::RegisterShardRequest request = make_registration(shard, role, format_id, high_water_mark);
+  Duration timeout = kRegistrationTimeout;
+  Duration backoff = kInitialBackoff;
+  std::uint64_t failure_count = 0;
+  while (true) {
+    const Result<proto::RegisterShardResponse> response =
+        co_await call<proto::RegisterShardResponse>(request, timeout);
+    if (response.is_ok()) {
+      if (!response->has_replaced_incarnation()) {
+        co_return response->device_generation();
+      }
+      request.set_replaced_incarnation(response->replaced_incarnation());
+      continue;
+    }
+    if (response.get_status().get_code() == ErrorCode::kTimeout) {
+      timeout = std::min(timeout + kRegistrationTimeout, kMaxRegistrationTimeout);
+    }
+    ++failure_count;
+    if (failure_count >= kFirstLoggedFailureCount && std::has_single_bit(failure_count)) {
+      spdlog::warn("node={} shard={} is not registered after attempt_count={}: {}", shard.node_name,
+                   shard.shard_index, failure_count, response.get_status());
+    }
+    const auto jitter_ns = loop_.generate_random() % static_cast<std::uint64_t>(backoff.count());
+    co_await loop_.sleep_for((backoff + Duration(jitter_ns)) / 2);
+    backoff = std::min(backoff * 2, kMaxBackoff);
+  }
+}
+
+}  // namespace twinblk
