@@ -1,0 +1,1 @@
+add_component(simulation LIBRARIES twinblk_io absl::any_invocable)

@@ -1,0 +1,154 @@
+#include "simulation/simulated_metadata_store.h"
+
+#include <algorithm>
+#include <set>
+
+namespace twinblk {
+namespace {
+
+constexpr std::size_t kMaxOperationCount = 100;
+
+Status validate_transaction(const Transaction& transaction) {
+  if (std::max(transaction.comparisons.size(), transaction.mutations.size()) > kMaxOperationCount) {
+    return make_error(
+        ErrorCode::kInvalidArgument, "comparison_count={} or mutation_count={} exceeds limit={}",
+        transaction.comparisons.size(), transaction.mutations.size(), kMaxOperationCount);
+  }
+  std::set<std::string_view> keys;
+  for (const Transaction::Mutation& mutation : transaction.mutations) {
+    if (!keys.insert(mutation.key).second) {
+      return make_error(ErrorCode::kInvalidArgument, "key={} has two mutations", mutation.key);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+KeyValue SimulatedMetadataServer::read_key(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? KeyValue{.key = key} : entry->second;
+}
+
+KeyValueList SimulatedMetadataServer::read_prefix(const std::string& prefix) const {
+  KeyValueList list{.revision = revision_};
+  for (auto entry = entries_.lower_bound(prefix);
+       entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+    list.entries.push_back(entry->second);
+  }
+  return list;
+}
+
+Result<Revision> SimulatedMetadataServer::commit(const Transaction& transaction) {
+  RETURN_IF_ERROR(validate_transaction(transaction));
+  for (const auto& [key, expected_revision] : transaction.comparisons) {
+    const auto entry = entries_.find(key);
+    const Revision revision = entry == entries_.end() ? 0 : entry->second.revision;
+    if (revision != expected_revision) {
+      return make_error(ErrorCode::kConflict, "key={} has revision={}, not expected_revision={}",
+                        key, revision, expected_revision);
+    }
+  }
+  // As in etcd, a transaction that changes nothing does not create a revision.
+  const Revision new_revision = revision_ + 1;
+  for (const auto& [key, value] : transaction.mutations) {
+    if (value) {
+      entries_[key] = {key, value, new_revision};
+    } else if (entries_.erase(key) == 0) {
+      continue;
+    }
+    history_.push_back({key, value, new_revision});
+    revision_ = new_revision;
+  }
+  committed_.notify_all();
+  return revision_;
+}
+
+void SimulatedMetadataServer::compact_history() {
+  history_.clear();
+  compacted_revision_ = revision_;
+}
+
+Result<KeyValueList> SimulatedMetadataServer::list_changes(const std::string& prefix,
+                                                           Revision revision) const {
+  if (revision < compacted_revision_) {
+    return make_error(ErrorCode::kNotFound, "revision={} is below compacted_revision={}", revision,
+                      compacted_revision_);
+  }
+  KeyValueList list{.revision = std::max(revision, revision_)};
+  std::copy_if(std::ranges::upper_bound(history_, revision, {}, &KeyValue::revision),
+               history_.end(), std::back_inserter(list.entries),
+               [&prefix](const KeyValue& change) { return change.key.starts_with(prefix); });
+  return list;
+}
+
+template <typename T, typename Operation>
+Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, bool is_late) {
+  const SimulatedMetadataOptions& options = server_.options_;
+  RandomSource& random = server_.simulator_.get_random();
+  Promise<Result<T>> promise;
+  Future<Result<T>> reply = promise.get_future();
+  const Duration request_delay =
+      is_late ? options.request_timeout +
+                    random.generate_duration(Duration{0}, options.max_commit_delay)
+              : random.generate_duration(options.min_latency, options.max_latency);
+  const Duration reply_delay = random.generate_duration(options.min_latency, options.max_latency);
+  const bool is_reply_lost = is_late || random.generate_bool(options.lost_reply_probability);
+  auto handle_request = [&server = server_, token = std::weak_ptr(server_.lifetime_token_),
+                         &process = loop_.get_process(), operation = std::move(operation),
+                         promise = std::move(promise), reply_delay, is_reply_lost]() mutable {
+    if (token.expired() || !server.is_available_) {
+      return;
+    }
+    Result<T> result = operation(server);
+    if (!is_reply_lost) {
+      server.simulator_.schedule_event(
+          process, reply_delay,
+          [promise = std::move(promise), result = std::move(result)]() mutable {
+            promise.set_value(std::move(result));
+          });
+    }
+  };
+  if (is_available_) {
+    server_.simulator_.schedule_event(request_delay, std::move(handle_request));
+  }
+  return limit_duration(loop_, options.request_timeout, std::move(reply));
+}
+
+Future<Result<KeyValue>> SimulatedMetadataStore::read_key(std::string key) {
+  return call_server<KeyValue>(
+      [key = std::move(key)](SimulatedMetadataServer& server) { return server.read_key(key); });
+}
+
+Future<Result<KeyValueList>> SimulatedMetadataStore::read_prefix(std::string prefix) {
+  return call_server<KeyValueList>([prefix = std::move(prefix)](SimulatedMetadataServer& server) {
+    return server.read_prefix(prefix);
+  });
+}
+
+Future<Result<Revision>> SimulatedMetadataStore::commit(Transaction transaction) {
+  return call_server<Revision>(
+      [transaction = std::move(transaction)](SimulatedMetadataServer& server) {
+        return server.commit(transaction);
+      },
+      server_.simulator_.get_random().generate_bool(server_.options_.late_commit_probability));
+}
+
+Future<Result<KeyValueList>> SimulatedMetadataStore::wait_for_changes(std::string prefix,
+                                                                      Revision revision) {
+  Future<> timer = loop_.sleep_for(server_.options_.watch_timeout);
+  Result<KeyValueList> changes = server_.list_changes(prefix, revision);
+  while (changes.is_ok() && changes->entries.empty() && !timer.is_ready()) {
+    Future<> committed = server_.committed_.wait();
+    co_await wait_for_any(committed, timer);
+    changes = server_.list_changes(prefix, changes->revision);
+  }
+  // This also holds the result while the process is paused.
+  co_await loop_.sleep_for(server_.simulator_.get_random().generate_duration(
+      Duration{0}, server_.options_.max_watch_lag));
+  Future<Result<KeyValueList>> reply = call_server<KeyValueList>(
+      [changes = std::move(changes)](SimulatedMetadataServer& /*server*/) { return changes; });
+  co_return co_await reply;
+}
+
+}  // namespace twinblk

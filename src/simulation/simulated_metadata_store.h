@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/synchronization.h"
+#include "metadata/metadata_store.h"
+#include "simulation/simulator.h"
+
+namespace twinblk {
+
+// May be changed at any time.
+struct SimulatedMetadataOptions {
+  Duration min_latency = std::chrono::microseconds(200);  // Of a request, and again of its reply.
+  Duration max_latency = std::chrono::milliseconds(1);
+  // A call whose request or reply is lost returns kTimeout after this time.
+  Duration request_timeout = std::chrono::seconds(1);
+  // wait_for_changes() returns an empty list after this time.
+  Duration watch_timeout = std::chrono::seconds(5);
+  Duration max_watch_lag = std::chrono::milliseconds(1);
+  double lost_reply_probability = 0;
+  // The probability that a commit returns kTimeout and is evaluated up to max_commit_delay later.
+  double late_commit_probability = 0;
+  Duration max_commit_delay = std::chrono::seconds(2);
+};
+
+// The linearizable contents that all SimulatedMetadataStore clients share. Its methods are
+// immediate and ignore outages, so tests can use them to prepare and inspect state.
+class SimulatedMetadataServer {
+ public:
+  explicit SimulatedMetadataServer(Simulator& simulator, SimulatedMetadataOptions options = {})
+      : simulator_(simulator), options_(options) {}
+  SimulatedMetadataServer(const SimulatedMetadataServer&) = delete;
+  SimulatedMetadataServer& operator=(const SimulatedMetadataServer&) = delete;
+
+  KeyValue read_key(const std::string& key) const;
+  KeyValueList read_prefix(const std::string& prefix) const;
+  Result<Revision> commit(const Transaction& transaction);
+  Revision get_revision() const { return revision_; }
+
+  SimulatedMetadataOptions& get_options() { return options_; }
+  // An outage for all clients: their calls return kTimeout.
+  void set_available(bool is_available) { is_available_ = is_available; }
+  // Discards all history, so that wait_for_changes() from an older revision returns kNotFound.
+  void compact_history();
+
+ private:
+  friend class SimulatedMetadataStore;
+
+  Result<KeyValueList> list_changes(const std::string& prefix, Revision revision) const;
+
+  Simulator& simulator_;
+  SimulatedMetadataOptions options_;
+  bool is_available_ = true;
+  Revision revision_ = 1;
+  Revision compacted_revision_ = 0;
+  std::map<std::string, KeyValue> entries_;
+  std::deque<KeyValue> history_;
+  Condition committed_;
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+};
+
+// One process's client. A commit that was sent takes effect even if its Future or the client is
+// destroyed.
+class SimulatedMetadataStore final : public MetadataStore {
+ public:
+  SimulatedMetadataStore(SimulatedMetadataServer& server, SimulatedEventLoop& loop)
+      : server_(server), loop_(loop) {}
+
+  Future<Result<KeyValue>> read_key(std::string key) override;
+  Future<Result<KeyValueList>> read_prefix(std::string prefix) override;
+  Future<Result<Revision>> commit(Transaction transaction) override;
+  Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) override;
+
+  // An outage for this client only: its calls return kTimeout.
+  void set_available(bool is_available) { is_available_ = is_available; }
+
+ private:
+  template <typename T, typename Operation>
+  Future<Result<T>> call_server(Operation operation, bool is_late = false);
+
+  SimulatedMetadataServer& server_;
+  SimulatedEventLoop& loop_;
+  bool is_available_ = true;
+};
+
+}  // namespace twinblk
