@@ -1,0 +1,231 @@
+#include "frontend/nbd/request_handler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+#include <utility>
+#include <vector>
+
+namespace twinblk::nbd {
+namespace {
+
+// A request keeps its permits while the connection has more unsent bytes than this.
+constexpr std::size_t kMaxUnaccountedReplyBytes = 256 * kKiB;
+constexpr std::size_t kMaxExtentCount = 65536;
+// QEMU asks for the first extent of up to 2 GiB, once per extent. Searching the whole range each
+// time would be quadratic, so the search starts small and grows until it contains the extent's end.
+constexpr std::uint64_t kFirstExtentSearchBytes = 4 * kMiB;
+constexpr std::uint64_t kExtentSearchGrowthFactor = 32;
+
+// Returns the flags other than FUA that a command accepts, or nothing for an unknown command.
+std::optional<std::uint16_t> get_allowed_flags(std::uint16_t type, const SessionOptions& options) {
+  switch (type) {
+    case kCommandRead:
+      return options.has_structured_replies ? kFlagDontFragment : 0;
+    case kCommandWrite:
+    case kCommandFlush:
+    case kCommandTrim:
+      return 0;
+    case kCommandWriteZeroes:
+      return kFlagNoHole | kFlagFastZero;
+    case kCommandBlockStatus:
+      return kFlagRequestOne;
+    default:
+      return std::nullopt;
+  }
+}
+
+std::uint32_t get_error_number(const Status& error) {
+  switch (error.get_code()) {
+    case ErrorCode::kInvalidArgument:
+      return kErrorInvalid;
+    case ErrorCode::kNoSpace:
+      return kErrorNoSpace;
+    default:
+      return kErrorIo;
+  }
+}
+
+ChunkHeader make_final_chunk(const RequestHeader& request, std::uint16_t type,
+                             std::size_t payload_bytes) {
+  return {.flags = kChunkFlagDone,
+          .type = type,
+          .cookie = request.cookie,
+          .length = static_cast<std::uint32_t>(payload_bytes)};
+}
+
+// Returns alternating data and hole extents that cover `range`. Data is rounded outwards to
+// kMinBlockBytes, as the protocol requires.
+std::vector<ExtentDescriptor> build_extents(ByteRange range,
+                                            const std::vector<ByteRange>& allocated_ranges) {
+  constexpr std::uint32_t kHoleFlags = kStateHole | kStateZero;
+  std::vector<ExtentDescriptor> extents;
+  std::uint64_t offset = range.offset;
+  const auto append_until = [&](std::uint64_t end, std::uint32_t flags) {
+    end = std::clamp(end, offset, range.offset + range.size_bytes);
+    const auto length = static_cast<std::uint32_t>(end - std::exchange(offset, end));
+    if (!extents.empty() && extents.back().flags == flags) {
+      extents.back().length += length;
+    } else if (length > 0) {
+      extents.push_back({.length = length, .flags = flags});
+    }
+  };
+  for (const ByteRange& allocated : allocated_ranges) {
+    append_until(allocated.offset / kMinBlockBytes * kMinBlockBytes, kHoleFlags);
+    append_until(divide_rounding_up(allocated.offset + allocated.size_bytes, kMinBlockBytes) *
+                     kMinBlockBytes,
+                 0);
+  }
+  append_until(range.offset + range.size_bytes, kHoleFlags);
+  return extents;
+}
+
+}  // namespace
+
+Status RequestHandler::validate_request(const RequestHeader& header) const {
+  const std::uint16_t type = header.type;
+  const std::uint64_t offset = header.offset;
+  const std::uint32_t length = header.length;
+  const std::optional<std::uint16_t> allowed_flags = get_allowed_flags(type, options_);
+  if (!allowed_flags) {
+    return make_error(ErrorCode::kInvalidArgument, "command={} is not supported", type);
+  }
+  if ((header.flags & ~(*allowed_flags | kFlagFua)) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "flags={:#x} are not valid for command={}",
+                      header.flags.value(), type);
+  }
+  if (type == kCommandFlush) {
+    return {};
+  }
+  if ((type == kCommandRead || type == kCommandWrite) && length > kMaxRequestBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "length={} exceeds the maximum payload of {}",
+                      length, kMaxRequestBytes);
+  }
+  const std::uint64_t size_bytes = volume_.get_size_bytes();
+  if (offset > size_bytes || length > size_bytes - offset) {
+    const bool is_write = type == kCommandWrite || type == kCommandWriteZeroes;
+    return make_error(is_write ? ErrorCode::kNoSpace : ErrorCode::kInvalidArgument,
+                      "offset={} and length={} exceed the volume's size_bytes={}", offset, length,
+                      size_bytes);
+  }
+  if (type == kCommandBlockStatus && !options_.has_allocation_context) {
+    return make_error(ErrorCode::kInvalidArgument, "block status requires the context {}",
+                      kAllocationContext);
+  }
+  if (type == kCommandBlockStatus && length == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "block status requires a length above 0");
+  }
+  return {};
+}
+
+std::uint64_t RequestHandler::get_buffer_bytes(const RequestHeader& header) {
+  switch (header.type) {
+    case kCommandRead:
+    case kCommandWrite:
+      return header.length;
+    case kCommandBlockStatus:
+      return kMaxExtentCount * sizeof(ExtentDescriptor);
+    default:
+      return 0;
+  }
+}
+
+Future<> RequestHandler::execute_request(Request request) {
+  const RequestHeader& header = request.header;
+  const ByteRange range{.offset = header.offset, .size_bytes = header.length};
+  Status status = std::move(request.validation);
+  if (!status.is_ok()) {
+    // Answered below.
+  } else if (header.type == kCommandRead) {
+    Result<BufferList> data = BufferList();
+    if (range.size_bytes > 0) {
+      data = co_await volume_.read(range);
+    }
+    status = data.get_status();
+    if (data.is_ok()) {
+      send_read_reply(header, *std::move(data));
+    }
+  } else if (header.type == kCommandBlockStatus) {
+    status = co_await report_block_status(header);
+  } else {
+    // Every completed modification is durable, so a flush has nothing to wait for.
+    if (header.type != kCommandFlush && range.size_bytes > 0) {
+      Future<Status> modification = header.type == kCommandWrite
+                                        ? volume_.write(range.offset, std::move(request.data))
+                                        : volume_.write_zeroes(range);
+      status = co_await modification;
+    }
+    if (status.is_ok()) {
+      stream_.send(encode_message(SimpleReply{.cookie = header.cookie}));
+    }
+  }
+  if (!status.is_ok()) {
+    send_error(header, status);
+  }
+  if (stream_.get_unsent_bytes() > kMaxUnaccountedReplyBytes) {
+    co_await stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
+  }
+}
+
+Future<Status> RequestHandler::report_block_status(RequestHeader header) {
+  const std::uint64_t length = header.length;
+  const bool needs_one_extent = (header.flags & kFlagRequestOne) != 0;
+  std::uint64_t search_bytes = needs_one_extent ? kFirstExtentSearchBytes : length;
+  std::vector<ExtentDescriptor> extents;
+  while (true) {
+    const ByteRange range{.offset = header.offset, .size_bytes = std::min(search_bytes, length)};
+    const Result<std::vector<ByteRange>> allocated = co_await volume_.find_allocated_ranges(range);
+    CO_RETURN_IF_ERROR(allocated);
+    extents = build_extents(range, *allocated);
+    if (extents.size() > 1 || range.size_bytes == length) {
+      break;
+    }
+    search_bytes *= kExtentSearchGrowthFactor;
+  }
+  extents.resize(std::min(extents.size(), needs_one_extent ? 1 : kMaxExtentCount));
+  const Uint32 context_id = kAllocationContextId;
+  const std::size_t payload_bytes = sizeof(context_id) + get_wire_bytes(extents).size();
+  stream_.send(encode_message(make_final_chunk(header, kChunkBlockStatus, payload_bytes),
+                              context_id, extents));
+  co_return Status{};
+}
+
+void RequestHandler::send_read_reply(const RequestHeader& header, BufferList data) {
+  CHECK(get_total_size(data) == header.length, "a read of length={} returned size_bytes={}",
+        header.length.value(), get_total_size(data));
+  if (!options_.has_structured_replies) {
+    stream_.send(encode_message(SimpleReply{.cookie = header.cookie}));
+  } else if (header.length == 0) {
+    stream_.send(encode_message(make_final_chunk(header, kChunkNone, 0)));
+  } else {
+    stream_.send(encode_message(
+        make_final_chunk(header, kChunkOffsetData, sizeof(header.offset) + header.length),
+        header.offset));
+  }
+  for (Buffer& buffer : data) {
+    stream_.send(std::move(buffer));
+  }
+}
+
+void RequestHandler::send_error(const RequestHeader& header, const Status& error) {
+  // Logging at powers of two prevents a client from filling the log.
+  if (std::has_single_bit(++error_count_)) {
+    spdlog::warn("NBD request failed: export={} command={} offset={} length={} error_count={}: {}",
+                 export_name_, header.type.value(), header.offset.value(), header.length.value(),
+                 error_count_, error);
+  }
+  const std::uint32_t error_number = get_error_number(error);
+  if (!options_.has_structured_replies) {
+    stream_.send(encode_message(SimpleReply{.error = error_number, .cookie = header.cookie}));
+    return;
+  }
+  const std::string_view message = error.get_message().substr(0, kMaxStringBytes);
+  const ErrorPayload payload{.error = error_number,
+                             .message_length = static_cast<std::uint16_t>(message.size())};
+  stream_.send(encode_message(
+      make_final_chunk(header, kChunkError, sizeof(payload) + message.size()), payload, message));
+}
+
+}  // namespace twinblk::nbd
