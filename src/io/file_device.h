@@ -20,6 +20,8 @@ struct DeviceFileOptions {
   // zero to require that it exists. An existing file or block device keeps its own size.
   std::uint64_t size_bytes = 0;
   FileAllocation allocation = FileAllocation::kWritten;
+  // The kernel keeps the lock of a killed process until its last write has completed.
+  Duration lock_timeout = std::chrono::seconds(2);
 };
 
 // A regular file or block device, opened exclusively. Copies share the descriptor, which stays open
@@ -36,7 +38,7 @@ class DeviceFile {
   bool is_memory_backed() const;
 
   // Returns a Device for a block-aligned range, for use on the thread of `loop`. A failed write or
-  // sync on one range fails all ranges.
+  // sync on one range fails all ranges. Its destructor waits for the operations in the kernel.
   std::unique_ptr<Device> create_device(UringEventLoop& loop, std::uint64_t offset,
                                         std::uint64_t size_bytes) const;
 

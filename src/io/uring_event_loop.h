@@ -12,12 +12,13 @@ class Reactor;
 
 struct UringEventLoopOptions {
   // The longest time that the loop polls for I/O after activity before it sleeps; zero disables
-  // polling. The loop polls only while doing so finds work (see journal/event-loop.md).
+  // polling. The loop polls only while events are frequent and its core is free (see
+  // journal/event-loop.md).
   Duration max_poll_duration = std::chrono::microseconds(200);
 };
 
 // The production EventLoop. Create, run and destroy it on one thread; only post() and stop() may be
-// called from others. Destruction waits for the device operations that are still in the kernel.
+// called from others.
 class UringEventLoop final : public EventLoop {
  public:
   static Result<std::unique_ptr<UringEventLoop>> create(const UringEventLoopOptions& options = {});
@@ -46,15 +47,17 @@ class UringEventLoop final : public EventLoop {
   }
 
   // For the devices and sockets of this component.
-  Reactor& get_reactor() { return *reactor_; }
+  const std::shared_ptr<Reactor>& get_reactor() const { return reactor_; }
 
  private:
   struct State;
 
-  UringEventLoop(std::unique_ptr<Reactor> reactor, std::unique_ptr<State> state);
+  UringEventLoop(std::shared_ptr<Reactor> reactor, std::unique_ptr<State> state);
+  template <typename Predicate>
+  void run_until(Predicate is_finished);
   void run_while_pending(const internal::FutureBase& future);
 
-  std::unique_ptr<Reactor> reactor_;
+  std::shared_ptr<Reactor> reactor_;
   std::unique_ptr<State> state_;
 };
 

@@ -1,0 +1,127 @@
+// Creates, opens and locks a DeviceFile. Its I/O is in file_device.cc.
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "io/atomic_file.h"
+#include "io/device_file_state.h"
+#include "io/reactor.h"
+
+namespace twinblk {
+namespace {
+
+// Returns true if the file is on tmpfs, which has no O_DIRECT before Linux 6.6. Otherwise enables
+// O_DIRECT. A block device's node is on devtmpfs, which reports itself as tmpfs.
+Result<bool> configure_direct_io(int descriptor, const std::string& path) {
+  struct stat file_status{};
+  struct statfs file_system{};
+  if (fstat(descriptor, &file_status) != 0 || fstatfs(descriptor, &file_system) != 0) {
+    return make_file_error("inspect", path);
+  }
+  if (!S_ISREG(file_status.st_mode) && !S_ISBLK(file_status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is neither a regular file nor a block device", path);
+  }
+  if (S_ISREG(file_status.st_mode) && file_system.f_type == TMPFS_MAGIC) {
+    return true;
+  }
+  if (fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
+    return make_system_error(ErrorCode::kUnsupported, "enable O_DIRECT on", path);
+  }
+  return false;
+}
+
+Status allocate_blocks(int descriptor, const DeviceFileOptions& options) {
+  const std::string& path = options.path.native();
+  const auto size_bytes = static_cast<off_t>(options.size_bytes);
+  if (options.allocation == FileAllocation::kSparse) {
+    return ftruncate(descriptor, size_bytes) == 0 ? Status() : make_file_error("resize", path);
+  }
+  RETURN_IF_ERROR(configure_direct_io(descriptor, path));
+  if (const int error_number = posix_fallocate(descriptor, 0, size_bytes); error_number != 0) {
+    return make_file_error(fmt::format("allocate size_bytes={} for", size_bytes), path,
+                           error_number);
+  }
+  const Buffer zeroes = Buffer::allocate_zeroed(std::min(options.size_bytes, 8 * kMiB));
+  for (off_t offset = 0; offset < size_bytes;) {
+    const ssize_t written_bytes =
+        pwrite(descriptor, zeroes.get_bytes().data(),
+               std::min(zeroes.get_size(), static_cast<std::size_t>(size_bytes - offset)), offset);
+    if (written_bytes < 0 && errno != EINTR) {
+      return make_file_error("write", path);
+    }
+    offset += std::max<ssize_t>(written_bytes, 0);
+  }
+  return {};
+}
+
+Status create_if_missing(const DeviceFileOptions& options) {
+  if (options.size_bytes == 0 || access(options.path.c_str(), F_OK) == 0) {
+    return {};
+  }
+  if (options.size_bytes % kBlockSize != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "size_bytes={} of {} is not a multiple of {}",
+                      options.size_bytes, options.path.native(), kBlockSize);
+  }
+  return create_file_atomically(options.path, 0600, ExistingFile::kKeep, [&](int descriptor) {
+    return allocate_blocks(descriptor, options);
+  });
+}
+
+Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
+  const TimePoint deadline = read_boot_clock() + options.lock_timeout;
+  // O_EXCL refuses a mounted block device.
+  std::error_code ignored_error;
+  const int flags = std::filesystem::is_block_file(options.path, ignored_error) ? O_EXCL : 0;
+  while (true) {
+    FileDescriptor file(open(options.path.c_str(), O_RDWR | O_CLOEXEC | flags));
+    if (file.is_valid() && flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
+      return file;
+    }
+    if (errno != EWOULDBLOCK && errno != EBUSY) {
+      return make_file_error("open", options.path.native());
+    }
+    if (read_boot_clock() >= deadline) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} is in use: another process has locked or mounted it",
+                        options.path.native());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+}  // namespace
+
+Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
+  RETURN_IF_ERROR(create_if_missing(options));
+  Result<FileDescriptor> file = open_exclusively(options);
+  RETURN_IF_ERROR(file);
+  auto state = std::make_shared<State>();
+  state->path = options.path.string();
+  const Result<bool> is_memory_backed = configure_direct_io(file->get(), state->path);
+  RETURN_IF_ERROR(is_memory_backed);
+  const off_t size_bytes = lseek(file->get(), 0, SEEK_END);
+  if (size_bytes < 0) {
+    return make_file_error("determine the size of", state->path);
+  }
+  // Recovery treats what it reads as durable, which a killed process's last writes may not be.
+  if (fdatasync(file->get()) != 0) {
+    return make_file_error("sync", state->path);
+  }
+  state->descriptor = *std::move(file);
+  state->size_bytes = static_cast<std::uint64_t>(size_bytes) / kBlockSize * kBlockSize;
+  state->is_memory_backed = *is_memory_backed;
+  return DeviceFile(std::move(state));
+}
+
+std::uint64_t DeviceFile::get_size_bytes() const { return state_->size_bytes; }
+
+bool DeviceFile::is_memory_backed() const { return state_->is_memory_backed; }
+
+}  // namespace twinblk

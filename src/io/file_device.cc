@@ -1,0 +1,253 @@
+#include "io/file_device.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "io/device_file_state.h"
+#include "io/reactor.h"
+
+namespace twinblk {
+namespace {
+
+// After this much inline I/O, an operation completes through the event loop, so that a caller's
+// loop over ready futures does not monopolize the thread.
+constexpr std::uint64_t kInlineBytesPerYield = 256 * kKiB;
+
+enum class OperationKind : std::uint8_t { kRead, kWrite, kSync };
+
+// The part of an operation that remains to be done.
+class Transfer {
+ public:
+  Transfer(OperationKind kind, std::uint64_t offset, BufferList buffers, int flags)
+      : kind_(kind), offset_(offset), buffers_(std::move(buffers)), flags_(flags) {
+    for (Buffer& buffer : buffers_) {
+      if (!buffer.is_empty()) {
+        vectors_.push_back({buffer.get_mutable_bytes().data(), buffer.get_size()});
+      }
+    }
+  }
+
+  OperationKind get_kind() const { return kind_; }
+  const BufferList& get_buffers() const { return buffers_; }
+  int get_errno() const { return error_number_; }
+
+  void prepare_submission(io_uring_sqe* entry, int descriptor) const {
+    if (kind_ == OperationKind::kSync) {
+      io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+      return;
+    }
+    const auto prepare =
+        kind_ == OperationKind::kRead ? io_uring_prep_readv2 : io_uring_prep_writev2;
+    prepare(entry, descriptor, vectors_.data() + first_vector_, get_vector_count(), offset_,
+            flags_);
+  }
+
+  // Returns what io_uring would: a byte count or a negated errno.
+  ssize_t call_inline(int descriptor) const {
+    const auto call = kind_ == OperationKind::kRead ? preadv2 : pwritev2;
+    const ssize_t result =
+        kind_ == OperationKind::kSync
+            ? fdatasync(descriptor)
+            : call(descriptor, vectors_.data() + first_vector_,
+                   static_cast<int>(get_vector_count()), static_cast<off_t>(offset_), flags_);
+    return result < 0 ? -errno : result;
+  }
+
+  // Accounts for the result of one system call. Returns true if the operation has ended.
+  bool advance(ssize_t result) {
+    if (result < 0 || (result == 0 && first_vector_ < vectors_.size())) {
+      error_number_ = result < 0 ? static_cast<int>(-result) : ENODATA;
+      return true;
+    }
+    auto remaining_bytes = static_cast<std::size_t>(result);
+    offset_ += remaining_bytes;
+    while (remaining_bytes > 0) {
+      iovec& vector = vectors_[first_vector_];
+      const std::size_t part_bytes = std::min(remaining_bytes, vector.iov_len);
+      vector = {static_cast<std::byte*>(vector.iov_base) + part_bytes, vector.iov_len - part_bytes};
+      remaining_bytes -= part_bytes;
+      first_vector_ += vector.iov_len == 0 ? 1 : 0;
+    }
+    return first_vector_ == vectors_.size();
+  }
+
+ private:
+  unsigned get_vector_count() const {
+    return static_cast<unsigned>(std::min<std::size_t>(vectors_.size() - first_vector_, IOV_MAX));
+  }
+
+  OperationKind kind_;
+  std::uint64_t offset_;
+  BufferList buffers_;
+  int flags_;
+  absl::InlinedVector<iovec, 4> vectors_;
+  std::size_t first_vector_ = 0;
+  int error_number_ = 0;
+};
+
+BufferList align_buffers(BufferList buffers) {
+  if (std::ranges::all_of(buffers, &Buffer::is_block_aligned)) {
+    return buffers;
+  }
+  return {buffers.size() == 1 ? Buffer::copy_from(buffers.front().get_bytes())
+                              : concatenate_buffers(buffers)};
+}
+
+template <typename T>
+Future<T> return_after(Future<> event, T value) {
+  co_await event;
+  co_return value;
+}
+
+// Uses io_uring, except on tmpfs, where io_uring would hand every operation to a kernel worker
+// that costs more than the copy (see journal/device-submission.md).
+class FileDevice final : public Device {
+ public:
+  FileDevice(UringEventLoop& loop, std::shared_ptr<DeviceFile::State> file, std::uint64_t offset,
+             std::uint64_t size_bytes)
+      : loop_(loop),
+        reactor_(loop.get_reactor()),
+        file_(std::move(file)),
+        base_offset_(offset),
+        size_bytes_(size_bytes) {}
+
+  ~FileDevice() override {
+    while (submitted_count_ > 0) {
+      reactor_->wait_for_completion();
+    }
+  }
+
+  std::uint64_t get_size_bytes() const override { return size_bytes_; }
+
+  Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override {
+    if (Status status = validate_range(offset, size_bytes); !status.is_ok()) {
+      return Future<Result<Buffer>>::make_ready(std::move(status));
+    }
+    return start<Result<Buffer>>(
+        Transfer(OperationKind::kRead, base_offset_ + offset, {Buffer::allocate(size_bytes)}, 0));
+  }
+
+  Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override {
+    if (Status status = validate_range(offset, get_total_size(data)); !status.is_ok()) {
+      return Future<Status>::make_ready(std::move(status));
+    }
+    if (!file_->is_memory_backed) {
+      data = align_buffers(std::move(data));
+    }
+    return start<Status>(Transfer(OperationKind::kWrite, base_offset_ + offset, std::move(data),
+                                  durability == Durability::kSynced ? RWF_DSYNC : 0));
+  }
+
+  Future<Status> sync() override { return start<Status>(Transfer(OperationKind::kSync, 0, {}, 0)); }
+
+ private:
+  // Owns the buffers while the kernel uses them, and deletes itself on completion.
+  template <typename T>
+  struct Submission final : Reactor::CompletionHandler {
+    Submission(FileDevice& owner, Transfer operation)
+        : device(owner), transfer(std::move(operation)) {}
+
+    void submit() {
+      transfer.prepare_submission(device.reactor_->allocate_submission(*this),
+                                  device.file_->descriptor.get());
+    }
+
+    void handle_completion(int result) override {
+      if (!transfer.advance(result)) {
+        submit();
+        return;
+      }
+      promise.set_value(device.finish<T>(transfer));
+      --device.submitted_count_;
+      delete this;
+    }
+
+    FileDevice& device;
+    Transfer transfer;
+    Promise<T> promise;
+  };
+
+  Status validate_range(std::uint64_t offset, std::uint64_t size_bytes) const {
+    if ((offset | size_bytes) % kBlockSize != 0 || offset > size_bytes_ ||
+        size_bytes > size_bytes_ - offset) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "offset={} size_bytes={} are not whole blocks within device_size_bytes={}",
+                        offset, size_bytes, size_bytes_);
+    }
+    return {};
+  }
+
+  template <typename T>
+  Future<T> start(Transfer transfer) {
+    if (transfer.get_kind() != OperationKind::kRead && file_->failure_errno != 0) {
+      return Future<T>::make_ready(finish<T>(transfer));
+    }
+    if (file_->is_memory_backed) {
+      return run_inline<T>(transfer);
+    }
+    auto* submission = new Submission<T>(*this, std::move(transfer));
+    ++submitted_count_;
+    submission->submit();
+    return submission->promise.get_future();
+  }
+
+  template <typename T>
+  Future<T> run_inline(Transfer& transfer) {
+    while (!transfer.advance(transfer.call_inline(file_->descriptor.get()))) {
+    }
+    inline_bytes_ += std::max(get_total_size(transfer.get_buffers()), kBlockSize);
+    if (inline_bytes_ < kInlineBytesPerYield) {
+      return Future<T>::make_ready(finish<T>(transfer));
+    }
+    inline_bytes_ = 0;
+    return return_after(loop_.yield(), finish<T>(transfer));
+  }
+
+  template <typename T>
+  T finish(const Transfer& transfer) {
+    if constexpr (std::is_same_v<T, Status>) {
+      int no_failure = 0;
+      if (transfer.get_errno() != 0 &&
+          file_->failure_errno.compare_exchange_strong(no_failure, transfer.get_errno())) {
+        spdlog::error("{}; the device accepts no further writes", get_write_status());
+      }
+      // An operation that overlapped the failed one fails too, because the kernel reports a failed
+      // sync only once.
+      return get_write_status();
+    } else if (transfer.get_errno() != 0) {
+      return make_system_error(ErrorCode::kIoError, "read", file_->path, transfer.get_errno());
+    } else {
+      return transfer.get_buffers().front();
+    }
+  }
+
+  Status get_write_status() const {
+    const int error_number = file_->failure_errno;
+    return error_number == 0
+               ? Status()
+               : make_system_error(ErrorCode::kIoError, "write or sync", file_->path, error_number);
+  }
+
+  UringEventLoop& loop_;
+  std::shared_ptr<Reactor> reactor_;
+  std::shared_ptr<DeviceFile::State> file_;
+  std::uint64_t base_offset_;
+  std::uint64_t size_bytes_;
+  std::uint64_t submitted_count_ = 0;
+  std::uint64_t inline_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Device> DeviceFile::create_device(UringEventLoop& loop, std::uint64_t offset,
+                                                  std::uint64_t size_bytes) const {
+  CHECK((offset | size_bytes) % kBlockSize == 0 && offset <= get_size_bytes() &&
+            size_bytes <= get_size_bytes() - offset,
+        "offset={} size_bytes={} file_size_bytes={}", offset, size_bytes, get_size_bytes());
+  return std::make_unique<FileDevice>(loop, state_, offset, size_bytes);
+}
+
+}  // namespace twinblk

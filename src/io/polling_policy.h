@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace twinblk {
+
+// Decides whether an idle event loop polls or sleeps; journal/event-loop.md has the measurements.
+class PollingPolicy {
+ public:
+  explicit PollingPolicy(Duration max_poll_duration)
+      : max_poll_duration_(max_poll_duration), mean_idle_duration_(get_idle_duration_limit()) {}
+
+  // Records the length of an idle period that an event ended.
+  void record_idle_period(Duration idle_duration) {
+    const Duration sample = std::min(idle_duration, get_idle_duration_limit());
+    mean_idle_duration_ += (sample - mean_idle_duration_) / 8;
+  }
+
+  // Records that sched_yield() took from `start` to `end`. A long time means that another thread
+  // needs this core. A sleeping loop preempts that thread on an event, and a polling one does not.
+  void record_yield(TimePoint start, TimePoint end) {
+    if (end - start > kContendedYieldDuration) {
+      suspended_until_ = end + std::min<Duration>(100 * (end - start), std::chrono::seconds(1));
+    }
+  }
+
+  bool should_poll(TimePoint idle_since, TimePoint now) const {
+    return now - idle_since < max_poll_duration_ && now >= suspended_until_ &&
+           mean_idle_duration_ < 4 * max_poll_duration_;
+  }
+
+ private:
+  static constexpr Duration kContendedYieldDuration = std::chrono::microseconds(250);
+
+  Duration get_idle_duration_limit() const { return 32 * max_poll_duration_; }
+
+  Duration max_poll_duration_;
+  Duration mean_idle_duration_;
+  TimePoint suspended_until_;
+};
+
+}  // namespace twinblk

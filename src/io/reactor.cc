@@ -1,0 +1,163 @@
+#include "io/reactor.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <span>
+
+namespace twinblk {
+namespace {
+
+// Small, because recent kernels charge rings to the user's RLIMIT_MEMLOCK, which all processes of a
+// local cluster share. The kernel retains completions that overflow.
+constexpr unsigned kSubmissionEntryCount = 256;
+constexpr unsigned kCompletionEntryCount = 1024;
+
+constexpr Duration kMinBacklogDuration = std::chrono::microseconds(20);
+
+}  // namespace
+
+TimePoint read_boot_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+Result<std::shared_ptr<Reactor>> Reactor::create() {
+  auto reactor = std::make_shared<Reactor>();
+  reactor->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  if (!reactor->epoll_.is_valid()) {
+    return make_system_error(ErrorCode::kInternal, "create", "an epoll instance");
+  }
+  // With COOP_TASKRUN the kernel posts completions when this thread returns from any system call,
+  // and interrupts epoll_pwait2() to do so.
+  io_uring_params parameters{};
+  parameters.flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_COOP_TASKRUN;
+  parameters.cq_entries = kCompletionEntryCount;
+  const int result =
+      io_uring_queue_init_params(kSubmissionEntryCount, &reactor->ring_, &parameters);
+  if (result < 0) {
+    return make_system_error(
+        ErrorCode::kUnsupported, "create",
+        "an io_uring (it requires Linux 6.1, permission to use it and 40 KiB of RLIMIT_MEMLOCK)",
+        -result);
+  }
+  reactor->has_ring_ = true;
+  RETURN_IF_ERROR(reactor->control_events(EPOLL_CTL_ADD, reactor->ring_.ring_fd, EPOLLIN, nullptr));
+  return reactor;
+}
+
+Reactor::~Reactor() {
+  if (has_ring_) {
+    io_uring_queue_exit(&ring_);
+  }
+}
+
+Status Reactor::control_events(int operation, int descriptor, std::uint32_t events,
+                               EventHandler* handler) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = handler}};
+  if (epoll_ctl(epoll_.get(), operation, descriptor, &event) != 0) {
+    return make_system_error(ErrorCode::kUnavailable, "register", "a descriptor with epoll");
+  }
+  return {};
+}
+
+void Reactor::schedule_task(Task& task) {
+  if (!task.is_linked()) {
+    new_tasks_.push_back(task);
+  }
+}
+
+void Reactor::run_slice_of_first(internal::IntrusiveList<Task>& tasks) {
+  Task& task = tasks.front();
+  tasks.pop_front();
+  if (task.run_slice()) {
+    unfinished_tasks_.push_back(task);
+  }
+}
+
+bool Reactor::run_tasks() {
+  const bool has_backlog = !unfinished_tasks_.empty();
+  const bool has_work = has_backlog || !new_tasks_.empty();
+  while (!new_tasks_.empty()) {
+    run_slice_of_first(new_tasks_);
+  }
+  if (unfinished_tasks_.empty()) {
+    return has_work;
+  }
+  TimePoint now = read_boot_clock();
+  if (has_backlog) {
+    // Backlogs get as much time as the rest of the iteration took, so neither starves the other.
+    const TimePoint deadline = now + std::clamp(now - unfinished_tasks_paused_at_,
+                                                kMinBacklogDuration, 20 * kMinBacklogDuration);
+    while (!unfinished_tasks_.empty() && now < deadline) {
+      run_slice_of_first(unfinished_tasks_);
+      now = read_boot_clock();
+    }
+  }
+  unfinished_tasks_paused_at_ = now;
+  return true;
+}
+
+io_uring_sqe* Reactor::allocate_submission(CompletionHandler& handler) {
+  if (io_uring_sq_space_left(&ring_) == 0) {
+    submit_entries();
+  }
+  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+  io_uring_sqe_set_data(entry, &handler);
+  return entry;
+}
+
+void Reactor::submit_entries() {
+  while (io_uring_sq_ready(&ring_) > 0) {
+    const int result = io_uring_submit(&ring_);
+    CHECK(result >= 0 || result == -EINTR || result == -EAGAIN, "io_uring_submit returned {}",
+          result);
+  }
+}
+
+bool Reactor::reap_completions() {
+  bool has_completion = false;
+  io_uring_cqe* entry = nullptr;
+  while (io_uring_peek_cqe(&ring_, &entry) == 0) {
+    auto* handler = static_cast<CompletionHandler*>(io_uring_cqe_get_data(entry));
+    const int result = entry->res;
+    io_uring_cqe_seen(&ring_, entry);
+    handler->handle_completion(result);
+    has_completion = true;
+  }
+  return has_completion;
+}
+
+void Reactor::wait_for_completion() {
+  while (!reap_completions()) {
+    io_uring_submit_and_wait(&ring_, 1);
+  }
+}
+
+bool Reactor::poll(Duration timeout) {
+  submit_entries();
+  bool has_event = reap_completions();
+  if (has_event) {
+    timeout = Duration::zero();
+  }
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
+  const timespec timeout_spec{.tv_sec = seconds.count(), .tv_nsec = (timeout - seconds).count()};
+  std::array<epoll_event, 128> events;
+  const int event_count =
+      epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+  CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 failed with errno={}", errno);
+  has_event |= reap_completions();
+  for (const epoll_event& event :
+       std::span(events).first(static_cast<std::size_t>(std::max(event_count, 0)))) {
+    if (auto* handler = static_cast<EventHandler*>(event.data.ptr)) {
+      handler->handle_events(event.events);
+      has_event = true;
+    }
+  }
+  return has_event;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <liburing.h>
+
+#include <boost/intrusive/list.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "base/types.h"
+#include "io/file_descriptor.h"
+
+namespace twinblk {
+
+TimePoint read_boot_clock();
+
+// The kernel interfaces of one UringEventLoop: io_uring for devices and epoll for sockets (see
+// journal/event-loop.md). Private to this component. Its callbacks only complete promises, so they
+// never destroy another callback object. Devices and sockets share its ownership.
+class Reactor {
+ public:
+  static constexpr std::size_t kReceiveBufferSize = 128 * kKiB;
+
+  class EventHandler {
+   public:
+    virtual void handle_events(std::uint32_t epoll_events) = 0;
+
+   protected:
+    ~EventHandler() = default;
+  };
+
+  // Destruction cancels a scheduled task.
+  class Task : public internal::ListHook {
+   public:
+    // Does a bounded amount of work. Returns true if more remains.
+    virtual bool run_slice() = 0;
+
+   protected:
+    ~Task() = default;
+  };
+
+  class CompletionHandler {
+   public:
+    virtual void handle_completion(int result) = 0;
+
+   protected:
+    ~CompletionHandler() = default;
+  };
+
+  static Result<std::shared_ptr<Reactor>> create();
+  Reactor() = default;
+  Reactor(const Reactor&) = delete;
+  Reactor& operator=(const Reactor&) = delete;
+  ~Reactor();
+
+  // Calls epoll_ctl(). Events are edge-triggered.
+  Status control_events(int operation, int descriptor, std::uint32_t events, EventHandler* handler);
+
+  // Runs the task's first slice before the next poll, unless it is already scheduled.
+  void schedule_task(Task& task);
+  // Returns true if any task ran.
+  bool run_tasks();
+
+  // Returns an entry that is submitted before the next poll.
+  io_uring_sqe* allocate_submission(CompletionHandler& handler);
+  // Blocks until at least one submission has completed.
+  void wait_for_completion();
+
+  // Waits at most `timeout` and calls the handlers. Returns true if any was called.
+  bool poll(Duration timeout);
+
+  // Shared by all sockets. A socket that keeps a reference must replace it.
+  Buffer& get_receive_buffer() { return receive_buffer_; }
+
+ private:
+  void submit_entries();
+  bool reap_completions();
+  void run_slice_of_first(internal::IntrusiveList<Task>& tasks);
+
+  io_uring ring_{};
+  bool has_ring_ = false;
+  FileDescriptor epoll_;
+  Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferSize);
+  internal::IntrusiveList<Task> new_tasks_;
+  internal::IntrusiveList<Task> unfinished_tasks_;
+  TimePoint unfinished_tasks_paused_at_;
+};
+
+}  // namespace twinblk

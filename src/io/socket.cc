@@ -1,0 +1,92 @@
+#include "io/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint32_t kInputEvents = EPOLLIN | EPOLLRDHUP;
+
+struct SocketOption {
+  int level;
+  int name;
+  int value;
+};
+
+constexpr SocketOption kTcpOptions[] = {
+    {IPPROTO_TCP, TCP_NODELAY, 1},   {SOL_SOCKET, SO_REUSEADDR, 1},   {SOL_SOCKET, SO_KEEPALIVE, 1},
+    {IPPROTO_TCP, TCP_KEEPIDLE, 15}, {IPPROTO_TCP, TCP_KEEPINTVL, 5}, {IPPROTO_TCP, TCP_KEEPCNT, 3},
+};
+
+}  // namespace
+
+Result<FileDescriptor> open_stream_socket(int family) {
+  FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_valid()) {
+    return make_system_error(ErrorCode::kUnavailable, "create", "a socket");
+  }
+  if (family != AF_UNIX) {
+    for (const auto& [level, name, value] : kTcpOptions) {
+      if (setsockopt(descriptor.get(), level, name, &value, sizeof(value)) != 0) {
+        return make_system_error(ErrorCode::kUnavailable, "configure", "a TCP socket");
+      }
+    }
+  }
+  return descriptor;
+}
+
+Result<std::unique_ptr<Socket>> Socket::create(std::shared_ptr<Reactor> reactor,
+                                               FileDescriptor descriptor) {
+  std::unique_ptr<Socket> socket(new Socket(std::move(reactor), std::move(descriptor)));
+  RETURN_IF_ERROR(socket->reactor_->control_events(EPOLL_CTL_ADD, socket->get_descriptor(),
+                                                   kInputEvents, socket.get()));
+  return socket;
+}
+
+Future<Result<std::unique_ptr<Socket>>> Socket::connect(std::shared_ptr<Reactor> reactor,
+                                                        SocketAddress address,
+                                                        std::string description) {
+  Result<FileDescriptor> descriptor = open_stream_socket(address.storage.ss_family);
+  CO_RETURN_IF_ERROR(descriptor);
+  int error_number =
+      ::connect(descriptor->get(), address.get_pointer(), address.size_bytes) == 0 ? 0 : errno;
+  Result<std::unique_ptr<Socket>> socket = create(std::move(reactor), *std::move(descriptor));
+  CO_RETURN_IF_ERROR(socket);
+  if (error_number == EINPROGRESS) {
+    (*socket)->request_output_event();
+    co_await (*socket)->wait_for_event();
+    socklen_t size_bytes = sizeof(error_number);
+    getsockopt((*socket)->get_descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size_bytes);
+  }
+  if (error_number != 0) {
+    co_return make_system_error(ErrorCode::kUnavailable, "connect to", description, error_number);
+  }
+  co_return socket;
+}
+
+Socket::~Socket() {
+  // close() does not unregister a descriptor that has a duplicate, such as a child's before exec.
+  static_cast<void>(reactor_->control_events(EPOLL_CTL_DEL, descriptor_.get(), 0, nullptr));
+}
+
+void Socket::request_output_event() { modify_events(kInputEvents | EPOLLOUT); }
+
+void Socket::modify_events(std::uint32_t epoll_events) {
+  const Status status =
+      reactor_->control_events(EPOLL_CTL_MOD, descriptor_.get(), epoll_events, this);
+  CHECK(status.is_ok(), "{}", status);
+}
+
+void Socket::handle_events(std::uint32_t epoll_events) {
+  if ((epoll_events & EPOLLOUT) != 0) {
+    modify_events(kInputEvents);
+  }
+  event_promise_.set_value();
+  if (event_callback_) {
+    event_callback_(epoll_events);
+  }
+}
+
+}  // namespace twinblk

@@ -1,0 +1,115 @@
+#include "io/socket_listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/socket_stream.h"
+#include "io/tcp_socket.h"
+
+namespace twinblk {
+namespace {
+
+// Above this, a new connection replaces the oldest handshake, so silent clients cannot block it.
+constexpr std::size_t kMaxHandshakeCount = 512;
+// Above this many streams that accept() has not returned, new ones are closed.
+constexpr std::size_t kMaxEstablishedCount = 1024;
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(20);
+constexpr Duration kMinLogInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+SocketListener::SocketListener(UringEventLoop& loop, std::unique_ptr<Socket> socket,
+                               std::string description, TlsContext tls_context,
+                               Duration handshake_timeout)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      description_(std::move(description)),
+      tls_context_(std::move(tls_context)),
+      handshake_timeout_(handshake_timeout),
+      accept_task_(accept_connections()) {}
+
+Future<std::unique_ptr<Stream>> SocketListener::accept() {
+  CHECK(!accept_promise_.has_future(), "a listener has two outstanding accept() calls");
+  Future<std::unique_ptr<Stream>> future = accept_promise_.get_future();
+  if (!established_streams_.empty()) {
+    accept_promise_.set_value(std::move(established_streams_.front()));
+    established_streams_.pop_front();
+  }
+  return future;
+}
+
+Future<> SocketListener::accept_connections() {
+  while (true) {
+    SocketAddress peer_address;
+    FileDescriptor descriptor(accept4(socket_->get_descriptor(), peer_address.get_pointer(),
+                                      &peer_address.size_bytes, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    const int error_number = errno;
+    handshakes_.remove_if([](const Future<>& handshake) { return handshake.is_ready(); });
+    if (descriptor.is_valid()) {
+      start_stream(std::move(descriptor), peer_address);
+      co_await loop_.yield();
+    } else if (error_number == EAGAIN) {
+      co_await socket_->wait_for_event();
+    } else {
+      log_rejection(
+          make_system_error(ErrorCode::kUnavailable, "accept", "a connection", error_number));
+      co_await loop_.sleep_for(kAcceptRetryDelay);
+    }
+  }
+}
+
+void SocketListener::start_stream(FileDescriptor descriptor, const SocketAddress& peer_address) {
+  Result<std::unique_ptr<Socket>> socket =
+      Socket::create(loop_.get_reactor(), std::move(descriptor));
+  if (!socket.is_ok()) {
+    log_rejection(socket.get_status());
+  } else if (!tls_context_) {
+    deliver_stream(
+        std::make_unique<SocketStream>(*std::move(socket), nullptr, "a client of " + description_));
+  } else {
+    if (handshakes_.size() == kMaxHandshakeCount) {
+      handshakes_.pop_front();
+      log_rejection(make_error(ErrorCode::kUnavailable, "{} TLS handshakes are in progress",
+                               kMaxHandshakeCount));
+    }
+    handshakes_.push_back(run_handshake(*std::move(socket), format_tcp_address(peer_address)));
+  }
+}
+
+Future<> SocketListener::run_handshake(std::unique_ptr<Socket> socket,
+                                       std::string peer_description) {
+  auto stream = std::make_unique<SocketStream>(
+      std::move(socket), std::make_unique<TlsSession>(tls_context_, TlsSession::Side::kServer),
+      peer_description);
+  Future<Status> handshake =
+      limit_duration(loop_, handshake_timeout_, stream->complete_handshake());
+  const Status status = co_await handshake;
+  if (status.is_ok()) {
+    deliver_stream(std::move(stream));
+  } else if (status.get_code() == ErrorCode::kTimeout) {
+    log_rejection(
+        make_error(ErrorCode::kTimeout, "TLS handshake of {}: {}", peer_description, status));
+  } else {
+    log_rejection(status);
+  }
+}
+
+void SocketListener::deliver_stream(std::unique_ptr<Stream> stream) {
+  if (accept_promise_.has_future()) {
+    accept_promise_.set_value(std::move(stream));
+  } else if (established_streams_.size() < kMaxEstablishedCount) {
+    established_streams_.push_back(std::move(stream));
+  } else {
+    log_rejection(make_error(ErrorCode::kUnavailable, "{} connections are waiting to be served",
+                             kMaxEstablishedCount));
+  }
+}
+
+void SocketListener::log_rejection(const Status& status) {
+  const TimePoint now = loop_.get_time();
+  if (now >= next_log_time_) {
+    next_log_time_ = now + kMinLogInterval;
+    spdlog::warn("{} dropped a connection: {}", description_, status);
+  }
+}
+
+}  // namespace twinblk

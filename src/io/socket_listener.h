@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "io/network.h"
+#include "io/socket.h"
+#include "io/tls_session.h"
+#include "io/uring_event_loop.h"
+
+namespace twinblk {
+
+// Accepts connections in the background and runs their TLS handshakes concurrently.
+class SocketListener : public Listener {
+ public:
+  // A null `tls_context` disables TLS. `description` names the socket in errors.
+  SocketListener(UringEventLoop& loop, std::unique_ptr<Socket> socket, std::string description,
+                 TlsContext tls_context = nullptr, Duration handshake_timeout = {});
+
+  Future<std::unique_ptr<Stream>> accept() override;
+
+ private:
+  Future<> accept_connections();
+  void start_stream(FileDescriptor descriptor, const SocketAddress& peer_address);
+  Future<> run_handshake(std::unique_ptr<Socket> socket, std::string peer_description);
+  void deliver_stream(std::unique_ptr<Stream> stream);
+  void log_rejection(const Status& status);
+
+  UringEventLoop& loop_;
+  std::unique_ptr<Socket> socket_;
+  std::string description_;
+  TlsContext tls_context_;
+  Duration handshake_timeout_;
+  TimePoint next_log_time_;
+  std::deque<std::unique_ptr<Stream>> established_streams_;
+  Promise<std::unique_ptr<Stream>> accept_promise_;
+  // Oldest first.
+  std::list<Future<>> handshakes_;
+  Future<> accept_task_;
+};
+
+}  // namespace twinblk

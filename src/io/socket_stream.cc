@@ -1,0 +1,274 @@
+#include "io/socket_stream.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace twinblk {
+namespace {
+
+// The most that one slice sends; each takes about 30 microseconds (see journal/tls-stream.md).
+constexpr std::size_t kTlsSliceBytes = 5 * TlsSession::kMaxRecordSize;
+constexpr std::size_t kPlainSliceBytes = 256 * kKiB;
+
+}  // namespace
+
+SocketStream::SocketStream(std::unique_ptr<Socket> socket, std::unique_ptr<TlsSession> tls,
+                           std::string description)
+    : socket_(std::move(socket)), tls_(std::move(tls)), description_(std::move(description)) {
+  socket_->set_event_callback([this](std::uint32_t epoll_events) { handle_events(epoll_events); });
+  // The socket may have reported its hangup before it had this callback.
+  has_hangup_event_ = is_peer_closed();
+}
+
+SocketStream::~SocketStream() {
+  // Delivers a final reply or TLS alert, if the socket has room.
+  send_slice();
+}
+
+Future<Status> SocketStream::complete_handshake() {
+  socket_->get_reactor().schedule_task(*this);
+  return handshake_promise_.get_future();
+}
+
+void SocketStream::handle_events(std::uint32_t epoll_events) {
+  has_hangup_event_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  is_readable_ |= has_hangup_event_ || (epoll_events & EPOLLIN) != 0;
+  is_writable_ |= (epoll_events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
+  receive_slice();
+  if (can_send() || is_input_needed()) {
+    socket_->get_reactor().schedule_task(*this);
+  }
+}
+
+bool SocketStream::run_slice() {
+  send_slice();
+  receive_slice();
+  return can_send() || is_input_needed();
+}
+
+Future<Result<Buffer>> SocketStream::receive() {
+  CHECK(!receive_promise_.has_future(), "a stream has two outstanding receive() calls");
+  if (!input_.is_empty() || !receive_status_.is_ok()) {
+    return Future<Result<Buffer>>::make_ready(take_input());
+  }
+  // Reading from the event loop keeps a fast sender from monopolizing the thread.
+  if (is_readable_) {
+    socket_->get_reactor().schedule_task(*this);
+  }
+  return receive_promise_.get_future();
+}
+
+bool SocketStream::is_input_needed() const {
+  return is_readable_ && (receive_promise_.has_future() || handshake_promise_.has_future());
+}
+
+void SocketStream::receive_slice() {
+  if (!is_input_needed()) {
+    return;
+  }
+  const std::span<std::byte> bytes =
+      socket_->get_reactor().get_receive_buffer().get_mutable_bytes();
+  const ssize_t result = recv(socket_->get_descriptor(), bytes.data(), bytes.size(), 0);
+  if (result > 0) {
+    // A short read empties the socket, and later data raises an event. A hangup has only one.
+    is_readable_ = has_hangup_event_ || static_cast<std::size_t>(result) == bytes.size();
+    accept_input(static_cast<std::size_t>(result));
+  } else if (result == 0) {
+    receive_status_ = make_error(ErrorCode::kUnavailable, "{} closed the connection", description_);
+  } else if (errno == EAGAIN) {
+    is_readable_ = false;
+  } else if (errno != EINTR) {
+    receive_status_ = make_system_error(ErrorCode::kUnavailable, "receive from", description_);
+    fail_sending();
+  }
+  deliver_input();
+}
+
+void SocketStream::accept_input(std::size_t size_bytes) {
+  Buffer& shared_buffer = socket_->get_reactor().get_receive_buffer();
+  const std::span<const std::byte> bytes = shared_buffer.get_bytes().first(size_bytes);
+  if (tls_) {
+    if (const Status status = tls_->decrypt(bytes, input_); !status.is_ok()) {
+      receive_status_ =
+          make_error(tls_->is_established() ? ErrorCode::kUnavailable : status.get_code(), "{}: {}",
+                     description_, status);
+      // Sends the alert.
+      consume_queue(queued_bytes_);
+      send_slice();
+      fail_sending();
+    }
+  } else if (size_bytes < shared_buffer.get_size() / 4) {
+    input_ = Buffer::copy_from(bytes);
+  } else {
+    input_ = shared_buffer.get_slice(0, size_bytes);
+    shared_buffer = Buffer::allocate(Reactor::kReceiveBufferSize);
+  }
+}
+
+void SocketStream::deliver_input() {
+  if (handshake_promise_.has_future()) {
+    if (tls_->is_established()) {
+      peer_ = tls_->get_peer();
+      handshake_promise_.set_value(Status());
+    } else if (!receive_status_.is_ok()) {
+      handshake_promise_.set_value(receive_status_);
+    }
+  } else if (!input_.is_empty() || !receive_status_.is_ok()) {
+    receive_promise_.set_value(take_input());
+  }
+}
+
+Result<Buffer> SocketStream::take_input() {
+  if (input_.is_empty()) {
+    return receive_status_;
+  }
+  return std::exchange(input_, Buffer());
+}
+
+bool SocketStream::is_peer_closed() const {
+  pollfd request{.fd = socket_->get_descriptor(), .events = POLLRDHUP};
+  int result = 0;
+  // A pending io_uring completion can interrupt even a poll() that does not wait.
+  do {
+    result = poll(&request, 1, 0);
+  } while (result < 0 && errno == EINTR);
+  return result > 0;
+}
+
+void SocketStream::send(Buffer data) {
+  if (has_send_failed_ || data.is_empty()) {
+    return;
+  }
+  queued_bytes_ += data.get_size();
+  queue_.push_back(std::move(data));
+  if (is_writable_) {
+    socket_->get_reactor().schedule_task(*this);
+  }
+}
+
+std::size_t SocketStream::get_unsent_bytes() const {
+  return has_send_failed_ ? 0 : queued_bytes_ + (tls_ ? tls_->get_output().size() : 0);
+}
+
+Future<> SocketStream::wait_until_sent(std::size_t limit_bytes) {
+  if (get_unsent_bytes() <= limit_bytes) {
+    return Future<>::make_ready();
+  }
+  if (send_waiters_.size() == send_waiters_.capacity()) {
+    notify_send_waiters();
+  }
+  send_waiters_.push_back({limit_bytes, {}});
+  return send_waiters_.back().promise.get_future();
+}
+
+// Also removes cancelled waiters.
+void SocketStream::notify_send_waiters() {
+  const std::size_t unsent_bytes = get_unsent_bytes();
+  for (SendWaiter& waiter : send_waiters_) {
+    if (unsent_bytes <= waiter.limit_bytes) {
+      waiter.promise.set_value();
+    }
+  }
+  std::erase_if(send_waiters_,
+                [](const SendWaiter& waiter) { return !waiter.promise.has_future(); });
+}
+
+void SocketStream::send_slice() {
+  if (!can_send()) {
+    return;
+  }
+  if (tls_) {
+    send_ciphertext();
+  } else {
+    send_plaintext();
+  }
+  notify_send_waiters();
+}
+
+void SocketStream::send_plaintext() {
+  std::array<iovec, 256> vectors;
+  std::size_t vector_count = 0;
+  std::size_t remaining_bytes = kPlainSliceBytes;
+  for (Buffer& buffer : queue_) {
+    const std::size_t part_bytes = std::min(buffer.get_size(), remaining_bytes);
+    vectors[vector_count++] = {buffer.get_mutable_bytes().data(), part_bytes};
+    remaining_bytes -= part_bytes;
+    if (remaining_bytes == 0 || vector_count == vectors.size()) {
+      break;
+    }
+  }
+  consume_queue(send_vectors(std::span(vectors).first(vector_count)));
+}
+
+void SocketStream::send_ciphertext() {
+  if (tls_->get_output().empty() && !encrypt_slice().is_ok()) {
+    fail_sending();
+    return;
+  }
+  const std::span<const std::byte> output = tls_->get_output();
+  iovec vector{const_cast<std::byte*>(output.data()), output.size()};
+  tls_->consume_output(send_vectors({&vector, 1}));
+}
+
+// Every record but the last is full. Only a record that spans several buffers is gathered first.
+Status SocketStream::encrypt_slice() {
+  std::array<std::byte, TlsSession::kMaxRecordSize> gathered;
+  for (std::size_t total_bytes = 0; total_bytes < kTlsSliceBytes && queued_bytes_ > 0;) {
+    const std::size_t record_bytes = std::min(queued_bytes_, gathered.size());
+    const std::byte* record = queue_.front().get_bytes().data();
+    if (queue_.front().get_size() < record_bytes) {
+      std::size_t offset = 0;
+      for (auto buffer = queue_.begin(); offset < record_bytes; ++buffer) {
+        const std::size_t part_bytes = std::min(buffer->get_size(), record_bytes - offset);
+        std::memcpy(&gathered[offset], buffer->get_bytes().data(), part_bytes);
+        offset += part_bytes;
+      }
+      record = gathered.data();
+    }
+    RETURN_IF_ERROR(tls_->encrypt({record, record_bytes}));
+    consume_queue(record_bytes);
+    total_bytes += record_bytes;
+  }
+  return {};
+}
+
+// Returns the number of bytes that the socket accepted.
+std::size_t SocketStream::send_vectors(std::span<iovec> vectors) {
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t result = sendmsg(socket_->get_descriptor(), &message, MSG_NOSIGNAL);
+  if (result >= 0) {
+    return static_cast<std::size_t>(result);
+  }
+  if (errno == EAGAIN) {
+    is_writable_ = false;
+    socket_->request_output_event();
+  } else if (errno != EINTR) {
+    fail_sending();
+  }
+  return 0;
+}
+
+void SocketStream::consume_queue(std::size_t size_bytes) {
+  queued_bytes_ -= size_bytes;
+  while (size_bytes > 0 && queue_.front().get_size() <= size_bytes) {
+    size_bytes -= queue_.front().get_size();
+    queue_.pop_front();
+  }
+  if (size_bytes > 0) {
+    queue_.front() = queue_.front().get_slice(size_bytes, queue_.front().get_size() - size_bytes);
+  }
+}
+
+void SocketStream::fail_sending() {
+  has_send_failed_ = true;
+  // receive() returns the remaining input, then the end of the stream.
+  shutdown(socket_->get_descriptor(), SHUT_RDWR);
+  consume_queue(queued_bytes_);
+  notify_send_waiters();
+}
+
+}  // namespace twinblk

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "io/socket.h"
+#include "io/tls_session.h"
+
+namespace twinblk {
+
+// A Stream over a connected socket, with or without TLS. The kernel never holds a pointer to its
+// memory, and its futures do not refer to it, so it can be destroyed at any time.
+class SocketStream final : public Stream, private Reactor::Task {
+ public:
+  // `tls` may be null. `description` names the peer in errors.
+  SocketStream(std::unique_ptr<Socket> socket, std::unique_ptr<TlsSession> tls,
+               std::string description);
+  ~SocketStream() override;
+
+  // Call once, before any other function, if the stream has TLS.
+  Future<Status> complete_handshake();
+
+  const PeerIdentity& get_peer() const override { return peer_; }
+  Future<Result<Buffer>> receive() override;
+  void send(Buffer data) override;
+  std::size_t get_unsent_bytes() const override;
+  Future<> wait_until_sent(std::size_t limit_bytes) override;
+  bool is_peer_closed() const override;
+
+ private:
+  struct SendWaiter {
+    std::size_t limit_bytes;
+    Promise<void> promise;
+  };
+
+  void handle_events(std::uint32_t epoll_events);
+  bool run_slice() override;
+
+  bool is_input_needed() const;
+  void receive_slice();
+  void accept_input(std::size_t size_bytes);
+  void deliver_input();
+  Result<Buffer> take_input();
+
+  bool can_send() const { return is_writable_ && get_unsent_bytes() > 0; }
+  void send_slice();
+  void send_plaintext();
+  void send_ciphertext();
+  Status encrypt_slice();
+  std::size_t send_vectors(std::span<iovec> vectors);
+  void consume_queue(std::size_t size_bytes);
+  void fail_sending();
+  void notify_send_waiters();
+
+  std::unique_ptr<Socket> socket_;
+  std::unique_ptr<TlsSession> tls_;
+  std::string description_;
+  PeerIdentity peer_;
+
+  bool is_readable_ = true;
+  bool has_hangup_event_ = false;
+  Buffer input_;
+  // Reported after input_.
+  Status receive_status_;
+  Promise<Status> handshake_promise_;
+  Promise<Result<Buffer>> receive_promise_;
+
+  bool is_writable_ = true;
+  bool has_send_failed_ = false;
+  std::deque<Buffer> queue_;
+  std::size_t queued_bytes_ = 0;
+  std::vector<SendWaiter> send_waiters_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/socket.h"
+
+namespace twinblk {
+
+// Tries each address of HOST:PORT in turn. A host name is resolved on another thread.
+Future<Result<std::unique_ptr<Socket>>> connect_tcp_socket(std::shared_ptr<Reactor> reactor,
+                                                           std::string address);
+
+// Returns a listening socket. Blocks while a host name is resolved.
+Result<FileDescriptor> listen_on_tcp_socket(const std::string& address);
+
+// Returns HOST:PORT.
+std::string format_tcp_address(const SocketAddress& address);
+
+}  // namespace twinblk

@@ -1,0 +1,69 @@
+#include "io/tls_network.h"
+
+#include "io/socket_listener.h"
+#include "io/socket_stream.h"
+#include "io/tcp_socket.h"
+#include "io/tls_session.h"
+
+namespace twinblk {
+namespace {
+
+Future<Result<std::unique_ptr<Stream>>> connect_with_tls(std::shared_ptr<Reactor> reactor,
+                                                         TlsContext context, Endpoint endpoint) {
+  Future<Result<std::unique_ptr<Socket>>> attempt = connect_tcp_socket(reactor, endpoint.address);
+  Result<std::unique_ptr<Socket>> socket = co_await attempt;
+  CO_RETURN_IF_ERROR(socket);
+  auto stream = std::make_unique<SocketStream>(
+      *std::move(socket), std::make_unique<TlsSession>(context, TlsSession::Side::kClient),
+      fmt::format("{} at {}", endpoint.name, endpoint.address));
+  const Status status = co_await stream->complete_handshake();
+  CO_RETURN_IF_ERROR(status);
+  if (stream->get_peer().name != endpoint.name) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "the certificate of {} has name=\"{}\", not the expected \"{}\"",
+                         endpoint.address, stream->get_peer().name, endpoint.name);
+  }
+  co_return std::unique_ptr<Stream>(std::move(stream));
+}
+
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(UringEventLoop& loop, TlsContext context, Duration handshake_timeout)
+      : loop_(loop), context_(std::move(context)), handshake_timeout_(handshake_timeout) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    Result<FileDescriptor> descriptor = listen_on_tcp_socket(address);
+    RETURN_IF_ERROR(descriptor);
+    Result<std::unique_ptr<Socket>> socket =
+        Socket::create(loop_.get_reactor(), *std::move(descriptor));
+    RETURN_IF_ERROR(socket);
+    return std::make_unique<SocketListener>(loop_, *std::move(socket), address, context_,
+                                            handshake_timeout_);
+  }
+
+  Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override {
+    return connect_with_tls(loop_.get_reactor(), context_, std::move(endpoint));
+  }
+
+ private:
+  UringEventLoop& loop_;
+  TlsContext context_;
+  Duration handshake_timeout_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> create_tls_network(UringEventLoop& loop,
+                                                    const TlsOptions& options) {
+  Result<TlsContext> context = create_tls_context(options);
+  RETURN_IF_ERROR(context);
+  return std::make_unique<TlsNetwork>(loop, *std::move(context), options.handshake_timeout);
+}
+
+Result<PeerIdentity> read_certificate_identity(const std::filesystem::path& certificate_path) {
+  const Result<CertificatePointer> certificate = read_certificate(certificate_path);
+  RETURN_IF_ERROR(certificate);
+  return get_certificate_identity(**certificate);
+}
+
+}  // namespace twinblk
