@@ -70,20 +70,26 @@ class WriteLog {
   // The log lends the end of the device to the read cache. It allocates only below the limit,
   // lowest offsets first. get_used_end() is the end of the space that it still occupies; it falls
   // to a lowered limit as records are freed or relocated. The limit starts at the larger of
-  // get_used_end() and WriteLogOptions::initial_limit_bytes.
+  // get_used_end() and WriteLogOptions::initial_limit_bytes. Read get_used_end() after lowering
+  // the limit: it includes the space that relocation still needs, which is below the old limit.
   virtual void set_space_limit(std::uint64_t limit_bytes) = 0;
   virtual std::uint64_t get_used_end() const = 0;
+  // Under a limit of `limit_bytes`, appends succeed while get_total_cost_bytes() is at most this
+  // value, whatever volumes have stopped trimming. With the default segment size and a limit of at
+  // least a quarter of the device, it exceeds 75% of the limit on a device of 256 MiB or more. On a
+  // device below 64 MiB it is about 47% of (limit_bytes - 820 KiB).
+  virtual std::uint64_t get_guaranteed_cost_bytes(std::uint64_t limit_bytes) const = 0;
 };
 
 struct WriteLogOptions {
   std::uint64_t initial_limit_bytes = 0;
-  // Used when formatting. Zero selects a size that suits the device.
+  // Used when formatting: whole blocks, 272 KiB to 1 GiB. Zero selects a size that suits the
+  // device.
   std::uint64_t segment_size_bytes = 0;
 };
 
 // Formats a blank device or replays an existing log. Replayed records are durable when it returns.
-// With a limit of at least 16 segments, appends succeed while get_total_cost_bytes() is below 75%
-// of the limit, whatever volumes have stopped trimming.
+// A device is blank if its first MiB is zero. The smallest usable device and limit are 1 MiB.
 Future<Result<std::unique_ptr<WriteLog>>> open_write_log(EventLoop& loop, Device& device,
                                                          WriteLogOptions options);
 
