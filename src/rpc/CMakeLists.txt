@@ -1,1 +1,1 @@
-add_component(rpc LIBRARIES twinblk_io twinblk_proto)
+add_component(rpc LIBRARIES twinblk_io twinblk_proto TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/synchronization.h"
+#include "frontend/block_volume.h"
+
+namespace twinblk {
+
+// A sparse in-memory BlockVolume for testing frontends. It aborts if a call violates the contract.
+// Every request takes effect when it is called; a stall delays only its completion.
+class MemoryVolume final : public BlockVolume {
+ public:
+  explicit MemoryVolume(std::uint64_t size_bytes) : size_bytes_(size_bytes) {}
+
+  std::uint64_t get_size_bytes() const override { return size_bytes_; }
+
+  Future<Result<BufferList>> read(ByteRange range) override {
+    validate_range(range, kMaxRequestBytes);
+    BufferList data;
+    std::uint64_t offset = range.offset;
+    for (const ByteRange& part : find_stored_parts(range)) {
+      append_zeroes(data, part.offset - offset);
+      data.push_back(Buffer::copy_from(get_stored_bytes(part)));
+      offset = part.offset + part.size_bytes;
+    }
+    append_zeroes(data, range.offset + range.size_bytes - offset);
+    return complete_request<Result<BufferList>>(std::move(data));
+  }
+
+  Future<Status> write(std::uint64_t offset, Buffer data) override {
+    const ByteRange range{offset, data.get_size()};
+    validate_range(range, kMaxRequestBytes);
+    for (std::uint64_t index = offset / kBlockSize; index * kBlockSize < offset + range.size_bytes;
+         ++index) {
+      blocks_[index].resize(kBlockSize);
+    }
+    for (const ByteRange& part : find_stored_parts(range)) {
+      std::ranges::copy(data.get_bytes().subspan(part.offset - offset, part.size_bytes),
+                        get_stored_bytes(part).begin());
+    }
+    return complete_request(Status());
+  }
+
+  Future<Status> write_zeroes(ByteRange range) override {
+    validate_range(range, size_bytes_);
+    for (const ByteRange& part : find_stored_parts(range)) {
+      std::ranges::fill(get_stored_bytes(part), std::byte{0});
+      if (part.size_bytes == kBlockSize) {
+        blocks_.erase(part.offset / kBlockSize);
+      }
+    }
+    return complete_request(Status());
+  }
+
+  Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override {
+    validate_range(range, size_bytes_);
+    return complete_request<Result<std::vector<ByteRange>>>(find_stored_parts(range));
+  }
+
+  void set_stalled(bool is_stalled) {
+    is_stalled_ = is_stalled;
+    stall_changed_.notify_all();
+  }
+  // Requests that complete later return `error`, unless it is success.
+  void set_error(Status error) { error_ = std::move(error); }
+  std::uint64_t get_request_count() const { return request_count_; }
+
+ private:
+  void validate_range(ByteRange range, std::uint64_t max_size_bytes) const {
+    CHECK(range.size_bytes > 0 && range.size_bytes <= max_size_bytes &&
+              range.offset < size_bytes_ && range.size_bytes <= size_bytes_ - range.offset,
+          "invalid offset={} size_bytes={}", range.offset, range.size_bytes);
+  }
+
+  // Returns the intersection of `range` with each stored block.
+  std::vector<ByteRange> find_stored_parts(ByteRange range) const {
+    const std::uint64_t end = range.offset + range.size_bytes;
+    std::vector<ByteRange> parts;
+    for (auto block = blocks_.lower_bound(range.offset / kBlockSize);
+         block != blocks_.end() && block->first * kBlockSize < end; ++block) {
+      const std::uint64_t start = std::max(range.offset, block->first * kBlockSize);
+      parts.push_back({start, std::min(end, (block->first + 1) * kBlockSize) - start});
+    }
+    return parts;
+  }
+
+  std::span<std::byte> get_stored_bytes(ByteRange part) {
+    return std::span(blocks_.at(part.offset / kBlockSize))
+        .subspan(part.offset % kBlockSize, part.size_bytes);
+  }
+
+  template <typename T>
+  Future<T> complete_request(T result) {
+    ++request_count_;
+    while (is_stalled_) {
+      co_await stall_changed_.wait();
+    }
+    CO_RETURN_IF_ERROR(error_);
+    co_return std::move(result);
+  }
+
+  std::uint64_t size_bytes_;
+  std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
+  std::uint64_t request_count_ = 0;
+  Status error_;
+  bool is_stalled_ = false;
+  Condition stall_changed_;
+};
+
+}  // namespace twinblk
