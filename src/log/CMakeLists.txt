@@ -1,1 +1,1 @@
-add_component(log LIBRARIES twinblk_io)
+add_component(log LIBRARIES twinblk_io TEST_LIBRARIES twinblk_simulation)

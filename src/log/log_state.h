@@ -1,0 +1,56 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <cstdint>
+
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "log/record_index.h"
+#include "log/segment_table.h"
+
+namespace twinblk::log_internal {
+
+// The state that replay builds and that the parts of a running log share. It outlives them.
+struct LogState {
+  LogState(EventLoop& event_loop, Device& log_device, const Checkpoint& checkpoint)
+      : loop(event_loop),
+        device(log_device),
+        geometry(checkpoint.geometry),
+        format_id(checkpoint.format_id),
+        checkpoint_number(checkpoint.number),
+        segments(checkpoint) {
+    raise_high_water_mark(checkpoint.high_water_mark);
+  }
+  LogState(const LogState&) = delete;
+  LogState& operator=(const LogState&) = delete;
+
+  void raise_high_water_mark(std::uint64_t durable_mark) {
+    high_water_mark = std::max(high_water_mark, durable_mark);
+    last_assigned_mark = std::max(last_assigned_mark, durable_mark);
+  }
+
+  // I4: the first error is permanent.
+  void record_write_status(const Status& status) {
+    if (!status.is_ok() && device_status.is_ok()) {
+      spdlog::error("write log: the cache device failed: {}", status);
+      device_status = status;
+      segments.notify_change();
+    }
+  }
+
+  EventLoop& loop;
+  Device& device;
+  const Geometry geometry;
+  const std::uint64_t format_id;
+  std::uint64_t checkpoint_number;
+  // The copy to overwrite first. The other one holds the newest valid checkpoint.
+  std::uint64_t first_checkpoint_copy = 0;
+  std::uint64_t high_water_mark = 0;
+  std::uint64_t last_assigned_mark = 0;
+  Status device_status;
+  SegmentTable segments;
+  RecordIndex index{segments};
+};
+
+}  // namespace twinblk::log_internal

@@ -1,0 +1,171 @@
+#include "log/replay.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/probe.h"
+#include "log/checkpoint_io.h"
+#include "log/segment_io.h"
+
+namespace twinblk::log_internal {
+namespace {
+
+constexpr std::size_t kMaxConcurrentReads = 32;
+// A scan holds a whole segment in memory.
+constexpr std::uint64_t kMaxConcurrentScans = 2;
+
+class Replayer {
+ public:
+  explicit Replayer(LogState& state) : state_(state) {}
+
+  Future<Status> replay(Checkpoint checkpoint) {
+    for (const TrimPoint& trim_point : checkpoint.trim_points) {
+      state_.index.trim_volume(trim_point.volume_id, trim_point.sequence);
+    }
+    std::ranges::stable_sort(checkpoint.segments, {}, &SegmentGeneration::generation);
+    Status status = co_await load_segments(checkpoint.segments);
+    CO_RETURN_IF_ERROR(status);
+    co_await resolve_duplicates();
+    for (const LoadedSegment& segment : scanned_segments_) {
+      status = co_await summarize_segment(segment);
+      CO_RETURN_IF_ERROR(status);
+    }
+    for (const SegmentGeneration& segment : checkpoint.segments) {
+      state_.segments.seal_segment(segment.index, state_.loop.get_time());
+    }
+    co_return status;
+  }
+
+ private:
+  struct LoadedSegment {
+    std::uint32_t index = 0;
+    bool has_summary = false;
+    EntryList contents;
+  };
+
+  Future<Result<LoadedSegment>> load_segment(std::uint32_t index) {
+    const SegmentIdentity identity = state_.segments.get_identity(index);
+    Result<EntryList> contents = co_await read_summary(state_.device, identity);
+    const bool has_summary = contents.is_ok();
+    if (!has_summary) {
+      const Semaphore::Permit permit = co_await scan_permits_.acquire();
+      contents = co_await scan_segment(state_.device, identity);
+      CO_RETURN_IF_ERROR(contents);
+    }
+    LoadedSegment segment{index, has_summary, *std::move(contents)};
+    co_return segment;
+  }
+
+  // Reads in parallel and applies in the given order.
+  Future<Status> load_segments(const std::vector<SegmentGeneration>& segments) {
+    std::deque<Future<Result<LoadedSegment>>> loads;
+    auto next = segments.begin();
+    while (next != segments.end() || !loads.empty()) {
+      for (; next != segments.end() && loads.size() < kMaxConcurrentReads; ++next) {
+        loads.push_back(load_segment(next->index));
+      }
+      Result<LoadedSegment> segment = co_await loads.front();
+      loads.pop_front();
+      CO_RETURN_IF_ERROR(segment);
+      apply_entries(segment->contents);
+      if (!segment->has_summary) {
+        scanned_segments_.push_back(*std::move(segment));
+      }
+    }
+    co_return Status();
+  }
+
+  void apply_entries(const EntryList& contents) {
+    state_.raise_high_water_mark(contents.high_water_mark);
+    for (const LogEntry& entry : contents.entries) {
+      if (entry.slot.type == EntryType::kTrim) {
+        state_.index.trim_volume(entry.key.volume_id, entry.key.sequence);
+      } else if (!state_.index.insert_record(entry)) {
+        duplicates_.push_back(entry);
+      }
+    }
+  }
+
+  Future<bool> verify_copy(RecordSlot slot) {
+    if (slot.type == EntryType::kZero) {
+      co_return true;
+    }
+    const SegmentIdentity identity =
+        state_.segments.get_identity(state_.geometry.get_segment_index(slot.page));
+    const BlockRange range = slot.get_header().range;
+    const Result<BlockData> data = co_await read_record_data(state_.device, identity, slot, range);
+    co_return data.is_ok();
+  }
+
+  // The oldest intact copy wins. This undoes an interrupted relocation, which frees the reserved
+  // segment that it took.
+  Future<> resolve_duplicate(LogEntry duplicate) {
+    const RecordSlot* slot = state_.index.find_slot(duplicate.key);
+    if (slot == nullptr) {
+      co_return;
+    }
+    COUNT_PROBE("log.duplicate_replayed");
+    const bool is_original_intact = co_await verify_copy(*slot);
+    if (is_original_intact) {
+      co_return;
+    }
+    const bool is_duplicate_intact = co_await verify_copy(duplicate.slot);
+    if (is_duplicate_intact) {
+      COUNT_PROBE("log.repair_replayed");
+      state_.index.replace_record(duplicate);
+    }
+  }
+
+  Future<> resolve_duplicates() {
+    std::deque<Future<>> checks;
+    auto next = duplicates_.begin();
+    while (next != duplicates_.end() || !checks.empty()) {
+      for (; next != duplicates_.end() && checks.size() < kMaxConcurrentReads; ++next) {
+        checks.push_back(resolve_duplicate(*next));
+      }
+      co_await checks.front();
+      checks.pop_front();
+    }
+  }
+
+  Future<Status> summarize_segment(const LoadedSegment& segment) {
+    const SegmentIdentity identity = state_.segments.get_identity(segment.index);
+    const std::vector<LogEntry>& entries = segment.contents.entries;
+    const std::uint64_t summary_page_count = get_summary_page_count(entries.size());
+    // The writer leaves room for the summary, but the device's contents are not trusted.
+    const bool has_room = std::ranges::all_of(entries, [&](const LogEntry& entry) {
+      const std::uint64_t page_count = std::max<std::uint64_t>(entry.slot.get_data_page_count(), 1);
+      return entry.slot.page + page_count + summary_page_count <= identity.end_page;
+    });
+    if (state_.segments.get_segment(segment.index).live_cost_pages == 0 || !has_room) {
+      return Future<Status>::make_ready();
+    }
+    COUNT_PROBE("log.segment_sealed_by_replay");
+    return write_summary(state_.device, identity, entries, segment.contents.high_water_mark);
+  }
+
+  LogState& state_;
+  Semaphore scan_permits_{kMaxConcurrentScans};
+  std::vector<LoadedSegment> scanned_segments_;
+  std::vector<LogEntry> duplicates_;
+};
+
+}  // namespace
+
+Future<Result<std::unique_ptr<LogState>>> replay_log(EventLoop& loop, Device& device,
+                                                     std::uint64_t segment_size_bytes) {
+  // After a process crash the device can return writes that a power loss would still drop.
+  Status status = co_await device.sync();
+  CO_RETURN_IF_ERROR(status);
+  const Result<LoadedCheckpoint> loaded =
+      co_await load_checkpoint(loop, device, segment_size_bytes);
+  CO_RETURN_IF_ERROR(loaded);
+  auto state = std::make_unique<LogState>(loop, device, loaded->checkpoint);
+  state->first_checkpoint_copy = loaded->copy_index ^ 1;
+  Replayer replayer(*state);
+  status = co_await replayer.replay(loaded->checkpoint);
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(state);
+}
+
+}  // namespace twinblk::log_internal

@@ -1,0 +1,169 @@
+#include "log/segment_io.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace twinblk::log_internal {
+namespace {
+
+// For a record up to this size, reading all of it costs less than a second read of its header.
+constexpr std::uint64_t kMaxWholeReadBlocks = 4;
+constexpr std::uint64_t kScanChunkPages = 256;
+constexpr std::uint64_t kMaxUnreadablePages = 16;
+constexpr int kPageReadAttemptCount = 3;
+
+Future<Result<Buffer>> read_pages(Device& device, std::uint64_t page, std::uint64_t page_count) {
+  return device.read(page * kBlockSize, page_count * kBlockSize);
+}
+
+// Returns the block checksums of `slot`, or nothing if its batch header does not provide them.
+BlockChecksums extract_checksums(const Result<Buffer>& header_page, const SegmentIdentity& segment,
+                                 const RecordSlot& slot) {
+  if (!header_page.is_ok() || slot.header_distance == 0) {
+    return {};
+  }
+  const Result<EntryList> header =
+      decode_batch_header(header_page->get_bytes(), segment, slot.page - slot.header_distance);
+  const std::size_t offset = slot.header_distance - 1U;
+  if (!header.is_ok() || offset + slot.block_count > header->page_checksums.size()) {
+    return {};
+  }
+  const auto checksums = std::span(header->page_checksums).subspan(offset, slot.block_count);
+  if (compute_digest(checksums) != slot.digest) {
+    return {};
+  }
+  return {checksums.begin(), checksums.end()};
+}
+
+// Reads a chunk one page at a time, with zeroes in place of each unreadable page.
+Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
+                                     std::uint64_t page_count, std::uint64_t& unreadable_count) {
+  BufferList pages;
+  for (std::uint64_t page = first_page; page < first_page + page_count; ++page) {
+    Result<Buffer> bytes = co_await read_pages(device, page, 1);
+    for (int attempt = 1; attempt < kPageReadAttemptCount && !bytes.is_ok(); ++attempt) {
+      bytes = co_await read_pages(device, page, 1);
+    }
+    if (bytes.is_ok()) {
+      pages.push_back(*bytes);
+    } else if (++unreadable_count <= kMaxUnreadablePages) {
+      COUNT_PROBE("log.unreadable_page_skipped");
+      append_zeroes(pages, kBlockSize);
+    } else {
+      co_return bytes;
+    }
+  }
+  co_return concatenate_buffers(pages);
+}
+
+EntryList collect_intact_entries(const std::vector<Buffer>& chunks,
+                                 const SegmentIdentity& segment) {
+  const auto get_page = [&](std::uint64_t page) {
+    const std::uint64_t offset = page - segment.first_page;
+    return chunks[offset / kScanChunkPages].get_bytes().subspan(
+        offset % kScanChunkPages * kBlockSize, kBlockSize);
+  };
+  EntryList result;
+  for (std::uint64_t page = segment.first_page; page < segment.end_page; ++page) {
+    if (peek_frame_page_count(get_page(page), FrameType::kBatchHeader) != 1) {
+      continue;
+    }
+    const Result<EntryList> header = decode_batch_header(get_page(page), segment, page);
+    if (!header.is_ok()) {
+      continue;
+    }
+    result.high_water_mark = std::max(result.high_water_mark, header->high_water_mark);
+    for (const LogEntry& entry : header->entries) {
+      BlockChecksums checksums;
+      for (std::uint64_t offset = 0; offset < entry.slot.get_data_page_count(); ++offset) {
+        checksums.push_back(compute_crc32c(get_page(entry.slot.page + offset)));
+      }
+      if (checksums.empty() || compute_digest(checksums) == entry.slot.digest) {
+        result.entries.push_back(entry);
+      } else {
+        COUNT_PROBE("log.torn_record_dropped");
+      }
+    }
+    page += header->page_checksums.size();
+  }
+  return result;
+}
+
+}  // namespace
+
+Future<Result<BlockData>> read_record_data(Device& device, SegmentIdentity segment, RecordSlot slot,
+                                           BlockRange range) {
+  if (slot.type == EntryType::kLost) {
+    co_return make_error(ErrorCode::kCorruption, "the data was unreadable when it was relocated");
+  }
+  const std::uint64_t offset = range.first - slot.first_block;
+  if (range.count < slot.block_count && slot.block_count > kMaxWholeReadBlocks) {
+    Future<Result<Buffer>> header_read = read_pages(device, slot.page - slot.header_distance, 1);
+    const Result<Buffer> bytes = co_await read_pages(device, slot.page + offset, range.count);
+    const Result<Buffer> header_page = co_await header_read;
+    CO_RETURN_IF_ERROR(bytes);
+    const BlockChecksums checksums = extract_checksums(header_page, segment, slot);
+    if (!checksums.empty()) {
+      const auto expected = std::span(checksums).subspan(offset, range.count);
+      BlockData data{*bytes, BlockChecksums(expected.begin(), expected.end())};
+      CO_RETURN_IF_ERROR(data.verify_checksums());
+      co_return data;
+    }
+    COUNT_PROBE("log.read_without_batch_header");
+  }
+  const Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
+  CO_RETURN_IF_ERROR(bytes);
+  const BlockData data = BlockData::from_bytes(*bytes);
+  const std::uint32_t digest = compute_digest(data.checksums);
+  if (digest != slot.digest) {
+    co_return make_error(ErrorCode::kCorruption, "page={} has digest={:#010x}, expected {:#010x}",
+                         slot.page, digest, slot.digest);
+  }
+  co_return data.get_slice(offset, range.count);
+}
+
+Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment) {
+  const Result<Buffer> last_page = co_await read_pages(device, segment.end_page - 1, 1);
+  CO_RETURN_IF_ERROR(last_page);
+  const std::uint64_t page_count =
+      peek_frame_page_count(last_page->get_bytes(), FrameType::kSummary);
+  BufferList pages;
+  pages.push_back(*last_page);
+  if (page_count > 1 && page_count < segment.end_page - segment.first_page) {
+    const Result<Buffer> other_pages =
+        co_await read_pages(device, segment.end_page - page_count, page_count - 1);
+    CO_RETURN_IF_ERROR(other_pages);
+    pages.push_back(*other_pages);
+  }
+  const Buffer frame = concatenate_buffers(pages);
+  co_return decode_summary(frame.get_bytes(), segment);
+}
+
+Future<Status> write_summary(Device& device, const SegmentIdentity& segment,
+                             std::span<const LogEntry> entries, std::uint64_t high_water_mark) {
+  return device.write((segment.end_page - get_summary_page_count(entries.size())) * kBlockSize,
+                      encode_summary(entries, segment, high_water_mark), Durability::kSynced);
+}
+
+Future<Result<EntryList>> scan_segment(Device& device, SegmentIdentity segment) {
+  std::vector<Future<Result<Buffer>>> reads;
+  for (std::uint64_t page = segment.first_page; page < segment.end_page; page += kScanChunkPages) {
+    reads.push_back(read_pages(device, page, std::min(kScanChunkPages, segment.end_page - page)));
+  }
+  std::vector<Buffer> chunks;
+  std::uint64_t unreadable_count = 0;
+  for (Future<Result<Buffer>>& read : reads) {
+    Result<Buffer> chunk = co_await read;
+    if (!chunk.is_ok()) {
+      const std::uint64_t page = segment.first_page + chunks.size() * kScanChunkPages;
+      const std::uint64_t page_count = std::min(kScanChunkPages, segment.end_page - page);
+      chunk = co_await salvage_pages(device, page, page_count, unreadable_count);
+      CO_RETURN_IF_ERROR(chunk);
+    }
+    chunks.push_back(*chunk);
+  }
+  co_return collect_intact_entries(chunks, segment);
+}
+
+}  // namespace twinblk::log_internal
