@@ -1,0 +1,147 @@
+#include "io/tls_network.h"
+
+#include <gmock/gmock.h>
+
+#include "io/socket_stream.h"
+#include "io/tls_test_fixture.h"
+#include "io/unix_socket.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+class TlsNetworkTest : public TlsTest {
+ protected:
+  Status receive_until_error(Stream& stream) {
+    return wait_for(receive_at_least(stream, SIZE_MAX)).get_status();
+  }
+
+  // Also verifies that no other stream was accepted before.
+  void expect_valid_client_is_accepted() {
+    const std::unique_ptr<Stream> client = *wait_for(network->connect(endpoint));
+    const std::unique_ptr<Stream> server = wait_for(tls_listener->accept());
+    EXPECT_EQ(client->get_peer().name, "storage0");
+    EXPECT_EQ(client->get_peer().role, "storage");
+    EXPECT_EQ(server->get_peer().name, "host0");
+    EXPECT_EQ(server->get_peer().role, "host");
+  }
+
+  // Completes the client's side of a handshake with a modified configuration.
+  Status connect_and_receive(const TlsContext& context) {
+    SocketStream stream(*wait_for(connect_tcp_socket(loop->get_reactor(), endpoint.address)),
+                        std::make_unique<TlsSession>(context, TlsSession::Side::kClient), "server");
+    RETURN_IF_ERROR(wait_for(stream.complete_handshake()));
+    return receive_until_error(stream);
+  }
+};
+
+TEST_F(TlsNetworkTest, HostNameIsResolved) {
+  endpoint.address.replace(0, endpoint.address.find(':'), "localhost");
+  static_cast<void>(network->connect(endpoint));
+  expect_valid_client_is_accepted();
+}
+
+TEST_F(TlsNetworkTest, ServerWithAnotherNameIsRejected) {
+  const Status status = wait_for(network->connect({"storage1", endpoint.address})).get_status();
+  EXPECT_EQ(status.get_code(), ErrorCode::kPermissionDenied);
+  EXPECT_THAT(status.get_message(), HasSubstr("name=\"storage0\""));
+}
+
+TEST_F(TlsNetworkTest, CertificateOfAnotherAuthorityIsRejectedByEitherSide) {
+  TlsOptions foreign = issue_test_certificate(directory.get_path(), "host9", "host", "other-ca");
+  EXPECT_EQ(
+      wait_for((*create_tls_network(*loop, foreign))->connect(endpoint)).get_status().get_code(),
+      ErrorCode::kPermissionDenied);
+  foreign.ca_certificate_path = client_options.ca_certificate_path;
+  EXPECT_THAT(connect_and_receive(*create_tls_context(foreign)).get_message(),
+              HasSubstr("unknown ca"));
+  expect_valid_client_is_accepted();
+}
+
+TEST_F(TlsNetworkTest, ClientWithoutACertificateOrTls13IsRejected) {
+  const TlsContext anonymous(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  EXPECT_THAT(connect_and_receive(anonymous).get_message(), HasSubstr("certificate required"));
+  const TlsContext outdated = *create_tls_context(client_options);
+  SSL_CTX_set_min_proto_version(outdated.get(), TLS1_2_VERSION);
+  SSL_CTX_set_max_proto_version(outdated.get(), TLS1_2_VERSION);
+  EXPECT_THAT(connect_and_receive(outdated).get_message(), HasSubstr("protocol version"));
+  expect_valid_client_is_accepted();
+}
+
+TEST_F(TlsNetworkTest, SilentAndMalformedClientsDoNotBlockAccept) {
+  const std::unique_ptr<Stream> silent = *wait_for(connect_to_plain_tcp(*loop, endpoint.address));
+  const std::unique_ptr<Stream> malformed =
+      *wait_for(connect_to_plain_tcp(*loop, endpoint.address));
+  malformed->send(make_random_buffer(1000, 1));
+  EXPECT_EQ(receive_until_error(*malformed).get_code(), ErrorCode::kUnavailable);
+  expect_valid_client_is_accepted();
+}
+
+TEST_F(TlsNetworkTest, SilentClientIsClosedAfterTheHandshakeTimeout) {
+  tls_listener.reset();
+  server_options.handshake_timeout = 5ms;
+  tls_listener = *(*create_tls_network(*loop, server_options))->listen(endpoint.address);
+  const std::unique_ptr<Stream> silent = *wait_for(connect_to_plain_tcp(*loop, endpoint.address));
+  EXPECT_EQ(receive_until_error(*silent).get_code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(TlsNetworkTest, ConnectAndListenerCanBeDestroyedAtEveryStep) {
+  for (int step_count = 0; step_count < 12; ++step_count) {
+    const Future<Result<std::unique_ptr<Stream>>> attempt = network->connect(endpoint);
+    const Future<std::unique_ptr<Stream>> accepted = tls_listener->accept();
+    for (int step = 0; step < step_count; ++step) {
+      wait_for(loop->yield());
+    }
+    tls_listener.reset();
+    tls_listener = *(*create_tls_network(*loop, server_options))->listen(endpoint.address);
+  }
+  expect_valid_client_is_accepted();
+}
+
+TEST_F(TlsNetworkTest, InvalidAddressesAndFilesGiveErrors) {
+  for (const std::string address : {"", "127.0.0.1", ":1", "127.0.0.1:x", "127.0.0.1:65536"}) {
+    EXPECT_EQ(network->listen(address).get_status().get_code(), ErrorCode::kInvalidArgument);
+    EXPECT_EQ(wait_for(network->connect({"a", address})).get_status().get_code(),
+              ErrorCode::kInvalidArgument);
+  }
+  EXPECT_EQ(network->listen(endpoint.address).get_status().get_code(), ErrorCode::kAlreadyExists);
+  tls_listener.reset();
+  EXPECT_EQ(wait_for(network->connect(endpoint)).get_status().get_code(), ErrorCode::kUnavailable);
+  client_options.private_key_path = server_options.private_key_path;
+  EXPECT_THAT(create_tls_network(*loop, client_options).get_status().get_message(),
+              HasSubstr("storage0.key: key values mismatch"));
+}
+
+TEST_F(TlsNetworkTest, SessionDecryptsAnyFragmentationAndRejectsModifiedRecords) {
+  TlsSession client(*create_tls_context(client_options), TlsSession::Side::kClient);
+  TlsSession server(*create_tls_context(server_options), TlsSession::Side::kServer);
+  const auto transfer = [](TlsSession& source, TlsSession& target, std::size_t fragment_bytes) {
+    BufferList parts;
+    while (!source.get_output().empty()) {
+      const std::size_t size_bytes = std::min(fragment_bytes, source.get_output().size());
+      CHECK(target.decrypt(source.get_output().first(size_bytes), parts.emplace_back()).is_ok());
+      source.consume_output(size_bytes);
+    }
+    return concatenate_buffers(parts);
+  };
+  transfer(client, server, 1);
+  transfer(server, client, 1);
+  transfer(client, server, 1);
+  ASSERT_TRUE(client.is_established() && server.is_established());
+  const Buffer data = make_random_buffer(40000, 2);
+  for (const std::size_t fragment_bytes : {7UL, 16384UL, 16405UL, 16407UL, 50000UL}) {
+    ASSERT_TRUE(client.encrypt(data.get_bytes()).is_ok());
+    EXPECT_TRUE(have_equal_bytes(transfer(client, server, fragment_bytes), data));
+  }
+  ASSERT_TRUE(client.encrypt(data.get_bytes()).is_ok());
+  Buffer modified = Buffer::copy_from(client.get_output());
+  modified.get_mutable_bytes()[100] ^= std::byte{1};
+  Buffer plaintext;
+  EXPECT_FALSE(server.decrypt(modified.get_bytes(), plaintext).is_ok());
+  EXPECT_TRUE(plaintext.is_empty());
+}
+
+}  // namespace
+}  // namespace twinblk

@@ -1,0 +1,122 @@
+#include "io/uring_event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+#include <vector>
+
+#include "io/polling_policy.h"
+#include "io/test_fixture.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+using UringEventLoopTest = LoopTest;
+
+Future<> append_after(Future<> event, std::vector<int>& output, int value) {
+  co_await event;
+  output.push_back(value);
+}
+
+Future<> yield_forever(EventLoop& loop) {
+  while (true) {
+    co_await loop.yield();
+  }
+}
+
+TEST_F(UringEventLoopTest, TimersExpireInDeadlineOrderAndNotEarly) {
+  std::vector<int> order;
+  const TimePoint start = loop->get_time();
+  Future<> last = append_after(loop->sleep_until(start + 3ms), order, 4);
+  Future<> first = append_after(loop->sleep_until(start - 1s), order, 1);
+  Future<> second = append_after(loop->sleep_until(start + 1ms), order, 2);
+  Future<> third = append_after(loop->sleep_until(start + 1ms), order, 3);
+  Future<> cancelled = append_after(loop->sleep_until(start + 2ms), order, 0);
+  Future<> infinite = append_after(loop->sleep_until(TimePoint::max()), order, 0);
+  cancelled = {};
+  wait_for(std::move(last));
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 3, 4));
+  EXPECT_GE(loop->get_time(), start + 3ms);
+}
+
+TEST_F(UringEventLoopTest, YieldResumesAfterReadyCoroutines) {
+  std::vector<int> order;
+  Promise<void> promise;
+  Future<> yielded = append_after(loop->yield(), order, 2);
+  Future<> ready = append_after(promise.get_future(), order, 1);
+  promise.set_value();
+  wait_for(std::move(yielded));
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2));
+}
+
+TEST_F(UringEventLoopTest, YieldingCoroutineDoesNotStarveTimersOrStop) {
+  const Future<> busy = yield_forever(*loop);
+  wait_for(loop->sleep_for(1ms));
+  loop->stop();
+  loop->run();
+}
+
+TEST_F(UringEventLoopTest, PostedFunctionsRunInOrderOnTheLoopThread) {
+  int next_index = 0;
+  const std::thread::id loop_thread = std::this_thread::get_id();
+  const std::jthread poster([&] {
+    for (int index = 0; index < 10000; ++index) {
+      loop->post([&, index] {
+        EXPECT_EQ(index, next_index++);
+        EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+      });
+    }
+    loop->post([&] { loop->stop(); });
+  });
+  loop->run();
+  EXPECT_EQ(next_index, 10000);
+}
+
+TEST_F(UringEventLoopTest, LoopCanBeDestroyedAsSoonAsAnotherThreadStopsIt) {
+  const std::jthread stopper([pointer = loop.get()] { pointer->stop(); });
+  loop->run();
+  loop.reset();
+}
+
+TEST_F(UringEventLoopTest, FuturesMayOutliveTheLoop) {
+  const Future<> timer = loop->sleep_for(1h);
+  const Future<> yielded = loop->yield();
+  loop->post([] { FAIL(); });
+  loop.reset();
+  EXPECT_FALSE(timer.is_ready());
+}
+
+PollingPolicy make_busy_policy(Duration max_poll_duration) {
+  PollingPolicy policy(max_poll_duration);
+  for (int index = 0; index < 100; ++index) {
+    policy.record_idle_period(20us);
+  }
+  return policy;
+}
+
+constexpr TimePoint kStart{1h};
+
+TEST(PollingPolicyTest, BusyLoopPollsForABoundedTime) {
+  EXPECT_TRUE(make_busy_policy(200us).should_poll(kStart, kStart + 199us));
+  EXPECT_FALSE(make_busy_policy(200us).should_poll(kStart, kStart + 200us));
+  EXPECT_FALSE(make_busy_policy(0us).should_poll(kStart, kStart));
+}
+
+TEST(PollingPolicyTest, HeartbeatsDoNotCausePolling) {
+  PollingPolicy policy(200us);
+  for (int index = 0; index < 100; ++index) {
+    policy.record_idle_period(index % 2 == 0 ? 100ms : 50us);
+    EXPECT_FALSE(policy.should_poll(kStart, kStart));
+  }
+}
+
+TEST(PollingPolicyTest, ContendedCoreSuspendsPollingTemporarily) {
+  PollingPolicy policy = make_busy_policy(200us);
+  policy.record_yield(kStart, kStart + 3ms);
+  EXPECT_FALSE(policy.should_poll(kStart + 4ms, kStart + 4ms));
+  EXPECT_TRUE(policy.should_poll(kStart + 2s, kStart + 2s));
+}
+
+}  // namespace
+}  // namespace twinblk
