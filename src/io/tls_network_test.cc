@@ -62,6 +62,7 @@ TEST_F(TlsNetworkTest, CertificateOfAnotherAuthorityIsRejectedByEitherSide) {
 
 TEST_F(TlsNetworkTest, ClientWithoutACertificateOrTls13IsRejected) {
   const TlsContext anonymous(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX_load_verify_file(anonymous.get(), client_options.ca_certificate_path.c_str());
   EXPECT_THAT(connect_and_receive(anonymous).get_message(), HasSubstr("certificate required"));
   const TlsContext outdated = *create_tls_context(client_options);
   SSL_CTX_set_min_proto_version(outdated.get(), TLS1_2_VERSION);
