@@ -1,0 +1,273 @@
+#include "manager/attachment.h"
+
+#include <chrono>
+#include <tuple>
+
+#include "base/probe.h"
+#include "manager/volume_catalog.h"
+#include "metadata/lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kPingTimeout = std::chrono::seconds(2);
+constexpr Duration kNotificationTimeout = std::chrono::seconds(1);
+// Longer than a host takes to answer with kRefused or kTimeout.
+constexpr Duration kHostCallTimeout = std::chrono::seconds(20);
+constexpr Duration kCachePollInterval = std::chrono::milliseconds(100);
+// Longer than a restart of a host, or a takeover by its mirror.
+constexpr Duration kRefusalDelay = std::chrono::seconds(4);
+
+Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host) {
+  const proto::NodeRecord* node = context.cache.find_node(host);
+  if (node == nullptr) {
+    co_return;
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, view.volume().id());
+  proto::AdoptVolumeRequest request;
+  *request.mutable_view() = std::move(view);
+  // A host that misses this learns of the change from its next SyncHostRequest.
+  std::ignore = co_await context.call_shard<proto::AdoptVolumeResponse>(endpoint, request,
+                                                                        kNotificationTimeout);
+}
+
+// Completes when the cache shows that a call about `volume` to `endpoint` is pointless.
+Future<> wait_until_superseded(ManagerContext& context, proto::VolumeRecord volume,
+                               Endpoint endpoint) {
+  while (true) {
+    co_await context.loop.sleep_for(kCachePollInterval);
+    const proto::VolumeRecord* current = context.cache.find_volume(volume.id());
+    const proto::NodeRecord* node = context.cache.find_node(endpoint.name);
+    if (current == nullptr || node == nullptr ||
+        get_volume_endpoint(*node, volume.id()) != endpoint ||
+        current->attachment().generation() > volume.attachment().generation() ||
+        (current->lease().epoch() > volume.lease().epoch() &&
+         current->lease().host() != endpoint.name)) {
+      co_return;
+    }
+  }
+}
+
+// A failure that another attempt may resolve gives kTimeout.
+template <typename Response, typename Request>
+Future<Result<Response>> call_volume_host(Operation& operation, const proto::VolumeView& view,
+                                          std::string host, Request request) {
+  const proto::NodeRecord* node = find_view_node(view, host);
+  if (node == nullptr) {
+    co_return make_error(ErrorCode::kTimeout, "host {} is not registered", host);
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, view.volume().id());
+  Future<Result<Response>> call =
+      operation.context.call_shard<Response>(endpoint, std::move(request), kHostCallTimeout);
+  Future<> superseded = wait_until_superseded(operation.context, view.volume(), endpoint);
+  const std::string pending_step = operation.pending_step;
+  co_await wait_for_any(call, superseded);
+  if (!call.is_ready()) {
+    COUNT_PROBE("manager.host_call_superseded");
+    co_return Status(ErrorCode::kTimeout, pending_step);
+  }
+  Result<Response> response = call.take_value();
+  const Status& status = response.get_status();
+  switch (status.get_code()) {
+    case ErrorCode::kOk:
+      co_return std::move(response);
+    case ErrorCode::kTimeout:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kFenced:
+    case ErrorCode::kConflict:
+    case ErrorCode::kNotFound:
+      co_return make_error(ErrorCode::kTimeout, "{} ({})", pending_step, status);
+    default:
+      co_return make_error(status.get_code(), "host {}: {}", host, status);
+  }
+}
+
+// Returns whether the attachment has to change to `host`. Fails if another command changed it
+// during this one: two commands must not undo each other's work indefinitely.
+Result<bool> check_attachment(Operation& operation, const proto::VolumeRecord& volume,
+                              const std::string& host) {
+  const proto::Attachment& attachment = volume.attachment();
+  if (!operation.replaceable_generation) {
+    operation.replaceable_generation = attachment.generation();
+  }
+  if (attachment.host() != host && attachment.generation() != *operation.replaceable_generation) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a concurrent command changed the attachment of volume {0}; see `twinblk "
+                      "volume show {0}`",
+                      volume.name());
+  }
+  return attachment.host() != host;
+}
+
+// Commits the attachment and tells the previous host. `transaction` may hold further comparisons.
+Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, std::string host,
+                                 Transaction transaction) {
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  const std::string previous_host = volume.attachment().host();
+  set_attachment(volume, host);
+  add_conditional_write(transaction, make_volume_key(volume.id()), volume);
+  const Result<Revision> revision =
+      co_await operation.context.records.commit(std::move(transaction));
+  CO_RETURN_IF_ERROR(revision);
+  volume.set_revision(*revision);
+  Future<> notification = notify_host(operation.context, view, previous_host);
+  if (host.empty()) {
+    co_await notification;
+  } else {
+    operation.services.notifications.add_task(std::move(notification));
+  }
+  co_return Status();
+}
+
+Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std::string name,
+                                                   std::uint64_t volume_id) {
+  Result<proto::NodeRecord> node =
+      co_await context.records.read_record<proto::NodeRecord>(make_node_key(name));
+  CO_RETURN_IF_ERROR(node);
+  if (node->role() != proto::NODE_ROLE_HOST) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "no host named {} is registered; `twinblk status` lists the hosts", name);
+  }
+  if (node->is_draining() || node->is_removed()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {0} is {1}; choose another host or run `twinblk node undrain {0}`",
+                         name, node->is_removed() ? "removed" : "draining");
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, volume_id);
+  const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kPingTimeout);
+  if (!ping.is_ok()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} is unreachable ({}); start it or choose another host", name,
+                         ping.get_status());
+  }
+  co_return std::move(node);
+}
+
+Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
+                                    const admin::v1::AttachVolumeRequest& request) {
+  const proto::VolumeRecord& record = volume.get_record();
+  if (is_salvage_in_progress(volume.name)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {} is an incomplete copy; repeat the salvage of {} to finish it",
+                         record.name(), volume.name.salvage().source_name());
+  }
+  if (!record.attachment().host().empty() && !request.force()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {0} is attached to {1}; run `twinblk volume detach {0}`, or add "
+                         "--force to fence that host",
+                         record.name(), record.attachment().host());
+  }
+  operation.pending_step = fmt::format("host {} has not answered", request.host());
+  const Result<proto::NodeRecord> host =
+      co_await read_usable_host(operation.context, request.host(), record.id());
+  CO_RETURN_IF_ERROR(host);
+  if (find_view_node(volume.view, host->name()) == nullptr) {
+    *volume.view.add_nodes() = *host;
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({make_node_key(host->name()), host->revision()});
+  co_return co_await commit_attachment(operation, volume.view, host->name(),
+                                       std::move(transaction));
+}
+
+// A recorded refusal counts at once. Without one, no host may be left to record it, so a volume
+// also counts as refused once its copies have been unreachable for kRefusalDelay.
+Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRecord volume) {
+  VolumeHealth health = co_await check_volume_health(operation.context, volume);
+  const TimePoint now = operation.context.loop.get_time();
+  if (!health.is_refused) {
+    operation.first_refusal_time.reset();
+  } else if (volume.refusal().empty()) {
+    operation.first_refusal_time = operation.first_refusal_time.value_or(now);
+    health.is_refused = now - *operation.first_refusal_time >= kRefusalDelay;
+  }
+  co_return std::move(health);
+}
+
+}  // namespace
+
+Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
+    Operation& operation, const admin::v1::AttachVolumeRequest& request) {
+  CO_RETURN_IF_ERROR(validate_name("host", request.host()));
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const Result<bool> needs_change =
+      check_attachment(operation, volume->get_record(), request.host());
+  CO_RETURN_IF_ERROR(needs_change);
+  if (*needs_change) {
+    const Status status = co_await change_attached_host(operation, *volume, request);
+    CO_RETURN_IF_ERROR(status);
+  }
+  operation.pending_step = fmt::format("volume {} is attached to {}, which does not serve it yet",
+                                       request.name(), request.host());
+  proto::AdoptVolumeRequest adoption;
+  *adoption.mutable_view() = volume->view;
+  const Result<proto::AdoptVolumeResponse> adopted =
+      co_await call_volume_host<proto::AdoptVolumeResponse>(operation, volume->view, request.host(),
+                                                            adoption);
+  CO_RETURN_IF_ERROR(adopted);
+  admin::v1::AttachVolumeResponse response;
+  response.set_nbd_uri(make_nbd_uri(request.name(), adopted->nbd_socket_path()));
+  co_return std::move(response);
+}
+
+Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
+                                                    const admin::v1::DetachVolumeRequest& request) {
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const proto::VolumeRecord& record = volume->get_record();
+  const Result<bool> needs_change = check_attachment(operation, record, "");
+  CO_RETURN_IF_ERROR(needs_change);
+  if (*needs_change) {
+    Transaction transaction;
+    const Status status =
+        co_await commit_attachment(operation, volume->view, std::string(), std::move(transaction));
+    CO_RETURN_IF_ERROR(status);
+  }
+  // I11: only an open fragment lets the previous host acknowledge writes or serve reads.
+  if (find_open_fragment(record) == nullptr) {
+    co_return describe_volume(volume->name, record);
+  }
+  operation.pending_step =
+      fmt::format("volume {} is detached, but lease holder {} has not sealed its log",
+                  record.name(), record.lease().host());
+  if (!*needs_change) {
+    const VolumeHealth health = co_await check_lasting_refusal(operation, record);
+    if (health.is_refused) {
+      // No host can seal the fragment. Any later attachment has to fence it first.
+      COUNT_PROBE("manager.refused_volume_detached");
+      co_return describe_volume(volume->name, record, health);
+    }
+  }
+  co_return Status(ErrorCode::kTimeout, operation.pending_step);
+}
+
+Future<Result<admin::v1::Volume>> try_destage_volume(
+    Operation& operation, const admin::v1::DestageVolumeRequest& request) {
+  const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const proto::VolumeRecord& record = volume->get_record();
+  if (record.fragments().empty()) {
+    co_return describe_volume(volume->name, record);
+  }
+  operation.pending_step = fmt::format("lease holder {} has not finished destaging volume {}",
+                                       record.lease().host(), record.name());
+  proto::DestageVolumeRequest destage;
+  destage.set_volume_id(record.id());
+  destage.set_operation_id(operation.id);
+  const Result<proto::EmptyResponse> destaged = co_await call_volume_host<proto::EmptyResponse>(
+      operation, volume->view, record.lease().host(), destage);
+  if (destaged.is_ok()) {
+    co_return describe_volume(volume->name, record);
+  }
+  if (destaged.get_status().get_code() == ErrorCode::kTimeout) {
+    const VolumeHealth health = co_await check_lasting_refusal(operation, record);
+    if (health.is_refused) {
+      co_return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),
+                           health.problem);
+    }
+  }
+  co_return destaged.get_status();
+}
+
+}  // namespace twinblk

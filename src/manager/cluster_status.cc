@@ -1,0 +1,152 @@
+#include "manager/cluster_status.h"
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "manager/fleet_survey.h"
+#include "manager/node_commands.h"
+#include "manager/volume_health.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kStoreTimeout = std::chrono::seconds(3);
+constexpr std::size_t kMaxListedProblemCount = 100;
+
+struct Problem {
+  RedundancyLevel level = RedundancyLevel::kDegraded;
+  std::string description;
+};
+
+struct NodeDefect {
+  std::string state;
+  std::string description;
+};
+
+std::set<ShardId> list_fleet_shards(const MetadataCache& cache) {
+  std::set<ShardId> shards;
+  for (const auto& [name, node] : cache.get_nodes()) {
+    if (!node.is_removed() || !cache.get_host_volume_ids(name).empty()) {
+      for (int index = 0; index < node.shards_size(); ++index) {
+        shards.insert({name, static_cast<std::uint32_t>(index)});
+      }
+    }
+  }
+  return shards;
+}
+
+std::optional<NodeDefect> find_node_defect(const FleetSurvey& survey,
+                                           const proto::NodeRecord& node) {
+  const NodeDefect unregistered{"starting", "has not finished registering"};
+  for (int index = 0; index < node.shards_size(); ++index) {
+    const auto entry = survey.find({node.name(), static_cast<std::uint32_t>(index)});
+    if (entry == survey.end() || node.shards(index).address().empty()) {
+      return unregistered;
+    }
+    const Result<proto::HostReport>& report = entry->second;
+    if (!report.is_ok()) {
+      return NodeDefect{"down", fmt::format("is down: {}", report.get_status())};
+    }
+    if (!report->device_error().empty()) {
+      return NodeDefect{"failed",
+                        fmt::format("has a failed cache device: {}", report->device_error())};
+    }
+    if (node.role() == proto::NODE_ROLE_HOST &&
+        report->incarnation() != node.shards(index).incarnation()) {
+      return unregistered;
+    }
+  }
+  return std::nullopt;
+}
+
+void add_nodes(const MetadataCache& cache, const FleetSurvey& survey,
+               admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
+  for (const auto& [name, record] : cache.get_nodes()) {
+    if (record.is_removed()) {
+      continue;
+    }
+    admin::v1::Node& node = *status.add_nodes() = describe_node(record);
+    if (const std::optional<NodeDefect> defect = find_node_defect(survey, record)) {
+      node.set_state(defect->state);
+      problems.push_back(
+          {.description = fmt::format("{} {} {}", node.role(), name, defect->description)});
+    } else if (!record.is_draining()) {
+      node.set_state("up");
+    }
+  }
+}
+
+void add_volumes(const MetadataCache& cache, const FleetSurvey& survey,
+                 admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
+  status.set_volume_count(cache.get_volumes().size());
+  for (const auto& [volume_id, volume] : cache.get_volumes()) {
+    if (!volume.attachment().host().empty()) {
+      status.set_attached_volume_count(status.attached_volume_count() + 1);
+      status.set_attached_paid_iops(status.attached_paid_iops() + volume.paid_iops());
+    }
+    const VolumeHealth health = assess_volume(cache, survey, volume);
+    status.set_dirty_bytes(status.dirty_bytes() + health.holder_report.dirty_bytes());
+    status.set_single_copy_bytes(status.single_copy_bytes() +
+                                 health.holder_report.single_copy_bytes());
+    if (health.level != RedundancyLevel::kOk) {
+      problems.push_back(
+          {health.level, fmt::format("volume {}{}: {}", volume.name(),
+                                     health.is_refused ? " is refused" : "", health.problem)});
+    }
+  }
+}
+
+void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems) {
+  std::ranges::stable_sort(problems, std::greater(), &Problem::level);
+  if (problems.empty()) {
+    status.set_health("ok");
+  } else {
+    status.set_health(problems[0].level == RedundancyLevel::kCritical ? "critical" : "degraded");
+  }
+  for (std::size_t index = 0; index < std::min(problems.size(), kMaxListedProblemCount); ++index) {
+    status.add_problems(std::move(problems[index].description));
+  }
+  if (problems.size() > kMaxListedProblemCount) {
+    status.add_problems(fmt::format("{} more problems", problems.size() - kMaxListedProblemCount));
+  }
+}
+
+}  // namespace
+
+Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& services) {
+  ManagerContext& context = services.context;
+  const MetadataCache& cache = context.cache;
+  const Status store_status =
+      co_await limit_duration(context.loop, kStoreTimeout, context.cache.synchronize());
+  Future<RedundancyReport> backend_check = services.placement.check_redundancy();
+  const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
+  const RedundancyReport backend = co_await backend_check;
+
+  admin::v1::ClusterStatus status;
+  std::vector<Problem> problems;
+  status.set_is_metadata_available(store_status.is_ok());
+  if (!store_status.is_ok()) {
+    problems.push_back({.description = fmt::format("failover and commands need etcd, which this "
+                                                   "manager cannot read ({})",
+                                                   store_status)});
+  }
+  for (const std::string& key : cache.get_unreadable_keys()) {
+    problems.push_back({RedundancyLevel::kCritical, fmt::format("etcd key {} is unreadable", key)});
+  }
+  add_nodes(cache, survey, status, problems);
+  status.set_is_backend_ready(services.placement.is_ready() &&
+                              backend.level != RedundancyLevel::kCritical);
+  for (const std::string& problem : backend.problems) {
+    problems.push_back({backend.level, problem});
+  }
+  if (backend.level != RedundancyLevel::kOk && backend.problems.empty()) {
+    problems.push_back({backend.level, "the storage nodes lack replicas"});
+  }
+  add_volumes(cache, survey, status, problems);
+  set_health(status, std::move(problems));
+  co_return std::move(status);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/types.h"
+#include "io/event_loop.h"
+#include "manager/metadata_cache.h"
+#include "manager/record_store.h"
+#include "proto/control.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace twinblk {
+
+// What every part of a manager uses. It outlives them.
+struct ManagerContext {
+  ManagerContext(EventLoop& event_loop, Network& network, MetadataStore& store)
+      : loop(event_loop), rpc_client(loop, network), cache(loop, store), records(store, cache) {}
+
+  // Calls a shard, whose address is empty if it has not registered.
+  template <typename Response, typename Request>
+  Future<Result<Response>> call_shard(Endpoint endpoint, Request request, Duration timeout) {
+    if (endpoint.address.empty()) {
+      co_return make_error(ErrorCode::kUnavailable, "the shard has not registered");
+    }
+    const CallOptions options{.timeout = timeout};
+    Result<Message<Response>> response =
+        co_await rpc_client.call<Response>(endpoint, request, options);
+    CO_RETURN_IF_ERROR(response);
+    co_return std::move(response->body);
+  }
+
+  Future<Result<proto::EmptyResponse>> ping_shard(Endpoint endpoint, Duration timeout) {
+    return call_shard<proto::EmptyResponse>(std::move(endpoint), proto::PingRequest(), timeout);
+  }
+
+  // Sleeps for a random time below `max_delay`.
+  Future<> sleep_randomly(Duration max_delay) {
+    const auto max_delay_ns = static_cast<std::uint64_t>(max_delay.count());
+    return loop.sleep_for(Duration(loop.generate_random() % max_delay_ns));
+  }
+
+  EventLoop& loop;
+  RpcClient rpc_client;
+  MetadataCache cache;
+  RecordStore records;
+};
+
+}  // namespace twinblk

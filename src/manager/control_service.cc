@@ -1,0 +1,157 @@
+#include "manager/control_service.h"
+
+#include <chrono>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "manager/lease_updater.h"
+#include "metadata/lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+// The shards of a node register at the same time and share one record.
+constexpr int kMaxRegistrationAttemptCount = 8;
+constexpr Duration kRegistrationBackoffStep = std::chrono::milliseconds(4);
+
+Status validate_caller(const PeerIdentity& peer, const std::string& claimed_name) {
+  if (peer.name != claimed_name) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the request names node={:.64}, but the certificate has name={}",
+                      claimed_name, peer.name);
+  }
+  return {};
+}
+
+template <typename Response>
+Future<Result<Message<Response>>> wrap_response(Future<Result<Response>> pending_body) {
+  Result<Response> body = co_await pending_body;
+  CO_RETURN_IF_ERROR(body);
+  Message<Response> message;
+  message.body = *std::move(body);
+  co_return std::move(message);
+}
+
+template <typename Request, typename Response>
+void add_method(RpcServer& server, std::vector<std::string> roles, ControlService* service,
+                Future<Result<Response>> (ControlService::*method)(const PeerIdentity&, Request)) {
+  server.register_method<Request, Response>(
+      std::move(roles), [service, method](const PeerIdentity& peer, Message<Request> request) {
+        return wrap_response((service->*method)(peer, std::move(request.body)));
+      });
+}
+
+template <typename Map, typename Key>
+bool is_revision_new(const Map& known_revisions, const Key& key, Revision revision) {
+  const auto entry = known_revisions.find(key);
+  return entry == known_revisions.end() || entry->second < revision;
+}
+
+proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::NodeRecord& host,
+                                           const proto::SyncHostRequest& request) {
+  std::set<std::uint64_t> volume_ids;
+  for (const std::uint64_t volume_id : cache.get_host_volume_ids(host.name())) {
+    if (get_shard_index(host, volume_id) == request.shard_index()) {
+      volume_ids.insert(volume_id);
+    }
+  }
+  for (const auto& entry : request.known_volume_revisions()) {
+    volume_ids.insert(entry.first);
+  }
+
+  proto::SyncHostResponse response;
+  std::set<std::string> node_names;
+  for (const std::uint64_t volume_id : volume_ids) {
+    if (const proto::VolumeRecord* volume = cache.find_volume(volume_id)) {
+      node_names.merge(list_volume_hosts(*volume));
+      if (is_revision_new(request.known_volume_revisions(), volume_id, volume->revision())) {
+        *response.add_volumes() = *volume;
+      }
+    } else if (cache.is_volume_deleted(volume_id)) {
+      response.add_deleted_volume_ids(volume_id);
+    }
+  }
+  for (const std::string& partner : cache.select_partners(host)) {
+    response.add_partners(partner);
+    node_names.insert(partner);
+  }
+  for (const auto& entry : request.known_node_revisions()) {
+    node_names.insert(entry.first);
+  }
+  for (const std::string& name : node_names) {
+    const proto::NodeRecord* node = cache.find_node(name);
+    if (node != nullptr &&
+        is_revision_new(request.known_node_revisions(), name, node->revision())) {
+      *response.add_nodes() = *node;
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
+void ControlService::register_methods(RpcServer& server) {
+  add_method(server, {"host", "storage"}, this, &ControlService::register_shard);
+  add_method(server, {"host"}, this, &ControlService::sync_host);
+  add_method(server, {"host", "storage"}, this, &ControlService::find_deleted_volumes);
+  add_method(server, {"host"}, this, &ControlService::get_volume);
+  add_method(server, {"host"}, this, &ControlService::update_volume_lease);
+}
+
+Future<Result<proto::RegisterShardResponse>> ControlService::register_shard(
+    const PeerIdentity& peer, proto::RegisterShardRequest request) {
+  CO_RETURN_IF_ERROR(validate_caller(peer, request.name()));
+  if (peer.role != get_role_name(request.role())) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "the request has role={}, but the certificate has role={}",
+                         get_role_name(request.role()), peer.role);
+  }
+  for (int attempt = 1;; ++attempt) {
+    Result<proto::RegisterShardResponse> response = co_await registry_.register_shard(request);
+    if (response.get_status().get_code() != ErrorCode::kConflict ||
+        attempt == kMaxRegistrationAttemptCount) {
+      co_return std::move(response);
+    }
+    co_await context_.sleep_randomly(attempt * kRegistrationBackoffStep);
+  }
+}
+
+Future<Result<proto::SyncHostResponse>> ControlService::sync_host(const PeerIdentity& peer,
+                                                                  proto::SyncHostRequest request) {
+  CO_RETURN_IF_ERROR(validate_caller(peer, request.name()));
+  CO_RETURN_IF_ERROR(context_.cache.check_freshness());
+  const proto::NodeRecord* host = context_.cache.find_node(request.name());
+  if (host == nullptr || request.shard_index() >= static_cast<std::uint32_t>(host->shards_size())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the manager knows no registration of host={} shard_index={}",
+                         request.name(), request.shard_index());
+  }
+  registry_.record_high_water_mark(request);
+  co_return make_sync_response(context_.cache, *host, request);
+}
+
+Future<Result<proto::FindDeletedVolumesResponse>> ControlService::find_deleted_volumes(
+    const PeerIdentity& /*peer*/, proto::FindDeletedVolumesRequest request) {
+  CO_RETURN_IF_ERROR(context_.cache.check_freshness());
+  proto::FindDeletedVolumesResponse response;
+  for (const std::uint64_t volume_id : request.volume_ids()) {
+    if (context_.cache.is_volume_deleted(volume_id)) {
+      response.add_deleted_volume_ids(volume_id);
+    }
+  }
+  co_return std::move(response);
+}
+
+Future<Result<proto::VolumeView>> ControlService::get_volume(const PeerIdentity& /*peer*/,
+                                                             proto::GetVolumeRequest request) {
+  return context_.records.read_view(request.volume_id());
+}
+
+Future<Result<proto::VolumeView>> ControlService::update_volume_lease(
+    const PeerIdentity& peer, proto::UpdateLeaseRequest request) {
+  CO_RETURN_IF_ERROR(validate_caller(peer, request.caller().host()));
+  co_return co_await update_lease(context_, std::move(request));
+}
+
+}  // namespace twinblk

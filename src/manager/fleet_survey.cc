@@ -1,0 +1,66 @@
+#include "manager/fleet_survey.h"
+
+#include <chrono>
+#include <vector>
+
+#include "base/synchronization.h"
+#include "metadata/lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kShardTimeout = std::chrono::seconds(1);
+// Limits the TLS handshakes in progress, so that none times out because of the others.
+constexpr std::uint64_t kMaxConcurrentCallCount = 256;
+
+Future<Result<proto::HostReport>> query_shard(ManagerContext& context, Semaphore& call_limit,
+                                              ShardId shard, std::uint64_t volume_id) {
+  const Semaphore::Permit permit = co_await call_limit.acquire();
+  const proto::NodeRecord* node = context.cache.find_node(shard.node_name);
+  const auto shard_index = static_cast<int>(shard.shard_index);
+  if (node == nullptr || shard_index >= node->shards_size()) {
+    co_return make_error(ErrorCode::kUnavailable, "the shard has not registered");
+  }
+  const Endpoint endpoint{shard.node_name, node->shards(shard_index).address()};
+  if (node->role() == proto::NODE_ROLE_HOST) {
+    proto::GetHostReportRequest request;
+    request.set_volume_id(volume_id);
+    co_return co_await context.call_shard<proto::HostReport>(endpoint, request, kShardTimeout);
+  }
+  const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kShardTimeout);
+  CO_RETURN_IF_ERROR(ping);
+  co_return proto::HostReport();
+}
+
+}  // namespace
+
+std::set<ShardId> list_volume_shards(const MetadataCache& cache,
+                                     const proto::VolumeRecord& volume) {
+  std::set<ShardId> shards;
+  for (const std::string& host : list_volume_hosts(volume)) {
+    if (const proto::NodeRecord* node = cache.find_node(host)) {
+      shards.insert({host, get_shard_index(*node, volume.id())});
+    }
+  }
+  return shards;
+}
+
+Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> shards,
+                                  std::uint64_t volume_id) {
+  Semaphore call_limit(kMaxConcurrentCallCount);
+  std::vector<Future<Result<proto::HostReport>>> queries;
+  queries.reserve(shards.size());
+  for (const ShardId& shard : shards) {
+    queries.push_back(query_shard(context, call_limit, shard, volume_id));
+  }
+  FleetSurvey survey;
+  auto query = queries.begin();
+  for (const ShardId& shard : shards) {
+    Future<Result<proto::HostReport>>& pending_report = *query++;
+    Result<proto::HostReport> report = co_await pending_report;
+    survey.emplace(shard, std::move(report));
+  }
+  co_return std::move(survey);
+}
+
+}  // namespace twinblk

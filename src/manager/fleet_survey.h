@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+
+#include "manager/context.h"
+#include "proto/control.pb.h"
+
+namespace twinblk {
+
+struct ShardId {
+  std::string node_name;
+  std::uint32_t shard_index = 0;
+
+  auto operator<=>(const ShardId&) const = default;
+};
+
+// The answers of a set of shards at one time. A shard that is not a host has an empty report.
+using FleetSurvey = std::map<ShardId, Result<proto::HostReport>>;
+
+// The shards of the hosts that `volume` names.
+std::set<ShardId> list_volume_shards(const MetadataCache& cache, const proto::VolumeRecord& volume);
+
+// Asks hosts for their report of `volume_id` (zero selects all) and pings other nodes, in parallel.
+// The result has an entry for each of `shards`.
+Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> shards,
+                                  std::uint64_t volume_id);
+
+}  // namespace twinblk

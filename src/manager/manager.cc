@@ -1,0 +1,162 @@
+#include "manager/manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <utility>
+#include <vector>
+
+#include "backend/replicated_backend.h"
+#include "manager/attachment.h"
+#include "manager/cluster_status.h"
+#include "manager/control_service.h"
+#include "manager/node_commands.h"
+#include "manager/salvage.h"
+#include "manager/volume_catalog.h"
+#include "metadata/manager_client.h"
+#include "rpc/rpc_server.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+
+constexpr Duration kMaxRegistrationDelay = std::chrono::milliseconds(200);
+
+class ActiveManager final : public Manager {
+ public:
+  ActiveManager(EventLoop& loop, Network& network, MetadataStore& store,
+                const ManagerOptions& options, std::unique_ptr<Listener> listener)
+      : context_(loop, network, store),
+        registry_(context_),
+        control_service_(context_, registry_),
+        own_client_(loop, context_.rpc_client, {{options.node_name, options.advertised_address}}),
+        backend_(create_replicated_backend(loop, context_.rpc_client, own_client_)),
+        rpc_server_(std::in_place, loop),
+        placement_(
+            loop, store, context_.rpc_client, *rpc_server_, [this] { return list_storage_nodes(); },
+            options.placement),
+        services_{context_, placement_, *backend_} {
+    control_service_.register_methods(*rpc_server_);
+    rpc_server_->start(std::move(listener));
+    registration_ = register_manager(options);
+  }
+
+  // The server's handlers use the placement controller, which needs the server to be constructed.
+  ~ActiveManager() override { rpc_server_.reset(); }
+
+  Future<Result<api::Volume>> create_volume(api::CreateVolumeRequest request,
+                                            Duration timeout) override {
+    return run_operation(services_, try_create_volume, std::move(request), timeout);
+  }
+  Future<Result<api::AttachVolumeResponse>> attach_volume(api::AttachVolumeRequest request,
+                                                          Duration timeout) override {
+    return run_operation(services_, try_attach_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> detach_volume(api::DetachVolumeRequest request,
+                                            Duration timeout) override {
+    return run_operation(services_, try_detach_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> show_volume(api::ShowVolumeRequest request,
+                                          Duration timeout) override {
+    return run_operation(services_, try_show_volume, std::move(request), timeout);
+  }
+  Future<Result<api::ListVolumesResponse>> list_volumes(api::ListVolumesRequest request,
+                                                        Duration timeout) override {
+    return run_operation(services_, try_list_volumes, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> destage_volume(api::DestageVolumeRequest request,
+                                             Duration timeout) override {
+    return run_operation(services_, try_destage_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> update_volume(api::UpdateVolumeRequest request,
+                                            Duration timeout) override {
+    return run_operation(services_, try_update_volume, std::move(request), timeout);
+  }
+  Future<Result<api::DeleteVolumeResponse>> delete_volume(api::DeleteVolumeRequest request,
+                                                          Duration timeout) override {
+    return run_operation(services_, try_delete_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> salvage_volume(api::SalvageVolumeRequest request,
+                                             Duration timeout) override {
+    return run_operation(services_, try_salvage_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Node>> drain_node(api::DrainNodeRequest request, Duration timeout) override {
+    return run_operation(services_, try_drain_node, std::move(request), timeout);
+  }
+  Future<Result<api::Node>> undrain_node(api::UndrainNodeRequest request,
+                                         Duration timeout) override {
+    return run_operation(services_, try_undrain_node, std::move(request), timeout);
+  }
+  Future<Result<api::Node>> remove_node(api::RemoveNodeRequest request, Duration timeout) override {
+    return run_operation(services_, try_remove_node, std::move(request), timeout);
+  }
+  Future<Result<api::ClusterStatus>> get_status(api::GetStatusRequest /*request*/,
+                                                Duration timeout) override {
+    return limit_duration(context_.loop, timeout, collect_cluster_status(services_));
+  }
+
+ private:
+  std::vector<proto::NodeRecord> list_storage_nodes() const {
+    std::vector<proto::NodeRecord> nodes;
+    for (const auto& [name, node] : context_.cache.get_nodes()) {
+      if (node.role() == proto::NODE_ROLE_STORAGE) {
+        nodes.push_back(node);
+      }
+    }
+    return nodes;
+  }
+
+  // The record serves only the status report.
+  Future<> register_manager(ManagerOptions options) {
+    proto::RegisterShardRequest request;
+    request.set_name(options.node_name);
+    request.set_role(proto::NODE_ROLE_MANAGER);
+    request.set_rack(options.rack);
+    request.set_shard_count(1);
+    request.set_metrics_url(options.metrics_url);
+    request.mutable_shard()->set_address(options.advertised_address);
+    request.mutable_shard()->set_incarnation(context_.loop.generate_random() | 1);
+    while (true) {
+      const Result<proto::RegisterShardResponse> response =
+          co_await registry_.register_shard(request);
+      if (response.is_ok()) {
+        if (!response->has_replaced_incarnation()) {
+          co_return;
+        }
+        request.set_replaced_incarnation(response->replaced_incarnation());
+      } else if (response.get_status().get_code() == ErrorCode::kInvalidArgument) {
+        spdlog::error("this manager is not listed in the status: {}", response.get_status());
+        co_return;
+      } else {
+        co_await context_.sleep_randomly(kMaxRegistrationDelay);
+      }
+    }
+  }
+
+  ManagerContext context_;
+  NodeRegistry registry_;
+  ControlService control_service_;
+  // Salvage reaches the placement map as a host does.
+  ManagerClient own_client_;
+  std::unique_ptr<Backend> backend_;
+  std::optional<RpcServer> rpc_server_;
+  PlacementController placement_;
+  AdminServices services_;
+  Future<> registration_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Manager>> start_manager(EventLoop& loop, Network& network,
+                                               MetadataStore& store, ManagerOptions options) {
+  RETURN_IF_ERROR(validate_name("manager", options.node_name));
+  if (options.advertised_address.empty()) {
+    options.advertised_address = options.listen_address;
+  }
+  Result<std::unique_ptr<Listener>> listener = network.listen(options.listen_address);
+  RETURN_IF_ERROR(listener);
+  return std::make_unique<ActiveManager>(loop, network, store, options, *std::move(listener));
+}
+
+}  // namespace twinblk

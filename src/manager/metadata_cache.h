@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/synchronization.h"
+#include "io/event_loop.h"
+#include "manager/partner_selector.h"
+#include "manager/records.h"
+#include "metadata/metadata_store.h"
+
+namespace twinblk {
+
+// A copy of the managers' records, kept current by one watch. It may lag, but always reflects whole
+// transactions in commit order. Returned pointers and references are valid until the caller
+// suspends.
+class MetadataCache {
+ public:
+  MetadataCache(EventLoop& loop, MetadataStore& store);
+
+  bool is_loaded() const { return is_loaded_; }
+  // Fails with kUnavailable before the first load, and once the watch has failed for some time.
+  Status check_freshness() const;
+  // Waits briefly for the first load, so that a request that arrives at startup succeeds.
+  Future<Status> wait_until_loaded();
+  // Waits until the cache reflects every transaction that committed before the call.
+  Future<Status> synchronize();
+
+  // Applies a volume or node record that this manager read or wrote, ahead of the watch.
+  void apply_early(const KeyValue& entry);
+
+  // These return null for a record that is not in the cache.
+  const proto::VolumeRecord* find_volume(std::uint64_t volume_id) const;
+  const proto::NodeRecord* find_node(const std::string& name) const;
+  const proto::HighWaterMarkRecord* find_mark(const std::string& mark_key) const;
+
+  const std::map<std::uint64_t, proto::VolumeRecord>& get_volumes() const {
+    return records_.volumes;
+  }
+  const std::map<std::string, proto::NameRecord>& get_names() const { return records_.names; }
+  const std::map<std::string, proto::NodeRecord>& get_nodes() const { return records_.nodes; }
+  const std::set<std::string>& get_unreadable_keys() const { return records_.unreadable_keys; }
+  // The volumes that name `host` as attachment, lease holder or copy.
+  const std::set<std::uint64_t>& get_host_volume_ids(const std::string& host) const;
+  const std::vector<std::string>& select_partners(const proto::NodeRecord& host) {
+    return records_.partner_selector.select_partners(host.name(), host.rack());
+  }
+
+  // True only if this cluster allocated the id and the volume was deleted since.
+  bool is_volume_deleted(std::uint64_t volume_id) const;
+
+ private:
+  struct Records {
+    proto::ClusterRecord cluster;
+    std::map<std::uint64_t, proto::VolumeRecord> volumes;
+    std::map<std::string, proto::NameRecord> names;
+    std::map<std::string, proto::NodeRecord> nodes;
+    std::map<std::string, proto::HighWaterMarkRecord> marks;  // By key.
+    std::map<std::string, std::set<std::uint64_t>> volume_ids_by_host;
+    std::set<std::string> unreadable_keys;
+    PartnerSelector partner_selector;
+  };
+
+  Future<> follow_store();
+  void apply_entry(const KeyValue& entry);
+  Status apply_volume(const KeyValue& entry);
+  Status apply_node(const KeyValue& entry);
+
+  EventLoop& loop_;
+  MetadataStore& store_;
+  Records records_;
+  Revision revision_ = 0;
+  bool is_loaded_ = false;
+  Status watch_error_;
+  std::optional<TimePoint> first_failure_time_;
+  Condition progress_;
+  Future<> follow_task_;
+};
+
+}  // namespace twinblk

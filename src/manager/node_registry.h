@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "manager/context.h"
+#include "proto/control.pb.h"
+
+namespace twinblk {
+
+// Records the nodes' shards, and detects devices that were replaced or rolled back (I9).
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(ManagerContext& context) : context_(context) {}
+
+  // Makes one attempt; after kConflict the caller may repeat it.
+  Future<Result<proto::RegisterShardResponse>> register_shard(proto::RegisterShardRequest request);
+
+  // Stores the mark with the next batch, unless another incarnation has registered by then.
+  void record_high_water_mark(const proto::SyncHostRequest& request);
+
+ private:
+  struct PendingMark {
+    std::uint64_t incarnation = 0;
+    std::uint64_t high_water_mark = 0;
+  };
+
+  // Returns the stored record if `mark` would raise it, or null.
+  const proto::HighWaterMarkRecord* find_lower_mark(const std::string& key,
+                                                    const PendingMark& mark) const;
+  Future<> flush_marks();
+
+  ManagerContext& context_;
+  std::map<std::string, PendingMark> pending_marks_;  // By key.
+  Future<> flush_task_;
+};
+
+}  // namespace twinblk

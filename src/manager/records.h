@@ -1,0 +1,79 @@
+#pragma once
+
+// The keys and the encoding of the managers' records; see docs/formats/metadata.md.
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "io/network.h"
+#include "metadata/metadata_store.h"
+#include "proto/manager.pb.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+inline constexpr std::uint32_t kRecordFormatVersion = 1;
+inline constexpr std::size_t kMaxTransactionKeyCount = 100;
+inline constexpr int kVolumeCounterBits = 40;
+
+inline constexpr std::string_view kClusterKey = "cluster";
+inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
+inline constexpr std::string_view kNameKeyPrefix = "names/";
+inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+inline constexpr std::string_view kMarkKeyPrefix = "marks/";
+
+std::string make_volume_key(std::uint64_t volume_id);
+std::string make_name_key(std::string_view volume_name);
+std::string make_node_key(std::string_view node_name);
+std::string make_mark_key(std::string_view node_name, std::uint32_t shard_index);
+
+// Accepts only names that need no escaping in a path, URI, key or metric label. `kind` names the
+// parameter in the error.
+Status validate_name(std::string_view kind, std::string_view name);
+
+// "host", "storage" or "manager", as in certificates.
+std::string_view get_role_name(proto::NodeRole role);
+
+bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t volume_id);
+
+// These require a node with at least one shard.
+std::uint32_t get_shard_index(const proto::NodeRecord& host, std::uint64_t volume_id);
+const proto::ShardRecord& get_volume_shard(const proto::NodeRecord& host, std::uint64_t volume_id);
+Endpoint get_volume_endpoint(const proto::NodeRecord& host, std::uint64_t volume_id);
+
+// True once every shard has registered.
+bool is_fully_registered(const proto::NodeRecord& node);
+
+// A missing key gives an empty record with revision zero.
+template <typename Record>
+Result<Record> parse_record(const KeyValue& entry) {
+  Record record;
+  if (!entry.value) {
+    return record;
+  }
+  bool is_valid = record.ParseFromString(*entry.value);
+  if constexpr (std::is_same_v<Record, proto::NodeRecord>) {
+    is_valid = is_valid && !record.shards().empty();
+  }
+  if (!is_valid || record.format_version() != kRecordFormatVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "etcd key={} is not a valid record with format_version={}", entry.key,
+                      kRecordFormatVersion);
+  }
+  record.set_revision(entry.revision);
+  return record;
+}
+
+// Stores `record` on the condition that its key still has record.revision().
+template <typename Record>
+void add_conditional_write(Transaction& transaction, const std::string& key, Record record) {
+  transaction.comparisons.push_back({key, record.revision()});
+  record.clear_revision();
+  record.set_format_version(kRecordFormatVersion);
+  transaction.mutations.push_back({key, record.SerializeAsString()});
+}
+
+}  // namespace twinblk
