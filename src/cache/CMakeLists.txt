@@ -1,1 +1,1 @@
-add_component(cache LIBRARIES twinblk_backend)
+add_component(cache LIBRARIES twinblk_backend absl::function_ref TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,65 @@
+#include "cache/access_tracker.h"
+
+#include <algorithm>
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kRepetitionWindow = std::chrono::milliseconds(100);
+constexpr std::uint64_t kSequentialBlockCount = 512 * kKiB / kBlockSize;
+// A stream skips the blocks that are dirty, and parallel reads arrive out of order.
+constexpr std::uint64_t kMaxGapBlockCount = 8;
+constexpr std::uint64_t kMaxSequentialGapBlockCount = 256;
+// A stream that has advanced outlives this many unrelated reads.
+constexpr std::uint64_t kStreamLifetimeReadCount = 256;
+
+}  // namespace
+
+bool AccessTracker::is_continuation(const Stream& stream, BlockRange range) {
+  const BlockRange& last = stream.last_range;
+  if (stream.block_count >= kSequentialBlockCount) {
+    return range.get_end() + kMaxSequentialGapBlockCount > last.first &&
+           range.first <= last.get_end() + kMaxSequentialGapBlockCount;
+  }
+  return last.count > 0 && range.first >= last.first &&
+         range.first <= last.get_end() + kMaxGapBlockCount;
+}
+
+AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
+                                         std::uint64_t max_read_ahead_count) {
+  ++read_count_;
+  auto* stream = std::ranges::find_if(
+      streams_, [&](const Stream& candidate) { return is_continuation(candidate, range); });
+  if (stream == streams_.end()) {
+    *std::ranges::min_element(streams_, {}, &Stream::expiry) = {
+        .last_range = range, .last_time = time, .expiry = read_count_};
+    return {};
+  }
+  const BlockRange last = stream->last_range;
+  const bool is_recent = time - stream->last_time < kRepetitionWindow;
+  if (range.get_end() <= last.get_end()) {
+    // A stream that has stopped must not prevent the promotion of blocks near its end.
+    if (!is_recent) {
+      *stream = {.last_range = range, .last_time = time, .expiry = read_count_};
+    }
+    return {.is_sequential = stream->block_count >= kSequentialBlockCount,
+            .is_repeated = is_recent};
+  }
+  stream->block_count += std::min(last.count, range.get_end() - last.get_end());
+  stream->last_range = range;
+  stream->last_time = time;
+  stream->expiry = read_count_ + std::min(stream->block_count * 8, kStreamLifetimeReadCount);
+  if (stream->block_count < kSequentialBlockCount) {
+    return {};
+  }
+  AccessPattern pattern{.is_sequential = true};
+  const std::uint64_t window_count = std::min(stream->block_count / 2, max_read_ahead_count);
+  const std::uint64_t first = std::max(stream->read_ahead_end, range.get_end());
+  if (first - range.get_end() < window_count) {
+    pattern.read_ahead = {first, window_count};
+    stream->read_ahead_end = first + window_count;
+  }
+  return pattern;
+}
+
+}  // namespace twinblk

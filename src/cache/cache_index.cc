@@ -1,0 +1,258 @@
+#include "cache/cache_index.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kDeviceBytesPerIndexByte = 500;
+constexpr std::uint64_t kTenantTableBudgetBytes = kKiB;
+constexpr std::uint64_t kMaxLine = kMaxVolumeSizeBytes / kBlockSize / kLineBlockCount - 1;
+constexpr std::uint64_t kStripeCount = kMaxWayCount / kLineBlockCount;
+constexpr std::uint64_t kGroupsPerStep = 128;
+
+// The share of the slots that is divided into reservations. The rest follows the policy alone.
+constexpr double kReservedFraction = 0.8;
+// An idle volume would otherwise keep its reservation full of unused data.
+constexpr Duration kReservationTimeout = std::chrono::minutes(10);
+
+constexpr double kMinProbationFraction = 0.1;
+constexpr double kMaxProbationFraction = 0.5;
+
+std::uint64_t compute_set_count(std::uint64_t device_size_bytes, std::uint64_t min_start_offset) {
+  const std::uint64_t space_bytes =
+      device_size_bytes - std::min(min_start_offset, device_size_bytes);
+  const std::uint64_t budget_bytes =
+      std::max(device_size_bytes / kDeviceBytesPerIndexByte, kTenantTableBudgetBytes) -
+      kTenantTableBudgetBytes;
+  return std::max<std::uint64_t>(
+      1, std::min(divide_rounding_up(space_bytes, kMaxWayCount * kBlockSize),
+                  budget_bytes / (sizeof(CacheSet) + CacheSet::kMaxHeapSizeBytes)));
+}
+
+// The set of the first line with this tag. The following lines use the following sets, which
+// spreads a contiguous range evenly.
+std::uint64_t compute_first_set(std::uint32_t tag, std::uint64_t set_count) {
+  std::uint64_t hash = tag * 0x9E3779B97F4A7C15;
+  hash = (hash ^ (hash >> 32)) * 0xD6E8FEB86659FD93;
+  return ((hash >> 32) * set_count) >> 32;
+}
+
+}  // namespace
+
+CacheIndex::CacheIndex(std::uint64_t device_size_bytes, std::uint64_t min_start_offset)
+    : end_slot_(device_size_bytes / kBlockSize),
+      sets_(compute_set_count(device_size_bytes, min_start_offset)),
+      quotient_bit_count_(static_cast<std::uint32_t>(std::bit_width(kMaxLine / sets_.size()))),
+      probation_fraction_(kMinProbationFraction) {}
+
+std::optional<TenantId> CacheIndex::add_tenant() {
+  const auto index = static_cast<std::uint32_t>(
+      std::ranges::find(tenants_, false, &Tenant::is_in_use) - tenants_.begin());
+  if (index >= std::numeric_limits<std::uint32_t>::max() >> quotient_bit_count_) {
+    return std::nullopt;
+  }
+  if (index == tenants_.size()) {
+    tenants_.emplace_back();
+  }
+  tenants_[index].is_in_use = true;
+  return TenantId{index + 1};
+}
+
+void CacheIndex::set_weight(TenantId tenant_id, std::uint64_t weight) {
+  get_tenant(tenant_id).weight = static_cast<float>(weight);
+  total_weight_ = 0;
+  for (const Tenant& tenant : tenants_) {
+    total_weight_ += tenant.weight;
+  }
+}
+
+void CacheIndex::record_activity(TenantId tenant_id, TimePoint time) {
+  get_tenant(tenant_id).last_activity_time = time;
+  last_activity_time_ = time;
+}
+
+std::uint64_t CacheIndex::get_entry_count(TenantId tenant_id) const {
+  return tenants_[to_integer(tenant_id) - 1].entry_count;
+}
+
+void CacheIndex::remove_tenant(TenantId tenant_id) {
+  CHECK(get_entry_count(tenant_id) == 0, "entry_count={}", get_entry_count(tenant_id));
+  set_weight(tenant_id, 0);
+  get_tenant(tenant_id) = Tenant{};
+}
+
+template <typename Visitor>
+void CacheIndex::visit_entries(TenantId tenant_id, BlockRange range, Visitor visit) {
+  for (std::uint64_t line = range.first / kLineBlockCount; line * kLineBlockCount < range.get_end();
+       ++line) {
+    const LineAddress address = get_line_address(tenant_id, line);
+    CacheSet& set = sets_[address.set_index];
+    std::uint64_t remaining_count =
+        range.intersect({line * kLineBlockCount, kLineBlockCount}).count;
+    for (std::uint32_t way = 0; remaining_count > 0; ++way) {
+      way = set.find_tag(address.tag, way);
+      if (way == set.get_allocated_way_count()) {
+        break;
+      }
+      const std::uint64_t block = line * kLineBlockCount + set.get_key(way).line_offset;
+      if (range.overlaps({block, 1})) {
+        visit(set, address.set_index, way, block - range.first);
+        --remaining_count;
+      }
+    }
+  }
+}
+
+void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range, bool should_record_hits,
+                             std::span<BlockLocation> locations) {
+  visit_entries(tenant_id, range,
+                [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
+                  locations[offset] = {get_slot(set_index, way), set.get_checksum(way)};
+                  if (should_record_hits) {
+                    set.record_hit(way);
+                  }
+                });
+}
+
+void CacheIndex::update_checksums(TenantId tenant_id, BlockRange range,
+                                  std::span<const std::uint32_t> checksums,
+                                  std::span<BlockLocation> locations) {
+  visit_entries(tenant_id, range,
+                [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
+                  set.set_checksum(way, checksums[offset]);
+                  locations[offset] = {get_slot(set_index, way), checksums[offset]};
+                });
+}
+
+std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
+                                       std::uint32_t checksum, bool is_sequential) {
+  BlockLocation location;
+  find_blocks(tenant_id, {block, 1}, false, {&location, 1});
+  if (location.is_resident()) {
+    return kNoSlot;
+  }
+  const LineAddress address = get_line_address(tenant_id, block / kLineBlockCount);
+  const CacheSet::Key key{address.tag, static_cast<std::uint32_t>(block % kLineBlockCount)};
+  CacheSet& set = sets_[address.set_index];
+  const std::optional<CacheSet::Queue> ghost_queue =
+      is_sequential ? std::nullopt : set.take_ghost(key);
+  if (ghost_queue) {
+    adapt_probation_fraction(*ghost_queue);
+  }
+  set_heap_size_bytes_ -= set.get_heap_size_bytes();
+  std::uint64_t slot = kNoSlot;
+  if (set.get_entry_count() < get_way_count(address.set_index) || evict_entry(set, tenant_id)) {
+    const auto queue = ghost_queue ? CacheSet::Queue::kMain : CacheSet::Queue::kProbation;
+    slot = get_slot(address.set_index, set.insert_entry(key, checksum, queue, is_sequential));
+    ++get_tenant(tenant_id).entry_count;
+  }
+  set_heap_size_bytes_ += set.get_heap_size_bytes();
+  return slot;
+}
+
+void CacheIndex::remove_blocks(TenantId tenant_id, BlockRange range) {
+  visit_entries(tenant_id, range,
+                [&](CacheSet& set, std::uint64_t, std::uint32_t way, std::size_t) {
+                  remove_entry(set, way);
+                });
+}
+
+void CacheIndex::remove_blocks_in_set(TenantId tenant_id, BlockRange range,
+                                      std::uint64_t set_index) {
+  CacheSet& set = sets_[set_index];
+  for (std::uint32_t way = 0; way < set.get_allocated_way_count(); ++way) {
+    const CacheSet::Key key = set.get_key(way);
+    if (get_tenant_id(key.tag) == tenant_id && range.overlaps({get_block(set_index, key), 1})) {
+      remove_entry(set, way);
+    }
+  }
+}
+
+bool CacheIndex::move_start_offset(std::uint64_t offset) {
+  const std::uint64_t first_slot = std::min(divide_rounding_up(offset, kBlockSize), end_slot_);
+  const std::uint64_t target_count =
+      std::min((end_slot_ - first_slot) / kLineBlockCount, kStripeCount * sets_.size());
+  for (std::uint64_t step = 0; step < kGroupsPerStep && group_count_ > target_count; ++step) {
+    --group_count_;
+    CacheSet& set = sets_[sets_.size() - 1 - group_count_ % sets_.size()];
+    const auto first_way =
+        static_cast<std::uint32_t>(group_count_ / sets_.size() * kLineBlockCount);
+    const std::uint32_t end_way =
+        std::min(first_way + kLineBlockCount, set.get_allocated_way_count());
+    for (std::uint32_t way = first_way; way < end_way; ++way) {
+      if (set.get_key(way).tag != 0) {
+        remove_entry(set, way);
+      }
+    }
+  }
+  group_count_ = std::max(group_count_, target_count);
+  return group_count_ == target_count;
+}
+
+std::uint64_t CacheIndex::get_size_bytes() const {
+  return sets_.size() * sizeof(CacheSet) + set_heap_size_bytes_ +
+         tenants_.capacity() * sizeof(Tenant);
+}
+
+CacheIndex::LineAddress CacheIndex::get_line_address(TenantId tenant_id, std::uint64_t line) const {
+  CHECK(line <= kMaxLine, "line={}", line);
+  const std::uint32_t tag = to_integer(tenant_id) << quotient_bit_count_ |
+                            static_cast<std::uint32_t>(line / sets_.size());
+  return {(line + compute_first_set(tag, sets_.size())) % sets_.size(), tag};
+}
+
+std::uint64_t CacheIndex::get_block(std::uint64_t set_index, CacheSet::Key key) const {
+  const std::uint64_t quotient = key.tag & ((1U << quotient_bit_count_) - 1);
+  const std::uint64_t remainder =
+      (set_index + sets_.size() - compute_first_set(key.tag, sets_.size())) % sets_.size();
+  return (quotient * sets_.size() + remainder) * kLineBlockCount + key.line_offset;
+}
+
+std::uint64_t CacheIndex::get_slot(std::uint64_t set_index, std::uint32_t way) const {
+  // Within a stripe, slots ascend with the set index, so consecutive lines can be adjacent.
+  const std::uint64_t group = way / kLineBlockCount * sets_.size() + sets_.size() - 1 - set_index;
+  return end_slot_ - (group + 1) * kLineBlockCount + way % kLineBlockCount;
+}
+
+std::uint32_t CacheIndex::get_way_count(std::uint64_t set_index) const {
+  return static_cast<std::uint32_t>((group_count_ + set_index) / sets_.size() * kLineBlockCount);
+}
+
+bool CacheIndex::is_within_reservation(const Tenant& tenant) const {
+  return static_cast<double>(tenant.entry_count) * total_weight_ <
+             kReservedFraction * static_cast<double>(get_slot_count()) * tenant.weight &&
+         last_activity_time_ - tenant.last_activity_time < kReservationTimeout;
+}
+
+bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id) {
+  const auto probation_target =
+      static_cast<std::uint32_t>(probation_fraction_ * set.get_entry_count());
+  const std::optional<std::uint32_t> way =
+      set.choose_victim(probation_target, [&](std::uint32_t tag) {
+        const TenantId tenant_id = get_tenant_id(tag);
+        return tenant_id != inserting_tenant_id && is_within_reservation(get_tenant(tenant_id));
+      });
+  if (way) {
+    remove_entry(set, *way);
+  }
+  return way.has_value();
+}
+
+// A ghost hit is a miss that a larger queue would have avoided.
+void CacheIndex::adapt_probation_fraction(CacheSet::Queue ghost_queue) {
+  const double step = 1.0 / static_cast<double>(get_slot_count() + 1);
+  probation_fraction_ =
+      std::clamp(probation_fraction_ + (ghost_queue == CacheSet::Queue::kProbation ? step : -step),
+                 kMinProbationFraction, kMaxProbationFraction);
+}
+
+void CacheIndex::remove_entry(CacheSet& set, std::uint32_t way) {
+  --get_tenant(get_tenant_id(set.get_key(way).tag)).entry_count;
+  set.remove_entry(way);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "cache/cache_set.h"
+
+namespace twinblk {
+
+// One view of a volume. Reused only after all of its entries were removed.
+enum class TenantId : std::uint32_t {};
+
+// A slot is a block of the device, identified by its offset divided by kBlockSize.
+inline constexpr std::uint64_t kNoSlot = std::numeric_limits<std::uint64_t>::max();
+
+struct BlockLocation {
+  std::uint64_t slot = kNoSlot;
+  std::uint32_t checksum = 0;
+
+  bool is_resident() const { return slot != kNoSlot; }
+};
+
+// The set-associative map from (tenant, block) to slot and checksum. It performs no I/O, and stays
+// within 0.2% of the device size. Keys are exact. Blocks are below kMaxVolumeSizeBytes.
+//
+// The device is divided into groups of kLineBlockCount slots, numbered from its end. Group g holds
+// the ways of stripe g / set_count of one set, so a higher start offset takes ways from all sets
+// evenly and moves no entry.
+class CacheIndex {
+ public:
+  // The index has no space until move_start_offset() is called.
+  CacheIndex(std::uint64_t device_size_bytes, std::uint64_t min_start_offset);
+
+  // Returns nothing if every id is in use.
+  std::optional<TenantId> add_tenant();
+  // Other tenants cannot evict the entries of an active tenant that is within its reservation,
+  // which is proportional to `weight`. Zero reserves nothing.
+  void set_weight(TenantId tenant_id, std::uint64_t weight);
+  void record_activity(TenantId tenant_id, TimePoint time);
+  std::uint64_t get_entry_count(TenantId tenant_id) const;
+  // Requires that the tenant has no entries.
+  void remove_tenant(TenantId tenant_id);
+
+  // These set the element of `locations` for each resident block of `range`.
+  void find_blocks(TenantId tenant_id, BlockRange range, bool should_record_hits,
+                   std::span<BlockLocation> locations);
+  void update_checksums(TenantId tenant_id, BlockRange range,
+                        std::span<const std::uint32_t> checksums,
+                        std::span<BlockLocation> locations);
+
+  // Returns the slot that the caller must write, or kNoSlot if the block is already resident or
+  // nothing can be evicted.
+  std::uint64_t insert_block(TenantId tenant_id, std::uint64_t block, std::uint32_t checksum,
+                             bool is_sequential);
+
+  // The first searches one set for each line of `range`. The second searches only the given set.
+  void remove_blocks(TenantId tenant_id, BlockRange range);
+  void remove_blocks_in_set(TenantId tenant_id, BlockRange range, std::uint64_t set_index);
+
+  // Does a bounded amount of work. Returns true once the cache uses the space from `offset` on.
+  bool move_start_offset(std::uint64_t offset);
+
+  std::uint64_t get_set_count() const { return sets_.size(); }
+  std::uint64_t get_slot_count() const { return group_count_ * kLineBlockCount; }
+  std::uint64_t get_size_bytes() const;
+
+ private:
+  struct Tenant {
+    bool is_in_use = false;
+    float weight = 0;
+    std::uint64_t entry_count = 0;
+    TimePoint last_activity_time;
+  };
+
+  struct LineAddress {
+    std::uint64_t set_index;
+    std::uint32_t tag;
+  };
+
+  // Calls visit(set, set_index, way, offset in `range`) for each resident block.
+  template <typename Visitor>
+  void visit_entries(TenantId tenant_id, BlockRange range, Visitor visit);
+
+  Tenant& get_tenant(TenantId tenant_id) { return tenants_[to_integer(tenant_id) - 1]; }
+  TenantId get_tenant_id(std::uint32_t tag) const { return TenantId{tag >> quotient_bit_count_}; }
+  LineAddress get_line_address(TenantId tenant_id, std::uint64_t line) const;
+  std::uint64_t get_block(std::uint64_t set_index, CacheSet::Key key) const;
+  std::uint64_t get_slot(std::uint64_t set_index, std::uint32_t way) const;
+  std::uint32_t get_way_count(std::uint64_t set_index) const;
+  bool is_within_reservation(const Tenant& tenant) const;
+  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id);
+  void adapt_probation_fraction(CacheSet::Queue ghost_queue);
+  void remove_entry(CacheSet& set, std::uint32_t way);
+
+  std::uint64_t end_slot_;
+  std::vector<CacheSet> sets_;
+  // A tag is the tenant id followed by this many bits of line / set_count.
+  std::uint32_t quotient_bit_count_;
+  std::uint64_t group_count_ = 0;
+  std::uint64_t set_heap_size_bytes_ = 0;
+  std::vector<Tenant> tenants_;
+  double total_weight_ = 0;
+  TimePoint last_activity_time_;
+  double probation_fraction_;
+};
+
+}  // namespace twinblk

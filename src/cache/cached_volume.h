@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "backend/backend.h"
+#include "base/synchronization.h"
+#include "base/task_set.h"
+#include "cache/access_tracker.h"
+#include "cache/cache_state.h"
+#include "cache/read_cache.h"
+
+namespace twinblk {
+
+// The view that ReadCache::wrap_volume() returns.
+class CachedVolume final : public BackendVolume {
+ public:
+  CachedVolume(CacheState& cache, std::unique_ptr<BackendVolume> backend,
+               std::uint64_t volume_size_bytes, ReadStatistics& statistics);
+  ~CachedVolume() override;
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override;
+  Future<Status> write(std::vector<Extent> extents) override;
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
+  void set_rate(const VolumeRate& rate) override;
+
+ private:
+  using ReadResult = Result<std::vector<Extent>>;
+  using ReadParts = absl::InlinedVector<Future<ReadResult>, 2>;
+
+  // One backend read, owned by its readers and then by its fill.
+  struct Fetch : std::enable_shared_from_this<Fetch> {
+    Fetch(CachedVolume& owner, BlockRange fetch_range, bool is_sequential_fetch);
+    ~Fetch();
+
+    CachedVolume& volume;
+    BlockRange range;
+    bool is_sequential;
+    bool is_current = true;  // No overlapping write has completed since the read started.
+    std::optional<ReadResult> result;
+    Condition completed;
+    Future<> task;
+  };
+
+  static Future<ReadResult> join_parts(ReadParts parts);
+
+  bool is_enabled() const { return tenant_id_.has_value() && !cache_.store.is_failed(); }
+  Future<ReadResult> read_in_steps(BlockRange range, AccessPattern pattern);
+  // Each of these appends parts that cover `range` in order.
+  void start_parts(BlockRange range, AccessPattern pattern, ReadParts& parts);
+  void start_fetches(BlockRange range, bool is_sequential, ReadParts& parts);
+  Future<ReadResult> read_resident_run(BlockRange range, std::uint64_t first_slot,
+                                       BlockChecksums checksums, bool is_sequential);
+  Future<ReadResult> wait_for_fetch(std::shared_ptr<Fetch> fetch, BlockRange range);
+  Future<> run_fetch(Fetch& fetch);
+  Future<> fill_blocks(std::shared_ptr<Fetch> fetch);
+  Future<> read_ahead(BlockRange range);
+
+  void invalidate_fetches(const std::vector<Extent>& extents);
+  void update_blocks(const Extent& extent, BlockRange range);
+
+  CacheState& cache_;
+  std::unique_ptr<BackendVolume> backend_;
+  BlockRange volume_range_;
+  ReadStatistics& statistics_;
+  std::optional<TenantId> tenant_id_;  // Without one, the view only forwards.
+  AccessTracker access_tracker_;
+  absl::btree_map<std::uint64_t, Fetch*> current_fetches_;  // Disjoint, by end block.
+  std::uint32_t read_ahead_count_ = 0;
+  TaskSet tasks_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,214 @@
+#include "cache/read_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "cache/model_backend.h"
+#include "simulation/simulated_device.h"
+
+namespace twinblk {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::uint64_t kDeviceSizeBytes = 32 * kMiB;
+constexpr std::uint64_t kStartOffset = kDeviceSizeBytes / 4;
+constexpr std::uint64_t kVolumeSizeBytes = 500 * kGiB;
+
+class ReadCacheTest : public testing::Test {
+ protected:
+  ReadCacheTest() {
+    simulator.run_until_ready(cache->set_start_offset(kStartOffset));
+    open_view();
+  }
+
+  void open_view() {
+    view = cache->wrap_volume(std::make_unique<ModelBackend>(loop, volume), kVolumeSizeBytes,
+                              statistics);
+  }
+
+  // Checks the result against the model, and returns true if every block was a hit.
+  bool read_range(BlockRange range) {
+    const std::uint64_t previous_miss_bytes = statistics.miss_bytes;
+    const auto extents = simulator.run_until_ready(view->read(range));
+    std::uint64_t block = range.first;
+    for (const Extent& extent : *extents) {
+      EXPECT_EQ(extent.range.first, block);
+      for (; block < extent.range.get_end(); ++block) {
+        const std::optional<std::uint64_t> version = volume.get_version(block);
+        EXPECT_EQ(extent.is_zero(), !version.has_value());
+        if (version && !extent.is_zero()) {
+          EXPECT_EQ(get_stamp(extent, block), (BlockStamp{volume.id, block, *version}));
+        }
+      }
+    }
+    EXPECT_EQ(block, range.get_end());
+    return statistics.miss_bytes == previous_miss_bytes;
+  }
+
+  void cache_range(BlockRange range) {
+    read_range(range);
+    simulator.run_for(milliseconds(10));
+  }
+
+  void write_extent(Extent extent) {
+    ASSERT_TRUE(simulator.run_until_ready(view->write({std::move(extent)})).is_ok());
+  }
+
+  // Reads `block_count` scattered blocks and returns the hit ratio.
+  double read_hot_set(std::uint64_t block_count) {
+    double hit_count = 0;
+    for (std::uint64_t index = 0; index < block_count; ++index) {
+      hit_count += read_range({(index * 1'000'003) % 50'000'000, 1}) ? 1 : 0;
+    }
+    return hit_count / static_cast<double>(block_count);
+  }
+
+  Simulator simulator;
+  SimulatedEventLoop loop{simulator};
+  SimulatedDevice device{loop, kDeviceSizeBytes};
+  ModelVolume volume{.id = 1};
+  ReadStatistics statistics;
+  std::unique_ptr<ReadCache> cache = create_read_cache(loop, device, kStartOffset);
+  std::unique_ptr<BackendVolume> view;
+};
+
+TEST_F(ReadCacheTest, SecondReadOfContiguousRangeIsOneDeviceRead) {
+  cache_range({32, 32});
+  EXPECT_TRUE(read_range({32, 32}));
+  EXPECT_EQ(volume.read_count, 1);
+  EXPECT_EQ(device.get_counters().read_count, 1);
+}
+
+TEST_F(ReadCacheTest, LongestReadReturnsEveryBlock) { read_range({5, 32 * kMiB / kBlockSize}); }
+
+TEST_F(ReadCacheTest, ConcurrentMissesShareBackendReadThatOutlivesFirstReader) {
+  auto first = view->read({0, 8});
+  auto second = view->read({2, 4});
+  first = {};
+  EXPECT_TRUE(simulator.run_until_ready(second).is_ok());
+  EXPECT_EQ(volume.read_count, 1);
+}
+
+TEST_F(ReadCacheTest, UnreadableBlockFailsOnlyReadsThatContainIt) {
+  volume.unreadable_block = 7;
+  auto first = view->read({0, 8});
+  auto second = view->read({2, 4});
+  EXPECT_EQ(simulator.run_until_ready(first).get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_TRUE(simulator.run_until_ready(second).is_ok());
+}
+
+TEST_F(ReadCacheTest, FillThatRacedWithWriteIsNeitherSharedNorCached) {  // I19.
+  volume.min_reply_delay = volume.max_reply_delay = milliseconds(50);
+  auto slow_read = view->read({3, 1});
+  simulator.run_for(milliseconds(1));
+  write_extent(make_stamped_extent(volume.id, {3, 1}, 1));
+  volume.min_reply_delay = volume.max_reply_delay = milliseconds(100);
+  read_range({3, 1});
+  EXPECT_TRUE(slow_read.is_ready());
+  read_range({3, 1});
+}
+
+TEST_F(ReadCacheTest, WrittenBlockStaysCachedWithNewContents) {
+  cache_range({0, 4});
+  for (std::uint64_t version = 1; version < 20; ++version) {
+    write_extent(make_stamped_extent(volume.id, {1, 2}, version));
+    EXPECT_TRUE(read_range({0, 4}));
+  }
+}
+
+TEST_F(ReadCacheTest, NewViewDoesNotUseDataOfEarlierLease) {  // I20.
+  cache_range({0, 4});
+  view.reset();
+  volume.versions[2] = 9;
+  open_view();
+  EXPECT_FALSE(read_range({0, 4}));
+}
+
+TEST_F(ReadCacheTest, CorruptBlockIsMissAndIsCachedAgain) {  // I17.
+  cache_range({0, 1});
+  device.corrupt_bytes(device.get_written_blocks().front() * kBlockSize + 100);
+  EXPECT_FALSE(read_range({0, 1}));
+  simulator.run_for(milliseconds(10));
+  EXPECT_TRUE(read_range({0, 1}));
+}
+
+TEST_F(ReadCacheTest, FailedUpdateDoesNotExposeOldContents) {
+  cache_range({0, 1});
+  device.get_options().write_error_probability = 1;
+  write_extent(make_stamped_extent(volume.id, {0, 1}, 1));
+  simulator.run_for(milliseconds(10));
+  EXPECT_FALSE(read_range({0, 1}));
+}
+
+TEST_F(ReadCacheTest, StalledDeviceDelaysNeitherMissesNorWrites) {
+  device.get_options().min_latency = device.get_options().max_latency = std::chrono::hours(1);
+  read_hot_set(6000);
+  write_extent(make_stamped_extent(volume.id, {0, 1}, 1));
+  EXPECT_LE(device.get_counters().write_count, 16);
+}
+
+TEST_F(ReadCacheTest, ZeroingWholeVolumeTakesFewSteps) {
+  read_hot_set(100);
+  const std::uint64_t previous_event_count = simulator.get_event_count();
+  write_extent({.range = {1, kVolumeSizeBytes / kBlockSize - 1}});
+  EXPECT_LT(simulator.get_event_count() - previous_event_count, 20);
+  EXPECT_DOUBLE_EQ(read_hot_set(100), 0.01);
+}
+
+TEST_F(ReadCacheTest, SequentialStreamIsReadAhead) {
+  for (std::uint64_t block = 0; block < 10'000; ++block) {
+    read_range({block, 1});
+  }
+  EXPECT_LT(volume.read_count, 300);
+}
+
+TEST_F(ReadCacheTest, ScansOfAnyRequestSizeKeepHotSet) {
+  read_hot_set(3000);
+  read_hot_set(3000);
+  std::uint64_t block = 100'000'000;
+  for (const std::uint64_t request_block_count : {1U, 16U, 256U}) {
+    for (const std::uint64_t end = block + 60'000; block < end; block += request_block_count) {
+      read_range({block, request_block_count});
+    }
+    EXPECT_GT(read_hot_set(3000), 0.98) << request_block_count;
+  }
+}
+
+TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {
+  read_hot_set(3000);
+  read_hot_set(3000);
+  for (std::uint64_t index = 0; index < 20'000; ++index) {
+    for (int sector = 0; sector < 3; ++sector) {
+      read_range({100'000'000 + index * 1009, 1});
+    }
+  }
+  EXPECT_GT(read_hot_set(3000), 0.98);
+}
+
+TEST_F(ReadCacheTest, NeighborCannotEvictWorkingSet) {
+  ModelVolume neighbor_volume{.id = 2};
+  ReadStatistics neighbor_statistics;
+  const auto neighbor = cache->wrap_volume(std::make_unique<ModelBackend>(loop, neighbor_volume),
+                                           kVolumeSizeBytes, neighbor_statistics);
+  read_hot_set(2000);
+  for (int index = 0; index < 60'000; ++index) {
+    const BlockRange range{simulator.get_random().generate_below(8000) * 101, 1};
+    ASSERT_TRUE(simulator.run_until_ready(neighbor->read(range)).is_ok());
+  }
+  EXPECT_GT(read_hot_set(2000), 0.98);
+  EXPECT_GT(neighbor_statistics.hit_bytes, neighbor_statistics.miss_bytes / 2);
+}
+
+TEST_F(ReadCacheTest, ViewsBeyondTenantLimitOnlyForward) {
+  std::vector<std::unique_ptr<BackendVolume>> views;
+  for (int index = 0; index < 2000; ++index) {
+    views.push_back(std::move(view));
+    open_view();
+  }
+  cache_range({0, 1});
+  write_extent(make_stamped_extent(volume.id, {0, 1}, 1));
+  EXPECT_FALSE(read_range({0, 1}));
+}
+
+}  // namespace
+}  // namespace twinblk

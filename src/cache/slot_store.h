@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <span>
+
+#include "base/synchronization.h"
+#include "base/task_set.h"
+#include "base/types.h"
+#include "io/device.h"
+
+namespace twinblk {
+
+// The cache's device blocks, with write-behind. A write takes effect for read_slots() at once and
+// reaches the device later, with at most one device write per slot in flight.
+class SlotStore {
+ public:
+  explicit SlotStore(Device& device) : device_(device) {}
+
+  // After a failed write the contents of the slots are unknown, and further writes are ignored.
+  bool is_failed() const { return is_failed_; }
+  // The slots whose data is held in memory. Callers bound it.
+  std::uint64_t get_pending_count() const { return pending_writes_.size(); }
+
+  // Copies one block. Call submit_writes() after a batch, which merges adjacent slots.
+  void write_slot(std::uint64_t slot, std::span<const std::byte> bytes);
+  void submit_writes();
+
+  // Returns the contents at the time of the call. Fails with kConflict if one of the slots is
+  // written or released before the read completes. The store outlives the Future.
+  Future<Result<Buffer>> read_slots(BlockRange slots);
+
+  // Drops the queued writes below `end_slot`, and completes when none is in flight there.
+  Future<> release_slots(std::uint64_t end_slot);
+
+ private:
+  struct PendingWrite {
+    Buffer bytes;
+    bool is_queued = false;  // `bytes` has not been submitted.
+    bool is_in_flight = false;
+  };
+
+  struct PendingRead : internal::ListHook {
+    BlockRange slots;
+    bool has_conflict = false;
+  };
+
+  void mark_conflicting_reads(BlockRange slots);
+  // Marks the queued slots that are consecutive from `first_slot` as in flight.
+  BufferList take_queued_run(std::uint64_t first_slot);
+  void complete_run(BlockRange slots);
+  Future<> run_writer();
+
+  Device& device_;
+  bool is_failed_ = false;
+  absl::btree_map<std::uint64_t, PendingWrite> pending_writes_;
+  std::deque<std::uint64_t> queue_;  // May contain slots that were already submitted or dropped.
+  internal::IntrusiveList<PendingRead> pending_reads_;
+  Condition write_completed_;
+  std::uint32_t writer_count_ = 0;
+  TaskSet writers_;
+};
+
+}  // namespace twinblk
