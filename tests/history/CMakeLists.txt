@@ -1,0 +1,2 @@
+add_component(history LIBRARIES twinblk_base)
+target_include_directories(twinblk_history PUBLIC ${CMAKE_SOURCE_DIR}/tests)
