@@ -39,8 +39,8 @@ class MemoryVolume final : public BlockVolume {
       blocks_[index].resize(kBlockSize);
     }
     for (const ByteRange& part : find_stored_parts(range)) {
-      std::ranges::copy(data.get_bytes().subspan(part.offset - offset, part.size_bytes),
-                        get_stored_bytes(part).begin());
+      std::copy_n(data.get_bytes().data() + (part.offset - offset), part.size_bytes,
+                  get_stored_bytes(part).data());
     }
     return complete_request(Status());
   }

@@ -1,0 +1,2 @@
+add_executable(protocol_benchmark protocol_benchmark_main.cc)
+target_link_libraries(protocol_benchmark PRIVATE twinblk_frontend twinblk_rpc PkgConfig::jemalloc)
