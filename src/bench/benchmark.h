@@ -57,8 +57,10 @@ struct BenchmarkOptions {
   bool should_prefill = true;
   Duration warm_up = std::chrono::seconds(10);
   Duration duration = std::chrono::seconds(30);
-  // The run ends with an error if a volume with outstanding requests completes none for this long.
+  // The run ends with an error if a connection attempt or a request takes this long.
   Duration stall_timeout = std::chrono::seconds(120);
+  // NBD allows a block to hold a mix of concurrent writes. If set, such a block is a wrong read.
+  bool require_atomic_blocks = false;
   std::uint64_t thread_count = 0;  // Zero chooses from the rate and the available cores.
   std::uint64_t seed = 1;          // Of arrivals, sizes and offsets. Data differs in every run.
   // Optional. Called about once a second on the calling thread, with one line of text.
@@ -106,6 +108,7 @@ struct GroupReport {
   double achieved_bytes_per_second = 0;
   std::uint64_t error_count = 0;
   std::uint64_t wrong_read_count = 0;
+  std::uint64_t torn_read_count = 0;       // Reads with a block that mixes concurrent writes.
   std::uint64_t unsent_request_count = 0;  // Still waiting for a queue slot when the run ended.
   std::uint64_t verified_bytes = 0;        // By the final verification pass.
   LatencySummary write_4k;

@@ -1,0 +1,62 @@
+#include "bench/load_thread.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+namespace twinblk {
+namespace {
+
+// Bounds the delay in noticing a timeout, the end of the load or a stop request.
+constexpr Duration kMaxSleepDuration = std::chrono::milliseconds(10);
+
+Status add_volume_name(const VolumeDriver& driver, Status status) {
+  return status.is_ok()
+             ? status
+             : make_error(status.get_code(), "volume {}: {}", driver.get_volume().name, status);
+}
+
+}  // namespace
+
+Status run_load_thread(LoadThread& thread, bool is_polling, const std::atomic<bool>& should_stop) {
+  // The default slack would delay every arrival by up to 50 microseconds.
+  prctl(PR_SET_TIMERSLACK, 1);
+  std::vector<pollfd> descriptors(thread.drivers.size());
+  while (!should_stop.load(std::memory_order_relaxed)) {
+    const TimePoint now = get_current_time();
+    TimePoint wakeup_time = now + kMaxSleepDuration;
+    std::uint64_t completed_bytes = 0;
+    bool is_complete = true;
+    for (std::size_t index = 0; index < descriptors.size(); ++index) {
+      VolumeDriver& driver = *thread.drivers[index];
+      RETURN_IF_ERROR(add_volume_name(driver, driver.send_due_request(now)));
+      wakeup_time = std::min(wakeup_time, driver.get_next_send_time());
+      completed_bytes += driver.get_completed_bytes();
+      is_complete &= driver.is_phase_complete();
+      descriptors[index] = driver.get_poll_descriptor();
+    }
+    thread.completed_bytes.store(completed_bytes, std::memory_order_relaxed);
+    if (is_complete) {
+      break;
+    }
+    const timespec timeout{
+        .tv_nsec =
+            is_polling ? 0 : std::max(wakeup_time - get_current_time(), Duration(0)).count()};
+    if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) < 0 && errno != EINTR) {
+      return make_error(ErrorCode::kInternal, "ppoll failed: {}",
+                        std::generic_category().message(errno));
+    }
+    for (std::size_t index = 0; index < descriptors.size(); ++index) {
+      if (descriptors[index].revents != 0) {
+        VolumeDriver& driver = *thread.drivers[index];
+        RETURN_IF_ERROR(add_volume_name(driver, driver.process_events(descriptors[index])));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace twinblk

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <poll.h>
+
+#include <cstdint>
+#include <list>
+#include <string_view>
+
+#include "bench/benchmark.h"
+#include "bench/measurements.h"
+#include "bench/nbd_connection.h"
+#include "bench/read_verifier.h"
+#include "bench/workload.h"
+
+namespace twinblk {
+
+enum class BenchmarkPhase : std::uint8_t { kPrefill, kLoad, kVerification };
+
+// Sends the requests of one volume and accounts for the replies. Used by one thread at a time.
+class VolumeDriver {
+ public:
+  // `options` outlives the driver.
+  VolumeDriver(const BenchmarkOptions& options, std::size_t volume_index, NbdConnection connection,
+               std::uint64_t block_count, std::uint64_t volume_key);
+
+  void start_phase(BenchmarkPhase phase, TimePoint start_time);
+  bool is_phase_complete() const { return !has_next_request_ && requests_.empty(); }
+
+  // Sends at most one request. Fails if the connection is lost or a request has timed out.
+  Status send_due_request(TimePoint now);
+  // When send_due_request() has work next, unless a reply arrives first.
+  TimePoint get_next_send_time() const;
+
+  pollfd get_poll_descriptor() const { return connection_.get_poll_descriptor(); }
+  Status process_events(const pollfd& descriptor);
+
+  const BenchmarkVolume& get_volume() const { return volume_; }
+  const VolumeMeasurements& get_measurements() const { return measurements_; }
+  std::uint64_t get_completed_bytes() const { return completed_bytes_; }
+
+ private:
+  bool is_open_loop() const { return phase_ == BenchmarkPhase::kLoad && has_arrival_times_; }
+  bool has_free_queue_slot() const;
+  void select_next_request();
+  void discard_unsent_requests(TimePoint now);
+  void finish_request(NbdRequest& request);
+  void record_latency(BlockRange range, bool is_write, TimePoint scheduled_time, TimePoint now);
+  void record_failure(std::string_view description);
+
+  const BenchmarkOptions& options_;
+  const BenchmarkVolume& volume_;
+  std::uint64_t block_count_;
+  bool has_arrival_times_;
+  RequestGenerator generator_;
+  ReadVerifier verifier_;
+  VolumeMeasurements measurements_;
+
+  BenchmarkPhase phase_ = BenchmarkPhase::kPrefill;
+  TimePoint start_time_;
+  TimePoint measurement_start_time_;
+  TimePoint end_time_;
+  std::uint64_t completed_bytes_ = 0;
+  // Arrivals are generated one at a time, so a backlog takes no memory.
+  bool has_next_request_ = false;
+  WorkloadRequest next_request_;
+  std::list<NbdRequest> requests_;  // In flight, oldest first.
+  std::uint64_t in_flight_bytes_ = 0;
+  NbdConnection connection_;  // Refers to requests_.
+};
+
+}  // namespace twinblk
