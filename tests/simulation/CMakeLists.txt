@@ -1,0 +1,8 @@
+add_component(simulated_cluster LIBRARIES
+  twinblk_history twinblk_host twinblk_manager twinblk_simulation twinblk_storage)
+
+add_executable(twinblk_simulate simulate_main.cc)
+target_link_libraries(twinblk_simulate PRIVATE twinblk_simulated_cluster CLI11::CLI11)
+if(NOT TWINBLK_SANITIZED)
+  target_link_libraries(twinblk_simulate PRIVATE PkgConfig::jemalloc)
+endif()

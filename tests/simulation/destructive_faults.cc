@@ -1,0 +1,138 @@
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "base/probe.h"
+#include "simulation/fault_injector.h"
+
+namespace twinblk {
+
+using namespace std::chrono_literals;
+
+Future<> FaultInjector::run_destructive_faults() {
+  using DestructiveFault = Future<> (FaultInjector::*)(SimulatedNode&);
+  // The last applies only to storage nodes.
+  constexpr std::array<DestructiveFault, 5> kFaults{
+      &FaultInjector::wipe_device, &FaultInjector::roll_back_device, &FaultInjector::fail_device,
+      &FaultInjector::corrupt_device, &FaultInjector::replace_storage_node};
+  while (is_injecting_ && !has_latent_corruption_) {
+    const bool is_host = random_.generate_bool(0.5);
+    SimulatedNode& node = choose_node(is_host ? NodeType::kHost : NodeType::kStorage);
+    const DestructiveFault fault =
+        kFaults.at(random_.generate_below(kFaults.size() - (is_host ? 1 : 0)));
+    snapshots_.clear();
+    for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
+      snapshots_.push_back(device->take_snapshot());
+    }
+    co_await loop_.sleep_for(random_.generate_duration(0s, 4s));
+    const bool is_redundant = co_await wait_for_full_redundancy();
+    if (!is_redundant) {
+      co_return;
+    }
+    damaged_host_ = is_host ? &node : nullptr;
+    co_await (this->*fault)(node);
+    if (has_latent_corruption_ && is_host) {
+      // Health cannot reveal a corrupt log record that nothing has read, but a destage removes it.
+      for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
+        const Status status = co_await volume->destage_volume(20s);
+        if (!status.is_ok()) {
+          co_return;
+        }
+      }
+    }
+    const bool is_repaired = co_await wait_for_full_redundancy();
+    if (is_repaired) {
+      damaged_host_ = nullptr;
+    }
+  }
+}
+
+// Returns true if health is "ok" and no host crashed during the check; false once faults stop.
+Future<bool> FaultInjector::wait_for_full_redundancy() {
+  while (is_injecting_) {
+    const std::size_t initial_crash_count = host_crash_count_;
+    const Status status = co_await cluster_.wait_for_health("ok", 0s);
+    if (status.is_ok() && host_crash_count_ == initial_crash_count) {
+      co_return true;
+    }
+    co_await loop_.sleep_for(random_.generate_duration(100ms, 1s));
+  }
+  co_return false;
+}
+
+Future<> FaultInjector::wipe_device(SimulatedNode& node) {
+  COUNT_PROBE("fault.wipe_device");
+  cluster_.wipe_node(node);
+  return restart_after_delay(node);
+}
+
+Future<> FaultInjector::roll_back_device(SimulatedNode& node) {
+  COUNT_PROBE("fault.roll_back_device");
+  cluster_.crash_node(node, CrashMode::kPowerLoss);
+  spdlog::info("fault: rolling back the devices of {}", node.name);
+  for (std::size_t index = 0; index < node.devices.size(); ++index) {
+    node.devices[index]->restore_snapshot(snapshots_[index]);
+  }
+  return restart_after_delay(node);
+}
+
+Future<> FaultInjector::fail_device(SimulatedNode& node) {
+  COUNT_PROBE("fault.fail_device");
+  SimulatedDevice& device = *random_.choose_element(node.devices);
+  SimulatedDeviceOptions& options = device.get_options();
+  const bool is_permanent = random_.generate_bool(0.4);
+  constexpr std::array kProbabilities{0.0, 0.05, 0.5, 1.0};
+  const std::array probabilities{&options.read_error_probability, &options.write_error_probability,
+                                 &options.sync_error_probability};
+  for (double* probability : probabilities) {
+    *probability = is_permanent ? 1 : random_.choose_element(kProbabilities);
+  }
+  spdlog::info("fault: a device of {} has error probabilities read={} write={} sync={}", node.name,
+               *probabilities[0], *probabilities[1], *probabilities[2]);
+  co_await loop_.sleep_for(random_.generate_duration(0s, max_fault_duration_));
+  for (double* probability : probabilities) {
+    *probability = 0;
+  }
+  cluster_.crash_node(node, choose_crash_mode());
+  if (is_permanent) {
+    spdlog::info("fault: replacing the failed device of {}", node.name);
+    device.wipe_contents();
+  }
+  co_await restart_after_delay(node);
+}
+
+Future<> FaultInjector::corrupt_device(SimulatedNode& node) {
+  COUNT_PROBE("fault.corrupt_device");
+  SimulatedDevice& device = *random_.choose_element(node.devices);
+  const std::vector<std::uint64_t> blocks = device.get_written_blocks();
+  const std::uint64_t max_count = random_.generate_bool(0.5) ? 3 : 40;
+  for (std::uint64_t count = random_.generate_between(1, max_count); count > 0 && !blocks.empty();
+       --count) {
+    const std::uint64_t size_bytes = random_.generate_bool(0.5) ? 1 : kSectorSize;
+    const std::uint64_t offset = random_.choose_element(blocks) * kBlockSize +
+                                 random_.generate_below(kBlockSize / size_bytes) * size_bytes;
+    spdlog::info("fault: corrupting {} at offset={} size_bytes={}", node.name, offset, size_bytes);
+    device.corrupt_bytes(offset, size_bytes);
+  }
+  node.has_corrupt_device = true;
+  has_latent_corruption_ = true;
+  if (random_.generate_bool(0.5)) {
+    co_await sleep_for_fault_duration();
+    cluster_.crash_node(node, choose_crash_mode());
+    co_await restart_after_delay(node);
+  }
+}
+
+Future<> FaultInjector::replace_storage_node(SimulatedNode& node) {
+  COUNT_PROBE("fault.add_storage_node");
+  cluster_.add_node(NodeType::kStorage, node.rack);
+  if (random_.generate_bool(0.3)) {
+    co_return;
+  }
+  COUNT_PROBE("fault.remove_storage_node");
+  co_await loop_.sleep_for(random_.generate_duration(0s, 2s));
+  const Status status = co_await cluster_.decommission_node(node, Scenario::kProgressTimeout + 30s);
+  cluster_.record_violation(status);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/task_set.h"
+#include "simulation/scenario.h"
+
+namespace twinblk {
+
+// Injects a random mix of overlapping faults. docs/simulation.md describes the fault model.
+class FaultInjector {
+ public:
+  explicit FaultInjector(Scenario& scenario);
+
+  // Injects faults for `duration`, then runs until all of them have ended.
+  Status inject_faults(Duration duration);
+
+ private:
+  using Fault = Future<> (FaultInjector::*)();
+
+  void wait_for_next_fault();
+  Future<> sleep_for_fault_duration();
+  SimulatedNode& choose_node();
+  SimulatedNode& choose_node(NodeType type);
+  VolumeWorkload& choose_volume();
+  CrashMode choose_crash_mode();
+  void crash_if_permitted(SimulatedNode& node, CrashMode mode);
+  Future<> crash_and_restart(std::vector<SimulatedNode*> nodes, CrashMode mode);
+  Future<> restart_after_delay(SimulatedNode& node);
+  Future<> run_after_delay(Fault fault);
+
+  // Faults that lose no stored data (fault_injector.cc).
+  Future<> crash_one_node();
+  Future<> crash_managers();
+  Future<> crash_rack();
+  Future<> crash_cluster();
+  Future<> pause_node();
+  Future<> isolate_node();
+  Future<> block_links();
+  Future<> reset_connections();
+  Future<> delay_network();
+  Future<> delay_device();
+  Future<> disable_metadata();
+  Future<> disconnect_manager_from_metadata();
+  Future<> degrade_metadata();
+  Future<> change_attachment();
+  Future<> fail_over();
+  Future<> destage_volume();
+
+  // Faults that remove one copy of data, one at a time (destructive_faults.cc).
+  Future<> run_destructive_faults();
+  Future<bool> wait_for_full_redundancy();
+  Future<> wipe_device(SimulatedNode& node);
+  Future<> roll_back_device(SimulatedNode& node);
+  Future<> fail_device(SimulatedNode& node);
+  Future<> corrupt_device(SimulatedNode& node);
+  Future<> replace_storage_node(SimulatedNode& node);
+
+  Scenario& scenario_;
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  RandomSource& random_;
+  SimulatedEventLoop& loop_;
+  std::vector<Fault> enabled_faults_;  // Repetition is weight.
+  Duration max_fault_interval_;
+  Duration max_fault_duration_;
+  bool is_injecting_ = false;
+  // While a host's copies are lost, no other host may crash (I9).
+  SimulatedNode* damaged_host_ = nullptr;
+  std::size_t host_crash_count_ = 0;
+  bool has_latent_corruption_ = false;
+  std::vector<SimulatedDevice::Snapshot> snapshots_;  // Of the next destructive fault's node.
+  TaskSet tasks_;
+};
+
+}  // namespace twinblk

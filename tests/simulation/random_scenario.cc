@@ -1,0 +1,101 @@
+#include "simulation/random_scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "base/probe.h"
+#include "simulation/fault_injector.h"
+#include "simulation/scenario.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <typename T>
+T choose_value(RandomSource& random, std::initializer_list<T> values) {
+  return random.choose_element(values);
+}
+
+WorkloadOptions generate_workload(RandomSource& random) {
+  return {.size_bytes = choose_value<std::uint64_t>(random, {64, 128, 256, 512}) * kKiB -
+                        choose_value<std::uint64_t>(random, {0, 0, 0, 512, 3584}),
+          .worker_count = random.generate_between(1, 4),
+          .max_think_time = choose_value<Duration>(random, {200ms, 600ms, 3s}),
+          .max_request_blocks = choose_value<std::uint64_t>(random, {2, 8, 24}),
+          .write_fraction = choose_value(random, {0.3, 0.6, 0.8}),
+          .hot_fraction = choose_value(random, {0.0, 0.5, 0.9}),
+          .cancellation_fraction = choose_value(random, {0.0, 0.03})};
+}
+
+ScenarioOptions generate_options(RandomSource& random) {
+  ScenarioOptions options{
+      .cluster = {
+          .host_count = choose_value<std::size_t>(random, {2, 3, 3, 3, 4, 4, 5}),
+          .storage_count = random.generate_between(3, 5),
+          .manager_count = random.generate_between(1, 3),
+          .rack_count = random.generate_between(3, 4),
+          .max_shard_count = choose_value<std::uint32_t>(random, {1, 1, 2}),
+          .cache_size_bytes = choose_value<std::uint64_t>(random, {4, 8, 16}) * kMiB,
+          .max_clock_drift_ppm = choose_value<std::int64_t>(random, {0, 10'000}),
+          .destage_delay = choose_value<Duration>(random, {1ms, 200ms, 200ms, 2s, 20s}),
+          .recent_data_bytes = choose_value<std::uint64_t>(random, {0, 64 * kKiB, 8 * kMiB}),
+          .scrub_interval = choose_value<Duration>(random, {10s, 60s}),
+          .placement = {.chunk_size_bytes = choose_value<std::uint64_t>(random, {16, 64}) * kKiB,
+                        .group_count = choose_value<std::uint32_t>(random, {1, 4, 8})},
+          .network = {.max_latency = choose_value<Duration>(random, {100us, 100us, 2ms}),
+                      .window_bytes = choose_value<std::size_t>(random, {64 * kKiB, kMiB}),
+                      .rechunk_probability = choose_value(random, {0.0, 0.0, 0.3})}}};
+  options.volumes.resize(choose_value<std::size_t>(random, {1, 1, 2, 3}));
+  for (WorkloadOptions& workload : options.volumes) {
+    workload = generate_workload(random);
+  }
+  if (random.generate_bool(0.08)) {
+    COUNT_PROBE("fault.full_log");
+    options.cluster.cache_size_bytes = 4 * kMiB;
+    options.cluster.destage_delay = 20s;
+    options.volumes[0] = {.size_bytes = 2 * kMiB,
+                          .max_think_time = 600ms,
+                          .max_request_blocks = 64,
+                          .multi_block_fraction = 0.7,
+                          .write_fraction = 0.85,
+                          .hot_fraction = 0.1};
+  }
+  return options;
+}
+
+Status run_phases(Scenario& scenario) {
+  RETURN_IF_ERROR(scenario.start_volumes());
+  FaultInjector injector(scenario);
+  RETURN_IF_ERROR(
+      injector.inject_faults(scenario.get_simulator().get_random().generate_duration(3s, 20s)));
+  return scenario.verify_recovery();
+}
+
+}  // namespace
+
+SeedResult run_random_scenario(std::uint64_t seed) {
+  RandomSource random(~seed);
+  const ScenarioOptions options = generate_options(random);
+  Scenario scenario(seed, options);
+  spdlog::info(
+      "seed={} cache_size_bytes={} destage_delay_ms={} recent_data_bytes={} chunk_size_bytes={} "
+      "group_count={} max_clock_drift_ppm={}",
+      seed, options.cluster.cache_size_bytes, options.cluster.destage_delay / 1ms,
+      options.cluster.recent_data_bytes, options.cluster.placement.chunk_size_bytes,
+      options.cluster.placement.group_count, options.cluster.max_clock_drift_ppm);
+  const Status progress = run_phases(scenario);
+  const Status safety = scenario.check_histories();
+  const Simulator& simulator = scenario.get_simulator();
+  SeedResult result{.status = safety.is_ok() ? progress : safety,
+                    .trace_hash = simulator.get_trace_hash(),
+                    .event_count = simulator.get_event_count(),
+                    .virtual_time = simulator.get_elapsed_time()};
+  for (const std::unique_ptr<VolumeWorkload>& volume : scenario.get_volumes()) {
+    result.request_count += volume->get_history().get_request_count();
+  }
+  return result;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,317 @@
+#include "simulation/simulated_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/synchronization.h"
+#include "host/host_shard.h"
+#include "storage/storage_shard.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+
+const char* get_role_name(NodeType type) {
+  return std::array{"host", "storage", "manager"}.at(to_integer(type));
+}
+
+std::string make_address(const std::string& node_name, std::size_t shard_index) {
+  return fmt::format("{}:{}", node_name, 7000 + shard_index);
+}
+
+}  // namespace
+
+struct NodeProcess final : ExportFactory {
+  NodeProcess(SimulatedCluster& cluster, const SimulatedNode& node, SimulatedClockOptions clock,
+              SimulatedCluster::ExportHandler handler)
+      : loop(cluster.get_simulator(), node.name, clock),
+        network(cluster.get_fabric(), loop, {node.name, get_role_name(node.type)}),
+        store(cluster.get_metadata_server(), loop),
+        export_handler(std::move(handler)) {}
+
+  ~NodeProcess() override {
+    for (const std::function<void()>& cancel_operation : operation_cancellers) {
+      cancel_operation();
+    }
+    stopped.notify_all();
+  }
+
+  Result<std::unique_ptr<Export>> create_export(const std::string& volume_name,
+                                                BlockVolume& volume) override {
+    return export_handler(loop.get_process().get_name(), volume_name, loop, volume);
+  }
+
+  std::string get_nbd_socket_path(const std::string& volume_name) const override {
+    return fmt::format("/{}/{}.sock", loop.get_process().get_name(), volume_name);
+  }
+
+  SimulatedEventLoop loop;
+  SimulatedNetwork network;
+  SimulatedMetadataStore store;
+  SimulatedCluster::ExportHandler export_handler;
+  std::vector<std::function<void()>> operation_cancellers;
+  Condition stopped;
+  std::vector<std::unique_ptr<HostShard>> host_shards;
+  std::vector<std::unique_ptr<StorageShard>> storage_shards;
+  std::unique_ptr<Manager> manager;
+  Future<> startup;
+};
+
+SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options,
+                                   ExportHandler export_handler)
+    : simulator_(simulator),
+      options_(options),
+      export_handler_(std::move(export_handler)),
+      operator_loop_(simulator, "operator", {.offset = 0s}),
+      fabric_(simulator, options.network),
+      metadata_server_(simulator) {
+  for (std::size_t index = 0; index < options.manager_count; ++index) {
+    const std::string name = fmt::format("manager{}", index);
+    manager_endpoints_.push_back({name, make_address(name, 0)});
+  }
+  for (const auto& [type, count] : {std::pair{NodeType::kManager, options.manager_count},
+                                    std::pair{NodeType::kStorage, options.storage_count},
+                                    std::pair{NodeType::kHost, options.host_count}}) {
+    for (std::size_t index = 0; index < count; ++index) {
+      add_node(type, fmt::format("rack{}", index % options.rack_count));
+    }
+  }
+}
+
+SimulatedNode& SimulatedCluster::get_node(const std::string& name) {
+  const auto node = std::ranges::find(nodes_, name, [](const auto& entry) { return entry->name; });
+  CHECK(node != nodes_.end(), "no node has name={}", name);
+  return **node;
+}
+
+std::vector<SimulatedNode*> SimulatedCluster::list_nodes() {
+  std::vector<SimulatedNode*> nodes;
+  for (const std::unique_ptr<SimulatedNode>& node : nodes_) {
+    if (!node->is_decommissioned) {
+      nodes.push_back(node.get());
+    }
+  }
+  return nodes;
+}
+
+std::vector<SimulatedNode*> SimulatedCluster::list_nodes(NodeType type) {
+  std::vector<SimulatedNode*> nodes = list_nodes();
+  std::erase_if(nodes, [type](const SimulatedNode* node) { return node->type != type; });
+  return nodes;
+}
+
+SimulatedNode& SimulatedCluster::add_node(NodeType type, std::string rack) {
+  const auto index = std::ranges::count(nodes_, type, [](const auto& node) { return node->type; });
+  SimulatedNode& node = *nodes_.emplace_back(std::make_unique<SimulatedNode>(
+      SimulatedNode{type, fmt::format("{}{}", get_role_name(type), index), std::move(rack)}));
+  if (type != NodeType::kManager) {
+    node.devices.resize(simulator_.get_random().generate_between(1, options_.max_shard_count));
+  }
+  for (std::unique_ptr<SimulatedDevice>& device : node.devices) {
+    device = std::make_unique<SimulatedDevice>(operator_loop_, type == NodeType::kHost
+                                                                   ? options_.cache_size_bytes
+                                                                   : options_.storage_size_bytes);
+  }
+  start_node(node);
+  return node;
+}
+
+void SimulatedCluster::start_node(SimulatedNode& node) {
+  if (node.process || node.is_decommissioned) {
+    return;
+  }
+  spdlog::info("starting {} in {} with shard_count={}", node.name, node.rack, node.devices.size());
+  RandomSource& random = simulator_.get_random();
+  // The extremes are the cases in which a lease margin matters.
+  const std::array drifts{-options_.max_clock_drift_ppm, std::int64_t{0},
+                          options_.max_clock_drift_ppm};
+  const SimulatedClockOptions clock{random.generate_duration(1s, 100h),
+                                    random.choose_element(drifts)};
+  fabric_.set_powered(node.name, true);
+  node.process = std::make_shared<NodeProcess>(*this, node, clock, export_handler_);
+  for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
+    device->set_event_loop(node.process->loop);
+  }
+  node.process->startup = run_process(node);
+}
+
+// Restarts a process that fails to start, as a service manager and an operator would.
+Future<> SimulatedCluster::run_process(SimulatedNode& node) {
+  NodeProcess& process = *node.process;
+  co_await process.loop.yield();
+  while (true) {
+    const bool has_device_errors = std::ranges::any_of(node.devices, [](const auto& device) {
+      const SimulatedDeviceOptions& options = device->get_options();
+      return options.read_error_probability + options.write_error_probability +
+                 options.sync_error_probability >
+             0;
+    });
+    const Status status = co_await start_shards(node);
+    if (status.is_ok()) {
+      co_return;
+    }
+    spdlog::warn("{} failed to start: {}", node.name, status);
+    process.host_shards.clear();
+    process.storage_shards.clear();
+    const bool is_device_error = has_device_errors || status.get_code() == ErrorCode::kIoError;
+    if (!is_device_error && !node.has_corrupt_device) {
+      record_violation(make_error(status.get_code(), "{} failed to start: {}", node.name, status));
+    }
+    for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
+      device->crash(CrashMode::kProcessKill);
+      if (!is_device_error && node.has_corrupt_device) {
+        device->wipe_contents();
+      }
+    }
+    co_await process.loop.sleep_for(1s);
+  }
+}
+
+Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
+  NodeProcess& process = *node.process;
+  if (node.type == NodeType::kManager) {
+    const std::string address = make_address(node.name, 0);
+    Result<std::unique_ptr<Manager>> manager =
+        start_manager(process.loop, process.network, process.store,
+                      {node.name, node.rack, address, address, "", options_.placement});
+    CO_RETURN_IF_ERROR(manager);
+    process.manager = *std::move(manager);
+  }
+  ShardOptions shard{.node_name = node.name,
+                     .rack = node.rack,
+                     .shard_count = static_cast<std::uint32_t>(node.devices.size()),
+                     .incarnation = process.loop.generate_random() | 1,
+                     .managers = manager_endpoints_};
+  for (; shard.shard_index < shard.shard_count; ++shard.shard_index) {
+    shard.listen_address = shard.advertised_address = make_address(node.name, shard.shard_index);
+    Device& device = *node.devices[shard.shard_index];
+    if (node.type == NodeType::kHost) {
+      auto startup = start_host_shard(process.loop, process.network, device, process,
+                                      {.shard = shard,
+                                       .destage_delay = options_.destage_delay,
+                                       .recent_data_bytes = options_.recent_data_bytes});
+      Result<std::unique_ptr<HostShard>> host = co_await startup;
+      CO_RETURN_IF_ERROR(host);
+      process.host_shards.push_back(*std::move(host));
+    } else {
+      auto startup =
+          start_storage_shard(process.loop, process.network, device,
+                              {.shard = shard, .scrub_interval = options_.scrub_interval});
+      Result<std::unique_ptr<StorageShard>> storage = co_await startup;
+      CO_RETURN_IF_ERROR(storage);
+      process.storage_shards.push_back(*std::move(storage));
+    }
+  }
+  co_return Status{};
+}
+
+void SimulatedCluster::crash_node(SimulatedNode& node, CrashMode mode) {
+  if (mode == CrashMode::kProcessKill) {
+    spdlog::info("fault: killing {}", node.name);
+  } else {
+    spdlog::info("fault: power loss of {}", node.name);
+    fabric_.set_powered(node.name, false);
+  }
+  node.process.reset();
+  for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
+    device->crash(mode);
+  }
+}
+
+void SimulatedCluster::set_paused(SimulatedNode& node, bool is_paused) {
+  if (!node.process || node.process->loop.is_paused() == is_paused) {
+    return;
+  }
+  spdlog::info("fault: {} is_paused={}", node.name, is_paused);
+  if (is_paused) {
+    node.process->loop.pause();
+  } else {
+    node.process->loop.resume();
+  }
+}
+
+void SimulatedCluster::set_metadata_reachable(SimulatedNode& node, bool is_reachable) {
+  spdlog::info("fault: {} is_metadata_reachable={}", node.name, is_reachable);
+  if (node.process) {
+    node.process->store.set_available(is_reachable);
+  }
+}
+
+void SimulatedCluster::wipe_node(SimulatedNode& node) {
+  crash_node(node, CrashMode::kPowerLoss);
+  spdlog::info("fault: wiping the devices of {}", node.name);
+  for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
+    device->wipe_contents();
+  }
+  node.has_corrupt_device = false;
+}
+
+Manager* SimulatedCluster::choose_manager(std::function<void()> cancel_operation,
+                                          Future<>& stopped) {
+  std::vector<SimulatedNode*> nodes = list_nodes(NodeType::kManager);
+  std::erase_if(nodes, [](const SimulatedNode* node) {
+    return !node->process || !node->process->manager || node->process->loop.is_paused();
+  });
+  if (nodes.empty()) {
+    stopped = Future<>::make_ready();
+    return nullptr;
+  }
+  NodeProcess& process = *simulator_.get_random().choose_element(nodes)->process;
+  process.operation_cancellers.push_back(std::move(cancel_operation));
+  stopped = process.stopped.wait();
+  return process.manager.get();
+}
+
+Future<Status> SimulatedCluster::decommission_node(SimulatedNode& node, Duration timeout) {
+  spdlog::info("operator: draining {}", node.name);
+  admin::v1::DrainNodeRequest drain_request;
+  drain_request.set_name(node.name);
+  Result<admin::v1::Node> result =
+      co_await call_manager_with_retries(&Manager::drain_node, drain_request, timeout);
+  if (result.is_ok()) {
+    spdlog::info("operator: removing {}", node.name);
+    admin::v1::RemoveNodeRequest remove_request;
+    remove_request.set_name(node.name);
+    result = co_await call_manager_with_retries(&Manager::remove_node, remove_request, timeout);
+  }
+  if (!result.is_ok()) {
+    co_return make_error(result.get_status().get_code(), "decommissioning {}: {}", node.name,
+                         result.get_status());
+  }
+  node.is_decommissioned = true;
+  wipe_node(node);
+  co_return Status{};
+}
+
+Future<Result<admin::v1::ClusterStatus>> SimulatedCluster::get_status() {
+  return call_manager(&Manager::get_status, admin::v1::GetStatusRequest(), 10s);
+}
+
+Future<Status> SimulatedCluster::wait_for_health(std::string expected_health, Duration timeout) {
+  const TimePoint deadline = operator_loop_.get_time() + timeout;
+  for (Duration delay = 20ms;; delay = std::min<Duration>(delay * 2, 1s)) {
+    const Result<admin::v1::ClusterStatus> status = co_await get_status();
+    if (status.is_ok() && status->health() == expected_health) {
+      co_return Status{};
+    }
+    if (operator_loop_.get_time() >= deadline) {
+      CO_RETURN_IF_ERROR(status);
+      co_return make_error(ErrorCode::kTimeout, "health={} instead of {} after timeout_s={}: {}",
+                           status->health(), expected_health, timeout / 1s,
+                           fmt::join(status->problems(), "; "));
+    }
+    co_await operator_loop_.sleep_for(delay);
+  }
+}
+
+void SimulatedCluster::record_violation(Status violation) {
+  if (violation_.is_ok() && !violation.is_ok()) {
+    spdlog::error("violation: {}", violation);
+    violation_ = std::move(violation);
+  }
+}
+
+}  // namespace twinblk
