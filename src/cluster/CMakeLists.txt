@@ -1,0 +1,1 @@
+add_component(cluster LIBRARIES twinblk_daemon nlohmann_json::nlohmann_json)

@@ -1,0 +1,48 @@
+#include "cluster/port_registry.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <set>
+
+namespace twinblk {
+namespace {
+
+class PortRegistryTest : public testing::Test {
+ protected:
+  void SetUp() override { std::filesystem::create_directories(directory_); }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  Result<PortRegistry> open_registry() const {
+    return PortRegistry::open(directory_ / "ports", get_current_time());
+  }
+
+  std::filesystem::path directory_ = testing::TempDir() + fmt::format("ports-{}", ::getpid());
+};
+
+TEST_F(PortRegistryTest, PortsStayReservedUntilTheOwnerIsDeleted) {
+  const std::filesystem::path owner = directory_ / "owner";
+  ASSERT_TRUE(replace_file(owner, "").is_ok());
+  std::set<int> ports;
+  for (int round = 0; round < 10; ++round) {
+    Result<PortRegistry> registry = open_registry();
+    for (int allocation = 0; allocation < 20; ++allocation) {
+      const int first_port = *registry->allocate_ports(4, owner);
+      for (int port = first_port; port < first_port + 4; ++port) {
+        ASSERT_TRUE(ports.insert(port).second) << port;
+      }
+    }
+  }
+  std::filesystem::remove(owner);
+  ASSERT_TRUE(open_registry().is_ok());
+  EXPECT_TRUE(std::filesystem::is_empty(directory_ / "ports"));
+}
+
+TEST_F(PortRegistryTest, OpenRegistryExcludesAnother) {
+  const Result<PortRegistry> registry = open_registry();
+  ASSERT_TRUE(registry.is_ok());
+  EXPECT_EQ(open_registry().get_status().get_code(), ErrorCode::kTimeout);
+}
+
+}  // namespace
+}  // namespace twinblk

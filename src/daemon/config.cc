@@ -1,0 +1,261 @@
+#include "daemon/config.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <cstring>
+#include <set>
+
+#include "daemon/config_file.h"
+#include "daemon/socket_export_factory.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::string_view kEtcdAccessName = "etcd-access.twinblk";
+
+template <typename Config>
+Result<Config> load_config(const std::filesystem::path& path,
+                           Config (*read_root)(const ConfigTable&)) {
+  Config config;
+  RETURN_IF_ERROR(
+      read_config_file(path, [&](const ConfigTable& root) { config = read_root(root); }));
+  return config;
+}
+
+template <typename T>
+void read_override(const ConfigTable& table, std::string_view key, T& value,
+                   const std::type_identity_t<Parser<T>>& parser) {
+  value = table.read_optional(key, parser).value_or(value);
+}
+
+Result<std::string> normalize_address(std::string_view text) {
+  const Result<NetworkAddress> address = parse_address(text);
+  RETURN_IF_ERROR(address);
+  return address->format_address();
+}
+
+std::filesystem::path read_input_path(const ConfigTable& table, std::string_view key) {
+  std::filesystem::path path = table.read_required(key, table.make_path_parser());
+  if (!path.empty() && ::access(path.c_str(), R_OK) != 0) {
+    table.add_error(key, fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
+  }
+  return path;
+}
+
+// An empty `expected.name` accepts any name.
+TlsOptions read_tls(const ConfigTable& root, const PeerIdentity& expected) {
+  const ConfigTable table = root.read_table("tls");
+  TlsOptions tls{.ca_certificate_path = read_input_path(table, "ca_certificate"),
+                 .certificate_path = read_input_path(table, "certificate"),
+                 .private_key_path = read_input_path(table, "private_key")};
+  if (root.has_errors()) {
+    return tls;
+  }
+  const Result<PeerIdentity> identity = read_certificate_identity(tls.certificate_path);
+  if (!identity.is_ok()) {
+    table.add_error("certificate", identity.get_status().get_message());
+  } else if (const std::string name = expected.name.empty() ? identity->name : expected.name;
+             identity->name != name || identity->role != expected.role) {
+    table.add_error("certificate",
+                    fmt::format("it has name={} and role={}; create one with `twinblk certificate "
+                                "issue {} --role {}`",
+                                identity->name, identity->role, name, expected.role));
+  }
+  return tls;
+}
+
+// Reads the names of an array of tables, which must differ.
+std::string read_unique_name(const ConfigTable& table, std::set<std::string>& names) {
+  std::string name = table.read_required<std::string>("name", parse_name);
+  if (!name.empty() && !names.insert(name).second) {
+    table.add_error("name", fmt::format("'{}' is listed twice", name));
+  }
+  return name;
+}
+
+std::vector<Endpoint> read_endpoints(const ConfigTable& root, std::string_view key) {
+  std::vector<Endpoint> endpoints;
+  std::set<std::string> names;
+  for (const ConfigTable& table : root.read_table_array(key)) {
+    endpoints.push_back({read_unique_name(table, names),
+                         table.read_required<std::string>("address", normalize_address)});
+  }
+  return endpoints;
+}
+
+NodeConfig read_node(const ConfigTable& root, const std::string& role) {
+  const auto parse_log_level = make_choice_parser({"debug", "info", "warning", "error"});
+  NodeConfig node{
+      .name = root.read_required<std::string>("name", parse_name),
+      .rack = root.read_required<std::string>("rack", parse_name),
+      .log_level = root.read_optional("log_level", parse_log_level).value_or("info"),
+      .listen_address = root.read_required<NetworkAddress>("listen_address", parse_address)};
+  node.advertised_address = node.listen_address;
+  read_override(root, "advertised_address", node.advertised_address, parse_address);
+  if (const std::string& host = node.advertised_address.host; host == "0.0.0.0" || host == "[::]") {
+    root.add_error("advertised_address",
+                   fmt::format("other nodes cannot connect to {}; set this key to an address of "
+                               "this machine",
+                               host));
+  }
+  node.tls = read_tls(root, {node.name, role});
+  return node;
+}
+
+DeviceFileOptions read_device(const ConfigTable& root, std::uint64_t shard_count,
+                              std::string_view default_file_name) {
+  const ConfigTable table = root.read_table("device");
+  const auto data_directory = root.read_optional("data_directory", root.make_path_parser());
+  const auto path = table.read_optional("path", table.make_path_parser());
+  const auto size_parser = make_size_parser(shard_count * kMinDeviceBytesPerShard, kMaxDeviceBytes);
+  if (path.has_value() == data_directory.has_value() && !root.has_errors()) {
+    root.add_error("data_directory", "set exactly one of this key and device.path");
+  }
+  const std::uint64_t size_bytes = path ? table.read_optional("size", size_parser).value_or(0)
+                                        : table.read_required("size", size_parser);
+  return {.path = path.value_or(data_directory.value_or("") / default_file_name),
+          .size_bytes = size_bytes / kBlockSize * kBlockSize};
+}
+
+ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& role,
+                                    std::string_view default_file_name) {
+  ShardedNodeConfig node{read_node(root, role), read_endpoints(root, "managers")};
+  node.shard_count = static_cast<std::uint32_t>(
+      root.read_optional("shards", make_integer_parser(1, kMaxShardCount)).value_or(1));
+  if (std::max(node.listen_address.port, node.advertised_address.port) + node.shard_count > 65536) {
+    root.add_error("shards", "each shard needs the next port, and the last would exceed 65535");
+  }
+  node.device = read_device(root, node.shard_count, default_file_name);
+  // A polling thread delays the threads that it waits for unless they have cores of their own.
+  if (count_available_cores() >= 2 * std::uint64_t{node.shard_count} + 2) {
+    node.poll_duration = UringEventLoopOptions{}.max_poll_duration;
+  }
+  read_override(root, "poll_duration", node.poll_duration, parse_duration);
+  return node;
+}
+
+HostConfig read_host(const ConfigTable& root) {
+  HostConfig config{.node = read_sharded_node(root, "host", "cache.device"),
+                    .socket_directory = "/run/twinblk/nbd"};
+  read_override(root, "socket_directory", config.socket_directory, root.make_path_parser());
+  if (config.socket_directory.native().size() > kMaxSocketDirectoryBytes) {
+    root.add_error("socket_directory",
+                   fmt::format("{} is longer than {} bytes, the limit for Unix socket paths",
+                               config.socket_directory.string(), kMaxSocketDirectoryBytes));
+  }
+  HostOptions& options = config.options;
+  options.recent_data_bytes *= config.node.shard_count;
+  read_override(root, "dirty_fraction", options.dirty_fraction,
+                make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
+  read_override(root, "destage_delay", options.destage_delay, parse_duration);
+  read_override(root, "recent_data_size", options.recent_data_bytes, parse_size);
+  return config;
+}
+
+StorageConfig read_storage(const ConfigTable& root) {
+  StorageConfig config{.node = read_sharded_node(root, "storage", "storage.device")};
+  config.node.device.allocation = FileAllocation::kSparse;
+  const ConfigTable device = root.read_table("device");
+  read_override(device, "iops", config.throttle.operations_per_second,
+                make_integer_parser(0, kMaxIops));
+  read_override(device, "bandwidth", config.throttle.bytes_per_second, parse_bandwidth);
+  StorageOptions& options = config.options;
+  options.table_cache_bytes *= config.node.shard_count;
+  read_override(root, "table_cache_size", options.table_cache_bytes, make_size_parser(kMiB, kTiB));
+  read_override(root, "scrub_interval", options.scrub_interval, parse_duration);
+  if (options.scrub_interval < std::chrono::seconds(1)) {
+    root.add_error("scrub_interval", "expected at least 1s");
+  }
+  return config;
+}
+
+ManagerConfig read_manager(const ConfigTable& root) {
+  ManagerConfig config{.node = read_node(root, "manager"),
+                       .admin_listen_address = root.read_required<NetworkAddress>(
+                           "admin_listen_address", parse_address),
+                       .etcd_members = read_endpoints(root, "etcd")};
+  const ConfigTable table = root.read_table("placement");
+  PlacementOptions& placement = config.placement;
+  read_override(table, "chunk_size", placement.chunk_size_bytes,
+                make_size_parser(16 * kKiB, 16 * kMiB));
+  if (!std::has_single_bit(placement.chunk_size_bytes)) {
+    table.add_error("chunk_size", "expected a power of two, such as 4MiB");
+  }
+  placement.group_count = static_cast<std::uint32_t>(
+      table.read_optional("groups", make_integer_parser(1, 32768)).value_or(placement.group_count));
+  read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);
+  read_override(table, "replacement_delay", placement.replacement_delay, parse_duration);
+  return config;
+}
+
+EtcdMemberOptions read_etcd(const ConfigTable& root) {
+  EtcdMemberOptions options{
+      .name = root.read_required<std::string>("name", parse_name),
+      .data_directory = root.read_required("data_directory", root.make_path_parser()),
+      .authorized_dns_name = std::string(kEtcdAccessName)};
+  read_override(root, "listen_client_address", options.listen_client_address, normalize_address);
+  read_override(root, "listen_peer_address", options.listen_peer_address, normalize_address);
+  if (const auto program = root.read_optional("program", root.make_path_parser())) {
+    options.etcd_program = *program;
+  }
+  std::set<std::string> names;
+  for (const ConfigTable& table : root.read_table_array("members")) {
+    options.members.push_back(
+        {read_unique_name(table, names),
+         table.read_required<std::string>("client_address", normalize_address),
+         table.read_required<std::string>("peer_address", normalize_address)});
+  }
+  if (!root.has_errors() && !names.contains(options.name)) {
+    root.add_error("name", fmt::format("no [[members]] table has the name '{}'", options.name));
+  }
+  options.tls = read_tls(root, {options.name, "etcd"});
+  return options;
+}
+
+ClientConfig read_client(const ConfigTable& root) {
+  return {.managers = read_endpoints(root, "managers"), .tls = read_tls(root, {"", "admin"})};
+}
+
+}  // namespace
+
+Result<HostConfig> load_host_config(const std::filesystem::path& path) {
+  return load_config(path, read_host);
+}
+
+Result<StorageConfig> load_storage_config(const std::filesystem::path& path) {
+  return load_config(path, read_storage);
+}
+
+Result<ManagerConfig> load_manager_config(const std::filesystem::path& path) {
+  return load_config(path, read_manager);
+}
+
+Result<EtcdMemberOptions> load_etcd_config(const std::filesystem::path& path) {
+  return load_config(path, read_etcd);
+}
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  return load_config(path, read_client);
+}
+
+CertificateRequest make_certificate_request(const std::string& name, const std::string& role,
+                                            std::vector<std::string> hosts) {
+  if (role == "manager" || role == "etcd") {
+    hosts.emplace_back(kEtcdAccessName);
+  }
+  return {.name = name, .role = role, .hosts = std::move(hosts)};
+}
+
+std::uint64_t count_available_cores() {
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof(cores), &cores) != 0) {
+    return CPU_SETSIZE;  // It fails only if the machine has more.
+  }
+  return static_cast<std::uint64_t>(CPU_COUNT(&cores));
+}
+
+}  // namespace twinblk

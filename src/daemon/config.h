@@ -1,0 +1,89 @@
+#pragma once
+
+// The configuration files. docs/configuration.md describes every key.
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "daemon/value_parsers.h"
+#include "etcd/etcd_member.h"
+#include "host/host_shard.h"
+#include "io/certificates.h"
+#include "io/file_device.h"
+#include "io/throttled_device.h"
+#include "io/tls_network.h"
+#include "placement/placement_controller.h"
+#include "storage/storage_shard.h"
+
+namespace twinblk {
+
+inline constexpr std::uint64_t kMaxShardCount = 64;
+inline constexpr std::uint64_t kMinDeviceBytesPerShard = 16 * kMiB;
+inline constexpr std::uint64_t kMaxDeviceBytes = 1024 * kTiB;
+inline constexpr std::uint64_t kMaxIops = 1'000'000'000;
+// Own and mirrored dirty data each take this share, and must leave space for recovery.
+inline constexpr double kMinDirtyFraction = 0.01;
+inline constexpr double kMaxDirtyFraction = 0.35;
+
+// What hosts, storage nodes and managers have in common.
+struct NodeConfig {
+  std::string name;
+  std::string rack;
+  std::string log_level;
+  // Shard N adds N to both ports.
+  NetworkAddress listen_address;
+  NetworkAddress advertised_address;
+  TlsOptions tls;
+};
+
+// What hosts and storage nodes have in common.
+struct ShardedNodeConfig : NodeConfig {
+  std::vector<Endpoint> managers;
+  DeviceFileOptions device;
+  std::uint32_t shard_count = 1;  // A labelled device keeps its own count.
+  Duration poll_duration{};
+};
+
+// Memory sizes and throttle limits are totals, which the shards divide equally.
+struct HostConfig {
+  ShardedNodeConfig node;
+  std::filesystem::path socket_directory;
+  HostOptions options;
+};
+
+struct StorageConfig {
+  ShardedNodeConfig node;
+  ThrottleLimits throttle;
+  StorageOptions options;
+};
+
+struct ManagerConfig {
+  NodeConfig node;
+  NetworkAddress admin_listen_address;
+  std::vector<Endpoint> etcd_members;
+  PlacementOptions placement;
+};
+
+struct ClientConfig {
+  std::vector<Endpoint> managers;
+  TlsOptions tls;
+};
+
+// These also verify that the certificate has the node's name and role.
+Result<HostConfig> load_host_config(const std::filesystem::path& path);
+Result<StorageConfig> load_storage_config(const std::filesystem::path& path);
+Result<ManagerConfig> load_manager_config(const std::filesystem::path& path);
+Result<EtcdMemberOptions> load_etcd_config(const std::filesystem::path& path);
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+// Adds the alternative name that admits managers and etcd members, and no other role, to etcd.
+CertificateRequest make_certificate_request(const std::string& name, const std::string& role,
+                                            std::vector<std::string> hosts);
+
+// The number of cores that this process may run on.
+std::uint64_t count_available_cores();
+
+}  // namespace twinblk

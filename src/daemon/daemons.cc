@@ -1,0 +1,215 @@
+#include "daemon/daemons.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "admin/admin_server.h"
+#include "daemon/shard_threads.h"
+#include "daemon/socket_export_factory.h"
+#include "etcd/etcd_store.h"
+#include "log/device_label.h"
+#include "manager/manager.h"
+
+namespace twinblk {
+namespace {
+
+void prepare_process(const std::string& node_name, const std::string& log_level) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n[%t] %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(log_level));
+  ::umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_file_limit();
+}
+
+Status create_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", path.string(),
+                      error.message());
+  }
+  return {};
+}
+
+// A killed predecessor keeps the file locked until the kernel has completed its writes.
+Result<DeviceFile> open_device_file(const DeviceFileOptions& options) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  while (true) {
+    Result<DeviceFile> file = DeviceFile::open(options);
+    if (file.get_status().get_code() != ErrorCode::kFailedPrecondition ||
+        std::chrono::steady_clock::now() > deadline) {
+      return file;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+// What the shards of one host or storage process share.
+class ShardedNode {
+ public:
+  static Result<ShardedNode> open(const ShardedNodeConfig& config, DeviceRole role) {
+    prepare_process(config.name, config.log_level);
+    RETURN_IF_ERROR(create_private_directory(config.device.path.parent_path()));
+    Result<DeviceFile> file = open_device_file(config.device);
+    RETURN_IF_ERROR(file);
+    const auto loop = UringEventLoop::create();
+    RETURN_IF_ERROR(loop);
+    const std::unique_ptr<Device> device = file->create_device(**loop, 0, file->get_size_bytes());
+    Result<DeviceLayout> layout = (*loop)->run_until_ready(
+        open_device_layout(*device, {role, config.name, config.shard_count}));
+    if (!layout.is_ok()) {
+      return make_error(ErrorCode::kFailedPrecondition, "cannot use device {}: {}",
+                        config.device.path.string(), layout.get_status());
+    }
+    spdlog::info("opened device={} size_bytes={} shard_count={}", config.device.path.string(),
+                 file->get_size_bytes(), layout->shards.size());
+    if (layout->shards.size() != config.shard_count) {
+      spdlog::warn("shards={} has no effect on a labelled device", config.shard_count);
+    }
+    if (file->is_memory_backed()) {
+      spdlog::warn("the device is in memory and does not survive a power loss");
+    }
+    return ShardedNode(config, *std::move(file), *std::move(layout));
+  }
+
+  std::uint32_t get_shard_count() const {
+    return static_cast<std::uint32_t>(layout_.shards.size());
+  }
+
+  std::uint64_t divide_among_shards(std::uint64_t total) const {
+    return divide_rounding_up(total, get_shard_count());
+  }
+
+  std::unique_ptr<Device> create_device(UringEventLoop& loop, std::uint32_t shard_index) const {
+    const ShardExtent& extent = layout_.shards[shard_index];
+    return file_.create_device(loop, extent.offset, extent.size_bytes);
+  }
+
+  ShardOptions make_shard_options(std::uint32_t shard_index) const {
+    return {.node_name = config_.name,
+            .rack = config_.rack,
+            .shard_index = shard_index,
+            .shard_count = get_shard_count(),
+            .incarnation = incarnation_,
+            .listen_address = config_.listen_address.format_address(shard_index),
+            .advertised_address = config_.advertised_address.format_address(shard_index),
+            .managers = config_.managers};
+  }
+
+ private:
+  ShardedNode(const ShardedNodeConfig& config, DeviceFile file, DeviceLayout layout)
+      : config_(config), file_(std::move(file)), layout_(std::move(layout)) {
+    std::random_device random_source;
+    incarnation_ = std::uniform_int_distribution<std::uint64_t>(1)(random_source);
+  }
+
+  const ShardedNodeConfig& config_;
+  DeviceFile file_;
+  DeviceLayout layout_;
+  std::uint64_t incarnation_ = 0;
+};
+
+// Never completes, so that the calling coroutine keeps its objects alive until it is destroyed.
+Future<Status> serve_until_cancelled(const std::string& address) {
+  spdlog::info("listening on {}", address);
+  return {};
+}
+
+Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
+                                UringEventLoop& loop, std::uint32_t shard_index) {
+  const auto network = create_tls_network(loop, config.node.tls);
+  CO_RETURN_IF_ERROR(network);
+  const std::unique_ptr<Device> device = node.create_device(loop, shard_index);
+  SocketExportFactory export_factory(loop, config.socket_directory);
+  HostOptions options = config.options;
+  options.shard = node.make_shard_options(shard_index);
+  options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
+  const auto shard = co_await start_host_shard(loop, **network, *device, export_factory, options);
+  CO_RETURN_IF_ERROR(shard);
+  co_return co_await serve_until_cancelled(options.shard.listen_address);
+}
+
+Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
+                                   UringEventLoop& loop, std::uint32_t shard_index) {
+  const auto network = create_tls_network(loop, config.node.tls);
+  CO_RETURN_IF_ERROR(network);
+  std::unique_ptr<Device> device = node.create_device(loop, shard_index);
+  const ThrottleLimits limits{node.divide_among_shards(config.throttle.operations_per_second),
+                              node.divide_among_shards(config.throttle.bytes_per_second)};
+  if (limits.operations_per_second != 0 || limits.bytes_per_second != 0) {
+    device = std::make_unique<ThrottledDevice>(loop, std::move(device), limits);
+  }
+  StorageOptions options = config.options;
+  options.shard = node.make_shard_options(shard_index);
+  options.table_cache_bytes = node.divide_among_shards(options.table_cache_bytes);
+  const auto shard = co_await start_storage_shard(loop, **network, *device, options);
+  CO_RETURN_IF_ERROR(shard);
+  co_return co_await serve_until_cancelled(options.shard.listen_address);
+}
+
+Future<Status> serve_manager(const ManagerConfig& config, UringEventLoop& loop) {
+  const NodeConfig& node = config.node;
+  const auto network = create_tls_network(loop, node.tls);
+  CO_RETURN_IF_ERROR(network);
+  const auto store = create_etcd_store(loop, {.members = config.etcd_members, .tls = node.tls});
+  CO_RETURN_IF_ERROR(store);
+  const ManagerOptions options{.node_name = node.name,
+                               .rack = node.rack,
+                               .listen_address = node.listen_address.format_address(),
+                               .advertised_address = node.advertised_address.format_address(),
+                               .placement = config.placement};
+  const auto manager = start_manager(loop, **network, **store, options);
+  CO_RETURN_IF_ERROR(manager);
+  const auto admin_server =
+      start_admin_server(loop, **manager, config.admin_listen_address.format_address(), node.tls);
+  CO_RETURN_IF_ERROR(admin_server);
+  co_return co_await serve_until_cancelled(options.listen_address);
+}
+
+}  // namespace
+
+Status run_host_daemon(const HostConfig& config) {
+  const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
+  RETURN_IF_ERROR(node);
+  RETURN_IF_ERROR(create_private_directory(config.socket_directory));
+  return run_shard_threads(node->get_shard_count(), config.node.poll_duration,
+                           std::bind_front(serve_host_shard, std::cref(config), std::cref(*node)));
+}
+
+Status run_storage_daemon(const StorageConfig& config) {
+  const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kStorage);
+  RETURN_IF_ERROR(node);
+  return run_shard_threads(
+      node->get_shard_count(), config.node.poll_duration,
+      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node)));
+}
+
+Status run_manager_daemon(const ManagerConfig& config) {
+  prepare_process(config.node.name, config.node.log_level);
+  return run_shard_threads(1, Duration::zero(), [&](UringEventLoop& loop, std::uint32_t) {
+    return serve_manager(config, loop);
+  });
+}
+
+Status run_etcd_daemon(const EtcdMemberOptions& options) {
+  prepare_process(options.name, "info");
+  RETURN_IF_ERROR(create_private_directory(options.data_directory));
+  return run_etcd_member(options);
+}
+
+void raise_file_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace twinblk

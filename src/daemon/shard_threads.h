@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/future.h"
+#include "base/status.h"
+#include "io/uring_event_loop.h"
+
+namespace twinblk {
+
+// Starts one shard and owns it. It completes only if the start fails; destroying it stops the
+// shard.
+using ShardMain = std::function<Future<Status>(UringEventLoop& loop, std::uint32_t shard_index)>;
+
+// Runs each shard on its own thread and loop, until SIGTERM or SIGINT arrives or a shard fails.
+// The process must not have other threads yet.
+Status run_shard_threads(std::uint32_t shard_count, Duration poll_duration,
+                         const ShardMain& shard_main);
+
+}  // namespace twinblk

@@ -1,0 +1,42 @@
+#include "daemon/socket_export_factory.h"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <array>
+
+#include "daemon/value_parsers.h"
+#include "frontend/nbd/nbd_server.h"
+#include "io/unix_socket.h"
+
+namespace twinblk {
+
+std::string make_socket_path(const std::filesystem::path& directory,
+                             const std::string& volume_name) {
+  constexpr std::size_t kMaxPathBytes = 107;
+  constexpr std::size_t kHashBytes = 12;
+  static_assert(kMaxSocketDirectoryBytes + 2 * kHashBytes + std::string_view("/.nbd").size() <=
+                kMaxPathBytes);
+  std::string path = directory / (volume_name + ".sock");
+  if (path.size() <= kMaxPathBytes && parse_name(volume_name).is_ok()) {
+    return path;
+  }
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  ::SHA256(reinterpret_cast<const unsigned char*>(volume_name.data()), volume_name.size(),
+           hash.data());
+  return directory /
+         fmt::format("{:02x}.nbd", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""));
+}
+
+Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const std::string& volume_name,
+                                                                   BlockVolume& volume) {
+  auto listener = listen_on_unix_socket(loop_, get_nbd_socket_path(volume_name));
+  RETURN_IF_ERROR(listener);
+  return create_nbd_server(loop_, *std::move(listener), volume_name, volume);
+}
+
+std::string SocketExportFactory::get_nbd_socket_path(const std::string& volume_name) const {
+  return make_socket_path(directory_, volume_name);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+
+#include "host/host_shard.h"
+#include "io/uring_event_loop.h"
+
+namespace twinblk {
+
+// Leaves space for a hashed file name within the 107 bytes of a Unix socket path.
+inline constexpr std::size_t kMaxSocketDirectoryBytes = 78;
+
+// Returns DIRECTORY/NAME.sock, or DIRECTORY/HASH.nbd if that is too long or NAME is not a plain
+// file name. Distinct names give distinct paths.
+std::string make_socket_path(const std::filesystem::path& directory,
+                             const std::string& volume_name);
+
+// Serves each volume over NBD on its own Unix socket, on the thread of `loop`.
+class SocketExportFactory final : public ExportFactory {
+ public:
+  SocketExportFactory(UringEventLoop& loop, std::filesystem::path directory)
+      : loop_(loop), directory_(std::move(directory)) {}
+
+  Result<std::unique_ptr<Export>> create_export(const std::string& volume_name,
+                                                BlockVolume& volume) override;
+  std::string get_nbd_socket_path(const std::string& volume_name) const override;
+
+ private:
+  UringEventLoop& loop_;
+  std::filesystem::path directory_;
+};
+
+}  // namespace twinblk
