@@ -1,0 +1,1 @@
+add_component(mirror LIBRARIES twinblk_log twinblk_metadata twinblk_rpc TEST_LIBRARIES twinblk_simulation)

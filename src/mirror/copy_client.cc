@@ -1,0 +1,69 @@
+#include "mirror/copy_client.h"
+
+#include "base/synchronization.h"
+#include "base/task_set.h"
+
+namespace twinblk {
+namespace {
+
+constexpr CallOptions kControlCall{.timeout = std::chrono::seconds(1)};
+
+}  // namespace
+
+struct CopyClient::Query {
+  Message<proto::InspectCopyRequest> request;
+  CopyReports reports;
+  std::size_t pending_count = 0;
+  Condition changed;
+};
+
+Future<CopyReports> CopyClient::inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,
+                                               Duration grace_period) const {
+  return query_hosts(volume_id_, std::move(hosts), std::move(is_sufficient), grace_period);
+}
+
+Future<CopyReports> CopyClient::probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
+                                            Duration grace_period) const {
+  return query_hosts(VolumeId{0}, std::move(hosts), std::move(is_sufficient), grace_period);
+}
+
+Future<CopyReports> CopyClient::query_hosts(VolumeId volume_id, std::set<std::string> hosts,
+                                            Predicate is_sufficient, Duration grace_period) const {
+  Query query;
+  query.request.body.set_volume_id(to_integer(volume_id));
+  query.request.body.set_lease_epoch(to_integer(lease_epoch_));
+  query.pending_count = hosts.size();
+  TaskSet calls;
+  for (const std::string& host : hosts) {
+    calls.add_task(query_host(host, query));
+  }
+  while (query.pending_count > 0 && !is_sufficient(query.reports)) {
+    co_await query.changed.wait();
+  }
+  Future<> grace_timer = get_loop().sleep_for(grace_period);
+  while (query.pending_count > 0 && !grace_timer.is_ready()) {
+    Future<> changed = query.changed.wait();
+    co_await wait_for_any(changed, grace_timer);
+  }
+  co_return std::move(query.reports);
+}
+
+Future<> CopyClient::query_host(std::string host, Query& query) const {
+  auto response = co_await call<proto::CopyReport>(host, query.request, kControlCall);
+  if (response.is_ok()) {
+    query.reports[host] = {std::move(response->body), get_loop().get_time()};
+  }
+  --query.pending_count;
+  query.changed.notify_all();
+}
+
+Future<Status> CopyClient::trim_copy(const std::string& host, Sequence sequence) const {
+  Message<proto::TrimLogRequest> request;
+  request.body.set_volume_id(to_integer(volume_id_));
+  request.body.set_lease_epoch(to_integer(lease_epoch_));
+  request.body.set_sequence(to_integer(sequence));
+  const auto response = co_await call<proto::EmptyResponse>(host, request, kControlCall);
+  co_return response.get_status();
+}
+
+}  // namespace twinblk

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "mirror/copy_report.h"
+#include "mirror/copy_service.h"
+#include "mirror/host_directory.h"
+#include "rpc/rpc_client.h"
+
+namespace twinblk {
+
+// The collaborators that every CopyClient of a shard shares.
+struct CopyTransport {
+  EventLoop& loop;
+  RpcClient& rpc_client;
+  HostDirectory& directory;
+  CopyService& local_service;
+  std::string local_host;
+};
+
+// One lease holder's access to the copies of one volume's log, whether local or remote.
+class CopyClient {
+ public:
+  using Predicate = std::function<bool(const CopyReports&)>;
+
+  CopyClient(const CopyTransport& transport, VolumeId volume_id, Epoch lease_epoch)
+      : transport_(transport), volume_id_(volume_id), lease_epoch_(lease_epoch) {}
+
+  EventLoop& get_loop() const { return transport_.loop; }
+  const HostDirectory& get_directory() const { return transport_.directory; }
+  const std::string& get_local_host() const { return transport_.local_host; }
+  VolumeId get_volume_id() const { return volume_id_; }
+  Epoch get_lease_epoch() const { return lease_epoch_; }
+
+  // The arguments are consumed before the function returns.
+  template <typename Response, typename Request>
+  Future<Result<Message<Response>>> call(const std::string& host, const Message<Request>& request,
+                                         CallOptions options) const {
+    if (host == transport_.local_host) {
+      auto response = transport_.local_service.handle_request(request);
+      return response.is_ready()
+                 ? std::move(response)
+                 : limit_duration(transport_.loop, options.timeout, std::move(response));
+    }
+    const std::optional<Endpoint> endpoint = transport_.directory.find_endpoint(host, volume_id_);
+    if (!endpoint) {
+      return Future<Result<Message<Response>>>::make_ready(
+          make_error(ErrorCode::kUnavailable, "host={} has no known address", host));
+    }
+    return transport_.rpc_client.call<Response>(*endpoint, request.body, options, request.payload);
+  }
+
+  // Fences earlier leases on `hosts` and returns the reports of those that answered. Once
+  // `is_sufficient` holds, it waits only `grace_period` for the rest.
+  Future<CopyReports> inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,
+                                     Duration grace_period) const;
+  // The same without a fence; the reports describe only the hosts.
+  Future<CopyReports> probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
+                                  Duration grace_period) const;
+
+  Future<Status> trim_copy(const std::string& host, Sequence sequence) const;
+
+ private:
+  struct Query;
+
+  Future<CopyReports> query_hosts(VolumeId volume_id, std::set<std::string> hosts,
+                                  Predicate is_sufficient, Duration grace_period) const;
+  Future<> query_host(std::string host, Query& query) const;
+
+  const CopyTransport& transport_;
+  VolumeId volume_id_;
+  Epoch lease_epoch_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,74 @@
+#include "mirror/copy_selection.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kProbeGracePeriod = std::chrono::milliseconds(20);
+// Volumes that choose at the same moment see the same loads; this spreads them.
+constexpr std::uint64_t kLoadJitterIops = 1000;
+
+std::vector<std::string> rank_hosts(const CopyClient& client, const CopySelection& selection,
+                                    const CopyReports& reports) {
+  std::vector<std::tuple<bool, bool, bool, bool, std::uint64_t, std::string>> candidates;
+  for (const auto& [host, report] : reports) {
+    if (!report.body.is_device_failed()) {
+      const std::uint64_t jitter = client.get_loop().generate_random() % kLoadJitterIops;
+      candidates.emplace_back(selection.avoided_hosts.contains(host), report.body.is_full(),
+                              host != client.get_local_host(),
+                              !selection.preferred_hosts.contains(host),
+                              report.body.mirrored_iops() + jitter, host);
+    }
+  }
+  std::ranges::sort(candidates);
+  std::vector<std::string> hosts;
+  hosts.reserve(candidates.size());
+  for (auto& candidate : candidates) {
+    hosts.push_back(std::move(std::get<std::string>(candidate)));
+  }
+  return hosts;
+}
+
+std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelection& selection,
+                                      const CopyReports& reports) {
+  std::vector<std::string> chosen = selection.retained_hosts;
+  for (std::string& host : rank_hosts(client, selection, reports)) {
+    if (chosen.empty() ||
+        (chosen.size() == 1 && client.get_directory().are_in_different_racks(chosen[0], host))) {
+      chosen.push_back(std::move(host));
+    }
+  }
+  return chosen;
+}
+
+}  // namespace
+
+Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection) {
+  const std::vector<std::string>& partners = client.get_directory().get_partners();
+  std::set<std::string> hosts(partners.begin(), partners.end());
+  hosts.insert(client.get_local_host());
+  CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
+    const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
+    return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back());
+  };
+  const CopyReports reports =
+      co_await client.probe_hosts(std::move(hosts), std::move(is_sufficient), kProbeGracePeriod);
+
+  std::vector<proto::Copy> copies;
+  for (const std::string& host : choose_hosts(client, selection, reports)) {
+    proto::Copy& copy = copies.emplace_back();
+    copy.set_host(host);
+    if (const auto report = reports.find(host); report != reports.end()) {
+      copy.set_incarnation(report->second.body.incarnation());
+      copy.set_device_generation(report->second.body.device_generation());
+    }
+  }
+  if (copies.size() != 2) {
+    copies.clear();
+  }
+  co_return copies;
+}
+
+}  // namespace twinblk

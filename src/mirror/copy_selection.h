@@ -1,0 +1,22 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "mirror/copy_client.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+struct CopySelection {
+  std::vector<std::string> retained_hosts;  // Copies that the fragment already has.
+  std::set<std::string> preferred_hosts;    // Chosen before any other partner.
+  std::set<std::string> avoided_hosts;      // Chosen only if no other host answers.
+};
+
+// Returns two copies in different racks: the retained ones, then this host, then its partners with
+// free space and the least load. Returns an empty list if not enough hosts answer.
+Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection);
+
+}  // namespace twinblk

@@ -1,0 +1,249 @@
+#include "mirror/copy_service.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+#include <utility>
+
+#include "base/probe.h"
+#include "mirror/record_messages.h"
+#include "rpc/rpc_server.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kMaxListedRecords = 16384;
+
+}  // namespace
+
+CopyService::CopyService(EventLoop& loop, Result<WriteLog*> log, CopyServiceOptions options)
+    : loop_(loop),
+      log_(std::move(log)),
+      options_(std::move(options)),
+      start_time_(loop.get_time()),
+      budgets_(options_.pool_bytes, options_.total_limit_bytes) {}
+
+template <typename Request, typename Response>
+void CopyService::register_method(RpcServer& server) {
+  server.register_method<Request, Response>(
+      {"host"}, [this](const PeerIdentity& /*peer*/, Message<Request> request) {
+        return handle_request(std::move(request));
+      });
+}
+
+void CopyService::register_methods(RpcServer& server) {
+  register_method<proto::AppendRecordRequest, proto::EmptyResponse>(server);
+  register_method<proto::RenewLeaseRequest, proto::RenewLeaseResponse>(server);
+  register_method<proto::InspectCopyRequest, proto::CopyReport>(server);
+  register_method<proto::ListRecordsRequest, proto::ListRecordsResponse>(server);
+  register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(server);
+  register_method<proto::TrimLogRequest, proto::EmptyResponse>(server);
+}
+
+Status CopyService::get_device_status() const {
+  return log_.is_ok() ? (*log_)->get_device_status() : log_.get_status();
+}
+
+TimePoint CopyService::get_last_contact_time(VolumeId volume_id) const {
+  const auto state = volumes_.find(volume_id);
+  return state == volumes_.end() ? TimePoint() : state->second.last_contact_time;
+}
+
+bool CopyService::is_full() const {
+  return log_.is_ok() && (*log_)->get_total_cost_bytes() >= options_.total_limit_bytes;
+}
+
+Status CopyService::validate_epoch(VolumeId volume_id, Epoch epoch) const {
+  const auto state = volumes_.find(volume_id);
+  if (state != volumes_.end() && epoch < state->second.fence_epoch) {
+    COUNT_PROBE("mirror.request_fenced");
+    return make_error(ErrorCode::kFenced, "volume_id={}: epoch={} is below fence_epoch={}",
+                      volume_id, epoch, state->second.fence_epoch);
+  }
+  return {};
+}
+
+Status CopyService::validate_open_fragment(VolumeId volume_id, Epoch epoch,
+                                           std::uint64_t incarnation) const {
+  if (incarnation != options_.incarnation) {
+    COUNT_PROBE("mirror.request_for_earlier_incarnation");
+    return make_error(ErrorCode::kFenced, "volume_id={}: the host restarted after epoch={} opened",
+                      volume_id, epoch);
+  }
+  return validate_epoch(volume_id, epoch);
+}
+
+Status CopyService::validate_append(const proto::AppendRecordRequest& request) const {
+  RETURN_IF_ERROR(get_device_status());
+  const VolumeId volume_id{request.volume_id()};
+  if (request.has_repair_lease_epoch()) {
+    return validate_epoch(volume_id, Epoch{request.repair_lease_epoch()});
+  }
+  // The log ignores such a record, so success would claim a copy that does not exist.
+  if (Sequence{request.sequence()} <= (*log_)->get_trim_sequence(volume_id)) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume_id={}: sequence={} is trimmed",
+                      volume_id, request.sequence());
+  }
+  return validate_open_fragment(volume_id, Epoch{request.epoch()}, request.incarnation());
+}
+
+CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
+    Message<proto::AppendRecordRequest> request) {
+  CO_RETURN_IF_ERROR(validate_append(request.body));
+  Result<Record> record = decode_record(request);
+  CO_RETURN_IF_ERROR(record);
+  if (request.body.has_repair_lease_epoch() && is_full() && !(*log_)->find_header(record->key)) {
+    co_return make_error(ErrorCode::kNoSpace, "the log has reached limit_bytes={}",
+                         options_.total_limit_bytes);
+  }
+  co_await options_.reserve_space(record->header.get_cost_bytes());
+  const Status status = co_await (*log_)->append(std::move(*record));
+  CO_RETURN_IF_ERROR(status);
+  // A fence that arrived meanwhile reported the log without this record.
+  CO_RETURN_IF_ERROR(validate_append(request.body));
+  co_return Message<proto::EmptyResponse>();
+}
+
+CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
+    Message<proto::RenewLeaseRequest> request) {
+  const VolumeId volume_id{request.body.volume_id()};
+  CO_RETURN_IF_ERROR(
+      validate_open_fragment(volume_id, Epoch{request.body.epoch()}, request.body.incarnation()));
+  CO_RETURN_IF_ERROR(get_device_status());
+  VolumeState& state = volumes_[volume_id];
+  state.last_contact_time = loop_.get_time();
+  state.lease_expiry = state.last_contact_time + kLeasePeriod;
+  const BudgetAllocator::Claim claim{request.body.paid_iops(), request.body.is_local(),
+                                     state.lease_expiry};
+  Message<proto::RenewLeaseResponse> response;
+  response.body.set_dirty_budget_bytes(budgets_.grant_budget(
+      volume_id, claim, (*log_)->get_cost_bytes(volume_id), (*log_)->get_total_cost_bytes()));
+  co_return response;
+}
+
+CopyService::Reply<proto::CopyReport> CopyService::handle_request(
+    Message<proto::InspectCopyRequest> request) {
+  Message<proto::CopyReport> response;
+  proto::CopyReport& report = response.body;
+  report.set_incarnation(options_.incarnation);
+  report.set_device_generation(options_.device_generation);
+  report.set_is_device_failed(!get_device_status().is_ok());
+  report.set_is_full(is_full());
+  report.set_mirrored_iops(budgets_.get_mirrored_iops());
+  if (request.body.volume_id() == 0) {
+    co_return response;
+  }
+
+  const VolumeId volume_id{request.body.volume_id()};
+  const Epoch lease_epoch{request.body.lease_epoch()};
+  CO_RETURN_IF_ERROR(validate_epoch(volume_id, lease_epoch));
+  const TimePoint now = loop_.get_time();
+  VolumeState& state = volumes_[volume_id];
+  state.fence_epoch = lease_epoch;
+  state.last_contact_time = now;
+  // I6: an earlier process may have granted a lease just before this one started.
+  const TimePoint expiry = std::max({now, state.lease_expiry, start_time_ + kLeasePeriod});
+  report.set_lease_remaining_ns(static_cast<std::uint64_t>((expiry - now).count()));
+  options_.release_lease(volume_id, lease_epoch);
+  if (log_.is_ok()) {
+    describe_contents(volume_id, report);
+  }
+  co_return response;
+}
+
+void CopyService::describe_contents(VolumeId volume_id, proto::CopyReport& report) const {
+  report.set_trim_sequence(to_integer((*log_)->get_trim_sequence(volume_id)));
+  for (const FragmentContents& contents : (*log_)->list_fragments(volume_id)) {
+    auto& fragment = *report.add_fragments();
+    fragment.set_epoch(to_integer(contents.epoch));
+    for (const SequenceRange& range : contents.ranges) {
+      auto& output = *fragment.add_ranges();
+      output.set_first(to_integer(range.first));
+      output.set_last(to_integer(range.last));
+    }
+    for (const Sequence sequence : contents.damaged) {
+      fragment.add_damaged(to_integer(sequence));
+    }
+  }
+}
+
+CopyService::Reply<proto::ListRecordsResponse> CopyService::handle_request(
+    Message<proto::ListRecordsRequest> request) {
+  CO_RETURN_IF_ERROR(log_);
+  RecordKey key{VolumeId{request.body.volume_id()}, Epoch{request.body.epoch()},
+                Sequence{request.body.first_sequence()}};
+  Message<proto::ListRecordsResponse> response;
+  for (auto count = std::min(request.body.record_count(), kMaxListedRecords); count > 0; --count) {
+    const std::optional<RecordHeader> header = (*log_)->find_header(key);
+    if (!header) {
+      break;
+    }
+    response.body.add_first_blocks(header->range.first);
+    response.body.add_block_counts(header->range.count);
+    response.body.add_zero_flags(header->is_zero);
+    ++key.sequence;
+  }
+  if (response.body.first_blocks().empty()) {
+    co_return make_error(ErrorCode::kNotFound, "volume_id={} has no record epoch={} sequence={}",
+                         key.volume_id, key.epoch, key.sequence);
+  }
+  co_return response;
+}
+
+CopyService::Reply<proto::ReadRecordResponse> CopyService::handle_request(
+    Message<proto::ReadRecordRequest> request) {
+  CO_RETURN_IF_ERROR(log_);
+  const RecordHeader part{{request.body.first_block(), request.body.block_count()}};
+  CO_RETURN_IF_ERROR(validate_record_header(part));
+  Result<BlockData> data = co_await (*log_)->read(get_record_key(request.body), part.range);
+  CO_RETURN_IF_ERROR(data);
+  Message<proto::ReadRecordResponse> response;
+  response.body.mutable_checksums()->Add(data->checksums.begin(), data->checksums.end());
+  response.payload.push_back(std::move(data->bytes));
+  co_return response;
+}
+
+CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
+    Message<proto::TrimLogRequest> request) {
+  const VolumeId volume_id{request.body.volume_id()};
+  CO_RETURN_IF_ERROR(validate_epoch(volume_id, Epoch{request.body.lease_epoch()}));
+  CO_RETURN_IF_ERROR(log_);
+  const Status status = co_await (*log_)->trim(volume_id, Sequence{request.body.sequence()});
+  CO_RETURN_IF_ERROR(status);
+  co_return Message<proto::EmptyResponse>();
+}
+
+void CopyService::free_obsolete_records(const proto::VolumeRecord& record) {
+  if (!log_.is_ok()) {
+    return;
+  }
+  WriteLog& log = **log_;
+  const VolumeId volume_id{record.id()};
+  const Sequence trim_sequence{record.trim_sequence()};
+  for (const FragmentContents& contents : log.list_fragments(volume_id)) {
+    const auto fragment =
+        std::ranges::find(record.fragments(), to_integer(contents.epoch), &proto::Fragment::epoch);
+    if (fragment == record.fragments().end()) {
+      if (contents.epoch <= Epoch{record.epoch()}) {
+        log.discard_records(volume_id, contents.epoch, Sequence{0});
+      }
+    } else if (fragment->is_sealed()) {
+      log.discard_records(volume_id, contents.epoch, Sequence{fragment->last_sequence()});
+    }
+  }
+  // A local trim point above the record's is the only evidence of where an open fragment resumes.
+  if (log.get_cost_bytes(volume_id) == 0 && log.get_trim_sequence(volume_id) <= trim_sequence) {
+    log.remove_volume(volume_id);
+  } else if (log.get_trim_sequence(volume_id) < trim_sequence) {
+    std::ignore = log.trim(volume_id, trim_sequence);
+  }
+}
+
+void CopyService::remove_deleted_volume(VolumeId volume_id) {
+  volumes_[volume_id].fence_epoch = Epoch{std::numeric_limits<std::uint64_t>::max()};
+  if (log_.is_ok()) {
+    (*log_)->remove_volume(volume_id);
+  }
+}
+
+}  // namespace twinblk

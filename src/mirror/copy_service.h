@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+
+#include "io/event_loop.h"
+#include "log/write_log.h"
+#include "mirror/budget_allocator.h"
+#include "proto/control.pb.h"
+#include "proto/mirror.pb.h"
+#include "rpc/message.h"
+
+namespace twinblk {
+
+class RpcServer;
+
+// How long a copy's grant lasts, on the grantor's clock.
+inline constexpr Duration kLeasePeriod = std::chrono::seconds(1);
+
+struct CopyServiceOptions {
+  std::uint64_t incarnation = 0;
+  std::uint64_t device_generation = 0;
+  std::uint64_t pool_bytes = 0;         // See BudgetAllocator.
+  std::uint64_t total_limit_bytes = 0;  // See BudgetAllocator. It also limits repairs.
+  // Completes when the log's space limit has room for this many more bytes, if it can grow.
+  std::function<Future<>(std::uint64_t cost_bytes)> reserve_space;
+  // Must stop this shard's use of any lease below `epoch` before it returns.
+  std::function<void(VolumeId volume_id, Epoch epoch)> release_lease;
+};
+
+// One shard's copies of volume logs: it stores records, grants leases and enforces fences. A lease
+// holder uses the same methods for its own copy and, through RPC, for remote ones.
+//
+// Fences live in memory. I5 holds across a restart because appends and renewals name the
+// incarnation that their fragment was opened with.
+class CopyService {
+ public:
+  template <typename Response>
+  using Reply = Future<Result<Message<Response>>>;
+
+  // `log` is the error if the device could not be opened.
+  CopyService(EventLoop& loop, Result<WriteLog*> log, CopyServiceOptions options);
+
+  void register_methods(RpcServer& server);
+
+  Reply<proto::EmptyResponse> handle_request(Message<proto::AppendRecordRequest> request);
+  Reply<proto::RenewLeaseResponse> handle_request(Message<proto::RenewLeaseRequest> request);
+  Reply<proto::CopyReport> handle_request(Message<proto::InspectCopyRequest> request);
+  Reply<proto::ListRecordsResponse> handle_request(Message<proto::ListRecordsRequest> request);
+  Reply<proto::ReadRecordResponse> handle_request(Message<proto::ReadRecordRequest> request);
+  Reply<proto::EmptyResponse> handle_request(Message<proto::TrimLogRequest> request);
+
+  // Frees the records that `record` shows to be trimmed or outside a seal. An outdated record is
+  // safe to pass: it frees less.
+  void free_obsolete_records(const proto::VolumeRecord& record);
+  void remove_deleted_volume(VolumeId volume_id);
+  void remove_expired_claims() { budgets_.remove_expired_claims(loop_.get_time()); }
+
+  // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
+  TimePoint get_last_contact_time(VolumeId volume_id) const;
+  Status get_device_status() const;
+
+ private:
+  // Kept for the life of the process, since a fenced owner may return at any time.
+  struct VolumeState {
+    Epoch fence_epoch{};
+    TimePoint lease_expiry;
+    TimePoint last_contact_time;
+  };
+
+  template <typename Request, typename Response>
+  void register_method(RpcServer& server);
+  Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
+  Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;
+  Status validate_append(const proto::AppendRecordRequest& request) const;
+  bool is_full() const;
+  void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
+
+  EventLoop& loop_;
+  Result<WriteLog*> log_;
+  CopyServiceOptions options_;
+  TimePoint start_time_;
+  BudgetAllocator budgets_;
+  absl::flat_hash_map<VolumeId, VolumeState> volumes_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/synchronization.h"
+#include "base/task_set.h"
+#include "log/record.h"
+#include "mirror/copy_client.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+struct FragmentWriterOptions {
+  // A copy is suspect if the oldest record makes no progress on it for this long.
+  Duration stall_timeout{};
+  std::function<std::uint64_t()> get_paid_iops;
+  // Called once per record, in order, when it is durable on both copies (I2).
+  std::function<void()> on_commit;
+  // Called when the lease, the budget or the suspects may have changed.
+  std::function<void()> on_change;
+};
+
+// Replicates the records of one open fragment and renews its read lease. Destroying it stops
+// acknowledgements and discards the lease (I8). The callbacks must not destroy it.
+class FragmentWriter {
+ public:
+  FragmentWriter(const CopyClient& client, const proto::Fragment& fragment,
+                 FragmentWriterOptions options);
+
+  // Assigns the next sequence and sends the record to both copies.
+  void append_record(const RecordHeader& header, const BlockData& data);
+
+  // I6. Both copies must have granted it, so that fencing either one ends it.
+  bool has_valid_lease() const;
+  // The smaller of the two copies' grants.
+  std::uint64_t get_budget_bytes() const;
+  // The copies that are failing, silent or slow now. A copy stops being suspect if it recovers.
+  std::set<std::string> find_suspect_hosts() const;
+  // Names the suspects and the causes; empty if there are none.
+  std::string describe_problem() const;
+
+ private:
+  static constexpr std::size_t kCopyCount = 2;
+
+  struct CopyState {
+    proto::Copy copy;
+    TimePoint lease_expiry;
+    std::uint64_t budget_bytes = 0;
+    Status append_status;
+    Status renewal_status;
+    // Set while every committed record reached this copy much later than the other one.
+    std::optional<TimePoint> lag_start_time;
+  };
+
+  struct PendingRecord {
+    TimePoint send_time;
+    std::array<std::optional<TimePoint>, kCopyCount> sync_times;
+  };
+
+  Future<> send_record(std::size_t copy_index, Message<proto::AppendRecordRequest> request);
+  void commit_synced_records();
+  Future<> renew_lease_periodically(std::size_t copy_index);
+  Future<> detect_stalls();
+  TimePoint get_stall_deadline() const;
+  Status get_copy_status(std::size_t copy_index) const;
+
+  const CopyClient& client_;
+  EventLoop& loop_;
+  Epoch epoch_;
+  FragmentWriterOptions options_;
+  std::array<CopyState, kCopyCount> copies_;
+  Sequence first_pending_sequence_;
+  std::deque<PendingRecord> pending_;
+  TimePoint last_commit_time_;
+  Condition record_appended_;
+  TaskSet tasks_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "log/record.h"
+#include "mirror/copy_client.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+// Reads a volume's records from whichever copy has them, preferring the local one and those that
+// have not failed recently. Each method tries every copy once. It fails with kCorruption if every
+// copy reports a device error or corruption, and with kUnavailable otherwise.
+class LogReader {
+ public:
+  // `record` is consulted at each call and outlives the reader.
+  LogReader(const CopyClient& client, const proto::VolumeRecord& record)
+      : client_(client), record_(record) {}
+
+  // Returns the headers of a non-empty prefix of `sequences`.
+  Future<Result<std::vector<RecordHeader>>> list_records(SequenceRange sequences);
+  // `range` is in volume blocks and inside the data record.
+  Future<Result<BlockData>> read_blocks(Sequence sequence, BlockRange range);
+  // Copies these records of one fragment to `host`, newest first, because destage removes the
+  // oldest meanwhile. Records at or below `trim_sequence`, which may rise, are skipped.
+  Future<Status> copy_records(Epoch epoch, SequenceSet sequences, std::string host,
+                              const Sequence& trim_sequence);
+
+  // Tries the host last for a while.
+  void record_failure(const std::string& host);
+
+ private:
+  const proto::Fragment* find_fragment(Sequence sequence) const;
+  std::vector<std::string> order_copies(const proto::Fragment& fragment) const;
+  template <typename Response, typename Request>
+  Future<Result<Message<Response>>> call_any_copy(Sequence sequence, Message<Request> request,
+                                                  Channel channel);
+  Future<Result<BlockData>> read_blocks(Sequence sequence, BlockRange range, Channel channel);
+  Future<Status> copy_range(Epoch epoch, SequenceRange range, const std::string& host);
+  Future<Status> copy_record(RecordKey key, RecordHeader header, const std::string& host);
+
+  const CopyClient& client_;
+  const proto::VolumeRecord& record_;
+  std::map<std::string, TimePoint> failure_times_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,150 @@
+#include "mirror/recovery_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "metadata/lease_transitions.h"
+#include "mirror/copy_service.h"
+
+namespace twinblk {
+namespace {
+
+const CopyReport* find_report(const CopyReports& reports, const proto::Copy& copy) {
+  const auto report = reports.find(copy.host());
+  return report == reports.end() ? nullptr : &report->second;
+}
+
+// The report, unless the host's device was replaced or rolled back since `copy` was recorded.
+const CopyReport* find_same_device_report(const CopyReports& reports, const proto::Copy& copy) {
+  const CopyReport* report = find_report(reports, copy);
+  return report != nullptr && report->body.device_generation() == copy.device_generation()
+             ? report
+             : nullptr;
+}
+
+std::string describe_copy(const proto::Fragment& fragment, const proto::Copy& copy,
+                          const CopyReports& reports) {
+  const CopyReport* report = find_report(reports, copy);
+  std::string_view state = "lacks records";
+  if (report == nullptr) {
+    state = "does not answer";
+  } else if (report->body.is_device_failed()) {
+    state = "has a failed cache device";
+  } else if (!fragment.is_sealed() && find_same_device_report(reports, copy) == nullptr) {
+    state = "has an empty or old cache device";
+  } else if (!fragment.is_sealed() && report->body.incarnation() != copy.incarnation()) {
+    state = "restarted and cannot prove alone that its copy is current";
+  }
+  return fmt::format("{} {}", copy.host(), state);
+}
+
+Status make_refusal(const proto::VolumeRecord& record, const proto::Fragment& fragment,
+                    const CopyReports& reports) {
+  std::vector<std::string> causes;
+  for (const proto::Copy& copy : fragment.copies()) {
+    causes.push_back(describe_copy(fragment, copy, reports));
+  }
+  return make_error(ErrorCode::kRefused,
+                    "volume {} is refused because its writes of epoch {} have no usable copy: {}. "
+                    "It recovers by itself when a missing host returns with its cache device",
+                    record.name(), fragment.epoch(), fmt::join(causes, "; "));
+}
+
+// I9. A process that has run since the fragment opened holds every acknowledged record. A restarted
+// one may run on a rolled-back or corrupt device, so it is believed only together with the other.
+std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, Sequence start,
+                                               const CopyReports& reports) {
+  std::optional<Sequence> trusted_end;
+  SequenceSet all_records;
+  int same_device_count = 0;
+  for (const proto::Copy& copy : fragment.copies()) {
+    const CopyReport* report = find_same_device_report(reports, copy);
+    if (report == nullptr) {
+      continue;
+    }
+    ++same_device_count;
+    const SequenceSet records = report->get_stored_records(Epoch{fragment.epoch()});
+    all_records += records;
+    if (report->body.incarnation() == copy.incarnation()) {
+      const Sequence end = find_prefix_end(records, start);
+      trusted_end = std::min(trusted_end.value_or(end), end);
+    }
+  }
+  if (trusted_end) {
+    return trusted_end;
+  }
+  if (same_device_count >= (fragment.is_rollback_risk_accepted() ? 1 : fragment.copies_size())) {
+    return find_prefix_end(all_records, start);
+  }
+  return std::nullopt;
+}
+
+// The lease needs the owner and a grant from each copy, so it ends with the first of them. A host
+// with another device may be a replacement machine, which says nothing about the old process.
+TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& reports) {
+  if (const CopyReport* owner = find_same_device_report(reports, fragment.owner())) {
+    return owner->receive_time;
+  }
+  TimePoint lease_end = TimePoint::max();
+  for (const proto::Copy& copy : fragment.copies()) {
+    if (const CopyReport* report = find_same_device_report(reports, copy)) {
+      const auto remaining = std::min<std::uint64_t>(report->body.lease_remaining_ns(),
+                                                     kLeasePeriod.count());
+      lease_end = std::min(lease_end, report->receive_time + Duration(remaining));
+    }
+  }
+  return lease_end;
+}
+
+}  // namespace
+
+SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
+                                  Sequence last_sequence) {
+  return {std::max(trim_sequence + 1, Sequence{fragment.first_sequence()}),
+          fragment.is_sealed() ? Sequence{fragment.last_sequence()} : last_sequence};
+}
+
+Status validate_fragment_available(const proto::VolumeRecord& record,
+                                   const proto::Fragment& fragment, SequenceRange range,
+                                   const CopyReports& reports) {
+  const Epoch epoch{fragment.epoch()};
+  SequenceSet missing = make_sequence_set(range);
+  SequenceSet stored_on_all = missing;
+  for (const proto::Copy& copy : fragment.copies()) {
+    if (const CopyReport* report = find_report(reports, copy)) {
+      missing -= report->get_intact_records(epoch);
+      stored_on_all &= report->get_stored_records(epoch);
+    } else {
+      stored_on_all.clear();
+    }
+  }
+  missing -= stored_on_all;
+  return missing.empty() ? Status() : make_refusal(record, fragment, reports);
+}
+
+Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports) {
+  RecoveryPlan plan;
+  plan.trim_sequence = find_highest_trim_sequence(reports, Sequence{record.trim_sequence()});
+  plan.last_sequence = get_last_sealed_sequence(record);
+  if (const proto::Fragment* open = find_open_fragment(record)) {
+    const std::optional<Sequence> end =
+        find_open_fragment_end(*open, std::max(plan.last_sequence, plan.trim_sequence), reports);
+    if (!end) {
+      return make_refusal(record, *open, reports);
+    }
+    plan.last_sequence = *end;
+    plan.earliest_seal_time = find_lease_end(*open, reports);
+  }
+  plan.trim_sequence = std::min(plan.trim_sequence, plan.last_sequence);
+  for (const proto::Fragment& fragment : record.fragments()) {
+    const SequenceRange range =
+        get_untrimmed_range(fragment, plan.trim_sequence, plan.last_sequence);
+    RETURN_IF_ERROR(validate_fragment_available(record, fragment, range, reports));
+  }
+  return plan;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "mirror/copy_report.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+// What a new lease holder may conclude from the copies that it has fenced.
+struct RecoveryPlan {
+  Sequence trim_sequence{};
+  Sequence last_sequence{};  // The end of the log; the open fragment is sealed here (I7).
+  // The previous owner may serve reads until then, so the fragment is sealed no earlier (I6).
+  TimePoint earliest_seal_time;
+};
+
+// Performs no I/O. Fails with kRefused, naming the hosts, unless the reports account for every
+// acknowledged record (I9, I10).
+Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports);
+
+// The fragment's records above `trim_sequence`. An open fragment ends at `last_sequence`.
+SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
+                                  Sequence last_sequence);
+
+// Fails with kRefused, naming the hosts, if a record in `range` is on none of the fragment's copies
+// that answered. A record that is damaged on every copy fails only its own reads.
+Status validate_fragment_available(const proto::VolumeRecord& record,
+                                   const proto::Fragment& fragment, SequenceRange range,
+                                   const CopyReports& reports);
+
+}  // namespace twinblk
