@@ -1,1 +1,3 @@
-add_component(host LIBRARIES twinblk_frontend)
+add_component(host
+  LIBRARIES twinblk_backend twinblk_cache twinblk_frontend twinblk_mirror
+  TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,137 @@
+#include "host/attached_volume.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
+
+}  // namespace
+
+AttachedVolume::AttachedVolume(EventLoop& loop, VolumeMetadata& metadata)
+    : loop_(loop),
+      metadata_(metadata),
+      generation_(metadata.get_local_generation()),
+      size_bytes_(metadata.get_record().size_bytes()),
+      scheduler_(
+          loop, commit_queue_,
+          {.get_usage = [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
+           .get_paid_iops = [this] { return metadata_.get_record().paid_iops(); },
+           .read_blocks =
+               [this](BlockRange range) {
+                 return query_under_lease(&VolumeContents::read_blocks, range);
+               }}) {}
+
+void AttachedVolume::cancel_queries() {
+  while (!active_queries_.empty()) {
+    ActiveQuery& query = active_queries_.front();
+    active_queries_.pop_front();
+    query.cancel();
+  }
+}
+
+void AttachedVolume::set_session(LeaseSession* session) {
+  cancel_queries();
+  session_ = session;
+}
+
+void AttachedVolume::set_error(const Status& error) {
+  if (error.get_code() == error_.get_code() && error.get_message() == error_.get_message()) {
+    return;
+  }
+  error_ = error;
+  if (!error.is_ok()) {
+    cancel_queries();
+    scheduler_.fail_waiting_writes(error);
+    commit_queue_.fail_completions(error);
+  }
+  metadata_.notify_changed();
+}
+
+template <typename T>
+Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, BlockRange range) {
+  for (bool is_retry = false;; is_retry = true) {
+    while (error_.is_ok() && (session_ == nullptr || !session_->is_serving())) {
+      co_await metadata_.wait_for_change();
+    }
+    CO_RETURN_IF_ERROR(error_);
+    Future<Result<T>> result = std::invoke(query, session_->get_contents(), range);
+    if (!result.is_ready()) {
+      Promise<void> cancellation;
+      Future<> cancelled = cancellation.get_future();
+      ActiveQuery active;
+      active.cancel = [&] {
+        result = {};
+        cancellation.set_value();
+      };
+      active_queries_.push_back(active);
+      co_await wait_for_any(result, cancelled);
+    }
+    // I6: the lease is checked after the data was read.
+    if (!result.is_ready() || !session_->is_serving()) {
+      COUNT_PROBE("host.read_repeated_after_lease_check");
+      continue;
+    }
+    if (result.get_value().get_status().get_code() != ErrorCode::kUnavailable) {
+      co_return result.take_value();
+    }
+    COUNT_PROBE("host.dirty_read_repeated");
+    if (is_retry) {
+      co_await loop_.sleep_for(kRetryInterval);
+    }
+  }
+}
+
+TimePoint AttachedVolume::reserve_start_time(std::uint64_t size_bytes) {
+  const std::uint64_t limit_iops = metadata_.get_record().limit_iops();
+  return limit_iops == 0
+             ? TimePoint::min()
+             : limiter_.reserve_time(limit_iops, count_paid_ios(size_bytes), loop_.get_time());
+}
+
+Future<Result<BufferList>> AttachedVolume::read(ByteRange range) {
+  if (const TimePoint start_time = reserve_start_time(range.size_bytes);
+      start_time != TimePoint::min()) {
+    co_await loop_.sleep_until(start_time);
+  }
+  const BlockRange blocks = get_covering_blocks(range);
+  Result<BufferList> buffers = co_await query_under_lease(&VolumeContents::read_blocks, blocks);
+  if (!buffers.is_ok() || blocks.get_size_bytes() == range.size_bytes) {
+    co_return buffers;
+  }
+  co_return slice_buffers(*buffers, range.offset % kBlockSize, range.size_bytes);
+}
+
+Future<Status> AttachedVolume::modify_range(ByteRange range, Buffer data) {
+  if (!error_.is_ok()) {
+    return Future<Status>::make_ready(error_);
+  }
+  const TimePoint start_time = reserve_start_time(data.get_size());
+  return scheduler_.modify_range(range, std::move(data), start_time);
+}
+
+Future<Status> AttachedVolume::write(std::uint64_t offset, Buffer data) {
+  const ByteRange range{offset, data.get_size()};
+  return modify_range(range, std::move(data));
+}
+
+Future<Status> AttachedVolume::write_zeroes(ByteRange range) { return modify_range(range, {}); }
+
+Future<Result<std::vector<ByteRange>>> AttachedVolume::find_allocated_ranges(ByteRange range) {
+  const auto allocated = co_await query_under_lease(&VolumeContents::find_allocated_ranges,
+                                                    get_covering_blocks(range));
+  CO_RETURN_IF_ERROR(allocated);
+  std::vector<ByteRange> result;
+  for (const BlockRange& blocks : *allocated) {
+    const std::uint64_t start = std::max(range.offset, blocks.first * kBlockSize);
+    const std::uint64_t end =
+        std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
+    result.push_back({start, end - start});
+  }
+  co_return result;
+}
+
+}  // namespace twinblk

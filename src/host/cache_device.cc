@@ -1,0 +1,99 @@
+#include "host/cache_device.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kShrinkInterval = std::chrono::seconds(30);
+constexpr std::uint64_t kSmallestLogBytes = 8 * kMiB;
+// The boundary moves in steps of this fraction of the device.
+constexpr std::uint64_t kStepDivisor = 16;
+
+std::uint64_t get_step_bytes(std::uint64_t size_bytes) {
+  return size_bytes / kStepDivisor / kBlockSize * kBlockSize;
+}
+
+std::uint64_t get_max_limit(std::uint64_t size_bytes) { return 12 * get_step_bytes(size_bytes); }
+
+std::uint64_t get_min_limit(std::uint64_t size_bytes) {
+  return std::min(std::max(4 * get_step_bytes(size_bytes), kSmallestLogBytes),
+                  get_max_limit(size_bytes));
+}
+
+}  // namespace
+
+Future<std::unique_ptr<CacheDevice>> CacheDevice::open_device(EventLoop& loop, Device& device) {
+  const WriteLogOptions options{.initial_limit_bytes = get_min_limit(device.get_size_bytes())};
+  Result<std::unique_ptr<WriteLog>> log = co_await open_write_log(loop, device, options);
+  if (!log.is_ok()) {
+    spdlog::error("running without the cache device: {}", log.get_status());
+  }
+  co_return std::make_unique<CacheDevice>(loop, device, std::move(log));
+}
+
+CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr<WriteLog>> log)
+    : loop_(loop),
+      size_bytes_(device.get_size_bytes()),
+      log_(std::move(log)),
+      read_cache_(create_read_cache(loop, device, get_min_limit(size_bytes_))) {
+  if (log_.is_ok()) {
+    limit_bytes_ = std::max(get_min_limit(size_bytes_), (*log_)->get_used_end());
+    peak_cost_bytes_ = (*log_)->get_total_cost_bytes();
+    task_ = move_boundary_continuously();
+  }
+}
+
+Result<WriteLog*> CacheDevice::get_log() const {
+  RETURN_IF_ERROR(log_);
+  return log_->get();
+}
+
+// The log accepts records up to 75% of its limit; this keeps them below 60%.
+std::uint64_t CacheDevice::compute_limit(std::uint64_t cost_bytes) const {
+  const std::uint64_t step_bytes = get_step_bytes(size_bytes_);
+  return std::clamp(divide_rounding_up(cost_bytes * 5 / 3, step_bytes) * step_bytes,
+                    get_min_limit(size_bytes_), get_max_limit(size_bytes_));
+}
+
+Future<> CacheDevice::reserve_space(std::uint64_t cost_bytes) {
+  const std::uint64_t total_bytes = (*log_)->get_total_cost_bytes() + cost_bytes;
+  peak_cost_bytes_ = std::max(peak_cost_bytes_, total_bytes);
+  if (total_bytes * 5 / 3 > limit_bytes_ && compute_limit(total_bytes) > limit_bytes_) {
+    growth_requested_.notify_all();
+    if (total_bytes * 10 / 7 > limit_bytes_) {
+      return limit_raised_.wait();
+    }
+  }
+  return Future<>::make_ready();
+}
+
+Future<> CacheDevice::move_boundary_continuously() {
+  WriteLog& log = **log_;
+  co_await read_cache_->set_start_offset(limit_bytes_);
+  while (true) {
+    if (const std::uint64_t limit = compute_limit(peak_cost_bytes_); limit > limit_bytes_) {
+      COUNT_PROBE("host.log_limit_raised");
+      co_await read_cache_->set_start_offset(std::max(limit, log.get_used_end()));
+      limit_bytes_ = limit;
+      log.set_space_limit(limit_bytes_);
+      limit_raised_.notify_all();
+      continue;
+    }
+    Future<> requested = growth_requested_.wait();
+    Future<> timer = loop_.sleep_for(kShrinkInterval);
+    co_await wait_for_any(requested, timer);
+    if (!requested.is_ready()) {
+      limit_bytes_ = std::min(limit_bytes_, compute_limit(peak_cost_bytes_));
+      peak_cost_bytes_ = log.get_total_cost_bytes();
+      log.set_space_limit(limit_bytes_);
+      co_await read_cache_->set_start_offset(std::max(limit_bytes_, log.get_used_end()));
+    }
+  }
+}
+
+}  // namespace twinblk

@@ -1,0 +1,191 @@
+#include "host/destager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kMaxRoundBytes = 4 * kMiB;
+constexpr std::uint64_t kMaxRoundZeroBlocks = 16 * kMaxRecordZeroBlocks;
+constexpr std::uint64_t kMaxRoundRecords = 8192;
+// Guest requests run between slices.
+constexpr std::uint64_t kItemsPerSlice = 64;
+constexpr std::uint64_t kPressureDivisor = 4;
+constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+
+std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges) {
+  std::ranges::sort(ranges, {}, &BlockRange::first);
+  std::vector<BlockRange> merged;
+  for (const BlockRange& range : ranges) {
+    if (merged.empty() || merged.back().get_end() < range.first) {
+      merged.push_back(range);
+    } else {
+      merged.back().count = std::max(merged.back().count, range.get_end() - merged.back().first);
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
+                   Callbacks callbacks)
+    : scope_(scope),
+      loop_(scope.context.loop),
+      contents_(contents),
+      index_(contents.get_index()),
+      statistics_(statistics),
+      callbacks_(std::move(callbacks)),
+      due_sequence_(index_.get_committed_sequence()),
+      task_(destage_continuously()) {}
+
+bool Destager::is_under_pressure() const {
+  return index_.get_cost_bytes(index_.get_destaged_sequence(), index_.get_committed_sequence()) >
+         callbacks_.get_budget_bytes() / kPressureDivisor;
+}
+
+void Destager::handle_new_work() {
+  became_dirty_.notify_all();
+  if (is_under_pressure()) {
+    became_urgent_.notify_all();
+  }
+}
+
+void Destager::request_cut(Sequence cut) {
+  cut_ = std::max(cut_, cut);
+  became_urgent_.notify_all();
+}
+
+Sequence Destager::find_due_sequence() {
+  const TimePoint now = loop_.get_time();
+  const Duration delay = scope_.context.options.destage_delay;
+  if (checkpoints_.empty() || now - checkpoints_.back().first >= delay / 2) {
+    checkpoints_.emplace_back(now, index_.get_committed_sequence());
+  }
+  // A checkpoint's oldest record is already half a delay older than the checkpoint.
+  while (!checkpoints_.empty() && now - checkpoints_.front().first >= delay / 2) {
+    due_sequence_ = checkpoints_.front().second;
+    checkpoints_.pop_front();
+  }
+  return is_under_pressure() ? index_.get_committed_sequence() : std::max(cut_, due_sequence_);
+}
+
+Future<> Destager::destage_continuously() {
+  while (true) {
+    if (index_.get_destaged_sequence() == index_.get_committed_sequence()) {
+      co_await became_dirty_.wait();
+      continue;
+    }
+    const Sequence target = find_due_sequence();
+    if (target <= index_.get_destaged_sequence()) {
+      const TimePoint due_time =
+          checkpoints_.front().first + scope_.context.options.destage_delay / 2;
+      co_await wait_at_most(loop_, due_time - loop_.get_time(), became_urgent_.wait());
+      continue;
+    }
+    status_ = co_await run_round(target);
+    if (scope_.is_ended) {
+      co_return;
+    }
+    if (!status_.is_ok()) {
+      COUNT_PROBE("host.destage_round_failed");
+      co_await loop_.sleep_for(kRetryInterval);
+    }
+  }
+}
+
+Future<Destager::Round> Destager::plan_round(Sequence target) {
+  const Sequence start = index_.get_destaged_sequence();
+  target = std::min(target, start + kMaxRoundRecords);
+  Round round{.last_sequence = start};
+  std::uint64_t data_bytes = 0;
+  std::uint64_t zero_blocks = 0;
+  while (round.last_sequence < target && data_bytes < kMaxRoundBytes &&
+         zero_blocks < kMaxRoundZeroBlocks) {
+    const Sequence sequence = ++round.last_sequence;
+    for (const DirtyExtent& extent : index_.find_extents(index_.get_header(sequence).range)) {
+      // I13 and I18. A later record stands in for this one only if it has two copies and does not
+      // lie beyond a cut; otherwise its contents are written early.
+      const bool crosses_cut = sequence <= cut_ && extent.sequence > cut_;
+      if (extent.sequence != sequence && !crosses_cut &&
+          callbacks_.has_two_copies(extent.sequence)) {
+        continue;
+      }
+      round.ranges.push_back(extent.range);
+      if (index_.get_header(extent.sequence).is_zero) {
+        zero_blocks += extent.range.count;
+      } else {
+        data_bytes += extent.range.get_size_bytes();
+      }
+    }
+    if ((sequence - start) % kItemsPerSlice == 0) {
+      co_await loop_.yield();
+    }
+  }
+  co_return round;
+}
+
+Future<Result<std::vector<Extent>>> Destager::read_latest_contents(std::vector<BlockRange> ranges) {
+  std::vector<Future<Result<Extent>>> reads;
+  reads.reserve(ranges.size());
+  for (const BlockRange& range : ranges) {
+    for (std::uint64_t next_block = range.first; next_block < range.get_end();) {
+      // The index changes at each yield, so the rest of the range is looked up again.
+      for (const DirtyExtent& extent :
+           index_.find_extents({next_block, range.get_end() - next_block})) {
+        CHECK(extent.range.first == next_block, "block={} is no longer dirty", next_block);
+        reads.push_back(contents_.read_dirty_extent(extent));
+        next_block = extent.range.get_end();
+        if (reads.size() % kItemsPerSlice == 0) {
+          break;
+        }
+      }
+      if (reads.size() % kItemsPerSlice == 0) {
+        co_await loop_.yield();
+      }
+    }
+  }
+  std::vector<Extent> extents;
+  extents.reserve(reads.size());
+  for (Future<Result<Extent>>& read : reads) {
+    Result<Extent> extent = co_await read;
+    CO_RETURN_IF_ERROR(extent);
+    extents.push_back(std::move(*extent));
+  }
+  co_return std::move(extents);
+}
+
+Future<Status> Destager::run_round(Sequence target) {
+  Round round = co_await plan_round(target);
+  Result<std::vector<Extent>> extents =
+      co_await read_latest_contents(merge_ranges(std::move(round.ranges)));
+  CO_RETURN_IF_ERROR(extents);
+  if (!extents->empty()) {
+    std::uint64_t size_bytes = 0;
+    for (const Extent& extent : *extents) {
+      size_bytes += extent.data.bytes.get_size();
+    }
+    const Status status = co_await contents_.get_backend().write(std::move(*extents));
+    if (!status.is_ok()) {
+      // No write may follow a failed one under the same lease.
+      spdlog::warn("volume={}: destage failed: {}", scope_.metadata.get_record().name(), status);
+      scope_.end_session();
+      co_return status;
+    }
+    statistics_.destaged_bytes += size_bytes;
+  }
+  while (index_.get_destaged_sequence() < round.last_sequence) {
+    contents_.mark_next_destaged();
+    if (to_integer(index_.get_destaged_sequence()) % kItemsPerSlice == 0) {
+      co_await loop_.yield();
+    }
+  }
+  scope_.metadata.notify_changed();
+  co_return Status();
+}
+
+}  // namespace twinblk

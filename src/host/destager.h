@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "base/synchronization.h"
+#include "host/lease_scope.h"
+#include "host/volume_contents.h"
+
+namespace twinblk {
+
+// Writes a volume's committed records to the backend, oldest first, one round at a time.
+//
+// A round writes only the latest committed contents of a block. So replaying records that an
+// earlier holder has already destaged never moves the backend backwards, whatever trim point a
+// later holder starts from.
+class Destager {
+ public:
+  struct Callbacks {
+    // Zero while no fragment is open; destage then does not wait for more writes.
+    std::function<std::uint64_t()> get_budget_bytes;
+    std::function<bool(Sequence)> has_two_copies;
+  };
+
+  Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
+           Callbacks callbacks);
+
+  // Call after a record was added or the budget changed.
+  void handle_new_work();
+  // Destages through `cut` without delay, and lets no later record stand in for one of those (I18).
+  void request_cut(Sequence cut);
+
+  // The error of the last round, if it failed.
+  const Status& get_status() const { return status_; }
+
+ private:
+  struct Round {
+    Sequence last_sequence{};
+    std::vector<BlockRange> ranges;
+  };
+
+  Future<> destage_continuously();
+  bool is_under_pressure() const;
+  Sequence find_due_sequence();
+  Future<Round> plan_round(Sequence target);
+  Future<Result<std::vector<Extent>>> read_latest_contents(std::vector<BlockRange> ranges);
+  Future<Status> run_round(Sequence target);
+
+  LeaseScope& scope_;
+  EventLoop& loop_;
+  VolumeContents& contents_;
+  const DirtyIndex& index_;
+  VolumeStatistics& statistics_;
+  Callbacks callbacks_;
+  Sequence cut_{};
+  Sequence due_sequence_{};
+  // The committed sequence at recent times, which gives the age of the records.
+  std::deque<std::pair<TimePoint, Sequence>> checkpoints_;
+  Status status_;
+  Condition became_dirty_;
+  Condition became_urgent_;
+  Future<> task_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,181 @@
+#include "host/fragment_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "metadata/lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kStallTimeout = milliseconds(150);
+constexpr Duration kRetryInterval = milliseconds(50);
+constexpr Duration kMaxRetryInterval = milliseconds(400);
+constexpr Duration kShortFragmentLifetime = seconds(2);
+constexpr unsigned kMaxBackoffExponent = 4;
+constexpr Duration kFailureMemory = seconds(10);
+// How long a fragment stays on two other hosts before this host's device is tried again.
+constexpr Duration kLocalRetryInterval = seconds(30);
+
+}  // namespace
+
+Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
+                                                    const std::vector<proto::Copy>& copies) {
+  proto::UpdateLeaseRequest request;
+  auto& transition = *request.mutable_reconfigure();
+  transition.set_expected_epoch(scope.metadata.get_record().epoch());
+  transition.set_last_sequence(to_integer(index.get_committed_sequence()));
+  transition.mutable_copies()->Add(copies.begin(), copies.end());
+  return scope.update_lease(std::move(request), index.get_destaged_sequence());
+}
+
+FragmentSupervisor::FragmentSupervisor(LeaseScope& scope, const DirtyIndex& index,
+                                       CommitQueue& commit_queue, std::function<void()> on_commit)
+    : scope_(scope),
+      loop_(scope.context.loop),
+      index_(index),
+      commit_queue_(commit_queue),
+      on_commit_(std::move(on_commit)),
+      attachment_generation_(scope.metadata.get_local_generation()),
+      task_(supervise_fragments()) {}
+
+std::string FragmentSupervisor::describe_problem() const {
+  if (writer_) {
+    return writer_->describe_problem();
+  }
+  return status_.is_ok() ? "writes wait for a new fragment"
+                         : fmt::format("writes wait: {}", status_);
+}
+
+bool FragmentSupervisor::needs_new_fragment() const {
+  if (!writer_ || !writer_->find_suspect_hosts().empty()) {
+    return true;
+  }
+  return !has_local_copy_ && loop_.get_time() - open_time_ >= kLocalRetryInterval &&
+         scope_.context.transport.local_service.can_store_records();
+}
+
+Future<> FragmentSupervisor::supervise_fragments() {
+  Duration retry_interval = kRetryInterval;
+  while (true) {
+    if (!needs_new_fragment()) {
+      co_await scope_.metadata.wait_for_change();
+      continue;
+    }
+    status_ = co_await replace_fragment();
+    if (status_.is_ok()) {
+      retry_interval = kRetryInterval;
+    } else {
+      co_await loop_.sleep_for(retry_interval);
+      retry_interval = std::min(2 * retry_interval, kMaxRetryInterval);
+    }
+  }
+}
+
+CopySelection FragmentSupervisor::make_selection() {
+  const TimePoint horizon = loop_.get_time() - kFailureMemory;
+  std::erase_if(failure_times_, [&](const auto& entry) { return entry.second < horizon; });
+  CopySelection selection;
+  if (writer_) {
+    selection.avoided_hosts = writer_->find_suspect_hosts();
+  }
+  // When both copies stall, the cause is more likely shared than the local device.
+  if (selection.avoided_hosts.size() == 2) {
+    selection.avoided_hosts.erase(scope_.copies.get_local_host());
+  }
+  for (const auto& [host, time] : failure_times_) {
+    selection.avoided_hosts.insert(host);
+  }
+  return selection;
+}
+
+Future<Status> FragmentSupervisor::replace_fragment() {
+  if (short_fragment_count_ > 1) {
+    COUNT_PROBE("host.seal_backed_off");
+    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << short_fragment_count_));
+  }
+  const CopySelection selection = make_selection();
+  Future<std::vector<proto::Copy>> selected = select_copies(scope_.copies, selection);
+  if (writer_) {
+    // I8: until a manager with a quorum answers, the writer stays and resumes if its copy returns.
+    const Status status = co_await scope_.metadata.refresh_record();
+    CO_RETURN_IF_ERROR(status);
+  }
+  const std::vector<proto::Copy> copies = co_await selected;
+  if (!needs_new_fragment()) {
+    COUNT_PROBE("host.suspect_copy_recovered");
+    co_return Status();
+  }
+  if (writer_) {
+    record_failure(selection.avoided_hosts);
+    stop_writer();
+  }
+  if (scope_.metadata.get_local_generation() != attachment_generation_) {
+    co_return make_error(ErrorCode::kFenced, "the attachment has ended");
+  }
+  if (!copies.empty() || find_open_fragment(scope_.metadata.get_record()) != nullptr) {
+    // Sealing alone lets the records be destaged and recovered from one copy.
+    const auto record = co_await reconfigure_log(scope_, index_, copies);
+    CO_RETURN_IF_ERROR(record);
+    if (const proto::Fragment* open = find_open_fragment(*record)) {
+      start_writer(*open);
+      co_return Status();
+    }
+  }
+  COUNT_PROBE("host.no_mirror_available");
+  co_return make_error(ErrorCode::kUnavailable,
+                       "fewer than two hosts in different racks can store a copy");
+}
+
+void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
+  const std::string problem = writer_->describe_problem();
+  spdlog::warn("volume={}: sealing the open fragment: {}", scope_.metadata.get_record().name(),
+               problem.empty() ? "the local cache device is usable again" : problem);
+  COUNT_PROBE("host.live_fragment_sealed");
+  const TimePoint now = loop_.get_time();
+  for (const std::string& host : suspects) {
+    failure_times_.try_emplace(host, now);
+  }
+  const bool is_short = now - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_);
+  short_fragment_count_ = is_short ? std::min(short_fragment_count_ + 1, kMaxBackoffExponent) : 0;
+}
+
+void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
+  spdlog::info("volume={}: opened fragment epoch={} on {} and {}",
+               scope_.metadata.get_record().name(), fragment.epoch(), fragment.copies(0).host(),
+               fragment.copies(1).host());
+  open_time_ = loop_.get_time();
+  has_local_copy_ = has_copy_on_host(fragment, scope_.copies.get_local_host());
+  FragmentWriterOptions options{
+      .get_stall_timeout =
+          [this] {
+            // The timeout grows while fragments keep failing early, as on an overloaded cluster.
+            const bool is_young =
+                loop_.get_time() - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_);
+            return is_young && short_fragment_count_ > 1
+                       ? kStallTimeout * (1U << (short_fragment_count_ - 1))
+                       : kStallTimeout;
+          },
+      .get_paid_iops = [this] { return scope_.metadata.get_record().paid_iops(); },
+      .on_commit = on_commit_,
+      .on_change =
+          [this] {
+            scope_.metadata.notify_changed();
+            commit_queue_.notify_progress();
+          }};
+  writer_ = std::make_unique<FragmentWriter>(scope_.copies, fragment, std::move(options));
+  commit_queue_.set_writer(writer_.get());
+  scope_.metadata.notify_changed();
+}
+
+void FragmentSupervisor::stop_writer() {
+  commit_queue_.set_writer(nullptr);
+  writer_.reset();
+}
+
+}  // namespace twinblk

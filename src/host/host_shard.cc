@@ -1,0 +1,103 @@
+#include "host/host_shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "backend/replicated_backend.h"
+#include "host/cache_device.h"
+#include "host/volume_registry.h"
+#include "rpc/rpc_server.h"
+
+namespace twinblk {
+namespace {
+
+class RunningHostShard final : public HostShard {
+ public:
+  RunningHostShard(EventLoop& loop, Network& network, std::unique_ptr<CacheDevice> device,
+                   ExportFactory& export_factory, HostOptions options,
+                   std::unique_ptr<Listener> listener)
+      : loop_(loop),
+        options_(std::move(options)),
+        device_(std::move(device)),
+        rpc_client_(loop, network),
+        manager_(loop, rpc_client_, options_.shard.managers),
+        backend_(create_replicated_backend(loop, rpc_client_, manager_)),
+        server_(loop),
+        startup_(register_and_serve(export_factory, std::move(listener))) {}
+
+ private:
+  // I9: no copy is offered before the managers have compared the device with its high-water mark.
+  Future<> register_and_serve(ExportFactory& export_factory, std::unique_ptr<Listener> listener) {
+    const Result<WriteLog*> log = device_->get_log();
+    const std::uint64_t format_id = log.is_ok() ? (*log)->get_format_id() : 0;
+    const std::uint64_t high_water_mark = log.is_ok() ? (*log)->get_high_water_mark() : 0;
+    const std::uint64_t device_generation = co_await manager_.register_shard(
+        options_.shard, proto::NODE_ROLE_HOST, format_id, high_water_mark);
+    start_services(export_factory, device_generation);
+    server_.start(std::move(listener));
+    spdlog::info("host={} shard_index={} is serving with device_generation={}",
+                 options_.shard.node_name, options_.shard.shard_index, device_generation);
+  }
+
+  void start_services(ExportFactory& export_factory, std::uint64_t device_generation) {
+    const ShardOptions& shard = options_.shard;
+    const auto size_bytes = static_cast<double>(device_->get_size_bytes());
+    copy_service_.emplace(
+        loop_, device_->get_log(),
+        CopyServiceOptions{
+            .incarnation = shard.incarnation,
+            .device_generation = device_generation,
+            .pool_bytes = static_cast<std::uint64_t>(size_bytes * options_.dirty_fraction),
+            .total_limit_bytes = device_->get_dirty_limit_bytes(),
+            .reserve_space = [this](std::uint64_t bytes) { return device_->reserve_space(bytes); },
+            .release_lease = [this](VolumeId volume_id, Epoch epoch) {
+              registry_->release_lease_below(volume_id, epoch);
+            }});
+    proto::Copy identity;
+    identity.set_host(shard.node_name);
+    identity.set_incarnation(shard.incarnation);
+    identity.set_device_generation(device_generation);
+    context_.emplace(
+        ShardContext{.loop = loop_,
+                     .options = options_,
+                     .identity = std::move(identity),
+                     .manager = manager_,
+                     .transport = {loop_, rpc_client_, directory_, *copy_service_, shard.node_name},
+                     .backend = *backend_,
+                     .read_cache = device_->get_read_cache(),
+                     .export_factory = export_factory});
+    registry_.emplace(*context_, *device_);
+    copy_service_->register_methods(server_);
+    registry_->register_methods(server_);
+  }
+
+  EventLoop& loop_;
+  HostOptions options_;
+  std::unique_ptr<CacheDevice> device_;
+  RpcClient rpc_client_;
+  ManagerClient manager_;
+  std::unique_ptr<Backend> backend_;
+  HostDirectory directory_;
+  std::optional<CopyService> copy_service_;
+  std::optional<ShardContext> context_;
+  std::optional<VolumeRegistry> registry_;
+  RpcServer server_;
+  Future<> startup_;
+};
+
+}  // namespace
+
+Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
+                                                            Device& device,
+                                                            ExportFactory& export_factory,
+                                                            HostOptions options) {
+  std::unique_ptr<CacheDevice> cache_device = co_await CacheDevice::open_device(loop, device);
+  Result<std::unique_ptr<Listener>> listener = network.listen(options.shard.listen_address);
+  CO_RETURN_IF_ERROR(listener);
+  co_return std::make_unique<RunningHostShard>(loop, network, std::move(cache_device),
+                                               export_factory, std::move(options),
+                                               std::move(*listener));
+}
+
+}  // namespace twinblk

@@ -1,0 +1,222 @@
+#include "host/lease_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "host/log_recovery.h"
+#include "metadata/lease_transitions.h"
+#include "mirror/recovery_plan.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+constexpr std::size_t kMaxDestageCuts = 64;
+
+}  // namespace
+
+LeaseSession::LeaseSession(ShardContext& context, VolumeMetadata& metadata, Epoch lease_epoch,
+                           CommitQueue* commit_queue, VolumeStatistics& statistics)
+    : scope_(context, metadata, lease_epoch),
+      commit_queue_(commit_queue),
+      statistics_(statistics),
+      refusal_tracker_(scope_),
+      task_(run_session()) {}
+
+bool LeaseSession::is_over() const {
+  return scope_.is_ended || scope_.metadata.is_deleted() ||
+         Epoch{scope_.metadata.get_record().lease().epoch()} != get_lease_epoch();
+}
+
+const FragmentWriter* LeaseSession::get_writer() const {
+  return supervisor_ ? supervisor_->get_writer() : nullptr;
+}
+
+bool LeaseSession::is_serving() const {
+  const FragmentWriter* writer = get_writer();
+  return writer != nullptr && writer->has_valid_lease() && !commit_queue_->is_resending();
+}
+
+std::optional<DirtyUsage> LeaseSession::get_usage() const {
+  const FragmentWriter* writer = get_writer();
+  if (writer == nullptr) {
+    return std::nullopt;
+  }
+  const DirtyIndex& index = contents_->get_index();
+  const Sequence trimmed = index.get_trim_sequence();
+  const Sequence committed = index.get_committed_sequence();
+  return DirtyUsage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
+                    committed - trimmed};
+}
+
+Future<> LeaseSession::run_session() {
+  // The owner stores the session before a fence or a callback can reach it.
+  co_await scope_.context.loop.yield();
+  RecoveredLog recovered = co_await recover_log(scope_, refusal_tracker_);
+  const proto::VolumeRecord& record = scope_.metadata.get_record();
+  spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
+               record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
+               recovered.index.get_committed_sequence());
+  contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index),
+                    scope_.context.read_cache.wrap_volume(std::move(recovered.backend),
+                                                          record.size_bytes(), statistics_.reads),
+                    statistics_.reads);
+  if (commit_queue_ != nullptr) {
+    std::function<void()> on_commit = [this] { handle_commit(); };
+    supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
+  }
+  co_await seal_recovered_fragment();
+  start_background_work();
+  Future<> rate_updates = follow_rate();
+  if (commit_queue_ == nullptr) {
+    co_await release_when_empty();
+  }
+  co_await rate_updates;
+}
+
+// I3: the recovered records are committed only once their fragment is sealed.
+Future<> LeaseSession::seal_recovered_fragment() {
+  const std::vector<proto::Copy> no_copies;
+  while (true) {
+    const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+    if (open == nullptr || Epoch{open->epoch()} > get_lease_epoch()) {
+      co_return;
+    }
+    if (supervisor_) {
+      co_await scope_.metadata.wait_for_change();
+      continue;
+    }
+    const auto record = co_await reconfigure_log(scope_, contents_->get_index(), no_copies);
+    if (!record.is_ok()) {
+      co_await scope_.context.loop.sleep_for(kRetryInterval);
+    }
+  }
+}
+
+void LeaseSession::start_background_work() {
+  repairer_.emplace(scope_, contents_->get_index(), refusal_tracker_);
+  trimmer_.emplace(scope_, *contents_, [this] {
+    scope_.metadata.notify_changed();
+    if (commit_queue_ != nullptr) {
+      commit_queue_->notify_progress();
+    }
+  });
+  destager_.emplace(
+      scope_, *contents_, statistics_,
+      Destager::Callbacks{
+          .get_budget_bytes =
+              [this] { return get_writer() != nullptr ? get_writer()->get_budget_bytes() : 0; },
+          .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); }});
+  scope_.metadata.notify_changed();
+}
+
+Future<> LeaseSession::follow_rate() {
+  while (true) {
+    contents_->get_backend().set_rate(scope_.metadata.get_rate());
+    destager_->handle_new_work();
+    co_await scope_.metadata.wait_for_change();
+  }
+}
+
+Future<> LeaseSession::release_when_empty() {
+  const DirtyIndex& index = contents_->get_index();
+  while (index.get_destaged_sequence() < index.get_committed_sequence()) {
+    co_await scope_.metadata.wait_for_change();
+  }
+  proto::UpdateLeaseRequest request;
+  request.mutable_release();
+  while (true) {
+    const auto record = co_await scope_.update_lease(request, index.get_destaged_sequence());
+    if (record.is_ok()) {
+      COUNT_PROBE("host.lease_released");
+      co_return;
+    }
+    co_await scope_.context.loop.sleep_for(kRetryInterval);
+  }
+}
+
+void LeaseSession::handle_commit() {
+  const bool was_resending = commit_queue_->is_resending();
+  CommitQueue::Entry entry = commit_queue_->pop_record();
+  statistics_.write_bytes += entry.data.bytes.get_size();
+  contents_->add_record(entry.header, std::move(entry.data));
+  entry.completion.set_value(Status());
+  if (destager_) {
+    destager_->handle_new_work();
+  }
+  if (was_resending && !commit_queue_->is_resending()) {
+    scope_.metadata.notify_changed();
+  }
+}
+
+bool LeaseSession::is_redundant(const proto::Fragment& fragment) const {
+  const FragmentWriter* writer = get_writer();
+  return repairer_ && repairer_->is_redundant(fragment) &&
+         (fragment.is_sealed() || (writer != nullptr && !writer->has_suspect_copy()));
+}
+
+bool LeaseSession::has_two_copies(Sequence sequence) const {
+  const proto::Fragment* fragment = find_fragment(scope_.metadata.get_record(), sequence);
+  return fragment != nullptr && is_redundant(*fragment);
+}
+
+bool LeaseSession::poll_destage(std::uint64_t operation_id) {
+  if (!destager_) {
+    return false;
+  }
+  const DirtyIndex& index = contents_->get_index();
+  if (destage_cuts_.size() >= kMaxDestageCuts && !destage_cuts_.contains(operation_id)) {
+    destage_cuts_.erase(std::ranges::min_element(
+        destage_cuts_, {}, [](const auto& entry) { return entry.second; }));
+  }
+  const Sequence cut =
+      destage_cuts_.try_emplace(operation_id, index.get_committed_sequence()).first->second;
+  if (index.get_destaged_sequence() < cut) {
+    destager_->request_cut(cut);
+  }
+  return index.get_trim_sequence() >= cut;
+}
+
+std::string LeaseSession::describe_problem() const {
+  if (const Status& status = refusal_tracker_.get_availability(); !status.is_ok()) {
+    return std::string(status.get_message());
+  }
+  if (!destager_) {
+    return "the lease holder is recovering the write log";
+  }
+  if (std::string problem = supervisor_ ? supervisor_->describe_problem() : ""; !problem.empty()) {
+    return problem;
+  }
+  if (!repairer_->get_status().is_ok()) {
+    return fmt::format("a second copy cannot be restored: {}", repairer_->get_status());
+  }
+  if (!destager_->get_status().is_ok()) {
+    return fmt::format("destage is stalled: {}", destager_->get_status());
+  }
+  return {};
+}
+
+void LeaseSession::fill_report(proto::VolumeReport& report) const {
+  report.set_is_serving(is_serving());
+  report.set_problem(describe_problem());
+  report.set_dirty_budget_bytes(get_usage().value_or(DirtyUsage()).budget_bytes);
+  if (!contents_) {
+    return;
+  }
+  const DirtyIndex& index = contents_->get_index();
+  const Sequence destaged = index.get_destaged_sequence();
+  const Sequence committed = index.get_committed_sequence();
+  report.set_dirty_bytes(index.get_data_bytes(index.get_trim_sequence(), committed));
+  for (const proto::Fragment& fragment : scope_.metadata.get_record().fragments()) {
+    SequenceRange range = get_untrimmed_range(fragment, destaged, committed);
+    range.last = std::min(range.last, committed);
+    if (!range.is_empty() && !is_redundant(fragment)) {
+      report.set_single_copy_bytes(report.single_copy_bytes() +
+                                   index.get_data_bytes(range.first - 1, range.last));
+    }
+  }
+}
+
+}  // namespace twinblk

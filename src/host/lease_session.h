@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "host/admission.h"
+#include "host/destager.h"
+#include "host/fragment_repairer.h"
+#include "host/fragment_supervisor.h"
+#include "host/lease_scope.h"
+#include "host/log_trimmer.h"
+#include "host/refusal_tracker.h"
+#include "host/volume_contents.h"
+
+namespace twinblk {
+
+// Everything that a host does with a volume under one lease: it recovers the log, destages and
+// repairs it, and serves the attachment if there is one here. Without one, it releases the lease
+// when the log is empty. Nothing is carried from one session to the next (I20).
+class LeaseSession {
+ public:
+  // `commit_queue` is the attachment's, or null, and outlives the session.
+  LeaseSession(ShardContext& context, VolumeMetadata& metadata, Epoch lease_epoch,
+               CommitQueue* commit_queue, VolumeStatistics& statistics);
+
+  Epoch get_lease_epoch() const { return scope_.copies.get_lease_epoch(); }
+  // True if the session must be destroyed.
+  bool is_over() const;
+  // True if data that was read from get_contents() before now may be returned to the guest (I6).
+  bool is_serving() const;
+  // Requires that is_serving() has been true.
+  VolumeContents& get_contents() { return *contents_; }
+  const Status& get_refusal() const { return refusal_tracker_.get_refusal(); }
+  // Nothing while no fragment is open.
+  std::optional<DirtyUsage> get_usage() const;
+
+  // Starts to destage the writes so far, or looks up the cut of a repeated `operation_id`. Returns
+  // true once they are on the backend and trimmed.
+  bool poll_destage(std::uint64_t operation_id);
+  void fill_report(proto::VolumeReport& report) const;
+
+ private:
+  Future<> run_session();
+  Future<> seal_recovered_fragment();
+  void start_background_work();
+  Future<> follow_rate();
+  Future<> release_when_empty();
+  void handle_commit();
+  const FragmentWriter* get_writer() const;
+  bool is_redundant(const proto::Fragment& fragment) const;
+  bool has_two_copies(Sequence sequence) const;
+  std::string describe_problem() const;
+
+  LeaseScope scope_;
+  CommitQueue* commit_queue_;
+  VolumeStatistics& statistics_;
+  RefusalTracker refusal_tracker_;
+  std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
+  std::optional<VolumeContents> contents_;
+  std::optional<FragmentRepairer> repairer_;
+  std::optional<LogTrimmer> trimmer_;
+  std::optional<Destager> destager_;
+  std::optional<FragmentSupervisor> supervisor_;
+  Future<> task_;
+};
+
+}  // namespace twinblk

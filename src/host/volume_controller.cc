@@ -1,0 +1,269 @@
+#include "host/volume_controller.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "metadata/lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kHolderSilenceTimeout = milliseconds(1500);
+// Later takeovers without progress wait exponentially longer, so that a log that crashes its holder
+// does not crash host after host.
+constexpr std::uint32_t kPromptTakeoverCount = 4;
+constexpr std::uint32_t kMaxTakeoverExponent = 8;
+constexpr Duration kMinRetryInterval = milliseconds(20);
+constexpr Duration kMaxRetryInterval = milliseconds(500);
+// Lets the frontend send the errors of the last requests before their connections close.
+constexpr Duration kExportDrainTime = milliseconds(10);
+constexpr Duration kAdoptTimeout = seconds(15);
+constexpr Duration kDestageTimeout = seconds(3);
+
+}  // namespace
+
+VolumeController::VolumeController(ShardContext& context, proto::VolumeRecord record)
+    : context_(context), metadata_(context, std::move(record)) {
+  tasks_.add_task(follow_record());
+  tasks_.add_task(acquire_lease_when_due());
+}
+
+VolumeController::~VolumeController() {
+  tasks_.cancel_all();
+  export_ = std::unique_ptr<Export>();
+  stop_session();
+}
+
+bool VolumeController::is_unused() const {
+  return !is_active() && waiting_request_count_ == 0 &&
+         (metadata_.is_deleted() ||
+          !list_volume_hosts(metadata_.get_record()).contains(context_.identity.host()));
+}
+
+void VolumeController::stop_session() {
+  if (attached_) {
+    attached_->set_session(nullptr);
+  }
+  if (session_) {
+    session_.reset();
+    metadata_.notify_changed();
+  }
+}
+
+void VolumeController::release_lease_below(Epoch epoch) {
+  if (session_ && session_->get_lease_epoch() < epoch) {
+    COUNT_PROBE("host.lease_released_by_fence");
+    stop_session();
+  }
+}
+
+Future<> VolumeController::follow_record() {
+  std::int64_t applied_revision = 0;
+  while (true) {
+    const proto::VolumeRecord& record = metadata_.get_record();
+    if (attached_ && attached_->get_generation() != metadata_.get_local_generation()) {
+      spdlog::info("volume={}: the attachment to this host has ended", record.name());
+      stop_session();
+      attached_->set_error(make_error(ErrorCode::kFenced, "volume {} is no longer attached to {}",
+                                      record.name(), context_.identity.host()));
+      co_await context_.loop.sleep_for(kExportDrainTime);
+      export_ = std::unique_ptr<Export>();
+      attached_.reset();
+      metadata_.notify_changed();
+      continue;
+    }
+    if (session_ && session_->is_over()) {
+      stop_session();
+    }
+    update_export();
+    if (std::exchange(applied_revision, record.revision()) != record.revision()) {
+      context_.transport.local_service.free_obsolete_records(record);
+    }
+    co_await metadata_.wait_for_change();
+  }
+}
+
+void VolumeController::update_export() {
+  if (!attached_ && metadata_.get_local_generation() != 0) {
+    stop_session();
+    attached_ = std::make_unique<AttachedVolume>(context_.loop, metadata_);
+    metadata_.notify_changed();
+  }
+  if (!attached_) {
+    return;
+  }
+  attached_->set_error(session_ ? session_->get_refusal() : Status());
+  if (!export_.is_ok() || *export_ == nullptr) {
+    const bool has_failed = !export_.is_ok();
+    const std::string& name = metadata_.get_record().name();
+    export_ = context_.export_factory.create_export(name, *attached_);
+    if (!export_.is_ok() && !has_failed) {
+      spdlog::error("volume={}: cannot export it: {}", name, export_.get_status());
+    }
+  }
+}
+
+TimePoint VolumeController::find_acquisition_time() {
+  const proto::VolumeRecord& record = metadata_.get_record();
+  const std::string& host = context_.identity.host();
+  const TimePoint now = context_.loop.get_time();
+  if (std::exchange(observed_lease_epoch_, record.lease().epoch()) != record.lease().epoch()) {
+    lease_observation_time_ = now;
+    outdated_fragment_time_ = TimePoint::max();
+  }
+  const std::uint64_t generation = attached_ ? attached_->get_generation() : 0;
+  if (session_ || metadata_.is_deleted() || generation != metadata_.get_local_generation()) {
+    return TimePoint::max();
+  }
+  if (attached_) {
+    return now;
+  }
+  if (record.lease().host() != host && !has_copy_on_host(record, host)) {
+    return TimePoint::max();
+  }
+  const std::uint32_t exponent =
+      std::min(record.takeover_count() - std::min(record.takeover_count(), kPromptTakeoverCount),
+               kMaxTakeoverExponent);
+  if (record.lease().host() == host && record.attachment().host().empty() && exponent == 0) {
+    return now;
+  }
+  // I11: a holder that still renews its lease may be unable to learn that its attachment ended.
+  const proto::Fragment* open = find_open_fragment(record);
+  if (open != nullptr && open->attachment_generation() != record.attachment().generation()) {
+    outdated_fragment_time_ = std::min(outdated_fragment_time_, now);
+  }
+  const TimePoint contact_time =
+      std::max(lease_observation_time_,
+               context_.transport.local_service.get_last_contact_time(metadata_.get_id()));
+  return std::min(contact_time, outdated_fragment_time_) + kHolderSilenceTimeout * (1U << exponent);
+}
+
+Future<> VolumeController::acquire_lease_when_due() {
+  EventLoop& loop = context_.loop;
+  Duration retry_interval = kMinRetryInterval;
+  while (true) {
+    const TimePoint due_time = find_acquisition_time();
+    const TimePoint now = loop.get_time();
+    if (due_time == TimePoint::max()) {
+      co_await metadata_.wait_for_change();
+    } else if (due_time > now) {
+      co_await wait_at_most(loop, due_time - now, metadata_.wait_for_change());
+    } else {
+      const Status status = co_await acquire_lease();
+      // A conflict has already refreshed the record, so the next attempt is likely to succeed.
+      const bool is_prompt = status.is_ok() || status.get_code() == ErrorCode::kConflict;
+      retry_interval =
+          is_prompt ? kMinRetryInterval : std::min(2 * retry_interval, kMaxRetryInterval);
+      const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(retry_interval.count());
+      co_await loop.sleep_for(retry_interval / 2 + Duration(jitter));
+    }
+  }
+}
+
+Future<Status> VolumeController::acquire_lease() {
+  const std::uint64_t generation = metadata_.get_local_generation();
+  const std::string previous_holder = metadata_.get_record().lease().host();
+  proto::UpdateLeaseRequest request;
+  request.mutable_acquire()->set_expected_epoch(metadata_.get_record().epoch());
+  const auto record = co_await metadata_.update_lease(std::move(request));
+  CO_RETURN_IF_ERROR(record);
+  if (metadata_.get_record().epoch() != record->epoch() || metadata_.is_deleted()) {
+    co_return make_error(ErrorCode::kConflict, "the record changed after epoch={}", record->epoch());
+  }
+  if (generation == 0 && previous_holder != context_.identity.host()) {
+    COUNT_PROBE("host.lease_taken_over");
+    spdlog::warn("volume={}: took the lease from silent host={}", record->name(), previous_holder);
+  }
+  CommitQueue* commit_queue = attached_ ? &attached_->get_commit_queue() : nullptr;
+  session_ = std::make_unique<LeaseSession>(context_, metadata_, Epoch{record->lease().epoch()},
+                                            commit_queue, statistics_);
+  if (attached_) {
+    attached_->set_session(session_.get());
+  }
+  metadata_.notify_changed();
+  co_return Status();
+}
+
+Future<Result<proto::AdoptVolumeResponse>> VolumeController::wait_until_adopted(
+    std::uint64_t generation) {
+  ++waiting_request_count_;
+  const absl::Cleanup leave = [this] { --waiting_request_count_; };
+  const std::string name = metadata_.get_record().name();
+  Future<> timer = context_.loop.sleep_for(kAdoptTimeout);
+  proto::AdoptVolumeResponse response;
+  while (!timer.is_ready()) {
+    if (generation != 0 && generation != metadata_.get_local_generation()) {
+      co_return make_error(ErrorCode::kFenced, "the attachment of volume {} changed again", name);
+    }
+    const std::uint64_t adopted_generation = attached_ ? attached_->get_generation() : 0;
+    if (generation == 0 && adopted_generation == metadata_.get_local_generation()) {
+      co_return response;
+    }
+    if (adopted_generation == generation && session_) {
+      CO_RETURN_IF_ERROR(export_);
+      CO_RETURN_IF_ERROR(session_->get_refusal());
+      if (session_->is_serving()) {
+        response.set_nbd_socket_path(context_.export_factory.get_nbd_socket_path(name));
+        co_return response;
+      }
+    }
+    Future<> changed = metadata_.wait_for_change();
+    co_await wait_for_any(changed, timer);
+  }
+  co_return make_error(ErrorCode::kTimeout, "volume {} is not serving yet: {}", name,
+                       create_report().problem());
+}
+
+Future<Status> VolumeController::wait_until_destaged(std::uint64_t operation_id) {
+  ++waiting_request_count_;
+  const absl::Cleanup leave = [this] { --waiting_request_count_; };
+  const proto::VolumeRecord& record = metadata_.get_record();
+  Future<> timer = context_.loop.sleep_for(kDestageTimeout);
+  while (!timer.is_ready()) {
+    if (record.lease().host() != context_.identity.host()) {
+      co_return make_error(ErrorCode::kFenced, "{} does not hold the lease of volume {}",
+                           context_.identity.host(), record.name());
+    }
+    if (session_) {
+      CO_RETURN_IF_ERROR(session_->get_refusal());
+      if (session_->poll_destage(operation_id)) {
+        co_return Status();
+      }
+    }
+    Future<> changed = metadata_.wait_for_change();
+    co_await wait_for_any(changed, timer);
+  }
+  const proto::VolumeReport report = create_report();
+  co_return make_error(ErrorCode::kTimeout, "volume {} still has dirty_bytes={}: {}", record.name(),
+                       report.dirty_bytes(),
+                       report.problem().empty() ? "waiting for the backend" : report.problem());
+}
+
+proto::VolumeReport VolumeController::create_report() const {
+  proto::VolumeReport report;
+  report.set_volume_id(to_integer(metadata_.get_id()));
+  report.set_read_hit_bytes(statistics_.reads.hit_bytes);
+  report.set_read_miss_bytes(statistics_.reads.miss_bytes);
+  report.set_write_bytes(statistics_.write_bytes);
+  report.set_destaged_bytes(statistics_.destaged_bytes);
+  if (session_) {
+    session_->fill_report(report);
+  } else {
+    report.set_problem("the attached host is acquiring the lease");
+  }
+  if (!export_.is_ok()) {
+    report.set_problem(fmt::format("it cannot be exported: {}", export_.get_status()));
+  } else if (attached_) {
+    report.set_nbd_socket_path(
+        context_.export_factory.get_nbd_socket_path(metadata_.get_record().name()));
+  }
+  return report;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,196 @@
+#include "host/write_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+// These bound what a mirror change must send again, and what one volume queues at the devices.
+constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
+constexpr std::size_t kMaxBlockedPieces = 128;
+
+// The size of the first record's share of `range`.
+std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
+  const std::uint64_t head_offset = range.offset % kBlockSize;
+  if (!is_zero) {
+    return std::min(range.size_bytes, kMaxRecordDataBlocks * kBlockSize - head_offset);
+  }
+  if (head_offset != 0 || range.size_bytes < kBlockSize) {
+    return std::min(range.size_bytes, kBlockSize - head_offset);
+  }
+  return std::min(range.size_bytes / kBlockSize, kMaxRecordZeroBlocks) * kBlockSize;
+}
+
+Future<Status> wait_for_all(std::vector<Future<Status>> completions) {
+  for (Future<Status>& completion : completions) {
+    const Status status = co_await completion;
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+BlockRange WriteScheduler::Piece::get_blocks() const { return get_covering_blocks(range); }
+
+WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Callbacks callbacks)
+    : loop_(loop), commit_queue_(commit_queue), callbacks_(std::move(callbacks)) {
+  tasks_.add_task(admit_waiting_pieces());
+}
+
+Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data, TimePoint start_time) {
+  const bool is_zero = data.is_empty();
+  if (get_first_piece_size(range, is_zero) == range.size_bytes) {
+    return enqueue_piece(range, std::move(data), start_time);
+  }
+  std::vector<Future<Status>> completions;
+  for (std::uint64_t position = 0; position < range.size_bytes;) {
+    ByteRange piece{range.offset + position, range.size_bytes - position};
+    piece.size_bytes = get_first_piece_size(piece, is_zero);
+    completions.push_back(enqueue_piece(
+        piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), start_time));
+    position += piece.size_bytes;
+  }
+  return wait_for_all(std::move(completions));
+}
+
+Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, TimePoint start_time) {
+  Piece piece{range, std::move(data), start_time};
+  if (piece.data.is_empty() && piece.is_partial()) {
+    piece.data = Buffer::allocate_zeroed(range.size_bytes);
+  }
+  Future<Status> completion = piece.completion.get_future();
+  if (!waiting_.empty() || try_admit_piece(piece).has_value()) {
+    waiting_.push_back(std::move(piece));
+    piece_enqueued_.notify_all();
+  }
+  return completion;
+}
+
+void WriteScheduler::fail_waiting_writes(const Status& error) {
+  for (Piece& piece : waiting_) {
+    piece.completion.set_value(error);
+  }
+  waiting_.clear();
+  commit_queue_.notify_progress();
+}
+
+std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
+  std::optional<DirtyUsage> usage = callbacks_.get_usage();
+  const std::uint64_t uncommitted_bytes = commit_queue_.get_cost_bytes() + blocked_cost_bytes_;
+  if (!usage || uncommitted_bytes >= kMaxUncommittedBytes ||
+      blocked_ranges_.size() >= kMaxBlockedPieces) {
+    return TimePoint::max();
+  }
+  usage->cost_bytes += uncommitted_bytes;
+  const std::optional<TimePoint> admission_time = pacer_.get_admission_time(
+      *usage, callbacks_.get_paid_iops(), count_paid_ios(piece.data.get_size()));
+  if (!admission_time) {
+    COUNT_PROBE("host.dirty_budget_full");
+    return TimePoint::max();
+  }
+  const TimePoint now = loop_.get_time();
+  if (const TimePoint due_time = std::max(*admission_time, piece.start_time); due_time > now) {
+    return due_time;
+  }
+  pacer_.record_admission(*admission_time, now);
+  if (piece.is_partial() || overlaps_blocked_range(piece.get_blocks(), blocked_ranges_.end())) {
+    tasks_.add_task(merge_and_submit(std::move(piece)));
+  } else {
+    submit_piece(std::move(piece));
+  }
+  return std::nullopt;
+}
+
+Future<> WriteScheduler::admit_waiting_pieces() {
+  while (true) {
+    if (waiting_.empty()) {
+      co_await piece_enqueued_.wait();
+      continue;
+    }
+    const std::optional<TimePoint> retry_time = try_admit_piece(waiting_.front());
+    if (!retry_time) {
+      waiting_.pop_front();
+    } else if (*retry_time == TimePoint::max()) {
+      co_await commit_queue_.wait_for_progress();
+    } else {
+      co_await wait_at_most(loop_, *retry_time - loop_.get_time(),
+                            commit_queue_.wait_for_progress());
+    }
+  }
+}
+
+bool WriteScheduler::overlaps_blocked_range(BlockRange range,
+                                            BlockedRanges::const_iterator end) const {
+  return std::any_of(blocked_ranges_.cbegin(), end,
+                     [&](const BlockRange& blocked) { return blocked.overlaps(range); });
+}
+
+Future<> WriteScheduler::merge_and_submit(Piece piece) {
+  const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
+  const auto position = blocked_ranges_.insert(blocked_ranges_.end(), header.range);
+  blocked_cost_bytes_ += header.get_cost_bytes();
+  while (overlaps_blocked_range(header.range, position)) {
+    co_await range_unblocked_.wait();
+  }
+  Status status;
+  if (piece.is_partial()) {
+    status = co_await merge_partial_blocks(piece);
+  }
+  blocked_ranges_.erase(position);
+  blocked_cost_bytes_ -= header.get_cost_bytes();
+  if (status.is_ok()) {
+    submit_piece(std::move(piece));
+  } else {
+    piece.completion.set_value(status);
+  }
+  range_unblocked_.notify_all();
+  commit_queue_.notify_progress();
+}
+
+Future<Result<BufferList>> WriteScheduler::read_edge_block(std::uint64_t block, bool is_required) {
+  BufferList contents;
+  if (is_required) {
+    std::optional<Buffer> uncommitted = commit_queue_.find_block(block);
+    if (!uncommitted) {
+      return callbacks_.read_blocks({block, 1});
+    }
+    contents.push_back(std::move(*uncommitted));
+  }
+  return Future<Result<BufferList>>::make_ready(std::move(contents));
+}
+
+Future<Status> WriteScheduler::merge_partial_blocks(Piece& piece) {
+  const BlockRange blocks = piece.get_blocks();
+  const std::uint64_t head_bytes = piece.range.offset % kBlockSize;
+  const std::uint64_t tail_bytes = blocks.get_size_bytes() - head_bytes - piece.range.size_bytes;
+  const bool is_one_block = blocks.count == 1;
+  auto head_read = read_edge_block(blocks.first, head_bytes > 0 || is_one_block);
+  auto tail_read = read_edge_block(blocks.get_end() - 1, tail_bytes > 0 && !is_one_block);
+  const Result<BufferList> head = co_await head_read;
+  CO_RETURN_IF_ERROR(head);
+  const Result<BufferList> tail = co_await tail_read;
+  CO_RETURN_IF_ERROR(tail);
+
+  BufferList parts = slice_buffers(*head, 0, head_bytes);
+  parts.push_back(std::move(piece.data));
+  for (Buffer& part :
+       slice_buffers(is_one_block ? *head : *tail, kBlockSize - tail_bytes, tail_bytes)) {
+    parts.push_back(std::move(part));
+  }
+  piece.data = concatenate_buffers(parts);
+  piece.range = {blocks.first * kBlockSize, blocks.get_size_bytes()};
+  co_return Status();
+}
+
+void WriteScheduler::submit_piece(Piece piece) {
+  const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
+  commit_queue_.push_record(
+      {header, BlockData::from_bytes(std::move(piece.data)), std::move(piece.completion)});
+}
+
+}  // namespace twinblk

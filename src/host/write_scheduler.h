@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "base/task_set.h"
+#include "frontend/block_volume.h"
+#include "host/admission.h"
+#include "host/commit_queue.h"
+#include "io/event_loop.h"
+
+namespace twinblk {
+
+// Turns guest modifications into whole-block records: it splits them, admits them in call order,
+// merges partial blocks, and keeps overlapping ones in order. The frontend bounds its queue.
+class WriteScheduler {
+ public:
+  struct Callbacks {
+    // Nothing while no fragment is open. Excludes the CommitQueue's records.
+    std::function<std::optional<DirtyUsage>()> get_usage;
+    std::function<std::uint64_t()> get_paid_iops;
+    // Reads committed contents, waiting through faults.
+    std::function<Future<Result<BufferList>>(BlockRange)> read_blocks;
+  };
+
+  WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Callbacks callbacks);
+
+  // Empty `data` writes zeroes. Destroying the Future does not cancel the modification.
+  Future<Status> modify_range(ByteRange range, Buffer data, TimePoint start_time);
+  // Fails the modifications that are not yet admitted.
+  void fail_waiting_writes(const Status& error);
+
+ private:
+  // The part of a modification that becomes one record.
+  struct Piece {
+    ByteRange range;
+    Buffer data;  // Empty for zeroes, which cover whole blocks.
+    TimePoint start_time;
+    Promise<Status> completion;
+
+    BlockRange get_blocks() const;
+    bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
+  };
+  using BlockedRanges = std::list<BlockRange>;
+
+  Future<Status> enqueue_piece(ByteRange range, Buffer data, TimePoint start_time);
+  // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
+  std::optional<TimePoint> try_admit_piece(Piece& piece);
+  Future<> admit_waiting_pieces();
+  bool overlaps_blocked_range(BlockRange range, BlockedRanges::const_iterator end) const;
+  Future<> merge_and_submit(Piece piece);
+  Future<Result<BufferList>> read_edge_block(std::uint64_t block, bool is_required);
+  Future<Status> merge_partial_blocks(Piece& piece);
+  void submit_piece(Piece piece);
+
+  EventLoop& loop_;
+  CommitQueue& commit_queue_;
+  Callbacks callbacks_;
+  WritePacer pacer_;
+  std::deque<Piece> waiting_;
+  Condition piece_enqueued_;
+  // Admitted pieces that wait for a read, or for an earlier one that does, in call order.
+  BlockedRanges blocked_ranges_;
+  std::uint64_t blocked_cost_bytes_ = 0;
+  Condition range_unblocked_;
+  TaskSet tasks_;
+};
+
+}  // namespace twinblk
