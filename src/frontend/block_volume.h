@@ -19,6 +19,12 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
+// The blocks that a non-empty byte range touches.
+inline BlockRange get_covering_blocks(ByteRange range) {
+  const std::uint64_t first = range.offset / kBlockSize;
+  return {first, divide_rounding_up(range.offset + range.size_bytes, kBlockSize) - first};
+}
+
 // An attached volume as a guest protocol sees it, used on the volume's shard. Ranges may have any
 // byte alignment; the frontend ensures that they are non-empty and inside the volume, and that a
 // read or write is at most kMaxRequestBytes. Requests wait through faults and backpressure. They

@@ -45,10 +45,6 @@ void WritePacer::record_admission(TimePoint admission_time, TimePoint now) {
 
 TimePoint RateLimiter::reserve_time(std::uint64_t limit_iops, std::uint64_t paid_io_count,
                                     TimePoint now) {
-  if (limit_iops == 0) {
-    clock_ = {};
-    return now;
-  }
   const TimePoint start_time = std::max(clock_, now - kBurstCredit);
   clock_ = start_time + compute_interval(paid_io_count, static_cast<double>(limit_iops));
   return start_time;

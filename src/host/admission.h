@@ -36,7 +36,7 @@ class WritePacer {
 // Enforces a volume's limit_iops over reads and writes together.
 class RateLimiter {
  public:
-  // Returns the time at which the request may start. A limit of zero never delays.
+  // Returns the time at which the request may start. `limit_iops` is not zero.
   TimePoint reserve_time(std::uint64_t limit_iops, std::uint64_t paid_io_count, TimePoint now);
 
  private:

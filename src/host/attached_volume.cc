@@ -16,14 +16,14 @@ AttachedVolume::AttachedVolume(EventLoop& loop, VolumeMetadata& metadata)
       metadata_(metadata),
       generation_(metadata.get_local_generation()),
       size_bytes_(metadata.get_record().size_bytes()),
-      scheduler_(
-          loop, commit_queue_,
-          {.get_usage = [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
-           .get_paid_iops = [this] { return metadata_.get_record().paid_iops(); },
-           .read_blocks =
-               [this](BlockRange range) {
-                 return query_under_lease(&VolumeContents::read_blocks, range);
-               }}) {}
+      scheduler_(loop, commit_queue_,
+                 {.get_usage =
+                      [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
+                  .get_paid_iops = [this] { return metadata_.get_record().paid_iops(); },
+                  .read_blocks =
+                      [this](BlockRange range) {
+                        return query_under_lease(&VolumeContents::read_blocks, range);
+                      }}) {}
 
 void AttachedVolume::cancel_queries() {
   while (!active_queries_.empty()) {

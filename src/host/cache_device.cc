@@ -18,6 +18,9 @@ std::uint64_t get_step_bytes(std::uint64_t size_bytes) {
   return size_bytes / kStepDivisor / kBlockSize * kBlockSize;
 }
 
+// The limit rises before appends have to wait for it.
+std::uint64_t add_margin(std::uint64_t cost_bytes) { return cost_bytes + cost_bytes / 4; }
+
 std::uint64_t get_max_limit(std::uint64_t size_bytes) { return 12 * get_step_bytes(size_bytes); }
 
 std::uint64_t get_min_limit(std::uint64_t size_bytes) {
@@ -42,7 +45,7 @@ CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr
       log_(std::move(log)),
       read_cache_(create_read_cache(loop, device, get_min_limit(size_bytes_))) {
   if (log_.is_ok()) {
-    limit_bytes_ = std::max(get_min_limit(size_bytes_), (*log_)->get_used_end());
+    set_limit(std::max(get_min_limit(size_bytes_), (*log_)->get_used_end()));
     peak_cost_bytes_ = (*log_)->get_total_cost_bytes();
     task_ = move_boundary_continuously();
   }
@@ -53,19 +56,32 @@ Result<WriteLog*> CacheDevice::get_log() const {
   return log_->get();
 }
 
-// The log accepts records up to 75% of its limit; this keeps them below 60%.
+std::uint64_t CacheDevice::get_dirty_limit_bytes() const {
+  return log_.is_ok() ? (*log_)->get_guaranteed_cost_bytes(get_max_limit(size_bytes_)) * 9 / 10 : 0;
+}
+
 std::uint64_t CacheDevice::compute_limit(std::uint64_t cost_bytes) const {
-  const std::uint64_t step_bytes = get_step_bytes(size_bytes_);
-  return std::clamp(divide_rounding_up(cost_bytes * 5 / 3, step_bytes) * step_bytes,
-                    get_min_limit(size_bytes_), get_max_limit(size_bytes_));
+  const std::uint64_t max_limit = get_max_limit(size_bytes_);
+  std::uint64_t limit = get_min_limit(size_bytes_);
+  while (limit < max_limit && (*log_)->get_guaranteed_cost_bytes(limit) < add_margin(cost_bytes)) {
+    limit += get_step_bytes(size_bytes_);
+  }
+  return std::min(limit, max_limit);
+}
+
+void CacheDevice::set_limit(std::uint64_t limit_bytes) {
+  limit_bytes_ = limit_bytes;
+  guaranteed_cost_bytes_ = (*log_)->get_guaranteed_cost_bytes(limit_bytes);
+  (*log_)->set_space_limit(limit_bytes);
 }
 
 Future<> CacheDevice::reserve_space(std::uint64_t cost_bytes) {
   const std::uint64_t total_bytes = (*log_)->get_total_cost_bytes() + cost_bytes;
   peak_cost_bytes_ = std::max(peak_cost_bytes_, total_bytes);
-  if (total_bytes * 5 / 3 > limit_bytes_ && compute_limit(total_bytes) > limit_bytes_) {
+  if (add_margin(total_bytes) > guaranteed_cost_bytes_ &&
+      limit_bytes_ < get_max_limit(size_bytes_)) {
     growth_requested_.notify_all();
-    if (total_bytes * 10 / 7 > limit_bytes_) {
+    if (total_bytes > guaranteed_cost_bytes_) {
       return limit_raised_.wait();
     }
   }
@@ -79,8 +95,7 @@ Future<> CacheDevice::move_boundary_continuously() {
     if (const std::uint64_t limit = compute_limit(peak_cost_bytes_); limit > limit_bytes_) {
       COUNT_PROBE("host.log_limit_raised");
       co_await read_cache_->set_start_offset(std::max(limit, log.get_used_end()));
-      limit_bytes_ = limit;
-      log.set_space_limit(limit_bytes_);
+      set_limit(limit);
       limit_raised_.notify_all();
       continue;
     }
@@ -88,9 +103,8 @@ Future<> CacheDevice::move_boundary_continuously() {
     Future<> timer = loop_.sleep_for(kShrinkInterval);
     co_await wait_for_any(requested, timer);
     if (!requested.is_ready()) {
-      limit_bytes_ = std::min(limit_bytes_, compute_limit(peak_cost_bytes_));
+      set_limit(std::min(limit_bytes_, compute_limit(peak_cost_bytes_)));
       peak_cost_bytes_ = log.get_total_cost_bytes();
-      log.set_space_limit(limit_bytes_);
       co_await read_cache_->set_start_offset(std::max(limit_bytes_, log.get_used_end()));
     }
   }

@@ -25,13 +25,14 @@ class CacheDevice {
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   // The dirty data that budgets and repairs may add up to. The rest of the log's largest extent is
   // for records admitted under outdated budgets, and for relocation (I12).
-  std::uint64_t get_dirty_limit_bytes() const { return size_bytes_ / 2; }
+  std::uint64_t get_dirty_limit_bytes() const;
 
   // Completes when the log's limit leaves room for `cost_bytes` more, or cannot rise further.
   Future<> reserve_space(std::uint64_t cost_bytes);
 
  private:
   std::uint64_t compute_limit(std::uint64_t cost_bytes) const;
+  void set_limit(std::uint64_t limit_bytes);
   Future<> move_boundary_continuously();
 
   EventLoop& loop_;
@@ -39,7 +40,8 @@ class CacheDevice {
   Result<std::unique_ptr<WriteLog>> log_;
   std::unique_ptr<ReadCache> read_cache_;
   std::uint64_t limit_bytes_ = 0;
-  std::uint64_t peak_cost_bytes_ = 0;  // Since the limit was last considered for lowering.
+  std::uint64_t guaranteed_cost_bytes_ = 0;  // Under limit_bytes_.
+  std::uint64_t peak_cost_bytes_ = 0;        // Since the limit was last considered for lowering.
   Condition growth_requested_;
   Condition limit_raised_;
   Future<> task_;

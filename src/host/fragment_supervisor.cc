@@ -53,7 +53,7 @@ std::string FragmentSupervisor::describe_problem() const {
 }
 
 bool FragmentSupervisor::needs_new_fragment() const {
-  if (!writer_ || !writer_->find_suspect_hosts().empty()) {
+  if (!writer_ || writer_->has_suspect_copy()) {
     return true;
   }
   return !has_local_copy_ && loop_.get_time() - open_time_ >= kLocalRetryInterval &&
@@ -155,8 +155,8 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
       .get_stall_timeout =
           [this] {
             // The timeout grows while fragments keep failing early, as on an overloaded cluster.
-            const bool is_young =
-                loop_.get_time() - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_);
+            const bool is_young = loop_.get_time() - open_time_ <
+                                  kShortFragmentLifetime * (1 + short_fragment_count_);
             return is_young && short_fragment_count_ > 1
                        ? kStallTimeout * (1U << (short_fragment_count_ - 1))
                        : kStallTimeout;

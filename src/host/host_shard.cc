@@ -51,9 +51,10 @@ class RunningHostShard final : public HostShard {
             .pool_bytes = static_cast<std::uint64_t>(size_bytes * options_.dirty_fraction),
             .total_limit_bytes = device_->get_dirty_limit_bytes(),
             .reserve_space = [this](std::uint64_t bytes) { return device_->reserve_space(bytes); },
-            .release_lease = [this](VolumeId volume_id, Epoch epoch) {
-              registry_->release_lease_below(volume_id, epoch);
-            }});
+            .release_lease =
+                [this](VolumeId volume_id, Epoch epoch) {
+                  registry_->release_lease_below(volume_id, epoch);
+                }});
     proto::Copy identity;
     identity.set_host(shard.node_name);
     identity.set_incarnation(shard.incarnation);

@@ -168,8 +168,8 @@ bool LeaseSession::poll_destage(std::uint64_t operation_id) {
   }
   const DirtyIndex& index = contents_->get_index();
   if (destage_cuts_.size() >= kMaxDestageCuts && !destage_cuts_.contains(operation_id)) {
-    destage_cuts_.erase(std::ranges::min_element(
-        destage_cuts_, {}, [](const auto& entry) { return entry.second; }));
+    destage_cuts_.erase(std::ranges::min_element(destage_cuts_, {},
+                                                 [](const auto& entry) { return entry.second; }));
   }
   const Sequence cut =
       destage_cuts_.try_emplace(operation_id, index.get_committed_sequence()).first->second;

@@ -160,7 +160,8 @@ Future<> VolumeController::acquire_lease_when_due() {
       const bool is_prompt = status.is_ok() || status.get_code() == ErrorCode::kConflict;
       retry_interval =
           is_prompt ? kMinRetryInterval : std::min(2 * retry_interval, kMaxRetryInterval);
-      const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(retry_interval.count());
+      const auto jitter =
+          loop.generate_random() % static_cast<std::uint64_t>(retry_interval.count());
       co_await loop.sleep_for(retry_interval / 2 + Duration(jitter));
     }
   }
@@ -174,7 +175,8 @@ Future<Status> VolumeController::acquire_lease() {
   const auto record = co_await metadata_.update_lease(std::move(request));
   CO_RETURN_IF_ERROR(record);
   if (metadata_.get_record().epoch() != record->epoch() || metadata_.is_deleted()) {
-    co_return make_error(ErrorCode::kConflict, "the record changed after epoch={}", record->epoch());
+    co_return make_error(ErrorCode::kConflict, "the record changed after epoch={}",
+                         record->epoch());
   }
   if (generation == 0 && previous_holder != context_.identity.host()) {
     COUNT_PROBE("host.lease_taken_over");

@@ -42,7 +42,6 @@ class VolumeRegistry {
   std::map<VolumeId, std::unique_ptr<VolumeController>> controllers_;
   Condition sync_requested_;
   Future<> task_;
-
 };
 
 }  // namespace twinblk

@@ -174,6 +174,16 @@ const proto::Fragment* find_open_fragment(const proto::VolumeRecord& record) {
   return &*record.fragments().rbegin();
 }
 
+const proto::Fragment* find_fragment(const proto::VolumeRecord& record, Sequence sequence) {
+  for (const proto::Fragment& fragment : record.fragments()) {
+    if (sequence >= Sequence{fragment.first_sequence()} &&
+        (!fragment.is_sealed() || sequence <= Sequence{fragment.last_sequence()})) {
+      return &fragment;
+    }
+  }
+  return nullptr;
+}
+
 Sequence get_last_sealed_sequence(const proto::VolumeRecord& record) {
   if (record.fragments().empty()) {
     return Sequence{record.trim_sequence()};

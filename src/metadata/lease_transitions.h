@@ -23,6 +23,9 @@ using RackLookup = std::function<std::optional<std::string>(const std::string& h
 // Returns null if every fragment is sealed.
 const proto::Fragment* find_open_fragment(const proto::VolumeRecord& record);
 
+// Returns null if no fragment contains the sequence.
+const proto::Fragment* find_fragment(const proto::VolumeRecord& record, Sequence sequence);
+
 // The last sequence that precedes the open fragment, or that would precede a new one.
 Sequence get_last_sealed_sequence(const proto::VolumeRecord& record);
 

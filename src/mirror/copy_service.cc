@@ -23,21 +23,17 @@ CopyService::CopyService(EventLoop& loop, Result<WriteLog*> log, CopyServiceOpti
       start_time_(loop.get_time()),
       budgets_(options_.pool_bytes, options_.total_limit_bytes) {}
 
-template <typename Request, typename Response>
-void CopyService::register_method(RpcServer& server) {
-  server.register_method<Request, Response>(
-      {"host"}, [this](const PeerIdentity& /*peer*/, Message<Request> request) {
-        return handle_request(std::move(request));
-      });
-}
-
 void CopyService::register_methods(RpcServer& server) {
-  register_method<proto::AppendRecordRequest, proto::EmptyResponse>(server);
-  register_method<proto::RenewLeaseRequest, proto::RenewLeaseResponse>(server);
-  register_method<proto::InspectCopyRequest, proto::CopyReport>(server);
-  register_method<proto::ListRecordsRequest, proto::ListRecordsResponse>(server);
-  register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(server);
-  register_method<proto::TrimLogRequest, proto::EmptyResponse>(server);
+  const auto handler = [this](const PeerIdentity& /*peer*/, auto request) {
+    return handle_request(std::move(request));
+  };
+  const std::vector<std::string> roles{"host"};
+  server.register_method<proto::AppendRecordRequest, proto::EmptyResponse>(roles, handler);
+  server.register_method<proto::RenewLeaseRequest, proto::RenewLeaseResponse>(roles, handler);
+  server.register_method<proto::InspectCopyRequest, proto::CopyReport>(roles, handler);
+  server.register_method<proto::ListRecordsRequest, proto::ListRecordsResponse>(roles, handler);
+  server.register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(roles, handler);
+  server.register_method<proto::TrimLogRequest, proto::EmptyResponse>(roles, handler);
 }
 
 Status CopyService::get_device_status() const {

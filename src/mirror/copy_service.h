@@ -61,6 +61,7 @@ class CopyService {
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
+  bool can_store_records() const { return get_device_status().is_ok() && !is_full(); }
 
  private:
   // Kept for the life of the process, since a fenced owner may return at any time.
@@ -70,8 +71,6 @@ class CopyService {
     TimePoint last_contact_time;
   };
 
-  template <typename Request, typename Response>
-  void register_method(RpcServer& server);
   Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
   Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;
   Status validate_append(const proto::AppendRecordRequest& request) const;

@@ -97,8 +97,8 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
   request.body.set_epoch(to_integer(epoch_));
   request.body.set_incarnation(state.copy.incarnation());
   request.body.set_is_local(state.copy.host() == client_.get_local_host());
-  const CallOptions options{.timeout = options_.stall_timeout + kRenewalInterval};
   while (true) {
+    const CallOptions options{.timeout = options_.get_stall_timeout() + kRenewalInterval};
     request.body.set_paid_iops(options_.get_paid_iops());
     const TimePoint send_time = loop_.get_time();
     const auto response =
@@ -116,7 +116,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
 }
 
 TimePoint FragmentWriter::get_stall_deadline() const {
-  return std::max(pending_.front().send_time, last_commit_time_) + options_.stall_timeout;
+  return std::max(pending_.front().send_time, last_commit_time_) + options_.get_stall_timeout();
 }
 
 Future<> FragmentWriter::detect_stalls() {
@@ -147,7 +147,7 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
   if (!pending_.empty() && !pending_.front().sync_times[copy_index] &&
       loop_.get_time() >= get_stall_deadline()) {
     return make_error(ErrorCode::kTimeout, "sequence={} is not synced after timeout_ms={}",
-                      first_pending_sequence_, options_.stall_timeout / milliseconds(1));
+                      first_pending_sequence_, options_.get_stall_timeout() / milliseconds(1));
   }
   if (state.lag_start_time && last_commit_time_ - *state.lag_start_time >= kMaxLagDuration) {
     COUNT_PROBE("mirror.slow_copy_detected");
@@ -165,6 +165,10 @@ std::set<std::string> FragmentWriter::find_suspect_hosts() const {
     }
   }
   return hosts;
+}
+
+bool FragmentWriter::has_suspect_copy() const {
+  return !get_copy_status(0).is_ok() || !get_copy_status(1).is_ok();
 }
 
 std::string FragmentWriter::describe_problem() const {

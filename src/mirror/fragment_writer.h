@@ -17,7 +17,7 @@ namespace twinblk {
 
 struct FragmentWriterOptions {
   // A copy is suspect if the oldest record makes no progress on it for this long.
-  Duration stall_timeout{};
+  std::function<Duration()> get_stall_timeout;
   std::function<std::uint64_t()> get_paid_iops;
   // Called once per record, in order, when it is durable on both copies (I2).
   std::function<void()> on_commit;
@@ -41,6 +41,7 @@ class FragmentWriter {
   std::uint64_t get_budget_bytes() const;
   // The copies that are failing, silent or slow now. A copy stops being suspect if it recovers.
   std::set<std::string> find_suspect_hosts() const;
+  bool has_suspect_copy() const;
   // Names the suspects and the causes; empty if there are none.
   std::string describe_problem() const;
 

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "metadata/lease_transitions.h"
 #include "mirror/record_messages.h"
 
 namespace twinblk {
@@ -23,14 +24,13 @@ void LogReader::record_failure(const std::string& host) {
   failure_times_[host] = client_.get_loop().get_time();
 }
 
-const proto::Fragment* LogReader::find_fragment(Sequence sequence) const {
-  for (const proto::Fragment& fragment : record_.fragments()) {
-    if (sequence >= Sequence{fragment.first_sequence()} &&
-        (!fragment.is_sealed() || sequence <= Sequence{fragment.last_sequence()})) {
-      return &fragment;
+void LogReader::record_silent_hosts(const std::set<std::string>& hosts,
+                                    const CopyReports& reports) {
+  for (const std::string& host : hosts) {
+    if (!reports.contains(host)) {
+      record_failure(host);
     }
   }
-  return nullptr;
 }
 
 std::vector<std::string> LogReader::order_copies(const proto::Fragment& fragment) const {
@@ -41,8 +41,9 @@ std::vector<std::string> LogReader::order_copies(const proto::Fragment& fragment
   const TimePoint horizon = client_.get_loop().get_time() - kFailureMemory;
   std::ranges::sort(hosts, {}, [&](const std::string& host) {
     const auto failure = failure_times_.find(host);
-    return std::tuple(failure == failure_times_.end() ? horizon : std::max(horizon, failure->second),
-                      host != client_.get_local_host());
+    return std::tuple(
+        failure == failure_times_.end() ? horizon : std::max(horizon, failure->second),
+        host != client_.get_local_host());
   });
   return hosts;
 }
@@ -51,7 +52,7 @@ template <typename Response, typename Request>
 Future<Result<Message<Response>>> LogReader::call_any_copy(Sequence sequence,
                                                            Message<Request> request,
                                                            Channel channel) {
-  const proto::Fragment* fragment = find_fragment(sequence);
+  const proto::Fragment* fragment = find_fragment(record_, sequence);
   if (fragment == nullptr) {
     co_return make_error(ErrorCode::kUnavailable, "sequence={} is in no fragment", sequence);
   }
@@ -92,7 +93,7 @@ Future<Result<Message<Response>>> LogReader::call_any_copy(Sequence sequence,
 
 Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange sequences) {
   Message<proto::ListRecordsRequest> request;
-  const proto::Fragment* fragment = find_fragment(sequences.first);
+  const proto::Fragment* fragment = find_fragment(record_, sequences.first);
   // A copy may still hold records beyond the seal (I7).
   if (fragment != nullptr && fragment->is_sealed()) {
     sequences.last = std::min(sequences.last, Sequence{fragment->last_sequence()});

@@ -28,11 +28,11 @@ class LogReader {
   Future<Status> copy_records(Epoch epoch, SequenceSet sequences, std::string host,
                               const Sequence& trim_sequence);
 
-  // Tries the host last for a while.
-  void record_failure(const std::string& host);
+  // Those of `hosts` that have no report are tried last for a while.
+  void record_silent_hosts(const std::set<std::string>& hosts, const CopyReports& reports);
 
  private:
-  const proto::Fragment* find_fragment(Sequence sequence) const;
+  void record_failure(const std::string& host);
   std::vector<std::string> order_copies(const proto::Fragment& fragment) const;
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> call_any_copy(Sequence sequence, Message<Request> request,

@@ -91,8 +91,8 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
   TimePoint lease_end = TimePoint::max();
   for (const proto::Copy& copy : fragment.copies()) {
     if (const CopyReport* report = find_same_device_report(reports, copy)) {
-      const auto remaining = std::min<std::uint64_t>(report->body.lease_remaining_ns(),
-                                                     kLeasePeriod.count());
+      const auto remaining =
+          std::min<std::uint64_t>(report->body.lease_remaining_ns(), kLeasePeriod.count());
       lease_end = std::min(lease_end, report->receive_time + Duration(remaining));
     }
   }
