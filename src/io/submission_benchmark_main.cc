@@ -1,5 +1,6 @@
-// Compares ways to submit a synced 4 KiB overwrite at depth 1.
-// Usage: submission_benchmark DIRECTORY THREAD_COUNT. journal/device-submission.md has the results.
+// Compares ways to submit a synced overwrite at depth 1.
+// Usage: submission_benchmark DIRECTORY THREAD_COUNT WRITE_BYTES. journal/device-submission.md has
+// the results.
 
 #include <fcntl.h>
 #include <liburing.h>
@@ -23,6 +24,7 @@ namespace {
 constexpr std::uint64_t kRangeBytes = 64 * kMiB;
 constexpr int kWriteCount = 1500;
 constexpr int kRoundCount = 4;
+std::size_t write_bytes = kBlockSize;
 
 struct Writer {
   Writer(int file, std::byte* file_mapping) : descriptor(file), mapping(file_mapping) {
@@ -31,7 +33,8 @@ struct Writer {
   }
 
   void write_blocking(std::uint64_t offset) {
-    CHECK(pwritev2(descriptor, &vector, 1, static_cast<off_t>(offset), RWF_DSYNC) == kBlockSize);
+    CHECK(pwritev2(descriptor, &vector, 1, static_cast<off_t>(offset), RWF_DSYNC) ==
+          static_cast<ssize_t>(write_bytes));
   }
 
   void write_with_ring(std::uint64_t offset, unsigned flags, bool is_polling) {
@@ -68,13 +71,14 @@ struct Writer {
     while (syscall(SYS_io_getevents, aio, 1, 1, &event, is_polling ? &zero : nullptr) != 1) {
       sched_yield();
     }
-    CHECK(event.res == kBlockSize);
+    CHECK(event.res == static_cast<ssize_t>(write_bytes));
   }
 
+  pid_t process_id = getpid();
   int descriptor;
   std::byte* mapping;
-  Buffer block = Buffer::allocate_zeroed(kBlockSize);
-  iovec vector{block.get_mutable_bytes().data(), kBlockSize};
+  Buffer block = Buffer::allocate_zeroed(write_bytes);
+  iovec vector{block.get_mutable_bytes().data(), write_bytes};
   io_uring ring{};
   aio_context_t aio = 0;
 };
@@ -97,8 +101,13 @@ std::vector<Method> list_methods(bool is_memory_backed) {
       {"aio sleep", [](Writer& w, auto offset) { w.write_with_aio(offset, false); }},
       {"aio poll", [](Writer& w, auto offset) { w.write_with_aio(offset, true); }}};
   if (is_memory_backed) {
+    methods.push_back({"process_vm_writev", [](Writer& w, auto offset) {
+                         const iovec target{w.mapping + offset, write_bytes};
+                         CHECK(process_vm_writev(w.process_id, &w.vector, 1, &target, 1, 0) ==
+                               static_cast<ssize_t>(write_bytes));
+                       }});
     methods.push_back({"mapping", [](Writer& w, auto offset) {
-                         std::memcpy(w.mapping + offset, w.vector.iov_base, kBlockSize);
+                         std::memcpy(w.mapping + offset, w.vector.iov_base, write_bytes);
                        }});
   }
   return methods;
@@ -122,7 +131,8 @@ void run_benchmark(const std::filesystem::path& path, std::size_t thread_count) 
           Writer writer(descriptor, mapping);
           for (std::uint64_t index = 0; index < kWriteCount; ++index) {
             const TimePoint start = read_boot_clock();
-            method.write(writer, thread * kRangeBytes + (round * kWriteCount + index) * kBlockSize);
+            method.write(writer, thread * kRangeBytes +
+                                     (round * kWriteCount + index) * write_bytes % kRangeBytes);
             method.samples_us[thread].push_back(
                 static_cast<double>((read_boot_clock() - start).count()) / 1e3);
           }
@@ -146,7 +156,8 @@ void run_benchmark(const std::filesystem::path& path, std::size_t thread_count) 
 }  // namespace twinblk
 
 int main(int argument_count, char** arguments) {
-  CHECK(argument_count == 3, "usage: submission_benchmark DIRECTORY THREAD_COUNT");
+  CHECK(argument_count == 4, "usage: submission_benchmark DIRECTORY THREAD_COUNT WRITE_BYTES");
+  twinblk::write_bytes = std::stoul(arguments[3]);
   twinblk::run_benchmark(std::filesystem::path(arguments[1]) / "submission-benchmark",
                          std::stoul(arguments[2]));
 }
