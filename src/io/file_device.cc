@@ -12,9 +12,9 @@
 namespace twinblk {
 namespace {
 
-// After this much inline I/O, an operation completes through the event loop, so that a caller's
-// loop over ready futures does not monopolize the thread.
-constexpr std::uint64_t kInlineBytesPerYield = 256 * kKiB;
+// The approximate limit of one system call on tmpfs, which takes 16 microseconds. It blocks the
+// event loop and, if it writes, every other thread's writes to the file.
+constexpr std::uint64_t kInlineSliceBytes = 128 * kKiB;
 
 enum class OperationKind : std::uint8_t { kRead, kWrite, kSync };
 
@@ -24,8 +24,9 @@ class Transfer {
   Transfer(OperationKind kind, std::uint64_t offset, BufferList buffers, int flags)
       : kind_(kind), offset_(offset), buffers_(std::move(buffers)), flags_(flags) {
     for (Buffer& buffer : buffers_) {
-      if (!buffer.is_empty()) {
-        vectors_.push_back({buffer.get_mutable_bytes().data(), buffer.get_size()});
+      for (std::size_t start = 0; start < buffer.get_size(); start += kInlineSliceBytes) {
+        vectors_.push_back({&buffer.get_mutable_bytes()[start],
+                            std::min(buffer.get_size() - start, kInlineSliceBytes)});
       }
     }
   }
@@ -41,18 +42,18 @@ class Transfer {
     }
     const auto prepare =
         kind_ == OperationKind::kRead ? io_uring_prep_readv2 : io_uring_prep_writev2;
-    prepare(entry, descriptor, vectors_.data() + first_vector_, get_vector_count(), offset_,
+    prepare(entry, descriptor, vectors_.data() + first_vector_, count_vectors(SIZE_MAX), offset_,
             flags_);
   }
 
   // Returns what io_uring would: a byte count or a negated errno.
   ssize_t call_inline(int descriptor) const {
     const auto call = kind_ == OperationKind::kRead ? preadv2 : pwritev2;
-    const ssize_t result =
-        kind_ == OperationKind::kSync
-            ? fdatasync(descriptor)
-            : call(descriptor, vectors_.data() + first_vector_,
-                   static_cast<int>(get_vector_count()), static_cast<off_t>(offset_), flags_);
+    const ssize_t result = kind_ == OperationKind::kSync
+                               ? fdatasync(descriptor)
+                               : call(descriptor, vectors_.data() + first_vector_,
+                                      static_cast<int>(count_vectors(kInlineSliceBytes)),
+                                      static_cast<off_t>(offset_), flags_);
     return result < 0 ? -errno : result;
   }
 
@@ -75,8 +76,15 @@ class Transfer {
   }
 
  private:
-  unsigned get_vector_count() const {
-    return static_cast<unsigned>(std::min<std::size_t>(vectors_.size() - first_vector_, IOV_MAX));
+  // Returns how many of the remaining vectors it takes to reach `limit_bytes`, at most IOV_MAX.
+  unsigned count_vectors(std::size_t limit_bytes) const {
+    unsigned count = 0;
+    for (std::size_t size_bytes = 0;
+         size_bytes < limit_bytes && count < IOV_MAX && first_vector_ + count < vectors_.size();
+         ++count) {
+      size_bytes += vectors_[first_vector_ + count].iov_len;
+    }
+    return count;
   }
 
   OperationKind kind_;
@@ -96,27 +104,24 @@ BufferList align_buffers(BufferList buffers) {
                               : concatenate_buffers(buffers)};
 }
 
-template <typename T>
-Future<T> return_after(Future<> event, T value) {
-  co_await event;
-  co_return value;
-}
-
 // Uses io_uring, except on tmpfs, where io_uring would hand every operation to a kernel worker
 // that costs more than the copy (see journal/device-submission.md).
 class FileDevice final : public Device {
  public:
-  FileDevice(UringEventLoop& loop, std::shared_ptr<DeviceFile::State> file, std::uint64_t offset,
-             std::uint64_t size_bytes)
-      : loop_(loop),
-        reactor_(loop.get_reactor()),
+  FileDevice(std::shared_ptr<Reactor> reactor, std::shared_ptr<DeviceFile::State> file,
+             std::uint64_t offset, std::uint64_t size_bytes)
+      : reactor_(std::move(reactor)),
         file_(std::move(file)),
         base_offset_(offset),
         size_bytes_(size_bytes) {}
 
   ~FileDevice() override {
     while (submitted_count_ > 0) {
-      reactor_->wait_for_completion();
+      if (file_->is_memory_backed) {
+        reactor_->run_tasks();
+      } else {
+        reactor_->wait_for_completion();
+      }
     }
   }
 
@@ -146,20 +151,36 @@ class FileDevice final : public Device {
  private:
   // Owns the buffers while the kernel uses them, and deletes itself on completion.
   template <typename T>
-  struct Submission final : Reactor::CompletionHandler {
+  struct Submission final : Reactor::CompletionHandler, Reactor::Task {
     Submission(FileDevice& owner, Transfer operation)
         : device(owner), transfer(std::move(operation)) {}
 
     void submit() {
-      transfer.prepare_submission(device.reactor_->allocate_submission(*this),
-                                  device.file_->descriptor.get());
+      if (device.file_->is_memory_backed) {
+        device.reactor_->schedule_task(*this);
+      } else {
+        transfer.prepare_submission(device.reactor_->allocate_submission(*this),
+                                    device.file_->descriptor.get());
+      }
     }
 
     void handle_completion(int result) override {
-      if (!transfer.advance(result)) {
+      if (transfer.advance(result)) {
+        complete();
+      } else {
         submit();
-        return;
       }
+    }
+
+    bool run_slice() override {
+      if (!device.run_inline_slice(transfer)) {
+        return true;
+      }
+      complete();
+      return false;
+    }
+
+    void complete() {
       promise.set_value(device.finish<T>(transfer));
       --device.submitted_count_;
       delete this;
@@ -185,8 +206,8 @@ class FileDevice final : public Device {
     if (transfer.get_kind() != OperationKind::kRead && file_->failure_errno != 0) {
       return Future<T>::make_ready(finish<T>(transfer));
     }
-    if (file_->is_memory_backed) {
-      return run_inline<T>(transfer);
+    if (file_->is_memory_backed && admit_inline(transfer) && run_inline_slice(transfer)) {
+      return Future<T>::make_ready(finish<T>(transfer));
     }
     auto* submission = new Submission<T>(*this, std::move(transfer));
     ++submitted_count_;
@@ -194,16 +215,20 @@ class FileDevice final : public Device {
     return submission->promise.get_future();
   }
 
-  template <typename T>
-  Future<T> run_inline(Transfer& transfer) {
-    while (!transfer.advance(transfer.call_inline(file_->descriptor.get()))) {
-    }
+  // Periodically returns false, so that a caller's loop over ready futures lets the event loop
+  // poll.
+  bool admit_inline(const Transfer& transfer) {
     inline_bytes_ += std::max(get_total_size(transfer.get_buffers()), kBlockSize);
-    if (inline_bytes_ < kInlineBytesPerYield) {
-      return Future<T>::make_ready(finish<T>(transfer));
+    if (inline_bytes_ <= 2 * kInlineSliceBytes) {
+      return true;
     }
     inline_bytes_ = 0;
-    return return_after(loop_.yield(), finish<T>(transfer));
+    return false;
+  }
+
+  // Returns true if the operation has ended.
+  bool run_inline_slice(Transfer& transfer) const {
+    return transfer.advance(transfer.call_inline(file_->descriptor.get()));
   }
 
   template <typename T>
@@ -231,7 +256,6 @@ class FileDevice final : public Device {
                : make_system_error(ErrorCode::kIoError, "write or sync", file_->path, error_number);
   }
 
-  UringEventLoop& loop_;
   std::shared_ptr<Reactor> reactor_;
   std::shared_ptr<DeviceFile::State> file_;
   std::uint64_t base_offset_;
@@ -247,7 +271,7 @@ std::unique_ptr<Device> DeviceFile::create_device(UringEventLoop& loop, std::uin
   CHECK((offset | size_bytes) % kBlockSize == 0 && offset <= get_size_bytes() &&
             size_bytes <= get_size_bytes() - offset,
         "offset={} size_bytes={} file_size_bytes={}", offset, size_bytes, get_size_bytes());
-  return std::make_unique<FileDevice>(loop, state_, offset, size_bytes);
+  return std::make_unique<FileDevice>(loop.get_reactor(), state_, offset, size_bytes);
 }
 
 }  // namespace twinblk

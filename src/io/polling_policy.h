@@ -18,26 +18,35 @@ class PollingPolicy {
     mean_idle_duration_ += (sample - mean_idle_duration_) / 8;
   }
 
-  // Records that sched_yield() took from `start` to `end`. A long time means that another thread
-  // needs this core. A sleeping loop preempts that thread on an event, and a polling one does not.
+  // Records that sched_yield() took from `start` to `end`. Long yields in quick succession mean
+  // that another thread needs this core. A sleeping loop preempts that thread on an event and a
+  // polling one does not, so polling backs off exponentially. A single long yield is usually the
+  // hypervisor.
   void record_yield(TimePoint start, TimePoint end) {
-    if (end - start > kContendedYieldDuration) {
-      suspended_until_ = end + std::min<Duration>(100 * (end - start), std::chrono::seconds(1));
+    const Duration duration = end - start;
+    if (duration < kLongYieldDuration) {
+      return;
     }
+    const bool is_recurring = start - suspended_until_ < 4 * duration;
+    suspension_ = is_recurring ? std::min(std::max(8 * suspension_, duration), kMaxSuspension)
+                               : Duration::zero();
+    suspended_until_ = end + suspension_;
   }
 
   bool should_poll(TimePoint idle_since, TimePoint now) const {
     return now - idle_since < max_poll_duration_ && now >= suspended_until_ &&
-           mean_idle_duration_ < 4 * max_poll_duration_;
+           mean_idle_duration_ < 2 * max_poll_duration_;
   }
 
  private:
-  static constexpr Duration kContendedYieldDuration = std::chrono::microseconds(250);
+  static constexpr Duration kLongYieldDuration = std::chrono::microseconds(250);
+  static constexpr Duration kMaxSuspension = std::chrono::seconds(1);
 
-  Duration get_idle_duration_limit() const { return 32 * max_poll_duration_; }
+  Duration get_idle_duration_limit() const { return 16 * max_poll_duration_; }
 
   Duration max_poll_duration_;
   Duration mean_idle_duration_;
+  Duration suspension_{};
   TimePoint suspended_until_;
 };
 

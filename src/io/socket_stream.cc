@@ -10,7 +10,7 @@
 namespace twinblk {
 namespace {
 
-// The most that one slice sends; each takes about 30 microseconds (see journal/tls-stream.md).
+// The most that one slice sends; each takes about 45 microseconds (see journal/tls-stream.md).
 constexpr std::size_t kTlsSliceBytes = 5 * TlsSession::kMaxRecordSize;
 constexpr std::size_t kPlainSliceBytes = 256 * kKiB;
 

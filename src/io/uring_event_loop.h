@@ -14,7 +14,7 @@ struct UringEventLoopOptions {
   // The longest time that the loop polls for I/O after activity before it sleeps; zero disables
   // polling. The loop polls only while events are frequent and its core is free (see
   // journal/event-loop.md).
-  Duration max_poll_duration = std::chrono::microseconds(200);
+  Duration max_poll_duration = std::chrono::microseconds(500);
 };
 
 // The production EventLoop. Create, run and destroy it on one thread; only post() and stop() may be

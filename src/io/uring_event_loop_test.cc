@@ -111,10 +111,14 @@ TEST(PollingPolicyTest, HeartbeatsDoNotCausePolling) {
   }
 }
 
-TEST(PollingPolicyTest, ContendedCoreSuspendsPollingTemporarily) {
+TEST(PollingPolicyTest, RecurringLongYieldsSuspendPollingTemporarily) {
   PollingPolicy policy = make_busy_policy(200us);
   policy.record_yield(kStart, kStart + 3ms);
-  EXPECT_FALSE(policy.should_poll(kStart + 4ms, kStart + 4ms));
+  EXPECT_TRUE(policy.should_poll(kStart + 3ms, kStart + 3ms));
+  policy.record_yield(kStart + 4ms, kStart + 7ms);
+  EXPECT_FALSE(policy.should_poll(kStart + 9ms, kStart + 9ms));
+  policy.record_yield(kStart + 10ms, kStart + 13ms);
+  EXPECT_FALSE(policy.should_poll(kStart + 30ms, kStart + 30ms));
   EXPECT_TRUE(policy.should_poll(kStart + 2s, kStart + 2s));
 }
 
