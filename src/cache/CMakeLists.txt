@@ -1,1 +1,4 @@
 add_component(cache LIBRARIES twinblk_backend absl::function_ref TEST_LIBRARIES twinblk_simulation)
+
+add_executable(cache_trace_benchmark trace_benchmark_main.cc)
+target_link_libraries(cache_trace_benchmark PRIVATE twinblk_cache)
