@@ -236,17 +236,27 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id) {
         const TenantId tenant_id = get_tenant_id(tag);
         return tenant_id != inserting_tenant_id && is_within_reservation(get_tenant(tenant_id));
       });
-  if (way) {
-    remove_entry(set, *way);
+  if (!way) {
+    return false;
   }
-  return way.has_value();
+  if (const std::optional<CacheSet::Queue> queue = set.record_ghost(*way)) {
+    main_ghost_fraction_ += ((queue == CacheSet::Queue::kMain ? 1 : 0) - main_ghost_fraction_) /
+                            static_cast<double>(get_slot_count());
+  }
+  remove_entry(set, *way);
+  return true;
 }
 
-// A ghost hit is a miss that a larger queue would have avoided.
+// A ghost hit is a miss that a larger queue would have avoided. As in ARC, it weighs more if its
+// queue has fewer ghosts. Without that weight the probation queue always grows to its maximum.
 void CacheIndex::adapt_probation_fraction(CacheSet::Queue ghost_queue) {
-  const double step = 1.0 / static_cast<double>(get_slot_count() + 1);
+  const double main_fraction = std::clamp(main_ghost_fraction_, 0.01, 0.99);
+  const double main_ratio = main_fraction / (1 - main_fraction);
+  const double block_count = ghost_queue == CacheSet::Queue::kProbation
+                                 ? std::max(1.0, main_ratio)
+                                 : -std::max(1.0, 1 / main_ratio);
   probation_fraction_ =
-      std::clamp(probation_fraction_ + (ghost_queue == CacheSet::Queue::kProbation ? step : -step),
+      std::clamp(probation_fraction_ + block_count / static_cast<double>(get_slot_count() + 1),
                  kMinProbationFraction, kMaxProbationFraction);
 }
 

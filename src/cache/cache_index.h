@@ -106,6 +106,7 @@ class CacheIndex {
   double total_weight_ = 0;
   TimePoint last_activity_time_;
   double probation_fraction_;
+  double main_ghost_fraction_ = 0.5;  // A moving average over about one cache size of evictions.
 };
 
 }  // namespace twinblk

@@ -86,7 +86,6 @@ std::optional<std::uint32_t> CacheSet::choose_victim(
     State& state = states_[way];
     const bool is_retained = !state.is_sequential && is_protected(words_[way]);
     if (state.frequency == 0 && !is_retained) {
-      record_ghost(way);
       return way;
     }
     if (use_probation) {
@@ -143,16 +142,16 @@ std::uint32_t CacheSet::advance_hand(Queue queue) {
   }
 }
 
-void CacheSet::record_ghost(std::uint32_t way) {
-  // A scan must not displace the ghosts of other blocks.
+std::optional<CacheSet::Queue> CacheSet::record_ghost(std::uint32_t way) {
   if (states_[way].is_sequential) {
-    return;
+    return std::nullopt;
   }
   if (!ghosts_) {
     ghosts_ = std::make_unique<std::uint16_t[]>(kGhostCount);
   }
   ghosts_[ghost_cursor_] = compute_fingerprint(get_key(way)) | states_[way].is_main;
   ghost_cursor_ = static_cast<std::uint8_t>((ghost_cursor_ + 1) % kGhostCount);
+  return states_[way].is_main ? Queue::kMain : Queue::kProbation;
 }
 
 }  // namespace twinblk

@@ -51,11 +51,14 @@ class CacheSet {
   std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_sequential);
   void remove_entry(std::uint32_t way);
 
-  // Chooses the entry to evict and records its ghost; the caller removes it. Returns nothing if
+  // Chooses the entry to evict; the caller removes it. Returns nothing if
   // `is_protected` holds for the tag of every candidate.
   std::optional<std::uint32_t> choose_victim(std::uint32_t probation_target,
                                              absl::FunctionRef<bool(std::uint32_t)> is_protected);
 
+  // Returns the entry's queue, or nothing for a sequential entry: a scan must not displace the
+  // ghosts of other blocks.
+  std::optional<Queue> record_ghost(std::uint32_t way);
   // If `key` was evicted recently, removes its ghost and returns the queue that it was in.
   std::optional<Queue> take_ghost(Key key);
 
@@ -71,7 +74,6 @@ class CacheSet {
   void double_capacity();
   // Requires an entry in `queue`.
   std::uint32_t advance_hand(Queue queue);
-  void record_ghost(std::uint32_t way);
 
   // The sizes of these arrays are size classes of the allocator, which therefore adds no padding.
   std::unique_ptr<std::uint32_t[]> words_;  // All tags, then all checksums.

@@ -12,7 +12,7 @@ namespace {
 // The work between two yields.
 constexpr std::uint64_t kLookupStepBlockCount = 256;
 constexpr std::uint64_t kCopyStepBlockCount = 32;
-constexpr std::uint64_t kRemovalStepSetCount = 64;
+constexpr std::uint64_t kRemovalStepSetCount = 16;
 
 // A longer read goes to the backend directly, since it would mostly be zeroes or a scan.
 constexpr std::uint64_t kMaxCachedReadBlockCount = 32 * kMiB / kBlockSize;

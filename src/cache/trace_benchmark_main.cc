@@ -113,8 +113,9 @@ std::uint64_t count_arc_misses(const std::vector<std::uint64_t>& blocks, std::si
     const bool is_miss = list > kFrequent;
     if (is_miss && get_size(kRecent) + get_size(kFrequent) == limit) {
       const bool should_evict_recent =
-          get_size(kRecent) > 0 && (get_size(kRecent) > recent_target ||
-                                    (list == kFrequentGhosts && get_size(kRecent) == recent_target));
+          get_size(kRecent) > 0 &&
+          (get_size(kRecent) > recent_target ||
+           (list == kFrequentGhosts && get_size(kRecent) == recent_target));
       lists.push_block(should_evict_recent ? kRecentGhosts : kFrequentGhosts,
                        lists.pop_oldest(should_evict_recent ? kRecent : kFrequent));
     }
@@ -131,7 +132,8 @@ std::uint64_t count_index_misses(const std::vector<BlockRange>& reads, CacheInde
   TimePoint time;
   std::uint64_t miss_count = 0;
   for (const BlockRange& range : reads) {
-    const AccessPattern pattern = tracker.record_read(range, time += std::chrono::milliseconds(1), 0);
+    const AccessPattern pattern =
+        tracker.record_read(range, time += std::chrono::milliseconds(1), 0);
     std::vector<BlockLocation> locations(range.count);
     index.find_blocks(tenant_id, range, !pattern.is_sequential && !pattern.is_repeated, locations);
     for (std::uint64_t offset = 0; offset < range.count; ++offset) {
@@ -151,14 +153,16 @@ void compare_policies(const std::vector<BlockRange>& reads) {
       blocks.push_back(block);
     }
   }
-  const std::size_t footprint = absl::flat_hash_set<std::uint64_t>(blocks.begin(), blocks.end()).size();
+  const std::size_t footprint =
+      absl::flat_hash_set<std::uint64_t>(blocks.begin(), blocks.end()).size();
   const auto get_ratio = [&](std::uint64_t miss_count) {
     return static_cast<double>(miss_count) / static_cast<double>(blocks.size());
   };
   fmt::print("{:>5} {:>8} {:>7} {:>7} {:>7}\n", "size", "blocks", "LRU", "ARC", "twinblk");
   for (const std::uint64_t percent : {1U, 10U, 40U}) {
     const std::uint64_t space_bytes =
-        divide_rounding_up(footprint * percent, 100UL * kLineBlockCount) * kLineBlockCount * kBlockSize;
+        divide_rounding_up(footprint * percent, 100UL * kLineBlockCount) * kLineBlockCount *
+        kBlockSize;
     const std::uint64_t start_offset = space_bytes + 4 * kMiB;
     CacheIndex index(start_offset + space_bytes, start_offset);
     index.move_start_offset(start_offset);
