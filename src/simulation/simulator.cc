@@ -133,11 +133,10 @@ void SimulatedEventLoop::resume() {
   process_.state_ = SimulatedProcess::State::kRunning;
   std::vector<SimulatedProcess::HeldEvent> events = std::exchange(process_.held_events_, {});
   // A resumed process can observe its expired timeouts before the replies that arrived earlier.
-  if (simulator_.get_random().generate_bool(0.5)) {
-    std::ranges::stable_partition(events, &SimulatedProcess::HeldEvent::is_timer);
-  }
+  const bool are_timers_first = simulator_.get_random().generate_bool(0.5);
   for (SimulatedProcess::HeldEvent& event : events) {
-    simulator_.schedule_event(process_, Duration{0}, std::move(event.callback), event.is_timer);
+    const Duration delay{are_timers_first && !event.is_timer ? 1 : 0};
+    simulator_.schedule_event(process_, delay, std::move(event.callback), event.is_timer);
   }
 }
 

@@ -27,8 +27,8 @@ class BackendFixture : public ScenarioFixture {
     volume->set_enabled(true);
     volume->reset_statistics();
     storage = cluster->list_nodes(NodeType::kStorage);
-    std::ranges::stable_sort(storage, std::greater{}, [](const SimulatedNode* node) {
-      return node->devices.front()->get_written_blocks().size();
+    std::ranges::sort(storage, std::greater{}, [](const SimulatedNode* node) {
+      return std::pair(node->devices.front()->get_written_blocks().size(), node->name);
     });
   }
 

@@ -12,7 +12,7 @@
 
 #define ASSERT_OK(expression)                                              \
   do {                                                                     \
-    const ::twinblk::Status asserted_status = (expression);                \
+    const ::twinblk::Status& asserted_status = (expression);               \
     ASSERT_TRUE(asserted_status.is_ok()) << asserted_status.get_message(); \
   } while (false)
 
