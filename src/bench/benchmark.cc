@@ -186,6 +186,7 @@ class BenchmarkRun {
       }));
     }
     seconds next_report_time(1);
+    bool is_measuring = false;
     for (const std::future<Status>& result : results) {
       while (result.wait_for(milliseconds(50)) != std::future_status::ready) {
         if (options_.is_interrupted != nullptr && *options_.is_interrupted) {
@@ -194,7 +195,15 @@ class BenchmarkRun {
         if (get_current_time() - start_time >= next_report_time) {
           report_progress(phase, next_report_time++);
         }
+        if (phase == BenchmarkPhase::kLoad && options_.report_interval_boundary && !is_measuring &&
+            get_current_time() - start_time >= options_.warm_up) {
+          is_measuring = true;
+          options_.report_interval_boundary();
+        }
       }
+    }
+    if (is_measuring && !should_stop) {
+      options_.report_interval_boundary();
     }
     for (std::future<Status>& result : results) {
       RETURN_IF_ERROR(result.get());

@@ -65,6 +65,9 @@ struct BenchmarkOptions {
   std::uint64_t seed = 1;          // Of arrivals, sizes and offsets. Data differs in every run.
   // Optional. Called about once a second on the calling thread, with one line of text.
   std::function<void(std::string_view)> report_progress;
+  // Optional. Called on the calling thread, within about 50 ms of the start of the measured
+  // interval and again after its end.
+  std::function<void()> report_interval_boundary;
   // Optional. Setting it, from a signal handler for example, ends the run with an error.
   const std::atomic<bool>* is_interrupted = nullptr;
 };
