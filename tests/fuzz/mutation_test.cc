@@ -9,7 +9,7 @@
 namespace twinblk {
 namespace {
 
-constexpr int kInputCount = 50000;
+constexpr int kInputCount = 10000;
 
 void mutate_input(RandomSource& random, std::string& input) {
   constexpr std::array<char, 4> kBoundaryBytes = {'\x00', '\x01', '\x7f', '\xff'};

@@ -31,7 +31,7 @@ class OptionParser {
   Integer read_integer() {
     Integer value = 0;
     if (const std::string_view bytes = read_bytes(sizeof(value)); !bytes.empty()) {
-      std::memcpy(value.data(), bytes.data(), sizeof(value));
+      std::memcpy(value.data(), bytes.data(), bytes.size());
     }
     return value;
   }
