@@ -1,1 +1,1 @@
-add_component(admin LIBRARIES twinblk_etcd twinblk_grpc twinblk_manager)
+add_component(admin LIBRARIES twinblk_grpc_support twinblk_manager)

@@ -1,1 +1,1 @@
-add_component(etcd LIBRARIES twinblk_grpc twinblk_metadata)
+add_component(etcd LIBRARIES twinblk_grpc_support twinblk_metadata)

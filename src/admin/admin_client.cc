@@ -1,0 +1,129 @@
+#include "admin/admin_client.h"
+
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <thread>
+
+#include "admin/error_codes.h"
+#include "grpc_support/grpc_support.h"
+
+namespace twinblk {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using google::protobuf::Message;
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxDisconnectedTime = std::chrono::seconds(3);
+// HTTP/2 pings detect a manager that is paused or cut off during a long call.
+constexpr int kPingIntervalMs = 1000;
+constexpr int kPingTimeoutMs = 2000;
+
+std::string get_method_path(const Message& request, const Message& response) {
+  const auto* service = admin::v1::Volume::descriptor()->file()->FindServiceByName("Admin");
+  for (int index = 0; index < service->method_count(); ++index) {
+    const auto* method = service->method(index);
+    if (method->input_type() == request.GetDescriptor() &&
+        method->output_type() == response.GetDescriptor()) {
+      return fmt::format("/{}/{}", service->full_name(), method->name());
+    }
+  }
+  abort_on_failed_check(__FILE__, __LINE__, "the service has the method", request.GetTypeName());
+}
+
+// Returns false once the attempt has failed; a call then fails at once with the cause.
+bool wait_until_connected(grpc::Channel& channel, Duration timeout) {
+  const auto deadline = std::chrono::system_clock::now() + timeout;
+  grpc_connectivity_state state = channel.GetState(true);
+  while ((state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING) &&
+         channel.WaitForStateChange(state, deadline)) {
+    state = channel.GetState(true);
+  }
+  return state == GRPC_CHANNEL_READY;
+}
+
+grpc::Status call_channel(const std::shared_ptr<grpc::Channel>& channel, const Message& request,
+                          Message& response, Duration timeout) {
+  grpc::CompletionQueue queue;
+  grpc::ClientContext context;
+  set_grpc_timeout(context, timeout);
+  grpc::TemplatedGenericStub<Message, Message> stub(channel);
+  const auto call =
+      stub.PrepareUnaryCall(&context, get_method_path(request, response), request, &queue);
+  grpc::Status status;
+  call->StartCall();
+  call->Finish(&response, &status, &status);
+  void* tag = nullptr;
+  bool is_successful = false;
+  queue.Next(&tag, &is_successful);
+  return status;
+}
+
+}  // namespace
+
+struct AdminClient::State {
+  std::vector<Endpoint> managers;
+  GrpcCredentials credentials;
+  std::size_t current_index = 0;
+  std::shared_ptr<grpc::Channel> channel;  // To the current manager, or null.
+};
+
+Result<AdminClient> AdminClient::create(std::vector<Endpoint> managers, const TlsOptions& tls) {
+  if (managers.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the configuration lists no manager");
+  }
+  Result<GrpcCredentials> credentials = load_grpc_credentials(tls);
+  RETURN_IF_ERROR(credentials);
+  return AdminClient(std::make_unique<State>(State{std::move(managers), *std::move(credentials)}));
+}
+
+AdminClient::AdminClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+AdminClient::AdminClient(AdminClient&&) noexcept = default;
+AdminClient& AdminClient::operator=(AdminClient&&) noexcept = default;
+AdminClient::~AdminClient() = default;
+
+Status AdminClient::call_method(const Message& request, Message& response, Duration timeout) {
+  State& state = *state_;
+  const Clock::time_point deadline = Clock::now() + timeout;
+  Clock::time_point last_connected_time = Clock::now();
+  std::size_t failed_connection_count = 0;
+  while (true) {
+    const Endpoint& manager = state.managers[state.current_index];
+    if (state.channel == nullptr) {
+      grpc::ChannelArguments arguments;
+      arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingIntervalMs);
+      arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPingTimeoutMs);
+      arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+      state.channel = create_grpc_channel(state.credentials, manager, arguments);
+    }
+    const bool is_connected = wait_until_connected(*state.channel, deadline - Clock::now());
+    const grpc::Status outcome =
+        call_channel(state.channel, request, response, deadline - Clock::now());
+    Status status =
+        decode_admin_status(outcome).value_or(convert_transport_status(outcome, manager));
+    if (status.get_code() != ErrorCode::kUnavailable) {
+      return status;
+    }
+
+    state.channel.reset();
+    state.current_index = (state.current_index + 1) % state.managers.size();
+    const Clock::time_point now = Clock::now();
+    failed_connection_count = is_connected ? 0 : failed_connection_count + 1;
+    last_connected_time = is_connected ? now : last_connected_time;
+    if (now + 2 * kRetryDelay >= deadline || (failed_connection_count >= state.managers.size() &&
+                                              now - last_connected_time > kMaxDisconnectedTime)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no manager is available ({}); check that the managers and etcd run",
+                        status);
+    }
+    if (state.current_index == 0) {
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+}
+
+}  // namespace twinblk

@@ -1,0 +1,43 @@
+#pragma once
+
+// Mutual TLS and error conversion for gRPC, which carries the operator API and etcd's API.
+
+#include <grpcpp/grpcpp.h>
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "io/network.h"
+#include "io/tls_network.h"
+
+namespace twinblk {
+
+struct GrpcCredentials {
+  std::shared_ptr<grpc::ChannelCredentials> client;
+  std::shared_ptr<grpc::ServerCredentials> server;  // Requires a client certificate.
+};
+
+// Also redirects gRPC's log to spdlog's debug level, since its failures are returned as errors.
+Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls);
+
+// Returns a channel with its own connection, to a server whose certificate has endpoint.name.
+std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& credentials,
+                                                   const Endpoint& endpoint,
+                                                   grpc::ChannelArguments arguments = {});
+
+// `builder` has the services. Fails if another process listens on `address`.
+Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& credentials,
+                                                        const std::string& address,
+                                                        grpc::ServerBuilder& builder);
+
+// The name and role in the client's certificate; empty if it has none.
+PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context);
+
+void set_grpc_timeout(grpc::ClientContext& context, Duration timeout);
+
+// A failure becomes kTimeout, kUnsupported or kUnavailable, and names the endpoint.
+Status convert_transport_status(const grpc::Status& status, const Endpoint& endpoint);
+
+}  // namespace twinblk
