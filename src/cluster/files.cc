@@ -79,7 +79,7 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
 
 Result<std::filesystem::path> create_runtime_directory() {
   // TMPDIR is ignored, because all of a user's clusters must agree on the path.
-  const std::filesystem::path path = fmt::format("/tmp/twinblk-{}", ::geteuid());
+  std::filesystem::path path = fmt::format("/tmp/twinblk-{}", ::geteuid());
   struct stat attributes{};
   if ((::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
       ::lstat(path.c_str(), &attributes) != 0) {

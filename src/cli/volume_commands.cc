@@ -1,0 +1,248 @@
+#include <absl/strings/str_replace.h>
+
+#include <charconv>
+#include <span>
+
+#include "base/checksum.h"
+#include "cli/admin_session.h"
+#include "cli/commands.h"
+#include "daemon/config.h"
+
+namespace twinblk {
+namespace {
+
+using namespace admin::v1;
+
+constexpr Duration kCopyTimeout = std::chrono::hours(1);
+
+Json convert_to_json(const Volume& volume) {
+  const auto make_statistic = [&](std::uint64_t value) {
+    return volume.has_statistics() ? Json(value) : Json();
+  };
+  return {{"name", volume.name()},
+          {"id", volume.id()},
+          {"size_bytes", volume.size_bytes()},
+          {"paid_iops", volume.paid_iops()},
+          {"weight", volume.weight()},
+          {"limit_iops", volume.limit_iops() != 0 ? Json(volume.limit_iops()) : Json()},
+          {"state", volume.state()},
+          {"attached_host", make_nullable(volume.attached_host())},
+          {"lease_holder", make_nullable(volume.lease_holder())},
+          {"mirror_host", make_nullable(volume.mirror_host())},
+          {"epoch", volume.epoch()},
+          {"fragment_count", volume.fragment_count()},
+          {"dirty_bytes", make_statistic(volume.dirty_bytes())},
+          {"dirty_budget_bytes", make_statistic(volume.dirty_budget_bytes())},
+          {"single_copy_bytes", make_statistic(volume.single_copy_bytes())},
+          {"read_hit_bytes", make_statistic(volume.read_hit_bytes())},
+          {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
+          {"write_bytes", make_statistic(volume.write_bytes())},
+          {"destaged_bytes", make_statistic(volume.destaged_bytes())},
+          {"nbd_uri", make_nullable(volume.nbd_uri())},
+          {"salvaged_from", make_nullable(volume.salvaged_from())},
+          {"problem", make_nullable(volume.problem())}};
+}
+
+// Rounds up to whole sectors, as qemu-img does.
+Result<std::uint64_t> parse_volume_size(std::string_view text) {
+  const Result<std::uint64_t> size_bytes = make_size_parser(1, kMaxVolumeSizeBytes)(text);
+  RETURN_IF_ERROR(size_bytes);
+  return divide_rounding_up(*size_bytes, 512) * 512;
+}
+
+std::string extract_socket_path(std::string_view nbd_uri) {
+  constexpr std::string_view kParameter = "?socket=";
+  const std::string_view encoded = nbd_uri.substr(nbd_uri.find(kParameter) + kParameter.size());
+  std::string path;
+  for (std::size_t index = 0; index < encoded.size(); ++index) {
+    auto byte = static_cast<unsigned char>(encoded[index]);
+    if (byte == '%' && index + 2 < encoded.size()) {
+      std::from_chars(&encoded[index + 1], &encoded[index + 1] + 2, byte, 16);
+      index += 2;
+    }
+    path.push_back(static_cast<char>(byte));
+  }
+  return path;
+}
+
+// With reconnect-delay a restart of the host stalls the guest, and with werror and rerror a longer
+// outage pauses it; neither gives it an I/O error.
+std::vector<std::string> make_qemu_arguments(const std::string& name, const std::string& nbd_uri) {
+  const std::string path = absl::StrReplaceAll(extract_socket_path(nbd_uri), {{",", ",,"}});
+  // QEMU limits node names to 31 characters, and volume names are longer.
+  const std::string node_name =
+      fmt::format("twinblk-{:08x}", compute_crc32c(std::as_bytes(std::span(name))));
+  return {"-blockdev",
+          fmt::format("driver=nbd,node-name={},server.type=unix,server.path={},export={},"
+                      "reconnect-delay=60,cache.direct=on,discard=unmap",
+                      node_name, path, name),
+          "-device", fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", node_name)};
+}
+
+// Prints `summary` on success.
+template <typename Request>
+Status change_volume(const Invocation& invocation, const Request& request,
+                     const std::string& activity, const std::string& summary) {
+  const Result<Volume> volume = call_cluster<Volume>(invocation, request, activity);
+  RETURN_IF_ERROR(volume);
+  return print_result(invocation, convert_to_json(*volume), summary + "\n");
+}
+
+Status create_volume(const Invocation& invocation, const CreateVolumeRequest& request) {
+  return change_volume(invocation, request, "creating " + request.name(),
+                       fmt::format("Created {} with {} and {} paid IOPS.", request.name(),
+                                   format_size(request.size_bytes()), request.paid_iops()));
+}
+
+Status attach_volume(const Invocation& invocation, const AttachVolumeRequest& request) {
+  const auto response = call_cluster<AttachVolumeResponse>(
+      invocation, request, fmt::format("attaching {} to {}", request.name(), request.host()));
+  RETURN_IF_ERROR(response);
+  const std::vector<std::string> qemu = make_qemu_arguments(request.name(), response->nbd_uri());
+  return print_result(invocation,
+                      {{"nbd_uri", response->nbd_uri()},
+                       {"vhost_user_socket", make_nullable(response->vhost_user_socket())},
+                       {"qemu_arguments", qemu}},
+                      fmt::format("Attached {} to {}.\nNBD URI: {}\nQEMU arguments:\n"
+                                  "  {} {} \\\n  {} {}\n",
+                                  request.name(), request.host(), response->nbd_uri(), qemu[0],
+                                  quote_for_shell(qemu[1]), qemu[2], qemu[3]));
+}
+
+Status detach_volume(const Invocation& invocation, const DetachVolumeRequest& request) {
+  return change_volume(invocation, request, "detaching " + request.name(),
+                       fmt::format("Detached {}.", request.name()));
+}
+
+Status destage_volume(const Invocation& invocation, const DestageVolumeRequest& request) {
+  return change_volume(invocation, request, "destaging " + request.name(),
+                       fmt::format("The writes to {} so far are on the backend.", request.name()));
+}
+
+Status update_volume(const Invocation& invocation, const UpdateVolumeRequest& request) {
+  if (!request.has_paid_iops() && !request.has_weight() && !request.has_limit_iops() &&
+      !request.has_size_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "nothing to update; pass --iops, --weight, --limit-iops or --size");
+  }
+  return change_volume(invocation, request, "updating " + request.name(),
+                       fmt::format("Updated {}.", request.name()));
+}
+
+Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& request) {
+  SalvageVolumeRequest completed = request;
+  if (completed.target_name().empty()) {
+    completed.set_target_name(request.name() + "-salvaged");
+  }
+  return change_volume(invocation, completed, "salvaging " + request.name(),
+                       fmt::format("Copied what the backend holds of {} into {}. It lacks recent "
+                                   "writes, so check its file system before use.",
+                                   request.name(), completed.target_name()));
+}
+
+Status delete_volume(const Invocation& invocation, const DeleteVolumeRequest& request) {
+  const auto response =
+      call_cluster<DeleteVolumeResponse>(invocation, request, "deleting " + request.name());
+  RETURN_IF_ERROR(response);
+  return print_result(
+      invocation, {{"name", request.name()}, {"was_present", response->was_present()}},
+      response->was_present() ? fmt::format("Deleted {}.\n", request.name())
+                              : fmt::format("No volume is named {}.\n", request.name()));
+}
+
+Status show_volume(const Invocation& invocation, const ShowVolumeRequest& request) {
+  const auto volume = call_cluster<Volume>(invocation, request, "querying " + request.name());
+  RETURN_IF_ERROR(volume);
+  const Json value = convert_to_json(*volume);
+  return print_result(invocation, value, format_fields(value));
+}
+
+Status print_volume_list(const Invocation& invocation) {
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  std::optional<ProgressLine> progress("listing volumes");
+  const Result<std::vector<Volume>> volumes = list_volumes(*client, invocation.timeout);
+  progress.reset();
+  RETURN_IF_ERROR(volumes);
+  Json values = Json::array();
+  for (const Volume& volume : *volumes) {
+    values.push_back(convert_to_json(volume));
+  }
+  return print_result(invocation, values,
+                      format_table(values, {"name", "size_bytes", "paid_iops", "state",
+                                            "attached_host", "mirror_host", "dirty_bytes"}));
+}
+
+template <typename Request>
+void add_volume_parameters(Command command, Request* request, bool are_required) {
+  const Option size = command.add_callback(
+      {"--size", "SIZE", "The capacity, such as 10GiB or 500GB; rounded up to 512 bytes"},
+      parse_volume_size, std::bind_front(&Request::set_size_bytes, request));
+  const Option iops = command.add_callback(
+      {"--iops", "N", "The paid rate, in requests of up to 16 KiB per second"},
+      make_integer_parser(1, kMaxIops), std::bind_front(&Request::set_paid_iops, request));
+  command.add_callback({"--weight", "N", "The share of spare capacity (default: the paid rate)"},
+                       make_integer_parser(1, kMaxIops),
+                       std::bind_front(&Request::set_weight, request));
+  command.add_callback({"--limit-iops", "N", "The highest rate (default: 0, which is unlimited)"},
+                       make_integer_parser(0, kMaxIops),
+                       std::bind_front(&Request::set_limit_iops, request));
+  if (are_required) {
+    size.set_required();
+    iops.set_required();
+  }
+}
+
+}  // namespace
+
+void add_volume_commands(Command root) {
+  const Command group = root.add_group({"volume", "Create, attach and manage volumes",
+                                        "volume create vm1 --size 10GiB --iops 3000"});
+  const auto [create, create_request] = add_request_command(
+      group, {"create", "Create a thin volume", "volume create vm1 --size 10GiB --iops 3000"},
+      create_volume);
+  add_volume_parameters(create, create_request, true);
+
+  const auto [attach, attach_request] = add_request_command(
+      group,
+      {"attach", "Export a volume on a host, and print its NBD URI and QEMU arguments",
+       "volume attach vm1 --host host0"},
+      attach_volume);
+  attach
+      .add_value({"--host", "HOST", "The host that runs the virtual machine"}, parse_api_name,
+                 *attach_request->mutable_host())
+      .set_required();
+  attach.add_flag_callback("--force", "Fence the host that the volume is attached to",
+                           std::bind_front(&AttachVolumeRequest::set_force, attach_request, true));
+
+  add_request_command(group, {"detach", "Stop exporting a volume", "volume detach vm1"},
+                      detach_volume);
+  add_request_command(group, {"show", "Print a volume's state and counters", "volume show vm1"},
+                      show_volume);
+  group.add_command({"list", "List all volumes", "volume list --json"}, print_volume_list);
+  add_request_command(group,
+                      {"destage", "Wait until the writes so far are on the backend",
+                       "volume destage vm1", kCopyTimeout},
+                      destage_volume);
+
+  const auto [update, update_request] =
+      add_request_command(group,
+                          {"update", "Change a volume's rates, or grow a detached volume",
+                           "volume update vm1 --iops 5000"},
+                          update_volume);
+  add_volume_parameters(update, update_request, false);
+
+  add_request_command(group,
+                      {"delete", "Delete a detached volume and its data", "volume delete vm1"},
+                      delete_volume);
+
+  const auto [salvage, salvage_request] = add_request_command(
+      group,
+      {"salvage", "Copy what the backend holds of a refused volume into a new volume",
+       "volume salvage vm1 --to vm1-salvaged", kCopyTimeout},
+      salvage_volume);
+  salvage.add_value({"--to", "NAME", "The new volume (default: NAME-salvaged)"}, parse_api_name,
+                    *salvage_request->mutable_target_name());
+}
+
+}  // namespace twinblk
