@@ -98,6 +98,32 @@ TEST_F(LogSpaceTest, RelocatedCorruptRecordStaysListedAsDamaged) {
   expect_records(1, 35);
 }
 
+TEST_F(LogSpaceTest, CompactionResumesAfterACrashWithACorruptRelocationSource) {
+  options.initial_limit_bytes = get_geometry().get_first_page(3) * kBlockSize;
+  ASSERT_TRUE(is_ok(restart()));
+  log->set_space_limit(options.initial_limit_bytes);
+  ASSERT_TRUE(is_ok(append_records(1, 1, 2)));
+  ASSERT_TRUE(is_ok(append_record(make_key(2, 1), 64)));
+  // The first checkpoint after the compaction would drop the source segment.
+  SimulatedDevice::Snapshot snapshot;
+  interceptor.on_write = [&](std::uint64_t, const BufferList& data, Durability&) {
+    if (snapshot.empty() && has_frame_type(data.front(), FrameType::kCheckpoint)) {
+      snapshot = device.take_snapshot();
+    }
+  };
+  ASSERT_TRUE(has_code(append_record(make_key(2, 2), 64), ErrorCode::kNoSpace));
+  ASSERT_TRUE(simulator.run_until([&] { return !snapshot.empty(); }));
+  crash();
+  device.restore_snapshot(snapshot);
+  corrupt_page(find_data_page(make_key(1, 1)));
+  ASSERT_TRUE(is_ok(open_log()));
+  EXPECT_GT(log->get_used_end(), options.initial_limit_bytes);
+  ASSERT_TRUE(is_ok(trim_volume(2, 1)));
+  simulator.run_for(std::chrono::seconds(6));
+  EXPECT_LE(log->get_used_end(), options.initial_limit_bytes);
+  expect_records(1, 2);
+}
+
 TEST(LogSteadyStateTest, RecordsThatAreTrimmedWithinTwoSecondsAreNeverRelocated) {
   LogHarness harness(256 * kMiB);
   harness.options.initial_limit_bytes = 64 * kMiB;

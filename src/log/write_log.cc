@@ -72,9 +72,12 @@ class SegmentedWriteLog final : public WriteLog {
                      std::bind_front(&SegmentedWriteLog::complete_entry, this)) {}
 
   Future<Status> start(std::uint64_t initial_limit_bytes) {
-    state_->segments.set_target_limit(
-        std::max(state_->geometry.count_segments_below(initial_limit_bytes),
-                 state_->segments.find_allocated_end()));
+    const std::uint32_t limit = std::max(state_->geometry.count_segments_below(initial_limit_bytes),
+                                         state_->segments.find_allocated_end());
+    // Replay can leave every segment live, for example when the source of an interrupted relocation
+    // is corrupt. No space is lent yet, so the next segment then serves as the reserve (I12).
+    state_->segments.set_target_limit(std::min(limit + 1, state_->geometry.segment_count));
+    state_->segments.set_target_limit(limit);
     co_await take_checkpoint();
     relocator_.emplace(*state_, small_stream_, bulk_stream_);
     tasks_.add_task(run_checkpoints());

@@ -40,11 +40,13 @@ class WriteLog {
   // Completes when the record is durable. Concurrent appends share one device write. Records may
   // arrive in any order and with gaps. A duplicate completes when the original is durable, or
   // replaces it if it is damaged. A record at or below the trim point is ignored. Waits while space
-  // is being reclaimed, and fails with kNoSpace if live records fill the space limit.
+  // is being reclaimed, and fails with kNoSpace if live records fill the space limit or the pending
+  // appends cost more than the device size. A duplicate with other contents gets kAlreadyExists.
   virtual Future<Status> append(Record record) = 0;
 
   // Durably raises the volume's trim point and only then frees its records through `sequence`, in
-  // all epochs. It succeeds even if the log is full.
+  // all epochs. It succeeds even if the log is full. A shard holds at least 240 trim points (4,000
+  // from 256 MiB on); one more volume gets kNoSpace.
   virtual Future<Status> trim(VolumeId volume_id, Sequence sequence) = 0;
   // Frees the records of one epoch above `last_kept`. They may reappear after a restart.
   virtual void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept) = 0;
@@ -60,7 +62,7 @@ class WriteLog {
   virtual std::optional<RecordHeader> find_header(const RecordKey& key) const = 0;
   // Returns blocks of a data record, verified against their checksums and identity. `range` is in
   // volume blocks. Fails with kNotFound, kInvalidArgument, kIoError or kCorruption; the last two
-  // mark the record as damaged.
+  // mark the record as damaged. Freeing the record does not affect a read that has started.
   virtual Future<Result<BlockData>> read(RecordKey key, BlockRange range) = 0;
 
   // The sum of get_cost_bytes() over the live and pending records of one volume, or of all.
