@@ -85,7 +85,7 @@ Future<bool> FragmentRepairer::run_round() {
   const CopyReports reports = co_await scope_.copies.inspect_copies(hosts, std::move(is_sufficient),
                                                                     kInspectionGracePeriod);
   scope_.log_reader.record_silent_hosts(hosts, reports);
-  if (find_highest_trim_sequence(reports, {}) > index_.get_destaged_sequence()) {
+  if (find_highest_trim_sequence(record, reports) > index_.get_destaged_sequence()) {
     // An earlier holder destaged more than this lease knew, so the read cache may be out of date.
     COUNT_PROBE("host.higher_trim_point_found");
     scope_.end_session();
@@ -113,7 +113,8 @@ Future<bool> FragmentRepairer::run_round() {
     }
   }
   status_ = round_status;
-  co_return degraded.empty();
+  const bool is_healthy = degraded.empty();
+  co_return is_healthy;
 }
 
 Future<Status> FragmentRepairer::repair_fragment(const proto::Fragment& fragment,
@@ -161,7 +162,8 @@ Future<CopyReports> FragmentRepairer::inspect_targets(const std::vector<proto::C
 Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
                                                 std::vector<std::string> retained) {
   const Sequence last{fragment.last_sequence()};
-  CopySelection selection{.retained_hosts = std::move(retained)};
+  CopySelection selection{.destaged_sequence = index_.get_destaged_sequence(),
+                          .retained_hosts = std::move(retained)};
   if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record())) {
     selection.preferred_hosts = {open->copies(0).host(), open->copies(1).host()};
   }

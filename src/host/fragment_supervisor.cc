@@ -80,7 +80,7 @@ Future<> FragmentSupervisor::supervise_fragments() {
 CopySelection FragmentSupervisor::make_selection() {
   const TimePoint horizon = loop_.get_time() - kFailureMemory;
   std::erase_if(failure_times_, [&](const auto& entry) { return entry.second < horizon; });
-  CopySelection selection;
+  CopySelection selection{.destaged_sequence = index_.get_destaged_sequence()};
   if (writer_) {
     selection.avoided_hosts = writer_->find_suspect_hosts();
   }

@@ -19,19 +19,19 @@ struct CopyClient::Query {
 
 Future<CopyReports> CopyClient::inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,
                                                Duration grace_period) const {
-  return query_hosts(volume_id_, std::move(hosts), std::move(is_sufficient), grace_period);
+  return query_hosts(lease_epoch_, std::move(hosts), std::move(is_sufficient), grace_period);
 }
 
 Future<CopyReports> CopyClient::probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
                                             Duration grace_period) const {
-  return query_hosts(VolumeId{0}, std::move(hosts), std::move(is_sufficient), grace_period);
+  return query_hosts(Epoch{0}, std::move(hosts), std::move(is_sufficient), grace_period);
 }
 
-Future<CopyReports> CopyClient::query_hosts(VolumeId volume_id, std::set<std::string> hosts,
+Future<CopyReports> CopyClient::query_hosts(Epoch fence_epoch, std::set<std::string> hosts,
                                             Predicate is_sufficient, Duration grace_period) const {
   Query query;
-  query.request.body.set_volume_id(to_integer(volume_id));
-  query.request.body.set_lease_epoch(to_integer(lease_epoch_));
+  query.request.body.set_volume_id(to_integer(volume_id_));
+  query.request.body.set_lease_epoch(to_integer(fence_epoch));
   query.pending_count = hosts.size();
   TaskSet calls;
   for (const std::string& host : hosts) {

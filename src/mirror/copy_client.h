@@ -58,7 +58,7 @@ class CopyClient {
   // `is_sufficient` holds, it waits only `grace_period` for the rest.
   Future<CopyReports> inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,
                                      Duration grace_period) const;
-  // The same without a fence; the reports describe only the hosts.
+  // The same without a fence; the reports list no records.
   Future<CopyReports> probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
                                   Duration grace_period) const;
 
@@ -67,7 +67,7 @@ class CopyClient {
  private:
   struct Query;
 
-  Future<CopyReports> query_hosts(VolumeId volume_id, std::set<std::string> hosts,
+  Future<CopyReports> query_hosts(Epoch fence_epoch, std::set<std::string> hosts,
                                   Predicate is_sufficient, Duration grace_period) const;
   Future<> query_host(std::string host, Query& query) const;
 

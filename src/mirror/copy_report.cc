@@ -40,11 +40,4 @@ SequenceSet CopyReport::get_intact_records(Epoch epoch) const {
   return sequences;
 }
 
-Sequence find_highest_trim_sequence(const CopyReports& reports, Sequence known_trim_sequence) {
-  for (const auto& [host, report] : reports) {
-    known_trim_sequence = std::max(known_trim_sequence, Sequence{report.body.trim_sequence()});
-  }
-  return known_trim_sequence;
-}
-
 }  // namespace twinblk

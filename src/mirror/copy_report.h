@@ -29,7 +29,4 @@ struct CopyReport {
 
 using CopyReports = std::map<std::string, CopyReport>;  // By host.
 
-// I13: a volume's trim point is the maximum over etcd and all copies.
-Sequence find_highest_trim_sequence(const CopyReports& reports, Sequence known_trim_sequence);
-
 }  // namespace twinblk

@@ -10,6 +10,9 @@
 namespace twinblk {
 
 struct CopySelection {
+  // A host with a higher trim point is not chosen. It may have that from a part of the log that an
+  // operator gave up, and would then claim that new records are destaged.
+  Sequence destaged_sequence{};
   std::vector<std::string> retained_hosts;  // Copies that the fragment already has.
   std::set<std::string> preferred_hosts;    // Chosen before any other partner.
   std::set<std::string> avoided_hosts;      // Chosen only if no other host answers.

@@ -126,11 +126,14 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   report.set_is_device_failed(!get_device_status().is_ok());
   report.set_is_full(is_full());
   report.set_mirrored_iops(budgets_.get_mirrored_iops());
-  if (request.body.volume_id() == 0) {
+  const VolumeId volume_id{request.body.volume_id()};
+  if (log_.is_ok()) {
+    report.set_trim_sequence(to_integer((*log_)->get_trim_sequence(volume_id)));
+  }
+  if (request.body.lease_epoch() == 0) {
     co_return response;
   }
 
-  const VolumeId volume_id{request.body.volume_id()};
   const Epoch lease_epoch{request.body.lease_epoch()};
   CO_RETURN_IF_ERROR(validate_epoch(volume_id, lease_epoch));
   const TimePoint now = loop_.get_time();
@@ -148,7 +151,6 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
 }
 
 void CopyService::describe_contents(VolumeId volume_id, proto::CopyReport& report) const {
-  report.set_trim_sequence(to_integer((*log_)->get_trim_sequence(volume_id)));
   for (const FragmentContents& contents : (*log_)->list_fragments(volume_id)) {
     auto& fragment = *report.add_fragments();
     fragment.set_epoch(to_integer(contents.epoch));

@@ -101,6 +101,16 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
 
 }  // namespace
 
+Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports) {
+  std::uint64_t trim_sequence = record.trim_sequence();
+  for (const auto& [host, report] : reports) {
+    if (has_copy_on_host(record, host)) {
+      trim_sequence = std::max(trim_sequence, report.body.trim_sequence());
+    }
+  }
+  return Sequence{trim_sequence};
+}
+
 SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
                                   Sequence last_sequence) {
   return {std::max(trim_sequence + 1, Sequence{fragment.first_sequence()}),
@@ -127,7 +137,7 @@ Status validate_fragment_available(const proto::VolumeRecord& record,
 
 Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports) {
   RecoveryPlan plan;
-  plan.trim_sequence = find_highest_trim_sequence(reports, Sequence{record.trim_sequence()});
+  plan.trim_sequence = find_highest_trim_sequence(record, reports);
   plan.last_sequence = get_last_sealed_sequence(record);
   if (const proto::Fragment* open = find_open_fragment(record)) {
     const std::optional<Sequence> end =

@@ -20,6 +20,9 @@ struct RecoveryPlan {
 // acknowledged record (I9, I10).
 Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports);
 
+// I13: a volume's trim point is the maximum over its record and its copies.
+Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports);
+
 // The fragment's records above `trim_sequence`. An open fragment ends at `last_sequence`.
 SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
                                   Sequence last_sequence);

@@ -1,0 +1,119 @@
+#include "metadata/lease_transitions.h"
+
+#include <gtest/gtest.h>
+
+#include <initializer_list>
+
+namespace twinblk {
+namespace {
+
+// A host's rack is the first letter of its name.
+std::optional<std::string> find_rack(const std::string& host) { return host.substr(0, 1); }
+
+class LeaseTransitionsTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    set_attachment(record_, "a1");
+    ASSERT_EQ(acquire_lease("a1"), ErrorCode::kOk);
+    ASSERT_EQ(reconfigure_log(0, {"a1", "b1"}), ErrorCode::kOk);
+  }
+
+  proto::UpdateLeaseRequest create_request() const {
+    proto::UpdateLeaseRequest request;
+    request.mutable_caller()->set_host(record_.lease().host());
+    request.set_lease_epoch(record_.lease().epoch());
+    return request;
+  }
+
+  ErrorCode apply_request(const proto::UpdateLeaseRequest& request) {
+    proto::VolumeRecord updated = record_;
+    const Status status = apply_lease_update(updated, request, find_rack);
+    if (status.is_ok()) {
+      record_ = updated;
+    }
+    return status.get_code();
+  }
+
+  ErrorCode acquire_lease(const std::string& host) {
+    proto::UpdateLeaseRequest request;
+    request.mutable_caller()->set_host(host);
+    request.mutable_acquire()->set_expected_epoch(record_.epoch());
+    return apply_request(request);
+  }
+
+  proto::UpdateLeaseRequest create_reconfigure(std::uint64_t last_sequence,
+                                               std::initializer_list<const char*> hosts) const {
+    proto::UpdateLeaseRequest request = create_request();
+    request.mutable_reconfigure()->set_expected_epoch(record_.epoch());
+    request.mutable_reconfigure()->set_last_sequence(last_sequence);
+    for (const char* host : hosts) {
+      request.mutable_reconfigure()->add_copies()->set_host(host);
+    }
+    return request;
+  }
+
+  ErrorCode reconfigure_log(std::uint64_t last_sequence, std::initializer_list<const char*> hosts) {
+    return apply_request(create_reconfigure(last_sequence, hosts));
+  }
+
+  proto::VolumeRecord record_;
+};
+
+TEST_F(LeaseTransitionsTest, NextFragmentStartsAfterSeal) {
+  ASSERT_EQ(reconfigure_log(7, {"a1", "c1"}), ErrorCode::kOk);
+  ASSERT_EQ(record_.fragments_size(), 2);
+  EXPECT_EQ(find_fragment(record_, Sequence{7}), &record_.fragments(0));
+  EXPECT_EQ(find_fragment(record_, Sequence{8}), find_open_fragment(record_));
+}
+
+TEST_F(LeaseTransitionsTest, CopiesInOneRackOrOneCopyAreRejected) {
+  EXPECT_EQ(reconfigure_log(7, {"a1", "a2"}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(reconfigure_log(7, {"a1"}), ErrorCode::kInvalidArgument);
+  ASSERT_EQ(reconfigure_log(7, {}), ErrorCode::kOk);
+  proto::UpdateLeaseRequest request = create_request();
+  request.mutable_replace_copies()->set_fragment_epoch(record_.fragments(0).epoch());
+  request.mutable_replace_copies()->add_copies()->set_host("b1");
+  request.mutable_replace_copies()->add_copies()->set_host("b2");
+  EXPECT_EQ(apply_request(request), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(LeaseTransitionsTest, SealIsDecidedOnce) {
+  ASSERT_EQ(reconfigure_log(7, {}), ErrorCode::kOk);
+  EXPECT_EQ(reconfigure_log(6, {"a1", "b1"}), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(reconfigure_log(8, {"a1", "b1"}), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(LeaseTransitionsTest, DelayedDuplicateDoesNotSealNextFragment) {
+  const proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
+  ASSERT_EQ(apply_request(request), ErrorCode::kOk);
+  EXPECT_EQ(apply_request(request), ErrorCode::kConflict);
+}
+
+TEST_F(LeaseTransitionsTest, PreviousHolderIsFenced) {
+  const proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
+  ASSERT_EQ(acquire_lease("b1"), ErrorCode::kOk);
+  EXPECT_EQ(apply_request(request), ErrorCode::kFenced);
+}
+
+TEST_F(LeaseTransitionsTest, HostWithoutRoleCannotAcquire) {
+  EXPECT_EQ(acquire_lease("c1"), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(LeaseTransitionsTest, HolderThatIsNotAttachedCannotOpenFragment) {
+  ASSERT_EQ(acquire_lease("b1"), ErrorCode::kOk);
+  EXPECT_EQ(reconfigure_log(7, {"b1", "c1"}), ErrorCode::kFenced);
+}
+
+TEST_F(LeaseTransitionsTest, ReleaseRequiresFullyTrimmedLog) {
+  ASSERT_EQ(reconfigure_log(7, {}), ErrorCode::kOk);
+  proto::UpdateLeaseRequest request = create_request();
+  request.mutable_release();
+  request.set_trim_sequence(6);
+  EXPECT_EQ(apply_request(request), ErrorCode::kFailedPrecondition);
+  request.set_trim_sequence(7);
+  EXPECT_EQ(apply_request(request), ErrorCode::kOk);
+  EXPECT_TRUE(record_.fragments().empty());
+}
+
+}  // namespace
+}  // namespace twinblk

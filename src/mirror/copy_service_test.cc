@@ -1,0 +1,144 @@
+#include "mirror/copy_service.h"
+
+#include <gtest/gtest.h>
+
+#include "mirror/record_messages.h"
+#include "simulation/simulated_device.h"
+#include "simulation/simulator.h"
+
+namespace twinblk {
+namespace {
+
+constexpr VolumeId kVolumeId{7};
+constexpr std::uint64_t kIncarnation = 100;
+
+class CopyServiceTest : public testing::Test {
+ protected:
+  template <typename Request>
+  auto send_request(Message<Request> request) {
+    return simulator_.run_until_ready(service_.handle_request(std::move(request)));
+  }
+
+  static Message<proto::AppendRecordRequest> create_append(std::uint64_t epoch,
+                                                           std::uint64_t sequence) {
+    auto request = encode_record({{kVolumeId, Epoch{epoch}, Sequence{sequence}},
+                                  {.range = {sequence, 1}},
+                                  BlockData::from_bytes(Buffer::allocate_zeroed(kBlockSize))});
+    request.body.set_incarnation(kIncarnation);
+    return request;
+  }
+
+  ErrorCode append_record(std::uint64_t epoch, std::uint64_t sequence) {
+    return send_request(create_append(epoch, sequence)).get_status().get_code();
+  }
+
+  ErrorCode renew_lease(std::uint64_t epoch, std::uint64_t incarnation = kIncarnation) {
+    Message<proto::RenewLeaseRequest> request;
+    request.body.set_volume_id(to_integer(kVolumeId));
+    request.body.set_epoch(epoch);
+    request.body.set_incarnation(incarnation);
+    return send_request(request).get_status().get_code();
+  }
+
+  proto::CopyReport fence_copy(std::uint64_t lease_epoch) {
+    Message<proto::InspectCopyRequest> request;
+    request.body.set_volume_id(to_integer(kVolumeId));
+    request.body.set_lease_epoch(lease_epoch);
+    return send_request(request)->body;
+  }
+
+  Simulator simulator_;
+  SimulatedEventLoop loop_{simulator_};
+  SimulatedDevice device_{loop_, 16 * kMiB};
+  std::unique_ptr<WriteLog> log_ = *simulator_.run_until_ready(
+      open_write_log(loop_, device_, {.initial_limit_bytes = 16 * kMiB}));
+  Epoch released_epoch_{};
+  CopyService service_{
+      loop_,
+      log_.get(),
+      {.incarnation = kIncarnation,
+       .pool_bytes = 2 * kMiB,
+       .total_limit_bytes = 4 * kMiB,
+       .reserve_space = [](std::uint64_t /*cost_bytes*/) { return Future<>::make_ready(); },
+       .release_lease = [this](VolumeId /*volume_id*/, Epoch epoch) { released_epoch_ = epoch; }}};
+};
+
+TEST_F(CopyServiceTest, FenceRefusesAppendsAndRenewalsOfLowerEpochs) {
+  ASSERT_EQ(append_record(2, 1), ErrorCode::kOk);
+  fence_copy(3);
+  EXPECT_EQ(released_epoch_, Epoch{3});
+  EXPECT_EQ(append_record(2, 2), ErrorCode::kFenced);
+  EXPECT_EQ(renew_lease(2), ErrorCode::kFenced);
+  EXPECT_EQ(append_record(4, 2), ErrorCode::kOk);
+}
+
+TEST_F(CopyServiceTest, AppendThatFenceDidNotReportIsNotAcknowledged) {
+  auto append = service_.handle_request(create_append(2, 1));
+  EXPECT_TRUE(fence_copy(3).fragments().empty());
+  EXPECT_EQ(simulator_.run_until_ready(append).get_status().get_code(), ErrorCode::kFenced);
+}
+
+TEST_F(CopyServiceTest, FragmentOfEarlierProcessIsRefused) {
+  auto request = create_append(2, 1);
+  request.body.set_incarnation(kIncarnation - 1);
+  EXPECT_EQ(send_request(request).get_status().get_code(), ErrorCode::kFenced);
+  EXPECT_EQ(renew_lease(2, kIncarnation - 1), ErrorCode::kFenced);
+}
+
+TEST_F(CopyServiceTest, ReportsOutstandingLeaseAfterStartAndAfterGrant) {
+  EXPECT_EQ(Duration(fence_copy(1).lease_remaining_ns()), kLeasePeriod);
+  simulator_.run_for(2 * kLeasePeriod);
+  EXPECT_EQ(fence_copy(1).lease_remaining_ns(), 0U);
+  ASSERT_EQ(renew_lease(2), ErrorCode::kOk);
+  EXPECT_EQ(Duration(fence_copy(3).lease_remaining_ns()), kLeasePeriod);
+}
+
+TEST_F(CopyServiceTest, MalformedRecordIsRejected) {
+  auto wrong_checksum = create_append(2, 1);
+  wrong_checksum.body.set_checksums(0, 1);
+  EXPECT_EQ(send_request(wrong_checksum).get_status().get_code(), ErrorCode::kCorruption);
+  auto wrong_range = create_append(2, 1);
+  wrong_range.body.set_first_block(~0ULL);
+  EXPECT_EQ(send_request(wrong_range).get_status().get_code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(log_->get_total_cost_bytes(), 0U);
+}
+
+TEST_F(CopyServiceTest, RecordFreesTailBeyondSealAndKeepsNewerEpoch) {
+  ASSERT_EQ(append_record(2, 1), ErrorCode::kOk);
+  ASSERT_EQ(append_record(2, 2), ErrorCode::kOk);
+  ASSERT_EQ(append_record(4, 2), ErrorCode::kOk);
+  proto::VolumeRecord record;
+  record.set_id(to_integer(kVolumeId));
+  record.set_epoch(3);
+  proto::Fragment& fragment = *record.add_fragments();
+  fragment.set_epoch(2);
+  fragment.set_last_sequence(1);
+  fragment.set_is_sealed(true);
+  service_.free_obsolete_records(record);
+  EXPECT_TRUE(log_->find_header({kVolumeId, Epoch{2}, Sequence{1}}));
+  EXPECT_FALSE(log_->find_header({kVolumeId, Epoch{2}, Sequence{2}}));
+  EXPECT_TRUE(log_->find_header({kVolumeId, Epoch{4}, Sequence{2}}));
+}
+
+TEST_F(CopyServiceTest, OutdatedRecordDoesNotEraseTrimPoint) {
+  ASSERT_TRUE(simulator_.run_until_ready(log_->trim(kVolumeId, Sequence{9})).is_ok());
+  proto::VolumeRecord record;
+  record.set_id(to_integer(kVolumeId));
+  service_.free_obsolete_records(record);
+  EXPECT_EQ(fence_copy(1).trim_sequence(), 9U);
+  EXPECT_EQ(append_record(2, 9), ErrorCode::kFailedPrecondition);
+}
+
+TEST(BudgetAllocatorTest, SharesFollowPaidRatesAndShrinkWhenLogFills) {
+  BudgetAllocator allocator(1000, 4000);
+  const TimePoint expiry(std::chrono::seconds(1));
+  EXPECT_EQ(allocator.grant_budget(VolumeId{1}, {100, true, expiry}, 0, 0), 1000U);
+  EXPECT_EQ(allocator.grant_budget(VolumeId{2}, {300, true, expiry}, 0, 0), 750U);
+  EXPECT_EQ(allocator.grant_budget(VolumeId{3}, {400, false, expiry}, 0, 0), 1000U);
+  EXPECT_EQ(allocator.grant_budget(VolumeId{3}, {400, false, expiry}, 50, 3900), 100U);
+  allocator.remove_expired_claims(expiry);
+  EXPECT_EQ(allocator.get_mirrored_iops(), 0U);
+}
+
+}  // namespace
+}  // namespace twinblk
