@@ -1,1 +1,1 @@
-add_component(backend LIBRARIES twinblk_io)
+add_component(backend LIBRARIES twinblk_placement)

@@ -1,1 +1,1 @@
-add_component(placement LIBRARIES twinblk_io twinblk_proto)
+add_component(placement LIBRARIES twinblk_metadata)

@@ -23,12 +23,12 @@ struct PlacementOptions {
   // These two are fixed when the first map is created. A simulation uses about 64 KiB and 8.
   // A power of two from 16 KiB to 16 MiB.
   std::uint64_t chunk_size_bytes = 4 * kMiB;
-  // From 1 to 32,768; about 30 for each storage shard that the cluster will have.
+  // From 1 to 16,384; about 30 for each storage shard that the cluster will have.
   std::uint32_t group_count = 256;
   // A replica that is unreachable or slow for this long is evicted, so that writes continue.
   Duration eviction_delay = std::chrono::seconds(1);
   // An evicted replica that has not returned after this long is replaced on another node.
-  Duration replacement_delay = std::chrono::seconds(5);
+  Duration replacement_delay = std::chrono::seconds(15);
 };
 
 enum class RedundancyLevel : std::uint8_t {

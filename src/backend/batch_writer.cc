@@ -1,0 +1,313 @@
+#include "backend/batch_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/probe.h"
+#include "base/task_set.h"
+#include "proto/storage.pb.h"
+
+namespace twinblk::backend {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Bounds the memory and the uninterrupted CPU time of a large discard.
+constexpr std::size_t kMaxPieceCount = 4096;
+// A saturated shard may take long, and repeating its work would make that worse.
+constexpr Duration kWriteTimeout = 30s;
+constexpr Duration kInitialBackoff = 10ms;
+constexpr Duration kMaxBackoff = 500ms;
+constexpr Duration kProgressCheckInterval = 250ms;
+constexpr Duration kMinSlowLatency = 1s;
+constexpr int kSlowLatencyFactor = 4;
+constexpr Duration kWarningDelay = 5s;
+// A bit of Piece::pending_mask that no replica clears.
+constexpr std::uint32_t kTooFewReplicasBit = 1U << placement::kMaxReplicaCount;
+
+// A part of an extent that lies in one chunk and fits in one message.
+struct Piece {
+  const Extent* extent;
+  BlockRange range;
+  std::uint32_t group_index;
+  std::uint64_t group_version = 0;  // The version under which it was last sent.
+  std::uint32_t pending_mask = kTooFewReplicasBit;  // By position in the group.
+  TimePoint send_time;
+};
+
+struct Delivery {
+  Piece* piece;
+  std::uint64_t group_version;
+  std::uint32_t replica_bit;
+};
+
+struct OutgoingMessage {
+  std::vector<Delivery> deliveries;
+  std::uint64_t data_block_count = 0;
+};
+
+class PieceWriter {
+ public:
+  PieceWriter(ClientContext context, BatchId batch_id, std::vector<Piece> pieces)
+      : context_(context),
+        batch_id_(batch_id),
+        pieces_(std::move(pieces)),
+        pending_piece_count_(pieces_.size()) {}
+
+  Future<Status> write_pieces();
+
+ private:
+  struct ShardProgress {
+    Duration max_latency{};
+    Status last_error;
+  };
+
+  bool is_outdated(const Piece& piece, std::uint64_t group_version) const {
+    return context_.placement.get_group(piece.group_index).version() != group_version;
+  }
+  void send_outdated_pieces();
+  Future<> deliver_message(std::uint32_t shard_id, std::vector<Delivery> deliveries);
+  Future<Result<Message<proto::EmptyResponse>>> send_message(
+      std::uint32_t shard_id, const std::vector<Delivery>& deliveries);
+  void record_acknowledgement(const std::vector<Delivery>& deliveries);
+  void report_slow_shards();
+
+  ClientContext context_;
+  BatchId batch_id_;
+  std::vector<Piece> pieces_;
+  std::size_t pending_piece_count_;
+  std::map<std::uint32_t, ShardProgress> progress_;
+  Promise<Status> result_;
+  Future<Result<proto::EmptyResponse>> report_;
+  TaskSet messages_;
+};
+
+Status verify_deliveries(const std::vector<Delivery>& deliveries) {
+  for (const Delivery& delivery : deliveries) {
+    if (!delivery.piece->extent->is_zero()) {
+      RETURN_IF_ERROR(delivery.piece->extent->data.verify_checksums());
+    }
+  }
+  return {};
+}
+
+Future<Status> PieceWriter::write_pieces() {
+  Future<Status> result = result_.get_future();
+  TimePoint warning_time = context_.loop.get_time() + kWarningDelay;
+  Future<> timer = context_.loop.sleep_for(kProgressCheckInterval);
+  while (!result.is_ready()) {
+    send_outdated_pieces();
+    Future<> map_change = context_.placement.wait_for_change();
+    co_await wait_for_any(result, map_change, timer);
+    if (!timer.is_ready() || result.is_ready()) {
+      continue;
+    }
+    timer = context_.loop.sleep_for(kProgressCheckInterval);
+    context_.placement.request_refresh();
+    report_slow_shards();
+    for (const auto& [shard_id, progress] : progress_) {
+      if (!progress.last_error.is_ok() && context_.loop.get_time() >= warning_time) {
+        warning_time = context_.loop.get_time() + 6 * kWarningDelay;
+        spdlog::warn("destage of volume_id={} waits for storage node={}: {}", batch_id_.volume_id,
+                     context_.placement.get_endpoint(shard_id).name, progress.last_error);
+      }
+    }
+  }
+  co_return result.take_value();
+}
+
+void PieceWriter::send_outdated_pieces() {
+  const TimePoint now = context_.loop.get_time();
+  std::map<std::uint32_t, OutgoingMessage> messages;
+  for (Piece& piece : pieces_) {
+    if (piece.pending_mask == 0 || !is_outdated(piece, piece.group_version)) {
+      continue;
+    }
+    if (piece.group_version != 0) {
+      COUNT_PROBE("backend.write_repeated_for_new_placement");
+    }
+    const proto::PlacementGroup& group = context_.placement.get_group(piece.group_index);
+    piece.group_version = group.version();
+    piece.send_time = now;
+    const auto in_sync_count = std::ranges::count_if(group.replicas(), placement::is_in_sync);
+    piece.pending_mask = in_sync_count < placement::kMinInSyncCount ? kTooFewReplicasBit : 0;
+    const std::uint64_t data_block_count = piece.extent->is_zero() ? 0 : piece.range.count;
+    for (int position = 0; position < group.replicas_size(); ++position) {
+      const proto::Replica& replica = group.replicas(position);
+      if (!placement::is_active(replica)) {
+        continue;
+      }
+      OutgoingMessage& message = messages[replica.shard_id()];
+      if (message.data_block_count + data_block_count > placement::kMaxMessageBlockCount) {
+        messages_.add_task(
+            deliver_message(replica.shard_id(), std::exchange(message, {}).deliveries));
+      }
+      piece.pending_mask |= 1U << position;
+      message.deliveries.push_back({&piece, group.version(), 1U << position});
+      message.data_block_count += data_block_count;
+    }
+  }
+  for (auto& [shard_id, message] : messages) {
+    messages_.add_task(deliver_message(shard_id, std::move(message.deliveries)));
+  }
+}
+
+// Repeats the message until it is acknowledged or all of its groups have new versions.
+Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delivery> deliveries) {
+  ShardProgress& progress = progress_[shard_id];
+  Duration backoff = kInitialBackoff;
+  while (!deliveries.empty()) {
+    const TimePoint start_time = context_.loop.get_time();
+    const Result<Message<proto::EmptyResponse>> response =
+        co_await send_message(shard_id, deliveries);
+    progress.last_error = response.get_status();
+    const ErrorCode code = progress.last_error.get_code();
+    if (response.is_ok()) {
+      progress.max_latency = std::max(progress.max_latency, context_.loop.get_time() - start_time);
+      record_acknowledgement(deliveries);
+      co_return;
+    }
+    if (code == ErrorCode::kFenced || code == ErrorCode::kInvalidArgument ||
+        (code == ErrorCode::kCorruption && !verify_deliveries(deliveries).is_ok())) {
+      result_.set_value(response.get_status());
+      co_return;
+    }
+    COUNT_PROBE("backend.write_retried");
+    if (code == ErrorCode::kConflict) {
+      context_.placement.request_refresh_from(shard_id);
+    }
+    co_await wait_at_most(context_.loop, backoff, context_.placement.wait_for_change());
+    backoff = std::min(2 * backoff, kMaxBackoff);
+    std::erase_if(deliveries, [this](const Delivery& delivery) {
+      return is_outdated(*delivery.piece, delivery.group_version);
+    });
+  }
+}
+
+Future<Result<Message<proto::EmptyResponse>>> PieceWriter::send_message(
+    std::uint32_t shard_id, const std::vector<Delivery>& deliveries) {
+  proto::WriteBlocksRequest request;
+  request.set_map_version(context_.placement.get_version());
+  request.set_volume_id(to_integer(batch_id_.volume_id));
+  request.set_epoch(to_integer(batch_id_.epoch));
+  request.set_batch_number(batch_id_.batch_number);
+  BufferList payload;
+  payload.reserve(std::min<std::size_t>(deliveries.size(), placement::kMaxMessageBlockCount));
+  for (const Delivery& delivery : deliveries) {
+    const Extent& extent = *delivery.piece->extent;
+    const BlockRange range = delivery.piece->range;
+    request.add_first_blocks(range.first);
+    request.add_block_counts(static_cast<std::uint32_t>(range.count));
+    request.add_has_data(!extent.is_zero());
+    if (!extent.is_zero()) {
+      const std::uint64_t skipped_count = range.first - extent.range.first;
+      const std::uint32_t* checksums = extent.data.checksums.data() + skipped_count;
+      request.mutable_checksums()->Add(checksums, checksums + range.count);
+      payload.push_back(
+          extent.data.bytes.get_slice(skipped_count * kBlockSize, range.get_size_bytes()));
+    }
+  }
+  return context_.rpc_client.call<proto::EmptyResponse>(
+      context_.placement.get_endpoint(shard_id), request,
+      {.timeout = kWriteTimeout, .channel = Channel::kBulk}, std::move(payload));
+}
+
+void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries) {
+  for (const Delivery& delivery : deliveries) {
+    Piece& piece = *delivery.piece;
+    if (piece.group_version == delivery.group_version) {
+      piece.pending_mask &= ~delivery.replica_bit;
+      pending_piece_count_ -= piece.pending_mask == 0 ? 1 : 0;
+    }
+  }
+  if (pending_piece_count_ == 0) {
+    result_.set_value(Status());
+  }
+}
+
+void PieceWriter::report_slow_shards() {
+  std::map<std::uint32_t, Duration> delays;
+  const TimePoint now = context_.loop.get_time();
+  for (const Piece& piece : pieces_) {
+    const proto::PlacementGroup& group = context_.placement.get_group(piece.group_index);
+    for (int position = 0; position < group.replicas_size(); ++position) {
+      if ((piece.pending_mask >> position & 1) != 0 && group.version() == piece.group_version) {
+        Duration& delay = delays[group.replicas(position).shard_id()];
+        delay = std::max(delay, now - piece.send_time);
+      }
+    }
+  }
+  // Without a finished shard to compare with, the cause may be this host.
+  std::optional<Duration> threshold;
+  for (const auto& [shard_id, progress] : progress_) {
+    if (!delays.contains(shard_id) && progress.max_latency > Duration::zero()) {
+      threshold =
+          std::max(threshold.value_or(kMinSlowLatency), kSlowLatencyFactor * progress.max_latency);
+    }
+  }
+  proto::ReportSlowShardsRequest request;
+  for (const auto& [shard_id, delay] : delays) {
+    const ErrorCode code = progress_[shard_id].last_error.get_code();
+    if (threshold && delay >= *threshold && code != ErrorCode::kNoSpace &&
+        code != ErrorCode::kConflict) {
+      request.add_shard_ids(shard_id);
+    }
+  }
+  if (request.shard_ids_size() > 0 && !report_.is_pending()) {
+    report_ = context_.manager_client.call<proto::EmptyResponse>(request, kMinSlowLatency);
+  }
+}
+
+Status validate_extents(const std::vector<Extent>& extents) {
+  std::uint64_t end_block = 0;
+  for (const Extent& extent : extents) {
+    const BlockRange range = extent.range;
+    if (range.first < end_block || range.get_end() > kMaxVolumeSizeBytes / kBlockSize ||
+        (!extent.is_zero() && (extent.data.bytes.get_size() != range.get_size_bytes() ||
+                               extent.data.checksums.size() != range.count))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "extent with first_block={} block_count={} is out of order, out of range "
+                        "or has data of another size",
+                        range.first, range.count);
+    }
+    end_block = range.get_end();
+  }
+  return {};
+}
+
+Future<Status> write_pieces(ClientContext context, BatchId batch_id, std::vector<Piece> pieces) {
+  PieceWriter writer(context, batch_id, std::move(pieces));
+  co_return co_await writer.write_pieces();
+}
+
+}  // namespace
+
+Future<Status> write_batch(ClientContext context, BatchId batch_id, std::vector<Extent> extents) {
+  CO_RETURN_IF_ERROR(validate_extents(extents));
+  const placement::Geometry geometry = context.placement.get_geometry();
+  std::vector<Piece> pieces;
+  pieces.reserve(std::min(extents.size(), kMaxPieceCount));
+  for (const Extent& extent : extents) {
+    const std::uint64_t max_block_count =
+        extent.is_zero() ? geometry.chunk_block_count : placement::kMaxMessageBlockCount;
+    for (BlockRange rest = extent.range; rest.count > 0;) {
+      if (pieces.size() == kMaxPieceCount) {
+        Future<Status> write = write_pieces(context, batch_id, std::exchange(pieces, {}));
+        const Status status = co_await write;
+        CO_RETURN_IF_ERROR(status);
+      }
+      const BlockRange range = geometry.clip_to_chunk(rest, max_block_count);
+      const std::uint32_t chunk_index = geometry.get_chunk_index(range.first);
+      pieces.push_back({&extent, range, geometry.get_group_index(batch_id.volume_id, chunk_index)});
+      rest = {range.get_end(), rest.count - range.count};
+    }
+  }
+  if (pieces.empty()) {
+    co_return Status();
+  }
+  Future<Status> write = write_pieces(context, batch_id, std::move(pieces));
+  co_return co_await write;
+}
+
+}  // namespace twinblk::backend

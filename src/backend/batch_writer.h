@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "backend/backend.h"
+#include "placement/placement_cache.h"
+
+namespace twinblk::backend {
+
+// What the readers and writers of one Backend share. It outlives their Futures.
+struct ClientContext {
+  EventLoop& loop;
+  RpcClient& rpc_client;
+  ManagerClient& manager_client;
+  placement::PlacementCache& placement;
+};
+
+struct BatchId {
+  VolumeId volume_id;
+  Epoch epoch;
+  std::uint64_t batch_number;
+};
+
+// Implements BackendVolume::write. A part of the batch is complete when every active replica of its
+// group has acknowledged it under one version of the group, and two of them are in sync (I13).
+Future<Status> write_batch(ClientContext context, BatchId batch_id, std::vector<Extent> extents);
+
+}  // namespace twinblk::backend

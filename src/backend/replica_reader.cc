@@ -1,0 +1,339 @@
+#include "backend/replica_reader.h"
+
+#include <array>
+#include <deque>
+#include <map>
+#include <numeric>
+
+#include "base/probe.h"
+#include "proto/storage.pb.h"
+
+namespace twinblk::backend {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReadTimeout = 10s;
+// The third replica is asked within 240 ms.
+constexpr Duration kMinHedgeDelay = 40ms;
+constexpr Duration kMaxHedgeDelay = 120ms;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kAvoidanceAfterError = 500ms;
+constexpr Duration kAvoidanceAfterDelay = 2s;
+constexpr Duration kInitialFindTimeout = 200ms;
+constexpr std::size_t kMaxConcurrentPieceCount = 32;
+constexpr std::uint32_t kMaxFindChunkCount = 8192;
+
+Status validate_range(BlockRange range) {
+  constexpr std::uint64_t kMaxBlockCount = kMaxVolumeSizeBytes / kBlockSize;
+  if (range.first > kMaxBlockCount || range.count > kMaxBlockCount - range.first) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "first_block={} block_count={} exceed the largest volume", range.first,
+                      range.count);
+  }
+  return {};
+}
+
+Result<std::vector<Extent>> decode_extents(BlockRange range,
+                                           const Message<proto::ReadBlocksResponse>& response) {
+  const auto& checksums = response.body.checksums();
+  const BlockData data{concatenate_buffers(response.payload), {checksums.begin(), checksums.end()}};
+  RETURN_IF_ERROR(data.verify_checksums());
+  std::vector<Extent> extents;
+  std::uint64_t next_block = range.first;
+  std::size_t data_block_count = 0;
+  bool has_data = false;
+  for (const std::uint32_t length : response.body.run_lengths()) {
+    const std::size_t first_data_block = data_block_count;
+    data_block_count += has_data ? length : 0;
+    if (length > 0 && data_block_count <= data.checksums.size()) {
+      extents.push_back(
+          {{next_block, length}, has_data ? data.get_slice(first_data_block, length) : BlockData()});
+    }
+    next_block += length;
+    has_data = !has_data;
+  }
+  if (next_block != range.get_end() || data_block_count != data.checksums.size()) {
+    return make_error(ErrorCode::kCorruption, "the response does not cover block_count={}",
+                      range.count);
+  }
+  return extents;
+}
+
+// Sorts the ranges, merges adjacent ones and clips them to `limit`.
+std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges, BlockRange limit) {
+  std::ranges::sort(ranges, {}, &BlockRange::first);
+  std::vector<BlockRange> merged;
+  for (const BlockRange& range : ranges) {
+    if (range.count == 0 || !range.overlaps(limit)) {
+      continue;
+    }
+    const BlockRange part = range.intersect(limit);
+    if (!merged.empty() && merged.back().get_end() >= part.first) {
+      merged.back().count = std::max(merged.back().get_end(), part.get_end()) - merged.back().first;
+    } else {
+      merged.push_back(part);
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+// Reads one piece. It asks the next replica after an error or after the hedge delay, and takes the
+// first valid response.
+class ReplicaReader::HedgedRead {
+ public:
+  HedgedRead(ReplicaReader& reader, VolumeId volume_id, BlockRange range)
+      : reader_(reader), context_(reader.context_), volume_id_(volume_id), range_(range) {}
+
+  // Returns kCorruption if no replica can serve the piece, or if it has several blocks and two
+  // replicas cannot.
+  Future<ReadResult> read_any_replica() {
+    const std::uint32_t chunk_index =
+        context_.placement.get_geometry().get_chunk_index(range_.first);
+    while (true) {
+      const TimePoint now = context_.loop.get_time();
+      const ShardList shard_ids = reader_.rank_replicas(volume_id_, chunk_index, now);
+      const auto corrupt_count = std::ranges::count_if(
+          shard_ids, [this](std::uint32_t id) { return std::ranges::count(corrupt_ids_, id) > 0; });
+      if (corrupt_count > 0 &&
+          (corrupt_count == std::ssize(shard_ids) || (corrupt_count > 1 && range_.count > 1))) {
+        co_return corruption_;
+      }
+      const bool has_started = start_next_call(shard_ids, now);
+      const Duration delay = has_started ? reader_.get_hedge_delay() : kRetryDelay;
+      Future<> timer = context_.loop.sleep_until(now + delay);
+      co_await wait_for_any(calls_[0].result, calls_[1].result, calls_[2].result, timer);
+      for (Call& call : calls_) {
+        if (call.result.is_ready() && call.result.get_value().is_ok()) {
+          record_success(call);
+          co_return call.result.take_value();
+        }
+        if (call.result.is_ready()) {
+          record_failure(call);
+        }
+      }
+      if (timer.is_ready() && !has_started) {
+        context_.placement.request_refresh();
+        failed_ids_.clear();
+        corrupt_ids_.clear();
+      }
+    }
+  }
+
+ private:
+  struct Call {
+    std::uint32_t shard_id = 0;
+    TimePoint start_time;
+    Future<ReadResult> result;
+  };
+
+  bool start_next_call(const ShardList& shard_ids, TimePoint now) {
+    Call* free_call = nullptr;
+    ShardList excluded_ids = failed_ids_;
+    for (Call& call : calls_) {
+      if (call.result.is_pending() && std::ranges::count(shard_ids, call.shard_id) > 0) {
+        excluded_ids.push_back(call.shard_id);
+      } else {
+        free_call = &call;
+      }
+    }
+    for (const std::uint32_t shard_id : shard_ids) {
+      if (free_call != nullptr && std::ranges::count(excluded_ids, shard_id) == 0) {
+        *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_id_, range_)};
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void record_success(const Call& winner) {
+    const Duration latency = context_.loop.get_time() - winner.start_time;
+    reader_.average_latency_ += (latency - reader_.average_latency_) / 16;
+    for (const Call& call : calls_) {
+      if (call.result.is_pending() && call.start_time < winner.start_time) {
+        COUNT_PROBE("backend.hedged_read_won");
+        reader_.avoid_shard(call.shard_id, kAvoidanceAfterDelay);
+      }
+    }
+  }
+
+  void record_failure(Call& call) {
+    COUNT_PROBE("backend.read_failover");
+    const Status error = call.result.get_value().get_status();
+    call.result = {};
+    failed_ids_.push_back(call.shard_id);
+    if (error.get_code() == ErrorCode::kCorruption) {
+      corrupt_ids_.push_back(call.shard_id);
+      corruption_ = error;
+    } else if (error.get_code() == ErrorCode::kConflict) {
+      context_.placement.request_refresh_from(call.shard_id);
+    } else {
+      reader_.avoid_shard(call.shard_id, kAvoidanceAfterError);
+    }
+  }
+
+  ReplicaReader& reader_;
+  const ClientContext& context_;
+  VolumeId volume_id_;
+  BlockRange range_;
+  ShardList failed_ids_;
+  ShardList corrupt_ids_;
+  Status corruption_;
+  std::array<Call, placement::kReplicaCount> calls_;
+};
+
+// All hosts prefer the same replica of a chunk, so that its block table stays cached there.
+ReplicaReader::ShardList ReplicaReader::rank_replicas(VolumeId volume_id, std::uint32_t chunk_index,
+                                                      TimePoint now) const {
+  const placement::PlacementCache& cache = context_.placement;
+  ShardList shard_ids;
+  for (const proto::Replica& replica :
+       cache.get_group(cache.get_geometry().get_group_index(volume_id, chunk_index)).replicas()) {
+    if (placement::is_in_sync(replica)) {
+      shard_ids.push_back(replica.shard_id());
+    }
+  }
+  std::ranges::sort(shard_ids, {}, [&](std::uint32_t shard_id) {
+    const auto entry = avoidance_deadlines_.find(shard_id);
+    return std::pair(entry == avoidance_deadlines_.end() ? now : std::max(entry->second, now),
+                     placement::combine_hash(to_integer(volume_id) + chunk_index, shard_id));
+  });
+  return shard_ids;
+}
+
+void ReplicaReader::avoid_shard(std::uint32_t shard_id, Duration duration) {
+  avoidance_deadlines_[shard_id] = context_.loop.get_time() + duration;
+  context_.placement.request_refresh();
+}
+
+Duration ReplicaReader::get_hedge_delay() const {
+  return std::clamp(4 * average_latency_, kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+Future<ReplicaReader::ReadResult> ReplicaReader::read(VolumeId volume_id, BlockRange range) {
+  if (Status status = validate_range(range); !status.is_ok()) {
+    return Future<ReadResult>::make_ready(std::move(status));
+  }
+  const placement::Geometry& geometry = context_.placement.get_geometry();
+  if (range.count > 0 && geometry.clip_to_chunk(range, placement::kMaxMessageBlockCount) == range) {
+    return read_piece(volume_id, range);
+  }
+  return read_pieces(volume_id, range, placement::kMaxMessageBlockCount);
+}
+
+Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(VolumeId volume_id, BlockRange range,
+                                                             std::uint64_t max_block_count) {
+  std::vector<Extent> extents;
+  std::deque<Future<ReadResult>> reads;
+  while (range.count > 0 || !reads.empty()) {
+    while (range.count > 0 && reads.size() < kMaxConcurrentPieceCount) {
+      const BlockRange piece =
+          context_.placement.get_geometry().clip_to_chunk(range, max_block_count);
+      reads.push_back(read_piece(volume_id, piece));
+      range = {piece.get_end(), range.count - piece.count};
+    }
+    ReadResult result = co_await reads.front();
+    CO_RETURN_IF_ERROR(result);
+    reads.pop_front();
+    std::ranges::move(*result, std::back_inserter(extents));
+  }
+  co_return extents;
+}
+
+Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(VolumeId volume_id, BlockRange range) {
+  HedgedRead hedged_read(*this, volume_id, range);
+  ReadResult result = co_await hedged_read.read_any_replica();
+  if (result.is_ok()) {
+    co_return result;
+  }
+  if (range.count == 1) {
+    COUNT_PROBE("backend.no_intact_replica");
+    co_return make_error(ErrorCode::kCorruption,
+                         "no storage node has an intact copy of volume_id={} block={}: {}",
+                         volume_id, range.first, result.get_status());
+  }
+  // The replicas may have different bad blocks.
+  COUNT_PROBE("backend.read_split");
+  co_return co_await read_pieces(volume_id, range, divide_rounding_up(range.count, 4));
+}
+
+Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t shard_id,
+                                                                 VolumeId volume_id,
+                                                                 BlockRange range) {
+  proto::ReadBlocksRequest request;
+  request.set_map_version(context_.placement.get_version());
+  request.set_volume_id(to_integer(volume_id));
+  request.set_first_block(range.first);
+  request.set_block_count(static_cast<std::uint32_t>(range.count));
+  const CallOptions options{.timeout = kReadTimeout};
+  const Result<Message<proto::ReadBlocksResponse>> response =
+      co_await context_.rpc_client.call<proto::ReadBlocksResponse>(
+          context_.placement.get_endpoint(shard_id), request, options);
+  CO_RETURN_IF_ERROR(response);
+  co_return decode_extents(range, *response);
+}
+
+Future<Result<std::vector<BlockRange>>> ReplicaReader::find_allocated_ranges(VolumeId volume_id,
+                                                                             BlockRange range) {
+  CO_RETURN_IF_ERROR(validate_range(range));
+  std::vector<BlockRange> ranges;
+  if (range.count == 0) {
+    co_return ranges;
+  }
+  const placement::Geometry geometry = context_.placement.get_geometry();
+  const std::uint32_t end_index = geometry.get_chunk_index(range.get_end() - 1) + 1;
+  for (std::uint32_t index = geometry.get_chunk_index(range.first); index < end_index;
+       index += kMaxFindChunkCount) {
+    std::vector<std::uint32_t> chunk_indexes(std::min(kMaxFindChunkCount, end_index - index));
+    std::iota(chunk_indexes.begin(), chunk_indexes.end(), index);
+    Future<> search = find_in_chunks(volume_id, std::move(chunk_indexes), ranges);
+    co_await search;
+  }
+  co_return merge_ranges(std::move(ranges), range);
+}
+
+// "May hold data" is always a correct answer, so chunks whose replicas do not answer get that.
+Future<> ReplicaReader::find_in_chunks(VolumeId volume_id,
+                                             std::vector<std::uint32_t> chunk_indexes,
+                                             std::vector<BlockRange>& ranges) {
+  CallOptions options{.timeout = kInitialFindTimeout};
+  for (int attempt = 0; attempt < placement::kReplicaCount && !chunk_indexes.empty(); ++attempt) {
+    std::map<std::uint32_t, proto::FindAllocatedRequest> requests;
+    const TimePoint now = context_.loop.get_time();
+    for (const std::uint32_t chunk_index : std::exchange(chunk_indexes, {})) {
+      const ShardList shard_ids = rank_replicas(volume_id, chunk_index, now);
+      if (shard_ids.empty()) {
+        chunk_indexes.push_back(chunk_index);
+      } else {
+        requests[shard_ids.front()].add_chunk_indexes(chunk_index);
+      }
+    }
+    std::map<std::uint32_t, Future<Result<Message<proto::FindAllocatedResponse>>>> calls;
+    for (auto& [shard_id, request] : requests) {
+      request.set_map_version(context_.placement.get_version());
+      request.set_volume_id(to_integer(volume_id));
+      calls[shard_id] = context_.rpc_client.call<proto::FindAllocatedResponse>(
+          context_.placement.get_endpoint(shard_id), request, options);
+    }
+    for (auto& [shard_id, call] : calls) {
+      const Result<Message<proto::FindAllocatedResponse>> response = co_await call;
+      if (!response.is_ok() ||
+          response->body.first_blocks_size() != response->body.block_counts_size()) {
+        avoid_shard(shard_id, kAvoidanceAfterError + options.timeout);
+        std::ranges::copy(requests[shard_id].chunk_indexes(), std::back_inserter(chunk_indexes));
+        continue;
+      }
+      for (int index = 0; index < response->body.first_blocks_size(); ++index) {
+        ranges.push_back({response->body.first_blocks(index), response->body.block_counts(index)});
+      }
+    }
+    options.timeout *= 2;
+  }
+  for (const std::uint32_t chunk_index : chunk_indexes) {
+    ranges.push_back(context_.placement.get_geometry().get_chunk_range(chunk_index));
+  }
+}
+
+}  // namespace twinblk::backend

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "backend/batch_writer.h"
+
+namespace twinblk::backend {
+
+// Reads from in-sync replicas, avoiding shards that recently failed or were late. The methods
+// implement those of BackendVolume.
+class ReplicaReader {
+ public:
+  explicit ReplicaReader(ClientContext context) : context_(context) {}
+
+  Future<Result<std::vector<Extent>>> read(VolumeId volume_id, BlockRange range);
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(VolumeId volume_id,
+                                                                BlockRange range);
+
+ private:
+  using ShardList = absl::InlinedVector<std::uint32_t, placement::kMaxReplicaCount>;
+  using ReadResult = Result<std::vector<Extent>>;
+  class HedgedRead;
+
+  // Returns the in-sync replicas of the chunk, best first.
+  ShardList rank_replicas(VolumeId volume_id, std::uint32_t chunk_index, TimePoint now) const;
+  void avoid_shard(std::uint32_t shard_id, Duration duration);
+  Duration get_hedge_delay() const;
+
+  Future<ReadResult> read_pieces(VolumeId volume_id, BlockRange range,
+                                 std::uint64_t max_block_count);
+  Future<ReadResult> read_piece(VolumeId volume_id, BlockRange range);
+  Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range);
+  Future<> find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
+                                std::vector<BlockRange>& ranges);
+
+  ClientContext context_;
+  absl::flat_hash_map<std::uint32_t, TimePoint> avoidance_deadlines_;  // By shard id.
+  Duration average_latency_{};
+};
+
+}  // namespace twinblk::backend

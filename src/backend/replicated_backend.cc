@@ -1,0 +1,63 @@
+#include "backend/replicated_backend.h"
+
+#include "backend/batch_writer.h"
+#include "backend/replica_reader.h"
+
+namespace twinblk {
+namespace {
+
+class ReplicatedVolume final : public BackendVolume {
+ public:
+  ReplicatedVolume(backend::ClientContext context, backend::ReplicaReader& reader,
+                   VolumeId volume_id, Epoch epoch)
+      : context_(context), reader_(reader), last_batch_id_{volume_id, epoch, 0} {}
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    return reader_.read(last_batch_id_.volume_id, range);
+  }
+
+  Future<Status> write(std::vector<Extent> extents) override {
+    ++last_batch_id_.batch_number;
+    return backend::write_batch(context_, last_batch_id_, std::move(extents));
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    return reader_.find_allocated_ranges(last_batch_id_.volume_id, range);
+  }
+
+  // Storage shards serve requests in arrival order, so the rate has no effect.
+  void set_rate(const VolumeRate& /*rate*/) override {}
+
+ private:
+  backend::ClientContext context_;
+  backend::ReplicaReader& reader_;
+  backend::BatchId last_batch_id_;
+};
+
+class ReplicatedBackend final : public Backend {
+ public:
+  ReplicatedBackend(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client)
+      : placement_(loop, rpc_client, manager_client),
+        context_{loop, rpc_client, manager_client, placement_},
+        reader_(context_) {}
+
+  Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
+    // I16: an older map may name a replica that missed the previous holder's writes.
+    co_await placement_.read_current_map();
+    co_return std::make_unique<ReplicatedVolume>(context_, reader_, volume_id, epoch);
+  }
+
+ private:
+  placement::PlacementCache placement_;
+  backend::ClientContext context_;
+  backend::ReplicaReader reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<Backend> create_replicated_backend(EventLoop& loop, RpcClient& rpc_client,
+                                                   ManagerClient& manager_client) {
+  return std::make_unique<ReplicatedBackend>(loop, rpc_client, manager_client);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,111 @@
+#include "placement/placement_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace twinblk::placement {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFetchTimeout = 500ms;
+constexpr Duration kMaxFetchTimeout = 4s;
+constexpr Duration kRefreshInterval = 50ms;
+
+}  // namespace
+
+PlacementCache::PlacementCache(EventLoop& loop, RpcClient& rpc_client,
+                               ManagerClient& manager_client, std::function<void()> on_change)
+    : loop_(loop),
+      rpc_client_(rpc_client),
+      manager_client_(manager_client),
+      on_change_(std::move(on_change)) {}
+
+Future<> PlacementCache::read_current_map() {
+  Duration timeout = kFetchTimeout;
+  while (true) {
+    const Status status = co_await fetch_from_manager(timeout);
+    if (status.is_ok()) {
+      co_return;
+    }
+    if (status.get_code() == ErrorCode::kTimeout) {
+      timeout = std::min(timeout + kFetchTimeout, kMaxFetchTimeout);
+    }
+    co_await loop_.sleep_for(2 * kRefreshInterval);
+  }
+}
+
+void PlacementCache::request_refresh() {
+  if (get_version() == 0) {
+    return;
+  }
+  is_refresh_requested_ = true;
+  if (!refresh_.is_pending()) {
+    refresh_ = refresh_while_requested();
+  }
+}
+
+void PlacementCache::request_refresh_from(std::uint32_t shard_id) {
+  if (!shard_fetch_.is_pending()) {
+    shard_fetch_ = fetch_from_shard(shard_id);
+  }
+}
+
+Future<> PlacementCache::refresh_while_requested() {
+  while (std::exchange(is_refresh_requested_, false)) {
+    const Status status = co_await fetch_from_manager(2 * kFetchTimeout);
+    if (!status.is_ok() && !endpoints_.empty()) {
+      COUNT_PROBE("placement.refresh_without_manager");
+      co_await fetch_from_shard(
+          static_cast<std::uint32_t>(loop_.generate_random() % endpoints_.size()));
+    }
+    co_await loop_.sleep_for(kRefreshInterval);
+  }
+}
+
+Future<Status> PlacementCache::fetch_from_manager(Duration timeout) {
+  proto::GetPlacementRequest request;
+  request.set_known_version(get_version());
+  const Result<proto::PlacementMap> delta =
+      co_await manager_client_.call<proto::PlacementMap>(request, timeout);
+  CO_RETURN_IF_ERROR(delta);
+  co_return install_delta(*delta);
+}
+
+Future<> PlacementCache::fetch_from_shard(std::uint32_t shard_id) {
+  proto::GetPlacementRequest request;
+  request.set_known_version(get_version());
+  const CallOptions options{.timeout = kFetchTimeout};
+  const Result<Message<proto::PlacementMap>> delta =
+      co_await rpc_client_.call<proto::PlacementMap>(endpoints_[shard_id], request, options);
+  if (delta.is_ok()) {
+    static_cast<void>(install_delta(delta->body));
+  }
+}
+
+Status PlacementCache::install_delta(const proto::PlacementMap& delta) {
+  const std::uint64_t previous_version = get_version();
+  if (Status status = apply_delta(map_, delta); !status.is_ok()) {
+    spdlog::error("ignoring a placement map: {}", status);
+    return status;
+  }
+  if (get_version() == 0) {
+    return make_error(ErrorCode::kCorruption, "placement map has version=0");
+  }
+  if (get_version() == previous_version) {
+    return {};
+  }
+  geometry_ = placement::get_geometry(map_);
+  endpoints_.resize(static_cast<std::size_t>(map_.shards_size()));
+  for (const proto::PlacementShard& shard : delta.shards()) {
+    endpoints_[shard.id()] = {shard.node_name(), shard.address()};
+  }
+  if (on_change_) {
+    on_change_();
+  }
+  changed_.notify_all();
+  return {};
+}
+
+}  // namespace twinblk::placement

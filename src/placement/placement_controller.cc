@@ -1,0 +1,311 @@
+#include "placement/placement_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/synchronization.h"
+#include "placement/placement_map.h"
+#include "placement/redundancy.h"
+#include "placement/replica_planner.h"
+#include "placement/shard_monitor.h"
+#include "proto/control.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+using placement::ShardObservation;
+
+constexpr const char* kMapKey = "placement/map";
+// Written in the same transaction as the map, so that a freshness check transfers a few bytes.
+constexpr const char* kVersionKey = "placement/version";
+
+constexpr Duration kReportTimeout = 500ms;
+// The first map waits until no shard has appeared for this long, which avoids rebalancing.
+constexpr Duration kCreationDelay = 300ms;
+// After a change the controller polls this many times at a shorter interval.
+constexpr int kFastPollCount = 4;
+// In multiples of eviction_delay.
+constexpr int kMarkIntervalFactor = 10;
+
+bool has_entry_of_latest_version(const proto::PlacementMap& map) {
+  const auto is_latest = [&](const auto& entry) { return entry.version() == map.version(); };
+  return std::ranges::any_of(map.shards(), is_latest) ||
+         std::ranges::any_of(map.groups(), is_latest);
+}
+
+// Returns true if a mark changed.
+bool record_high_water_marks(proto::PlacementMap& map,
+                             const std::vector<ShardObservation>& observations) {
+  bool has_changed = false;
+  for (proto::PlacementShard& shard : *map.mutable_shards()) {
+    const std::optional<proto::ShardStatus>& status = observations[shard.id()].status;
+    if (status && status->high_water_mark() != 0 &&
+        (status->high_water_mark() != shard.high_water_mark() ||
+         status->format_id() != shard.format_id())) {
+      shard.set_format_id(status->format_id());
+      shard.set_high_water_mark(status->high_water_mark());
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+}  // namespace
+
+class PlacementController::Implementation {
+ public:
+  Implementation(EventLoop& loop, MetadataStore& store, RpcClient& rpc_client,
+                 RpcServer& rpc_server,
+                 std::function<std::vector<proto::NodeRecord>()> list_storage_nodes,
+                 PlacementOptions options)
+      : loop_(loop),
+        store_(store),
+        rpc_client_(rpc_client),
+        list_storage_nodes_(std::move(list_storage_nodes)),
+        options_(options),
+        monitor_(options) {
+    rpc_server.register_method<proto::GetPlacementRequest, proto::PlacementMap>(
+        {"host", "storage"}, [this](const PeerIdentity&, const auto& request) {
+          return serve_placement(request.body.known_version());
+        });
+    rpc_server.register_method<proto::ReportSlowShardsRequest, proto::EmptyResponse>(
+        {"host"}, [this](const PeerIdentity&, const auto& request) {
+          for (const std::uint32_t shard_id : request.body.shard_ids()) {
+            monitor_.record_slow_report(shard_id);
+          }
+          return Future<Result<Message<proto::EmptyResponse>>>::make_ready(
+              Message<proto::EmptyResponse>());
+        });
+    control_task_ = run_control_loop();
+  }
+
+  const proto::PlacementMap& get_map() const { return *map_; }
+  Future<RedundancyReport> check_redundancy();
+
+ private:
+  Future<Status> read_current_map();
+  Future<> serve_map_readers();
+  Future<Status> read_map_if_changed();
+  Future<Result<Message<proto::PlacementMap>>> serve_placement(std::uint64_t known_version);
+  Future<> run_control_loop();
+  Future<Result<bool>> update_map();
+  Result<bool> plan_first_map(proto::PlacementMap& map,
+                              const std::vector<ShardObservation>& observations);
+  Future<Status> commit_map(proto::PlacementMap map, Revision expected_revision);
+  void install_map(proto::PlacementMap map, Revision revision);
+
+  EventLoop& loop_;
+  MetadataStore& store_;
+  RpcClient& rpc_client_;
+  std::function<std::vector<proto::NodeRecord>()> list_storage_nodes_;
+  PlacementOptions options_;
+  placement::ShardMonitor monitor_;
+  std::shared_ptr<const proto::PlacementMap> map_ = std::make_shared<proto::PlacementMap>();
+  Revision revision_ = 0;
+  TimePoint next_mark_time_;
+  // Before the first map: the number of reachable shards, and when it last changed.
+  std::size_t initial_shard_count_ = 0;
+  TimePoint initial_shard_time_;
+  std::vector<Promise<Status>> map_readers_;
+  Future<> read_task_;
+  Future<> control_task_;
+};
+
+// Concurrent callers share the next read of the store, which starts after all of their calls.
+Future<Status> PlacementController::Implementation::read_current_map() {
+  Future<Status> result = map_readers_.emplace_back().get_future();
+  if (!read_task_.is_pending()) {
+    read_task_ = serve_map_readers();
+  }
+  return result;
+}
+
+Future<> PlacementController::Implementation::serve_map_readers() {
+  while (!map_readers_.empty()) {
+    std::vector<Promise<Status>> readers = std::exchange(map_readers_, {});
+    const Status status = co_await read_map_if_changed();
+    for (Promise<Status>& reader : readers) {
+      reader.set_value(status);
+    }
+  }
+}
+
+Future<Status> PlacementController::Implementation::read_map_if_changed() {
+  Future<Result<KeyValue>> read = store_.read_key(kVersionKey);
+  const Result<KeyValue> version_entry = co_await read;
+  CO_RETURN_IF_ERROR(version_entry);
+  if (version_entry->revision <= revision_) {
+    co_return Status();
+  }
+  read = store_.read_key(kMapKey);
+  const Result<KeyValue> map_entry = co_await read;
+  CO_RETURN_IF_ERROR(map_entry);
+  proto::PlacementMap stored_map;
+  if (!map_entry->value || !stored_map.ParseFromString(*map_entry->value)) {
+    co_return make_error(ErrorCode::kCorruption, "key={} holds no placement map", kMapKey);
+  }
+  proto::PlacementMap map;
+  CO_RETURN_IF_ERROR(placement::apply_delta(map, stored_map));
+  install_map(std::move(map), map_entry->revision);
+  co_return Status();
+}
+
+void PlacementController::Implementation::install_map(proto::PlacementMap map, Revision revision) {
+  if (revision > revision_) {
+    revision_ = revision;
+    map_ = std::make_shared<proto::PlacementMap>(std::move(map));
+  }
+}
+
+Future<Result<Message<proto::PlacementMap>>> PlacementController::Implementation::serve_placement(
+    std::uint64_t known_version) {
+  const Status status = co_await read_current_map();
+  if (!status.is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "cannot read the placement map: {}", status);
+  }
+  if (map_->version() == 0) {
+    co_return make_error(ErrorCode::kNotFound, "the placement map does not exist yet");
+  }
+  co_return Message<proto::PlacementMap>{placement::make_delta(*map_, known_version)};
+}
+
+Future<> PlacementController::Implementation::run_control_loop() {
+  // The owner's node list may not be constructed yet.
+  co_await loop_.yield();
+  int fast_poll_count = 0;
+  ErrorCode last_error_code = ErrorCode::kOk;
+  while (true) {
+    const Result<bool> has_changed = co_await update_map();
+    const ErrorCode code = has_changed.get_status().get_code();
+    if (std::exchange(last_error_code, code) != code && code != ErrorCode::kOk &&
+        code != ErrorCode::kConflict) {
+      spdlog::warn("cannot update the placement map: {}", has_changed.get_status());
+    }
+    if (has_changed.is_ok() && *has_changed) {
+      // The next poll tells the shards about the new version.
+      fast_poll_count = kFastPollCount;
+      co_await loop_.sleep_for(options_.eviction_delay / 100);
+    } else if (fast_poll_count > 0 || (has_changed.is_ok() && map_->version() == 0)) {
+      fast_poll_count = std::max(fast_poll_count - 1, 0);
+      co_await loop_.sleep_for(options_.eviction_delay / 16);
+    } else {
+      co_await loop_.sleep_for(options_.eviction_delay / 4);
+    }
+  }
+}
+
+// The poll follows the read, and the commit compares with the read's revision. So no manager acts
+// on a status that is older than the map that it changes.
+Future<Result<bool>> PlacementController::Implementation::update_map() {
+  Status status = co_await read_current_map();
+  CO_RETURN_IF_ERROR(status);
+  const Revision revision = revision_;
+  proto::PlacementMap map = *map_;
+  Future<std::vector<ShardObservation>> poll =
+      placement::poll_shards(rpc_client_, map, list_storage_nodes_(), options_.eviction_delay / 2);
+  std::vector<ShardObservation> observations = co_await poll;
+  // A manager that reaches no shard is probably cut off itself.
+  if (std::ranges::none_of(observations,
+                           [](const auto& shard) { return shard.status.has_value(); })) {
+    co_return false;
+  }
+
+  const TimePoint now = loop_.get_time();
+  map.set_version(map.version() + 1);
+  monitor_.update_shards(map, observations, now);
+  if (revision == 0) {
+    Result<bool> is_planned = plan_first_map(map, observations);
+    if (!is_planned.is_ok() || !*is_planned) {
+      co_return is_planned;
+    }
+  } else {
+    placement::update_groups(map, observations);
+  }
+  const bool has_changed = has_entry_of_latest_version(map);
+  const bool has_new_mark = record_high_water_marks(map, observations);
+  if (!has_changed) {
+    if (!has_new_mark || now < next_mark_time_) {
+      co_return false;
+    }
+    // Only a starting shard reads the marks, so they need no new version.
+    map.set_version(map.version() - 1);
+  }
+  next_mark_time_ = now + kMarkIntervalFactor * options_.eviction_delay;
+  status = co_await commit_map(std::move(map), revision);
+  CO_RETURN_IF_ERROR(status);
+  co_return has_changed;
+}
+
+Result<bool> PlacementController::Implementation::plan_first_map(
+    proto::PlacementMap& map, const std::vector<ShardObservation>& observations) {
+  RETURN_IF_ERROR(placement::validate_geometry(options_.chunk_size_bytes, options_.group_count));
+  if (std::exchange(initial_shard_count_, observations.size()) != observations.size()) {
+    initial_shard_time_ = loop_.get_time();
+  }
+  if (loop_.get_time() < initial_shard_time_ + kCreationDelay) {
+    return false;
+  }
+  map.set_format_version(placement::kMapFormatVersion);
+  map.set_map_id(loop_.generate_random() | 1);
+  map.set_chunk_size_bytes(options_.chunk_size_bytes);
+  map.set_group_count(options_.group_count);
+  for (proto::PlacementShard& shard : *map.mutable_shards()) {
+    shard.set_initial_format_id(observations[shard.id()].status->format_id());
+  }
+  return placement::create_groups(map, observations);
+}
+
+Future<Status> PlacementController::Implementation::commit_map(proto::PlacementMap map,
+                                                               Revision expected_revision) {
+  Transaction transaction;
+  transaction.comparisons.push_back({kVersionKey, expected_revision});
+  transaction.mutations.push_back({kVersionKey, std::to_string(map.version())});
+  transaction.mutations.push_back({kMapKey, map.SerializeAsString()});
+  Future<Result<Revision>> commit = store_.commit(std::move(transaction));
+  const Result<Revision> revision = co_await commit;
+  CO_RETURN_IF_ERROR(revision);
+  install_map(std::move(map), *revision);
+  co_return Status();
+}
+
+Future<RedundancyReport> PlacementController::Implementation::check_redundancy() {
+  const Status status = co_await limit_duration(loop_, kReportTimeout, read_current_map());
+  const std::shared_ptr<const proto::PlacementMap> map = map_;
+  Future<std::vector<ShardObservation>> poll =
+      placement::poll_shards(rpc_client_, *map, list_storage_nodes_(), kReportTimeout);
+  const std::vector<ShardObservation> observations = co_await poll;
+  RedundancyReport report = placement::assess_redundancy(*map, observations);
+  if (!status.is_ok()) {
+    report.level = std::max(report.level, RedundancyLevel::kDegraded);
+    report.problems.push_back(fmt::format("cannot read the placement map: {}", status));
+  }
+  co_return report;
+}
+
+PlacementController::PlacementController(
+    EventLoop& loop, MetadataStore& store, RpcClient& rpc_client, RpcServer& rpc_server,
+    std::function<std::vector<proto::NodeRecord>()> list_storage_nodes, PlacementOptions options)
+    : implementation_(std::make_unique<Implementation>(loop, store, rpc_client, rpc_server,
+                                                       std::move(list_storage_nodes), options)) {}
+
+PlacementController::~PlacementController() = default;
+
+bool PlacementController::is_ready() const { return implementation_->get_map().version() != 0; }
+
+Future<RedundancyReport> PlacementController::check_redundancy() {
+  return implementation_->check_redundancy();
+}
+
+std::uint32_t PlacementController::count_groups_on_node(const std::string& node_name) const {
+  const proto::PlacementMap& map = implementation_->get_map();
+  const auto is_on_node = [&](const proto::Replica& replica) {
+    return map.shards(static_cast<int>(replica.shard_id())).node_name() == node_name;
+  };
+  return static_cast<std::uint32_t>(
+      std::ranges::count_if(map.groups(), [&](const proto::PlacementGroup& group) {
+        return std::ranges::any_of(group.replicas(), is_on_node);
+      }));
+}
+
+}  // namespace twinblk

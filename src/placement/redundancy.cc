@@ -1,0 +1,115 @@
+#include "placement/redundancy.h"
+
+#include <map>
+#include <set>
+
+#include "placement/placement_map.h"
+
+namespace twinblk::placement {
+namespace {
+
+constexpr std::size_t kMaxNodeProblemCount = 10;
+
+struct GroupCounts {
+  int unreadable_count = 0;
+  int unwritable_count = 0;
+  int degraded_count = 0;
+};
+
+// Returns an empty string for a replica that counts as a verified copy.
+std::string describe_replica_problem(const proto::Replica& replica,
+                                     const proto::PlacementShard& shard,
+                                     const ShardObservation& observation,
+                                     const proto::ReplicaStatus& status) {
+  if (!observation.status) {
+    return fmt::format("is unavailable: {}", observation.error);
+  }
+  if (shard.is_suspended()) {
+    return "is suspended because it was slow or unreachable";
+  }
+  if (!is_in_sync(replica) || !status.is_caught_up()) {
+    return "is catching up";
+  }
+  return status.has_bad_blocks() ? "has bad blocks that await repair" : "";
+}
+
+void assess_group(const proto::PlacementMap& map, const proto::PlacementGroup& group,
+                  std::span<const ShardObservation> observations, GroupCounts& counts,
+                  std::map<std::string, std::string>& node_problems) {
+  std::set<std::string_view> verified_racks;
+  std::map<std::string, std::string> problems;
+  int reachable_count = 0;
+  bool is_readable = false;
+  bool is_out_of_space = false;
+  for (const proto::Replica& replica : group.replicas()) {
+    const ShardObservation& observation = observations[replica.shard_id()];
+    const proto::ReplicaStatus& status = observation.get_replica_status(group.index());
+    std::string problem = describe_replica_problem(
+        replica, map.shards(static_cast<int>(replica.shard_id())), observation, status);
+    if (problem.empty()) {
+      verified_racks.insert(observation.rack);
+    } else {
+      problems.emplace(observation.node_name, std::move(problem));
+    }
+    if (!observation.status) {
+      continue;
+    }
+    if (observation.status->is_out_of_space()) {
+      node_problems[observation.node_name] =
+          "is full, which delays writes; delete volumes, discard data or add storage nodes";
+      is_out_of_space |= is_in_sync(replica);
+    }
+    reachable_count += is_in_sync(replica) ? 1 : 0;
+    is_readable |= is_in_sync(replica) && status.is_caught_up();
+  }
+  counts.unreadable_count += is_readable ? 0 : 1;
+  counts.unwritable_count += reachable_count < kMinInSyncCount || is_out_of_space ? 1 : 0;
+  if (std::ssize(verified_racks) < kReplicaCount) {
+    ++counts.degraded_count;
+    node_problems.merge(problems);
+  }
+}
+
+}  // namespace
+
+RedundancyReport assess_redundancy(const proto::PlacementMap& map,
+                                   std::span<const ShardObservation> observations) {
+  if (map.version() == 0) {
+    return {RedundancyLevel::kCritical,
+            {"there is no placement map; it needs running storage nodes in three racks"}};
+  }
+  GroupCounts counts;
+  std::map<std::string, std::string> node_problems;
+  for (const proto::PlacementGroup& group : map.groups()) {
+    assess_group(map, group, observations, counts, node_problems);
+  }
+
+  RedundancyReport report{.level = RedundancyLevel::kOk};
+  const auto add_problem = [&](int group_count, RedundancyLevel level, std::string_view problem) {
+    if (group_count > 0) {
+      report.level = std::max(report.level, level);
+      report.problems.push_back(
+          fmt::format("{} of {} placement groups {}", group_count, map.group_count(), problem));
+    }
+  };
+  add_problem(counts.unreadable_count, RedundancyLevel::kCritical,
+              "have no reachable replica that is caught up");
+  add_problem(counts.unwritable_count, RedundancyLevel::kCritical, "cannot accept writes");
+  add_problem(counts.degraded_count, RedundancyLevel::kDegraded,
+              "have verified replicas in fewer than three racks");
+  if (report.level == RedundancyLevel::kOk) {
+    return report;
+  }
+  std::size_t listed_count = 0;
+  for (const auto& [node_name, problem] : node_problems) {
+    if (listed_count++ == kMaxNodeProblemCount) {
+      report.problems.push_back(fmt::format("{} more storage nodes have problems",
+                                            node_problems.size() - kMaxNodeProblemCount));
+      break;
+    }
+    report.problems.push_back(fmt::format("storage node {} {}", node_name, problem));
+  }
+  return report;
+}
+
+}  // namespace twinblk::placement

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "placement/placement_controller.h"
+#include "placement/shard_observation.h"
+
+namespace twinblk::placement {
+
+// `observations` starts with one element for each shard of `map`.
+RedundancyReport assess_redundancy(const proto::PlacementMap& map,
+                                   std::span<const ShardObservation> observations);
+
+}  // namespace twinblk::placement

@@ -1,0 +1,376 @@
+#include "placement/replica_planner.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "base/probe.h"
+#include "placement/placement_map.h"
+
+namespace twinblk::placement {
+namespace {
+
+using proto::PlacementGroup;
+using proto::Replica;
+using RackSet = absl::InlinedVector<std::size_t, kMaxReplicaCount>;
+
+// Rebalancing starts no further move to a shard with this many joining replicas.
+constexpr int kMaxJoiningCount = 16;
+
+bool contains_rack(const RackSet& racks, std::size_t rack) {
+  return std::ranges::find(racks, rack) != racks.end();
+}
+
+class ReplicaPlanner {
+ public:
+  ReplicaPlanner(proto::PlacementMap& map, std::span<const ShardObservation> observations);
+
+  bool create_groups();
+  void update_group(PlacementGroup& group);
+
+ private:
+  struct ShardLoad {
+    std::size_t rack = 0;
+    int replica_count = 0;  // Active and not outgoing.
+    int joining_count = 0;
+  };
+  struct Rack {
+    std::vector<std::uint32_t> candidates;  // The shards that may receive replicas.
+    std::optional<std::uint32_t> best_candidate;  // Empty until it is needed.
+  };
+
+  const proto::PlacementShard& get_shard(std::uint32_t shard_id) const {
+    return map_.shards(static_cast<int>(shard_id));
+  }
+  const ShardObservation& get_observation(const Replica& replica) const {
+    return observations_[replica.shard_id()];
+  }
+  const proto::ReplicaStatus& get_status(const PlacementGroup& group,
+                                         const Replica& replica) const {
+    return get_observation(replica).get_replica_status(group.index());
+  }
+  std::size_t get_rack(const Replica& replica) const { return loads_[replica.shard_id()].rack; }
+  bool is_suspended(const Replica& replica) const {
+    return get_shard(replica.shard_id()).is_suspended();
+  }
+  bool is_usable(const Replica& replica) const {
+    return get_observation(replica).status && !is_suspended(replica);
+  }
+  bool is_out_of_space(const Replica& replica) const {
+    const ShardObservation& observation = get_observation(replica);
+    return observation.status && observation.status->is_out_of_space();
+  }
+  // True for a replica that can be one of the final three.
+  bool is_permanent(const PlacementGroup& group, const Replica& replica) const {
+    return is_in_sync(replica) && is_usable(replica) && get_status(group, replica).is_caught_up() &&
+           !get_observation(replica).is_leaving && !replica.is_outgoing();
+  }
+  // Replicas per byte of capacity, after adding `extra_count`. Requires a status.
+  double get_load(std::uint32_t shard_id, int extra_count) const {
+    return (loads_[shard_id].replica_count + extra_count) /
+           (static_cast<double>(observations_[shard_id].status->size_bytes()) + 1);
+  }
+
+  template <typename Predicate>
+  RackSet collect_racks(const PlacementGroup& group, Predicate predicate) const {
+    RackSet racks;
+    for (const Replica& replica : group.replicas()) {
+      if (predicate(replica) && !contains_rack(racks, get_rack(replica))) {
+        racks.push_back(get_rack(replica));
+      }
+    }
+    return racks;
+  }
+
+  bool is_better_candidate(std::uint32_t left_id, std::uint32_t right_id) const;
+  std::optional<std::uint32_t> choose_shard(const PlacementGroup& group,
+                                            const RackSet& excluded_racks);
+  void count_replica(const Replica& replica, int sign);
+  void set_replica(PlacementGroup& group, Replica& replica, proto::ReplicaState state,
+                   bool is_outgoing = false);
+  void add_replica(PlacementGroup& group, std::uint32_t shard_id, proto::ReplicaState state);
+  void remove_replica(PlacementGroup& group, int position);
+
+  bool may_evict_from(const PlacementGroup& group, const Replica& replica) const;
+  void promote_replicas(PlacementGroup& group);
+  void evict_replicas(PlacementGroup& group);
+  void remove_surplus_replicas(PlacementGroup& group);
+  void readmit_replicas(PlacementGroup& group);
+  void add_replacements(PlacementGroup& group);
+  void rebalance_group(PlacementGroup& group);
+
+  proto::PlacementMap& map_;
+  std::span<const ShardObservation> observations_;
+  std::vector<ShardLoad> loads_;
+  std::vector<Rack> racks_;
+};
+
+ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
+                               std::span<const ShardObservation> observations)
+    : map_(map), observations_(observations), loads_(observations.size()) {
+  std::map<std::string, std::size_t> rack_indexes;
+  for (const proto::PlacementShard& shard : map.shards()) {
+    const std::size_t rack = rack_indexes.emplace(shard.rack(), rack_indexes.size()).first->second;
+    racks_.resize(rack_indexes.size());
+    loads_[shard.id()].rack = rack;
+    const ShardObservation& observation = observations[shard.id()];
+    if (observation.status && !shard.is_suspended() && !observation.is_leaving &&
+        !observation.status->is_nearly_full()) {
+      racks_[rack].candidates.push_back(shard.id());
+    }
+  }
+  for (const PlacementGroup& group : map.groups()) {
+    for (const Replica& replica : group.replicas()) {
+      count_replica(replica, 1);
+    }
+  }
+}
+
+// Ties are broken differently at each load, which spreads a shard's groups over many peers.
+bool ReplicaPlanner::is_better_candidate(std::uint32_t left_id, std::uint32_t right_id) const {
+  const auto get_rank = [&](std::uint32_t shard_id) {
+    const auto replica_count = static_cast<std::uint64_t>(loads_[shard_id].replica_count);
+    return std::pair(get_load(shard_id, 1), combine_hash(shard_id, replica_count));
+  };
+  return get_rank(left_id) < get_rank(right_id);
+}
+
+std::optional<std::uint32_t> ReplicaPlanner::choose_shard(const PlacementGroup& group,
+                                                          const RackSet& excluded_racks) {
+  std::optional<std::uint32_t> best_id;
+  for (std::size_t index = 0; index < racks_.size(); ++index) {
+    Rack& rack = racks_[index];
+    if (rack.candidates.empty() || contains_rack(excluded_racks, index)) {
+      continue;
+    }
+    if (!rack.best_candidate) {
+      rack.best_candidate = std::ranges::min(
+          rack.candidates, std::bind_front(&ReplicaPlanner::is_better_candidate, this));
+    }
+    if (find_replica(group, *rack.best_candidate) == nullptr &&
+        (!best_id || is_better_candidate(*rack.best_candidate, *best_id))) {
+      best_id = rack.best_candidate;
+    }
+  }
+  return best_id;
+}
+
+void ReplicaPlanner::count_replica(const Replica& replica, int sign) {
+  ShardLoad& load = loads_[replica.shard_id()];
+  load.replica_count += is_active(replica) && !replica.is_outgoing() ? sign : 0;
+  load.joining_count += replica.state() == proto::REPLICA_STATE_JOINING ? sign : 0;
+  racks_[load.rack].best_candidate.reset();
+}
+
+void ReplicaPlanner::set_replica(PlacementGroup& group, Replica& replica,
+                                 proto::ReplicaState state, bool is_outgoing) {
+  count_replica(replica, -1);
+  replica.set_state(state);
+  replica.set_is_outgoing(is_outgoing);
+  count_replica(replica, 1);
+  group.set_version(map_.version());
+}
+
+void ReplicaPlanner::add_replica(PlacementGroup& group, std::uint32_t shard_id,
+                                 proto::ReplicaState state) {
+  Replica& replica = *group.add_replicas();
+  replica.set_shard_id(shard_id);
+  replica.set_state(proto::REPLICA_STATE_EVICTED);
+  set_replica(group, replica, state);
+}
+
+void ReplicaPlanner::remove_replica(PlacementGroup& group, int position) {
+  count_replica(group.replicas(position), -1);
+  group.mutable_replicas()->DeleteSubrange(position, 1);
+  group.set_version(map_.version());
+}
+
+bool ReplicaPlanner::create_groups() {
+  for (std::uint32_t index = 0; index < map_.group_count(); ++index) {
+    PlacementGroup& group = *map_.add_groups();
+    group.set_index(index);
+    RackSet racks;
+    while (group.replicas_size() < kReplicaCount) {
+      const std::optional<std::uint32_t> shard_id = choose_shard(group, racks);
+      if (!shard_id) {
+        return false;
+      }
+      add_replica(group, *shard_id, proto::REPLICA_STATE_IN_SYNC);
+      racks.push_back(loads_[*shard_id].rack);
+    }
+  }
+  return true;
+}
+
+// A replica that caught up at an earlier version may have been evicted since.
+void ReplicaPlanner::promote_replicas(PlacementGroup& group) {
+  const std::uint64_t version = group.version();
+  for (Replica& replica : *group.mutable_replicas()) {
+    const proto::ReplicaStatus& status = get_status(group, replica);
+    if (replica.state() == proto::REPLICA_STATE_JOINING && status.is_caught_up() &&
+        status.group_version() == version) {
+      COUNT_PROBE("placement.replica_promoted");
+      set_replica(group, replica, proto::REPLICA_STATE_IN_SYNC);
+    }
+  }
+}
+
+// I13: two complete in-sync replicas remain. The exception needs the operator's `node remove`, and
+// lets the last replica serve without a peer to compare with. Writes still wait for a second one.
+bool ReplicaPlanner::may_evict_from(const PlacementGroup& group, const Replica& replica) const {
+  const RackSet remaining_racks = collect_racks(group, [&](const Replica& other) {
+    return is_in_sync(other) && is_usable(other) && get_status(group, other).is_complete();
+  });
+  const ShardObservation& observation = get_observation(replica);
+  const bool is_abandoned = observation.is_removed && observation.is_overdue && !observation.status;
+  return std::ssize(remaining_racks) >= (is_abandoned ? 1 : kMinInSyncCount);
+}
+
+void ReplicaPlanner::evict_replicas(PlacementGroup& group) {
+  for (Replica& replica : *group.mutable_replicas()) {
+    const bool is_evictable = is_in_sync(replica)
+                                  ? is_suspended(replica) && may_evict_from(group, replica)
+                                  : is_suspended(replica) || is_out_of_space(replica);
+    if (is_active(replica) && is_evictable) {
+      COUNT_PROBE("placement.replica_evicted");
+      set_replica(group, replica, proto::REPLICA_STATE_EVICTED);
+    }
+  }
+}
+
+void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group) {
+  absl::InlinedVector<const Replica*, kMaxReplicaCount> permanent_replicas;
+  for (const Replica& replica : group.replicas()) {
+    if (is_permanent(group, replica)) {
+      permanent_replicas.push_back(&replica);
+    }
+  }
+  std::ranges::stable_sort(permanent_replicas, {}, [&](const Replica* replica) {
+    return get_load(replica->shard_id(), 0);
+  });
+  RackSet racks;
+  absl::InlinedVector<std::uint32_t, kReplicaCount> retained_ids;
+  bool has_intact_replica = false;
+  for (const Replica* replica : permanent_replicas) {
+    if (std::ssize(racks) < kReplicaCount && !contains_rack(racks, get_rack(*replica))) {
+      racks.push_back(get_rack(*replica));
+      retained_ids.push_back(replica->shard_id());
+      has_intact_replica |= !get_status(group, *replica).has_bad_blocks();
+    }
+  }
+  // A surplus replica may hold the only good copy of a bad block.
+  if (std::ssize(racks) < kReplicaCount || !has_intact_replica) {
+    return;
+  }
+  for (int position = group.replicas_size() - 1; position >= 0; --position) {
+    const Replica& replica = group.replicas(position);
+    if (std::ranges::find(retained_ids, replica.shard_id()) == retained_ids.end()) {
+      COUNT_PROBE("placement.replica_removed");
+      remove_replica(group, position);
+    }
+  }
+}
+
+void ReplicaPlanner::readmit_replicas(PlacementGroup& group) {
+  const RackSet racks = collect_racks(group, [&](const Replica& replica) {
+    return is_in_sync(replica) && !is_suspended(replica) && !get_observation(replica).is_leaving;
+  });
+  for (Replica& replica : *group.mutable_replicas()) {
+    if (!is_active(replica) && is_usable(replica) && !is_out_of_space(replica) &&
+        std::ssize(racks) < kReplicaCount && !contains_rack(racks, get_rack(replica))) {
+      COUNT_PROBE("placement.replica_readmitted");
+      set_replica(group, replica, proto::REPLICA_STATE_JOINING);
+    }
+  }
+}
+
+void ReplicaPlanner::add_replacements(PlacementGroup& group) {
+  // A suspended replica that could not be evicted blocks writes, so nothing is worth waiting for.
+  const bool is_blocked = std::ranges::any_of(group.replicas(), [&](const Replica& replica) {
+    return is_in_sync(replica) && is_suspended(replica);
+  });
+  RackSet racks = collect_racks(group, [&](const Replica& replica) {
+    const ShardObservation& observation = get_observation(replica);
+    if (is_suspended(replica)) {
+      return !observation.is_leaving && !observation.is_overdue && !is_blocked;
+    }
+    return !observation.is_leaving && is_active(replica);
+  });
+  while (std::ssize(racks) < kReplicaCount) {
+    const std::optional<std::uint32_t> shard_id = choose_shard(group, racks);
+    for (int position = group.replicas_size() - 1; position >= 0; --position) {
+      if (shard_id && group.replicas_size() == kMaxReplicaCount &&
+          !is_active(group.replicas(position))) {
+        remove_replica(group, position);
+      }
+    }
+    if (!shard_id || group.replicas_size() == kMaxReplicaCount) {
+      return;
+    }
+    COUNT_PROBE("placement.replacement_added");
+    add_replica(group, *shard_id, proto::REPLICA_STATE_JOINING);
+    racks.push_back(loads_[*shard_id].rack);
+  }
+}
+
+void ReplicaPlanner::rebalance_group(PlacementGroup& group) {
+  const auto& replicas = group.replicas();
+  const auto is_joining = [](const Replica& replica) {
+    return replica.state() == proto::REPLICA_STATE_JOINING;
+  };
+  if (group.version() == map_.version() || std::ranges::any_of(replicas, is_joining)) {
+    return;
+  }
+  // With three in-sync replicas or fewer, the move to which an outgoing one belongs has failed.
+  for (Replica& replica : *group.mutable_replicas()) {
+    if (replica.is_outgoing() && std::ranges::count_if(replicas, is_in_sync) <= kReplicaCount) {
+      set_replica(group, replica, replica.state());
+      return;
+    }
+  }
+  if (replicas.size() != kReplicaCount ||
+      !std::ranges::all_of(replicas,
+                           [&](const Replica& replica) { return is_permanent(group, replica); })) {
+    return;
+  }
+  for (Replica& replica : *group.mutable_replicas()) {
+    const std::optional<std::uint32_t> target_id = choose_shard(
+        group, collect_racks(group, [&](const Replica& other) { return &other != &replica; }));
+    if (target_id && get_load(*target_id, 1) <= get_load(replica.shard_id(), -1) &&
+        loads_[*target_id].joining_count < kMaxJoiningCount &&
+        get_shard(*target_id).suspension_count() <= 1) {
+      COUNT_PROBE("placement.replica_rebalanced");
+      set_replica(group, replica, replica.state(), true);
+      add_replica(group, *target_id, proto::REPLICA_STATE_JOINING);
+      return;
+    }
+  }
+}
+
+void ReplicaPlanner::update_group(PlacementGroup& group) {
+  promote_replicas(group);
+  evict_replicas(group);
+  if (group.replicas_size() > kReplicaCount) {
+    remove_surplus_replicas(group);
+  }
+  readmit_replicas(group);
+  add_replacements(group);
+  rebalance_group(group);
+}
+
+}  // namespace
+
+bool create_groups(proto::PlacementMap& map, std::span<const ShardObservation> observations) {
+  return ReplicaPlanner(map, observations).create_groups();
+}
+
+void update_groups(proto::PlacementMap& map, std::span<const ShardObservation> observations) {
+  ReplicaPlanner planner(map, observations);
+  for (PlacementGroup& group : *map.mutable_groups()) {
+    planner.update_group(group);
+  }
+}
+
+}  // namespace twinblk::placement

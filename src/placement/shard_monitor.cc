@@ -1,0 +1,199 @@
+#include "placement/shard_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <utility>
+
+#include "base/probe.h"
+#include "placement/placement_map.h"
+#include "rpc/rpc_client.h"
+
+namespace twinblk::placement {
+namespace {
+
+// One failure may come from a pause of the manager itself.
+constexpr int kMinFailedPollCount = 2;
+// A suspension lasts at least eviction_delay * 2^(suspension_count - 1).
+constexpr std::uint32_t kMaxSuspensionCount = 5;
+// In multiples of eviction_delay.
+constexpr int kSuspensionResetFactor = 30;
+constexpr std::uint64_t kBacklogDelayUs = 250'000;
+constexpr std::uint64_t kAcceptableOperationTimeUs = 2000;
+constexpr std::uint64_t kSlowOperationFactor = 4;
+
+std::vector<ShardObservation> list_shards(const proto::PlacementMap& map,
+                                          const std::vector<proto::NodeRecord>& nodes) {
+  std::vector<ShardObservation> shards;
+  std::map<std::pair<std::string, std::uint32_t>, std::size_t> positions;
+  for (const proto::PlacementShard& shard : map.shards()) {
+    positions[{shard.node_name(), shard.shard_index()}] = shards.size();
+    shards.push_back({shard.node_name(), shard.shard_index(), shard.rack(), shard.address()});
+  }
+  for (const proto::NodeRecord& node : nodes) {
+    for (std::uint32_t index = 0; std::cmp_less(index, node.shards_size()); ++index) {
+      const std::string& address = node.shards(static_cast<int>(index)).address();
+      if (address.empty()) {
+        continue;
+      }
+      const auto [entry, is_new] = positions.try_emplace({node.name(), index}, shards.size());
+      ShardObservation& shard = is_new ? shards.emplace_back() : shards[entry->second];
+      shard = {node.name(), index, node.rack(), address};
+    }
+    for (auto entry = positions.lower_bound({node.name(), 0});
+         entry != positions.end() && entry->first.first == node.name(); ++entry) {
+      shards[entry->second].is_leaving = node.is_draining() || node.is_removed();
+      shards[entry->second].is_removed = node.is_removed();
+    }
+  }
+  return shards;
+}
+
+void record_response(ShardObservation& shard, Result<Message<proto::ShardStatus>> response) {
+  if (!response.is_ok()) {
+    shard.error = response.get_status().get_message();
+  } else if (response->body.shard_index() != shard.shard_index) {
+    shard.error = fmt::format("address={} belongs to shard_index={}", shard.address,
+                              response->body.shard_index());
+  } else if (!response->body.device_error().empty()) {
+    shard.error = fmt::format("device failed: {}", response->body.device_error());
+  } else {
+    shard.status = std::move(response->body);
+  }
+}
+
+std::uint64_t get_median_operation_time_us(const std::vector<ShardObservation>& observations) {
+  std::vector<std::uint64_t> times_us;
+  for (const ShardObservation& observation : observations) {
+    if (observation.status && observation.status->operation_time_us() > 0) {
+      times_us.push_back(observation.status->operation_time_us());
+    }
+  }
+  std::ranges::sort(times_us);
+  return times_us.empty() ? 0 : times_us[(times_us.size() - 1) / 2];
+}
+
+// Under overload the whole backlog collects at the busiest shard. Evicting it would only add work.
+bool is_busy_at_normal_speed(const proto::ShardStatus& status, std::uint64_t typical_time_us) {
+  return status.queue_delay_us() >= kBacklogDelayUs &&
+         status.operation_time_us() <=
+             std::max(kAcceptableOperationTimeUs, kSlowOperationFactor * typical_time_us);
+}
+
+void add_new_shards(proto::PlacementMap& map, std::vector<ShardObservation>& observations) {
+  const auto unusable = std::ranges::remove_if(
+      observations.begin() + map.shards_size(), observations.end(),
+      [](const ShardObservation& shard) { return !shard.status || shard.is_leaving; });
+  observations.erase(unusable.begin(), unusable.end());
+  observations.resize(std::min<std::size_t>(observations.size(), kMaxShardCount));
+  for (auto id = static_cast<std::uint32_t>(map.shards_size()); id < observations.size(); ++id) {
+    proto::PlacementShard& shard = *map.add_shards();
+    shard.set_id(id);
+    shard.set_node_name(observations[id].node_name);
+    shard.set_shard_index(observations[id].shard_index);
+  }
+}
+
+}  // namespace
+
+Future<std::vector<ShardObservation>> poll_shards(RpcClient& rpc_client,
+                                                  const proto::PlacementMap& map,
+                                                  std::vector<proto::NodeRecord> nodes,
+                                                  Duration timeout) {
+  std::vector<ShardObservation> shards = list_shards(map, nodes);
+  proto::GetShardStatusRequest request;
+  request.set_map_version(map.version());
+  std::vector<Future<Result<Message<proto::ShardStatus>>>> responses;
+  responses.reserve(shards.size());
+  for (const ShardObservation& shard : shards) {
+    responses.push_back(rpc_client.call<proto::ShardStatus>({shard.node_name, shard.address},
+                                                            request, {.timeout = timeout}));
+  }
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    co_await wait_for_any(responses[index]);
+    record_response(shards[index], responses[index].take_value());
+  }
+  co_return shards;
+}
+
+void ShardMonitor::record_slow_report(std::uint32_t shard_id) {
+  if (shard_id < histories_.size()) {
+    histories_[shard_id].is_reported_slow = true;
+  }
+}
+
+void ShardMonitor::update_shards(proto::PlacementMap& map,
+                                 std::vector<ShardObservation>& observations, TimePoint now) {
+  add_new_shards(map, observations);
+  histories_.resize(observations.size());
+  const std::uint64_t typical_time_us = get_median_operation_time_us(observations);
+  std::vector<bool> has_new_session(observations.size());
+  for (proto::PlacementShard& shard : *map.mutable_shards()) {
+    ShardObservation& observation = observations[shard.id()];
+    const std::string previous_encoding = shard.SerializeAsString();
+    if (observation.status) {
+      shard.set_rack(observation.rack);
+      shard.set_address(observation.address);
+      if (shard.session_id() != observation.status->session_id()) {
+        has_new_session[shard.id()] = true;
+        shard.set_session_id(observation.status->session_id());
+        shard.set_is_suspended(false);
+        shard.set_suspension_count(0);
+        histories_[shard.id()].is_reported_slow = false;
+      }
+    }
+    update_suspension(shard, observation, typical_time_us, now);
+    if (shard.SerializeAsString() != previous_encoding) {
+      shard.set_version(map.version());
+    }
+  }
+  // The shard may have lost a write that it acknowledged and that is still on its way to the other
+  // replicas. A new version makes them refuse it, so the host repeats it on all of them.
+  for (proto::PlacementGroup& group : *map.mutable_groups()) {
+    for (const proto::Replica& replica : group.replicas()) {
+      if (has_new_session[replica.shard_id()]) {
+        group.set_version(map.version());
+      }
+    }
+  }
+}
+
+void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservation& observation,
+                                     std::uint64_t typical_operation_time_us, TimePoint now) {
+  History& history = histories_[shard.id()];
+  if (std::exchange(history.was_suspended, shard.is_suspended()) != shard.is_suspended()) {
+    history.transition_time = now;
+  }
+  if (observation.status) {
+    history.failed_poll_count = 0;
+  } else if (history.failed_poll_count < kMinFailedPollCount && history.failed_poll_count++ == 0) {
+    history.first_failure_time = now;
+  }
+  const bool is_down = history.failed_poll_count >= kMinFailedPollCount &&
+                       now - history.first_failure_time >= options_.eviction_delay;
+  const bool is_slow = std::exchange(history.is_reported_slow, false) &&
+                       !(observation.status &&
+                         is_busy_at_normal_speed(*observation.status, typical_operation_time_us));
+  const Duration state_duration = now - history.transition_time;
+
+  if (shard.is_suspended()) {
+    const std::uint32_t count = std::clamp(shard.suspension_count(), 1U, kMaxSuspensionCount);
+    observation.is_overdue =
+        state_duration >= options_.replacement_delay || count == kMaxSuspensionCount;
+    if (observation.status && state_duration >= options_.eviction_delay * (1 << (count - 1))) {
+      shard.set_is_suspended(false);
+    }
+  } else if (is_down || is_slow) {
+    if (!is_down) {
+      COUNT_PROBE("placement.slow_shard_suspended");
+    }
+    spdlog::warn("suspending storage node={} shard={}: {}", shard.node_name(), shard.shard_index(),
+                 observation.status ? "a host reports it as slow" : observation.error);
+    shard.set_is_suspended(true);
+    shard.set_suspension_count(std::min(shard.suspension_count() + 1, kMaxSuspensionCount));
+  } else if (state_duration >= kSuspensionResetFactor * options_.eviction_delay) {
+    shard.set_suspension_count(0);
+  }
+}
+
+}  // namespace twinblk::placement

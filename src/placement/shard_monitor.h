@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "placement/placement_controller.h"
+#include "placement/shard_observation.h"
+
+namespace twinblk::placement {
+
+// Asks every shard for its status. The result starts with the shards of `map` in their order, and
+// continues with the registered shards that it lacks. `map` is not used after the first suspension.
+Future<std::vector<ShardObservation>> poll_shards(RpcClient& rpc_client,
+                                                  const proto::PlacementMap& map,
+                                                  std::vector<proto::NodeRecord> nodes,
+                                                  Duration timeout);
+
+// Decides from successive polls which shards are suspended. It performs no I/O.
+class ShardMonitor {
+ public:
+  explicit ShardMonitor(const PlacementOptions& options) : options_(options) {}
+
+  void record_slow_report(std::uint32_t shard_id);
+
+  // Adds new shards to `map` and updates the others; a change gets the version map.version().
+  // Leaves one element in `observations` for each shard of `map`, with is_overdue set.
+  void update_shards(proto::PlacementMap& map, std::vector<ShardObservation>& observations,
+                     TimePoint now);
+
+ private:
+  struct History {
+    int failed_poll_count = 0;
+    TimePoint first_failure_time;
+    bool is_reported_slow = false;
+    // The suspension state in the last map, and when this manager first saw it.
+    std::optional<bool> was_suspended;
+    TimePoint transition_time;
+  };
+
+  void update_suspension(proto::PlacementShard& shard, ShardObservation& observation,
+                         std::uint64_t typical_operation_time_us, TimePoint now);
+
+  PlacementOptions options_;
+  std::vector<History> histories_;  // By shard id.
+};
+
+}  // namespace twinblk::placement
