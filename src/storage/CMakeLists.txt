@@ -1,1 +1,1 @@
-add_component(storage LIBRARIES twinblk_io twinblk_proto)
+add_component(storage LIBRARIES twinblk_placement)

@@ -1,0 +1,153 @@
+#include "storage/chunk_copy.h"
+
+#include "storage/chunk_reader.h"
+
+namespace twinblk::storage {
+namespace {
+
+constexpr Duration kCopyTimeout = std::chrono::seconds(10);
+
+Status validate_run(const proto::VersionRun& run, std::uint32_t chunk_block_count) {
+  if (run.block_count() == 0 || run.first_block() >= chunk_block_count ||
+      run.block_count() > chunk_block_count - run.first_block() ||
+      run.batch_number() > kMaxBatchNumber || !proto::RunKind_IsValid(run.kind())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid run with first_block={} block_count={} batch_number={}",
+                      run.first_block(), run.block_count(), run.batch_number());
+  }
+  return {};
+}
+
+void set_run(proto::VersionRun& run, std::uint32_t first_block, std::uint32_t block_count,
+             BlockVersion version) {
+  run.set_first_block(first_block);
+  run.set_block_count(block_count);
+  run.set_epoch(version.epoch);
+  run.set_batch_number(version.batch_number);
+}
+
+void add_known_runs(const std::vector<BlockEntry>& entries, proto::CopyChunkRequest& request) {
+  for (std::uint32_t index = 0; index < entries.size();) {
+    const std::uint32_t first_block = index;
+    const BlockVersion version = entries[index].get_version();
+    while (index < entries.size() && entries[index].get_version() == version) {
+      ++index;
+    }
+    if (version != BlockVersion()) {
+      set_run(*request.add_known_runs(), first_block, index - first_block, version);
+    }
+  }
+}
+
+Result<ChunkContents> decode_contents(const Message<proto::CopyChunkResponse>& response,
+                                      std::uint32_t chunk_block_count, bool is_repair) {
+  ChunkContents contents{{response.body.zero_epoch(), response.body.zero_batch_number()}};
+  const Buffer payload = concatenate_buffers(response.payload);
+  std::size_t offset = 0;
+  std::uint32_t end_block = 0;
+  for (const proto::VersionRun& encoded : response.body.runs()) {
+    RETURN_IF_ERROR(validate_run(encoded, chunk_block_count));
+    BlockRun run{encoded.first_block(),
+                 encoded.block_count(),
+                 {encoded.epoch(), encoded.batch_number()},
+                 static_cast<BlockRun::Kind>(encoded.kind()),
+                 {{}, {encoded.checksums().begin(), encoded.checksums().end()}}};
+    const std::size_t size_bytes =
+        run.kind == BlockRun::Kind::kData ? run.block_count * kBlockSize : 0;
+    if (run.first_block < std::exchange(end_block, run.get_end_block()) ||
+        size_bytes > payload.get_size() - offset ||
+        run.data.checksums.size() != (run.kind == BlockRun::Kind::kZero ? 0 : run.block_count)) {
+      return make_error(ErrorCode::kCorruption, "the run at first_block={} is malformed",
+                        run.first_block);
+    }
+    if (run.kind == BlockRun::Kind::kData) {
+      run.data.bytes = payload.get_slice(offset, size_bytes);
+      offset += size_bytes;
+      RETURN_IF_ERROR(run.data.verify_checksums());
+    }
+    // Catch-up must record that a newer version exists, so that it never serves the older one.
+    if (!is_repair || run.kind != BlockRun::Kind::kBad) {
+      contents.runs.push_back(std::move(run));
+    }
+  }
+  return contents;
+}
+
+}  // namespace
+
+Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource source, ChunkKey key,
+                          std::vector<std::uint32_t> bad_blocks) {
+  Result<std::vector<BlockEntry>> entries = co_await read_block_table(store, key);
+  CO_RETURN_IF_ERROR(entries);
+  for (const std::uint32_t block_index : bad_blocks) {
+    if (block_index < entries->size()) {
+      (*entries)[block_index] = {};
+    }
+  }
+  proto::CopyChunkRequest request;
+  request.set_volume_id(to_integer(key.volume_id));
+  request.set_chunk_index(key.chunk_index);
+  request.set_group_version(source.group_version);
+  add_known_runs(*entries, request);
+
+  const bool is_repair = source.group_version == 0;
+  const std::uint32_t chunk_block_count = store.get_geometry().chunk_block_count;
+  const CallOptions options{.timeout = kCopyTimeout, .channel = Channel::kBulk};
+  while (request.first_block() < chunk_block_count) {
+    const Result<Message<proto::CopyChunkResponse>> response =
+        co_await rpc_client.call<proto::CopyChunkResponse>(source.endpoint, request, options);
+    CO_RETURN_IF_ERROR(response);
+    if ((!is_repair && response->body.session_id() != source.session_id) ||
+        response->body.end_block() <= request.first_block()) {
+      co_return make_error(ErrorCode::kUnavailable, "node={} restarted or made no progress",
+                           source.endpoint.name);
+    }
+    Result<ChunkContents> contents = decode_contents(*response, chunk_block_count, is_repair);
+    CO_RETURN_IF_ERROR(contents);
+    if (!contents->runs.empty() || contents->zero_version != BlockVersion()) {
+      Future<Status> commit =
+          store.commit_update({ChunkUpdate::Kind::kMerge, key, *std::move(contents)});
+      const Status status = co_await commit;
+      CO_RETURN_IF_ERROR(status);
+    }
+    request.set_first_block(response->body.end_block());
+  }
+  co_return Status();
+}
+
+Future<Result<Message<proto::CopyChunkResponse>>> serve_chunk_copy(
+    ChunkStore& store, ChunkKey key, proto::CopyChunkRequest request) {
+  const std::uint32_t chunk_block_count = store.get_geometry().chunk_block_count;
+  if (request.first_block() >= chunk_block_count ||
+      std::cmp_greater(request.known_runs_size(), chunk_block_count)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "first_block={} or run_count={} exceeds the chunk", request.first_block(),
+                         request.known_runs_size());
+  }
+  std::vector<BlockVersion> known_versions(request.known_runs().empty() ? 0 : chunk_block_count);
+  for (const proto::VersionRun& run : request.known_runs()) {
+    CO_RETURN_IF_ERROR(validate_run(run, chunk_block_count));
+    std::fill_n(known_versions.begin() + run.first_block(), run.block_count(),
+                BlockVersion{run.epoch(), run.batch_number()});
+  }
+  const ChunkSelection selection{key, request.first_block(), chunk_block_count, known_versions};
+  Result<ChunkReadResult> result = co_await read_chunk(store, selection);
+  CO_RETURN_IF_ERROR(result);
+
+  Message<proto::CopyChunkResponse> response;
+  response.body.set_zero_epoch(result->contents.zero_version.epoch);
+  response.body.set_zero_batch_number(result->contents.zero_version.batch_number);
+  response.body.set_end_block(result->end_block);
+  for (BlockRun& run : result->contents.runs) {
+    proto::VersionRun& encoded = *response.body.add_runs();
+    set_run(encoded, run.first_block, run.block_count, run.version);
+    encoded.set_kind(static_cast<proto::RunKind>(run.kind));
+    encoded.mutable_checksums()->Add(run.data.checksums.begin(), run.data.checksums.end());
+    if (run.kind == BlockRun::Kind::kData) {
+      response.payload.push_back(std::move(run.data.bytes));
+    }
+  }
+  co_return response;
+}
+
+}  // namespace twinblk::storage

@@ -1,0 +1,29 @@
+#pragma once
+
+// Both sides of CopyChunkRequest, which catch-up and repair share.
+
+#include <cstdint>
+#include <vector>
+
+#include "proto/storage.pb.h"
+#include "rpc/rpc_client.h"
+#include "storage/chunk_store.h"
+
+namespace twinblk::storage {
+
+struct CopySource {
+  Endpoint endpoint;
+  // Catch-up requires the source to keep both. A repair leaves them zero.
+  std::uint64_t group_version = 0;
+  std::uint64_t session_id = 0;
+};
+
+// Merges the source's blocks that are newer than the store's, and its copies of `bad_blocks`.
+Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource source, ChunkKey key,
+                          std::vector<std::uint32_t> bad_blocks);
+
+// Returns the response without its session_id.
+Future<Result<Message<proto::CopyChunkResponse>>> serve_chunk_copy(ChunkStore& store, ChunkKey key,
+                                                                   proto::CopyChunkRequest request);
+
+}  // namespace twinblk::storage

@@ -1,0 +1,171 @@
+#include "storage/chunk_index.h"
+
+namespace twinblk::storage {
+namespace {
+
+bool is_claimed(const std::vector<bool>& is_used, std::uint32_t index) {
+  return index < is_used.size() && is_used[index];
+}
+
+void claim_index(std::vector<bool>& is_used, std::uint32_t index) {
+  if (index != kNoIndex) {
+    is_used.resize(std::max<std::size_t>(is_used.size(), index + 1));
+    is_used[index] = true;
+  }
+}
+
+}  // namespace
+
+IndexAllocator::IndexAllocator(std::uint32_t capacity, const std::vector<bool>& is_used)
+    : capacity_(capacity), next_unused_(static_cast<std::uint32_t>(is_used.size())) {
+  for (std::uint32_t index = next_unused_; index-- > 0;) {
+    if (!is_used[index]) {
+      released_.push_back(index);
+    }
+  }
+}
+
+std::uint32_t IndexAllocator::allocate_index() {
+  CHECK(get_free_count() > 0);
+  if (released_.empty()) {
+    return next_unused_++;
+  }
+  const std::uint32_t index = released_.back();
+  released_.pop_back();
+  return index;
+}
+
+void ChunkIndex::load_page(std::span<const std::byte> page, std::uint32_t record_count) {
+  for (std::uint32_t index = 0; index < record_count; ++index) {
+    read_object(page, records_.emplace_back());
+  }
+}
+
+void ChunkIndex::store_record(std::uint32_t record_index, const ChunkRecord& record) {
+  records_.resize(std::max<std::size_t>(records_.size(), record_index + 1));
+  records_[record_index] = record;
+  dirty_pages_.insert(record_index / kRecordsPerPage);
+}
+
+bool ChunkIndex::is_valid(std::uint32_t record_index) const {
+  const ChunkRecord& record = records_[record_index];
+  return record.checksum.value() == record.compute_checksum(format_id_, record_index) &&
+         record.group_index.value() < geometry_.group_count &&
+         (!record.has_table() || record.table_index.value() < layout_.table_capacity) &&
+         (!record.has_slot() || record.slot_index.value() < layout_.slot_capacity);
+}
+
+std::vector<std::uint32_t> ChunkIndex::build_index() {
+  std::vector<std::uint32_t> invalid_indexes;
+  std::vector<bool> used_records(records_.size());
+  std::vector<bool> used_tables;
+  std::vector<bool> used_slots;
+  for (std::uint32_t index = 0; index < records_.size(); ++index) {
+    const ChunkRecord& record = records_[index];
+    // Valid records conflict only if the device lost some writes and kept later ones.
+    if (!is_valid(index) || (record.is_in_use != 0 &&
+                             (record_indexes_.contains(record.get_key()) ||
+                              is_claimed(used_tables, record.table_index.value()) ||
+                              is_claimed(used_slots, record.slot_index.value())))) {
+      invalid_indexes.push_back(index);
+      used_records[index] = true;
+    } else if (record.is_in_use != 0) {
+      used_records[index] = true;
+      claim_index(used_tables, record.table_index.value());
+      claim_index(used_slots, record.slot_index.value());
+      link_record(index);
+    }
+  }
+  allocators_ = {{layout_.record_capacity, used_records},
+                 {layout_.table_capacity, used_tables},
+                 {layout_.slot_capacity, used_slots}};
+  return invalid_indexes;
+}
+
+void ChunkIndex::link_record(std::uint32_t record_index) {
+  const ChunkRecord& record = records_[record_index];
+  const ChunkKey key = record.get_key();
+  if (record_indexes_.emplace(key, record_index).second && !key.is_marker()) {
+    ++volumes_[key.volume_id];
+  }
+  group_digests_[key.group_index] += record.digest.value();
+  if (record.needs_repair != 0) {
+    repair_keys_.insert(key);
+  }
+}
+
+void ChunkIndex::unlink_record(const ChunkRecord& record) {
+  const ChunkKey key = record.get_key();
+  record_indexes_.erase(key);
+  if (!key.is_marker() && --volumes_[key.volume_id] == 0) {
+    volumes_.erase(key.volume_id);
+  }
+}
+
+void ChunkIndex::apply_record(std::uint32_t record_index, const ChunkRecord& record) {
+  if (record_index < records_.size()) {
+    const ChunkRecord& previous = records_[record_index];
+    const ChunkKey key = previous.get_key();
+    if (find_record_index(key) == record_index) {
+      group_digests_[key.group_index] -= previous.digest.value();
+      repair_keys_.erase(key);
+      if (record.is_in_use == 0) {
+        unlink_record(previous);
+      }
+    }
+  }
+  store_record(record_index, record);
+  if (record.is_in_use != 0) {
+    link_record(record_index);
+  }
+}
+
+std::uint32_t ChunkIndex::find_record_index(const ChunkKey& key) const {
+  const auto entry = record_indexes_.find(key);
+  return entry == record_indexes_.end() ? kNoIndex : entry->second;
+}
+
+const ChunkRecord* ChunkIndex::find_record(const ChunkKey& key) const {
+  const std::uint32_t record_index = find_record_index(key);
+  return record_index == kNoIndex ? nullptr : &records_[record_index];
+}
+
+std::vector<const ChunkRecord*> ChunkIndex::list_records(const ChunkKey& first,
+                                                         std::size_t max_count) const {
+  std::vector<const ChunkRecord*> records;
+  const ChunkKey end_key = ChunkKey::make_marker(first.group_index);
+  for (auto entry = record_indexes_.lower_bound(first);
+       entry != record_indexes_.end() && entry->first < end_key && records.size() < max_count;
+       ++entry) {
+    records.push_back(&records_[entry->second]);
+  }
+  return records;
+}
+
+bool ChunkIndex::has_records(std::uint32_t group_index) const {
+  const auto entry = record_indexes_.lower_bound({.group_index = group_index});
+  return entry != record_indexes_.end() && entry->first.group_index == group_index;
+}
+
+bool ChunkIndex::has_bad_blocks(std::uint32_t group_index) const {
+  const auto key = repair_keys_.lower_bound({.group_index = group_index});
+  return key != repair_keys_.end() && key->group_index == group_index;
+}
+
+void ChunkIndex::mark_all_pages_dirty() {
+  for (std::uint32_t index = 0; index < records_.size(); index += kRecordsPerPage) {
+    dirty_pages_.insert(index / kRecordsPerPage);
+  }
+}
+
+Buffer ChunkIndex::encode_page(std::uint32_t page_index) const {
+  Buffer page = Buffer::allocate_zeroed(kBlockSize);
+  auto output = page.get_mutable_bytes().begin();
+  const std::uint32_t end_index = std::min((page_index + 1) * kRecordsPerPage, get_record_count());
+  for (std::uint32_t index = page_index * kRecordsPerPage; index < end_index; ++index) {
+    output = std::ranges::copy(get_object_bytes(records_[index]), output).out;
+  }
+  return page;
+}
+
+}  // namespace twinblk::storage

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "storage/disk_format.h"
+
+namespace twinblk::storage {
+
+// Allocates the integers below a capacity, preferring those that were used before.
+class IndexAllocator {
+ public:
+  IndexAllocator() = default;
+  // The indexes past the end of `is_used` are free.
+  IndexAllocator(std::uint32_t capacity, const std::vector<bool>& is_used);
+
+  std::uint32_t get_free_count() const {
+    return capacity_ - next_unused_ + static_cast<std::uint32_t>(released_.size());
+  }
+  // Requires get_free_count() > 0.
+  std::uint32_t allocate_index();
+  void release_index(std::uint32_t index) { released_.push_back(index); }
+
+ private:
+  std::uint32_t capacity_ = 0;
+  std::uint32_t next_unused_ = 0;
+  std::vector<std::uint32_t> released_;
+};
+
+struct Allocators {
+  IndexAllocator records;
+  IndexAllocator tables;
+  IndexAllocator slots;
+};
+
+// Every chunk record of a device, in memory: about 110 bytes for each chunk. It performs no I/O.
+class ChunkIndex {
+ public:
+  ChunkIndex(std::uint64_t format_id, const Geometry& geometry, const DeviceLayout& layout)
+      : format_id_(format_id),
+        geometry_(geometry),
+        layout_(layout),
+        group_digests_(geometry.group_count) {}
+
+  // Loading: append the checkpoint's pages, store the journal's records, and build the index.
+  void load_page(std::span<const std::byte> page, std::uint32_t record_count);
+  void store_record(std::uint32_t record_index, const ChunkRecord& record);
+  // Returns the indexes of invalid records. They stay allocated and unchanged, so a restart finds
+  // them again until the caller has recorded the loss and cleared them.
+  std::vector<std::uint32_t> build_index();
+
+  // Replaces a record by one that the journal holds. The caller allocates and releases indexes.
+  void apply_record(std::uint32_t record_index, const ChunkRecord& record);
+  Allocators& get_allocators() { return allocators_; }
+  const Allocators& get_allocators() const { return allocators_; }
+  std::uint64_t get_format_id() const { return format_id_; }
+  const Geometry& get_geometry() const { return geometry_; }
+  const DeviceLayout& get_layout() const { return layout_; }
+
+  // Returns kNoIndex if the chunk has no record.
+  std::uint32_t find_record_index(const ChunkKey& key) const;
+  // Returns null if the chunk has no record. The pointer is valid until the next suspension.
+  const ChunkRecord* find_record(const ChunkKey& key) const;
+  // Returns the chunk records from `first` on, in key order, up to the end of its group.
+  std::vector<const ChunkRecord*> list_records(const ChunkKey& first, std::size_t max_count) const;
+  std::size_t get_chunk_count() const { return record_indexes_.size(); }
+  std::uint64_t get_group_digest(std::uint32_t group) const { return group_digests_[group]; }
+  bool is_complete(std::uint32_t group_index) const {
+    return record_indexes_.contains(ChunkKey::make_marker(group_index));
+  }
+  bool has_records(std::uint32_t group_index) const;
+  bool has_bad_blocks(std::uint32_t group_index) const;
+  const absl::btree_set<ChunkKey>& get_repair_keys() const { return repair_keys_; }
+  // The number of records of each volume.
+  const absl::btree_map<VolumeId, std::uint64_t>& get_volumes() const { return volumes_; }
+
+  // Checkpoints. A page may be encoded at any time after it was taken.
+  std::uint32_t get_record_count() const { return static_cast<std::uint32_t>(records_.size()); }
+  void mark_all_pages_dirty();
+  absl::btree_set<std::uint32_t> take_dirty_pages() { return std::exchange(dirty_pages_, {}); }
+  Buffer encode_page(std::uint32_t page_index) const;
+
+ private:
+  bool is_valid(std::uint32_t record_index) const;
+  void link_record(std::uint32_t record_index);
+  void unlink_record(const ChunkRecord& record);
+
+  std::uint64_t format_id_;
+  Geometry geometry_;
+  DeviceLayout layout_;
+  std::deque<ChunkRecord> records_;
+  absl::btree_map<ChunkKey, std::uint32_t> record_indexes_;
+  std::vector<std::uint64_t> group_digests_;
+  absl::btree_set<ChunkKey> repair_keys_;
+  absl::btree_map<VolumeId, std::uint64_t> volumes_;
+  absl::btree_set<std::uint32_t> dirty_pages_;
+  Allocators allocators_;
+};
+
+}  // namespace twinblk::storage

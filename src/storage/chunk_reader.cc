@@ -1,0 +1,195 @@
+#include "storage/chunk_reader.h"
+
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace twinblk::storage {
+namespace {
+
+// One device read skips at most this many blocks that are not needed.
+constexpr std::uint32_t kMaxGapBlockCount = 16;
+
+struct SelectedBlock {
+  std::uint32_t index;
+  BlockEntry entry;
+  std::uint32_t read_position = 0;  // In ReadAttempt::reads, for a data block.
+  BlockRun::Kind kind = BlockRun::Kind::kZero;
+};
+
+struct SlotRead {
+  std::uint32_t first_block;
+  std::uint32_t end_block;
+  Buffer bytes;  // Empty after an error.
+};
+
+struct ReadAttempt {
+  ChunkRecord record;
+  TableReference table;
+  absl::InlinedVector<SelectedBlock, 4> blocks;
+  absl::InlinedVector<SlotRead, 1> reads;
+  std::uint32_t end_block = 0;
+};
+
+void select_blocks(const ChunkSelection& selection, ReadAttempt& attempt) {
+  std::uint32_t data_block_count = 0;
+  std::uint32_t index = attempt.table ? selection.first_block : selection.end_block;
+  for (; index < selection.end_block && data_block_count < placement::kMaxMessageBlockCount;
+       ++index) {
+    const BlockEntry& entry = attempt.table->entries[index];
+    if (entry.get_version() <=
+        (selection.known_versions.empty() ? BlockVersion() : selection.known_versions[index])) {
+      continue;
+    }
+    SelectedBlock& block = attempt.blocks.emplace_back(SelectedBlock{index, entry});
+    if (entry.has_data()) {
+      if (attempt.reads.empty() || index > attempt.reads.back().end_block + kMaxGapBlockCount) {
+        attempt.reads.push_back({index, index});
+      }
+      attempt.reads.back().end_block = index + 1;
+      block.read_position = static_cast<std::uint32_t>(attempt.reads.size() - 1);
+      ++data_block_count;
+    }
+  }
+  attempt.end_block = index;
+}
+
+Future<> read_selected_data(ChunkStore& store, ReadAttempt& attempt) {
+  absl::InlinedVector<Future<Result<Buffer>>, 1> results;
+  for (const SlotRead& read : attempt.reads) {
+    results.push_back(store.read_slot(attempt.record.slot_index.value(), read.first_block,
+                                      read.end_block - read.first_block));
+  }
+  for (std::size_t position = 0; position < results.size(); ++position) {
+    Result<Buffer> bytes = co_await results[position];
+    if (bytes.is_ok()) {
+      attempt.reads[position].bytes = *std::move(bytes);
+    }
+  }
+}
+
+// Returns false if a block is bad.
+bool verify_blocks(ReadAttempt& attempt) {
+  bool is_intact = true;
+  for (SelectedBlock& block : attempt.blocks) {
+    if (!block.entry.has_data()) {
+      continue;
+    }
+    const SlotRead& read = attempt.reads[block.read_position];
+    const std::uint64_t offset = (block.index - read.first_block) * kBlockSize;
+    const bool is_valid =
+        !read.bytes.is_empty() && compute_crc32c(read.bytes.get_bytes().subspan(
+                                      offset, kBlockSize)) == block.entry.checksum.value();
+    block.kind = is_valid ? BlockRun::Kind::kData : BlockRun::Kind::kBad;
+    is_intact &= is_valid;
+  }
+  return is_intact;
+}
+
+// True if a write may explain a bad block, or the slot may have held another chunk.
+bool has_raced_with_write(ChunkStore& store, const ReadAttempt& attempt) {
+  const ChunkRecord* record = store.get_index().find_record(attempt.record.get_key());
+  if (record == nullptr || record->slot_index.value() != attempt.record.slot_index.value() ||
+      !store.get_tables().is_current(record->table_index.value(), attempt.table)) {
+    return true;
+  }
+  return std::ranges::any_of(attempt.blocks, [&](const SelectedBlock& block) {
+    return block.kind == BlockRun::Kind::kBad && attempt.table->entries[block.index] != block.entry;
+  });
+}
+
+ChunkReadResult make_result(const ReadAttempt& attempt) {
+  ChunkReadResult result{{attempt.record.zero_version.decode()}, attempt.end_block};
+  std::vector<BlockRun>& runs = result.contents.runs;
+  for (auto block = attempt.blocks.begin(); block != attempt.blocks.end();) {
+    const SlotRead* read = block->entry.has_data() ? &attempt.reads[block->read_position] : nullptr;
+    BlockRun& run =
+        runs.emplace_back(BlockRun{block->index, 0, block->entry.get_version(), block->kind});
+    for (; block != attempt.blocks.end() && block->index == run.get_end_block() &&
+           block->kind == run.kind && block->entry.get_version() == run.version;
+         ++block) {
+      ++run.block_count;
+      if (read != nullptr) {
+        run.data.checksums.push_back(block->entry.checksum.value());
+      }
+    }
+    if (read != nullptr && run.kind == BlockRun::Kind::kData) {
+      run.data.bytes = read->bytes.get_slice((run.first_block - read->first_block) * kBlockSize,
+                                             run.block_count * kBlockSize);
+    }
+  }
+  return result;
+}
+
+// Sets attempt.record and attempt.table. Returns false if the table is still loading.
+Result<bool> find_chunk(ChunkStore& store, const ChunkKey& key, ReadAttempt& attempt) {
+  RETURN_IF_ERROR(store.get_failure());
+  if (const ChunkRecord* record = store.get_index().find_record(key)) {
+    attempt.record = *record;
+    Result<TableReference> table = store.get_table(*record);
+    RETURN_IF_ERROR(table);
+    attempt.table = *std::move(table);
+  }
+  return !attempt.table || attempt.table->state != BlockTable::State::kLoading;
+}
+
+void request_repair(ChunkStore& store, const ChunkKey& key) {
+  COUNT_PROBE("storage.bad_block_found");
+  if (!store.get_index().get_repair_keys().contains(key)) {
+    spdlog::warn("volume_id={} chunk_index={} has a bad block", key.volume_id, key.chunk_index);
+    static_cast<void>(store.commit_update({ChunkUpdate::Kind::kSetRepairFlag, key}));
+  }
+}
+
+}  // namespace
+
+bool ChunkReadResult::has_bad_blocks() const {
+  return std::ranges::count(contents.runs, BlockRun::Kind::kBad, &BlockRun::kind) > 0;
+}
+
+Future<Result<ChunkReadResult>> read_chunk(ChunkStore& store, ChunkSelection selection) {
+  TableReference pinned_table;
+  while (true) {
+    ReadAttempt attempt;
+    const Result<bool> is_loaded = find_chunk(store, selection.key, attempt);
+    CO_RETURN_IF_ERROR(is_loaded);
+    if (!*is_loaded) {
+      pinned_table = co_await store.load_table(selection.key);
+      continue;
+    }
+    select_blocks(selection, attempt);
+    if (attempt.reads.empty()) {
+      co_return make_result(attempt);
+    }
+    co_await read_selected_data(store, attempt);
+    const bool is_intact = verify_blocks(attempt);
+    if (!is_intact) {
+      co_await store.wait_for_current_round();
+      CO_RETURN_IF_ERROR(store.get_failure());
+    }
+    if (has_raced_with_write(store, attempt)) {
+      COUNT_PROBE("storage.read_raced_with_write");
+      continue;
+    }
+    if (!is_intact) {
+      request_repair(store, selection.key);
+    }
+    co_return make_result(attempt);
+  }
+}
+
+Future<Result<std::vector<BlockEntry>>> read_block_table(ChunkStore& store, ChunkKey key) {
+  TableReference pinned_table;
+  while (true) {
+    ReadAttempt attempt;
+    const Result<bool> is_loaded = find_chunk(store, key, attempt);
+    CO_RETURN_IF_ERROR(is_loaded);
+    if (*is_loaded) {
+      co_return attempt.table ? attempt.table->entries : std::vector<BlockEntry>();
+    }
+    pinned_table = co_await store.load_table(key);
+  }
+}
+
+}  // namespace twinblk::storage

@@ -1,0 +1,333 @@
+#include "storage/chunk_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "storage/commit_round.h"
+#include "storage/write_pipeline.h"
+
+namespace twinblk::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = ChunkUpdate::Kind;
+
+// These bound the time for which a round occupies the thread and delays later updates.
+constexpr std::size_t kMaxRoundUpdateCount = 1024;
+constexpr std::uint64_t kMaxRoundDataBytes = 16 * kMiB;
+// With the one update that exceeds it, a round still fits in the smallest journal half.
+constexpr std::uint64_t kMaxRoundJournalBytes = 64 * kKiB;
+constexpr int kMaxConsecutiveReadErrorCount = 32;
+constexpr Duration kStatusWindow = 2s;
+// For operation_time_us, a round costs its writes, its two syncs and one operation for this size.
+constexpr std::uint64_t kOperationBytes = 64 * kKiB;
+
+}  // namespace
+
+ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,
+                       std::function<void(std::uint32_t)> on_loss)
+    : loop_(loop), device_(device), metadata_(std::move(metadata)), on_loss_(std::move(on_loss)) {
+  if (metadata_->journal.get_half_start().half_index !=
+      metadata_->superblock.replay_position.half_index) {
+    checkpoint_ = write_checkpoint(device_, *metadata_);
+  }
+  if (metadata_->invalid_record_indexes.empty()) {
+    return;
+  }
+  // An invalid record may have belonged to any group.
+  COUNT_PROBE("storage.invalid_record");
+  spdlog::error("the storage device has invalid_record_count={}; all groups will catch up",
+                metadata_->invalid_record_indexes.size());
+  erase_markers();
+  std::vector<ChunkUpdate> updates;
+  for (const std::uint32_t record_index : std::exchange(metadata_->invalid_record_indexes, {})) {
+    updates.push_back({Kind::kClearInvalidRecord, {kNoIndex, kMarkerVolumeId, record_index}});
+  }
+  static_cast<void>(commit_updates(std::move(updates)));
+}
+
+void ChunkStore::erase_markers() {
+  std::vector<ChunkUpdate> updates;
+  for (std::uint32_t group_index = 0; group_index < get_geometry().group_count; ++group_index) {
+    if (get_index().is_complete(group_index)) {
+      updates.push_back({Kind::kErase, ChunkKey::make_marker(group_index)});
+    }
+  }
+  static_cast<void>(commit_updates(std::move(updates)));
+}
+
+// The sequence moves last. Until then, a restart detects the rollback again.
+Future<Status> ChunkStore::record_rollback(std::uint64_t lost_sequence) {
+  erase_markers();
+  const Status status = co_await wait_for_earlier_updates();
+  metadata_->journal.skip_past_sequence(lost_sequence);
+  co_return status;
+}
+
+void ChunkStore::request_full_checkpoint() {
+  metadata_->index.mark_all_pages_dirty();
+  is_checkpoint_requested_ = true;
+  start_commit_loop();
+}
+
+Future<Status> ChunkStore::commit_update(ChunkUpdate update) {
+  std::vector<ChunkUpdate> updates;
+  updates.push_back(std::move(update));
+  return commit_updates(std::move(updates));
+}
+
+// The RPC server bounds the memory of queued writes, and each background task queues one at a time.
+Future<Status> ChunkStore::commit_updates(std::vector<ChunkUpdate> updates) {
+  if (!failure_.is_ok() || (updates.empty() && queue_.empty())) {
+    return Future<Status>::make_ready(failure_);
+  }
+  queue_.push_back({std::move(updates), loop_.get_time()});
+  Future<Status> result = queue_.back().promise.get_future();
+  start_commit_loop();
+  return result;
+}
+
+void ChunkStore::start_commit_loop() {
+  if (!commit_loop_.is_pending()) {
+    commit_loop_ = run_commit_loop();
+  }
+}
+
+void ChunkStore::fail_device(const Status& cause) {
+  if (failure_.is_ok()) {
+    COUNT_PROBE("storage.device_failed");
+    spdlog::error("the storage device failed: {}", cause);
+    failure_ = make_error(ErrorCode::kIoError, "{}", cause);
+  }
+}
+
+Future<> ChunkStore::run_commit_loop() {
+  do {
+    // Collects the updates that arrive together, and lets woken readers go first.
+    co_await loop_.yield();
+    Status status;
+    if (std::exchange(is_checkpoint_requested_, false) || metadata_->tables.needs_checkpoint()) {
+      status = co_await switch_journal_half();
+    }
+    const std::vector<TableReference> pinned_tables = co_await load_queued_tables();
+    CommitRound round(metadata_->index, metadata_->tables);
+    if (status.is_ok() && failure_.is_ok()) {
+      stage_queued_updates(round);
+      status = co_await write_round(round);
+    }
+    if (!status.is_ok()) {
+      fail_device(status);
+    }
+    round_operation_count_ = 0;
+    round_finished_.notify_all();
+    complete_submissions();
+  } while (!queue_.empty());
+}
+
+Result<TableReference> ChunkStore::get_table_for_update(const ChunkUpdate& update) {
+  const ChunkRecord* record = get_index().find_record(update.key);
+  if (record == nullptr || !CommitRound::needs_table(*record, update)) {
+    return TableReference();
+  }
+  return get_table(*record);
+}
+
+// The queue is indexed because get_table() appends to it when it finds damage.
+Future<std::vector<TableReference>> ChunkStore::load_queued_tables() {
+  std::vector<TableReference> tables;
+  std::size_t update_count = 0;
+  for (std::size_t position = 0; position < queue_.size() && update_count < kMaxRoundUpdateCount;
+       ++position) {
+    const Submission& submission = queue_[position];
+    for (std::size_t index = submission.staged_count;
+         index < submission.updates.size() && update_count++ < kMaxRoundUpdateCount; ++index) {
+      Result<TableReference> table = get_table_for_update(submission.updates[index]);
+      if (table.is_ok() && *table) {
+        tables.push_back(*std::move(table));
+      }
+    }
+  }
+  for (const TableReference& table : tables) {
+    while (table->state == BlockTable::State::kLoading) {
+      co_await table->loaded.wait();
+    }
+  }
+  co_return tables;
+}
+
+void ChunkStore::stage_queued_updates(CommitRound& round) {
+  std::size_t update_count = 0;
+  // NOLINTNEXTLINE(modernize-loop-convert): get_table() may append to the queue.
+  for (std::size_t position = 0; position < queue_.size(); ++position) {
+    Submission& submission = queue_[position];
+    for (; submission.staged_count < submission.updates.size(); ++submission.staged_count) {
+      if (update_count++ == kMaxRoundUpdateCount || round.get_data_bytes() >= kMaxRoundDataBytes ||
+          round.get_journal_bytes() >= kMaxRoundJournalBytes) {
+        return;
+      }
+      const ChunkUpdate& update = submission.updates[submission.staged_count];
+      Result<TableReference> table = get_table_for_update(update);
+      if (table.is_ok() && ((*table && (*table)->state == BlockTable::State::kLoading) ||
+                            !round.can_stage(update, *table))) {
+        return;
+      }
+      const Status status =
+          table.is_ok() ? round.stage_update(update, *std::move(table)) : table.get_status();
+      if (status.get_code() == ErrorCode::kNoSpace) {
+        last_refusal_time_ = loop_.get_time();
+      }
+      if (!status.is_ok() && submission.error.get_code() != ErrorCode::kFenced) {
+        submission.error = status;
+      }
+    }
+  }
+}
+
+Future<Status> ChunkStore::write_round(CommitRound& round) {
+  if (round.is_empty()) {
+    co_return Status();
+  }
+  const std::vector<std::byte> payload = round.encode_journal_payload();
+  Status status;
+  if (!metadata_->journal.has_space(payload.size())) {
+    status = co_await switch_journal_half();
+    CO_RETURN_IF_ERROR(status);
+  }
+  std::vector<DataWrite> writes = round.list_data_writes();
+  round_start_time_ = loop_.get_time();
+  round_operation_count_ = writes.size() + 2 + round.get_data_bytes() / kOperationBytes;
+  if (!writes.empty()) {
+    WritePipeline pipeline;
+    for (DataWrite& write : writes) {
+      Future<> turn = pipeline.add_write(
+          device_.write(write.offset, std::move(write.data), Durability::kVolatile));
+      co_await turn;
+    }
+    status = co_await pipeline.wait_for_all();
+    CO_RETURN_IF_ERROR(status);
+    status = co_await device_.sync();
+    CO_RETURN_IF_ERROR(status);
+  }
+  status = co_await metadata_->journal.append_entry(payload);
+  CO_RETURN_IF_ERROR(status);
+  round.apply_changes();
+  const Duration round_time = loop_.get_time() - round_start_time_;
+  operation_time_ +=
+      (round_time / static_cast<std::int64_t>(round_operation_count_) - operation_time_) / 2;
+  co_return Status();
+}
+
+// The next half is free once the previous checkpoint has finished.
+Future<Status> ChunkStore::switch_journal_half() {
+  co_await wait_for_any(checkpoint_);
+  CO_RETURN_IF_ERROR(checkpoint_.get_value());
+  metadata_->journal.switch_half();
+  checkpoint_ = write_checkpoint(device_, *metadata_);
+  co_return Status();
+}
+
+void ChunkStore::complete_submissions() {
+  while (!queue_.empty() &&
+         (!failure_.is_ok() || queue_.front().staged_count == queue_.front().updates.size())) {
+    Submission& submission = queue_.front();
+    last_completion_time_ = loop_.get_time();
+    last_queue_delay_ = last_completion_time_ - submission.submit_time;
+    submission.promise.set_value(failure_.is_ok() ? submission.error : failure_);
+    queue_.pop_front();
+  }
+}
+
+Future<> ChunkStore::wait_for_current_round() {
+  return round_operation_count_ == 0 ? Future<>::make_ready() : round_finished_.wait();
+}
+
+void ChunkStore::verify_table(const ChunkRecord& record, BlockTable& table) {
+  const ChunkKey key = record.get_key();
+  std::uint64_t digest = hash_chunk(key, record.zero_version.decode());
+  for (std::uint32_t index = 0; index < table.entries.size(); ++index) {
+    digest += hash_entry(key, index, table.entries[index]);
+  }
+  if (digest == record.digest.value()) {
+    table.state = BlockTable::State::kValid;
+    return;
+  }
+  COUNT_PROBE("storage.damaged_table");
+  spdlog::error("the block table of volume_id={} chunk_index={} is damaged; copying the chunk again",
+                key.volume_id, key.chunk_index);
+  table.state = BlockTable::State::kDamaged;
+  static_cast<void>(commit_updates(
+      {{Kind::kErase, ChunkKey::make_marker(key.group_index)}, {Kind::kErase, key}}));
+  on_loss_(key.group_index);
+}
+
+Result<TableReference> ChunkStore::get_table(const ChunkRecord& record) {
+  if (!record.has_table()) {
+    return TableReference();
+  }
+  TableReference table = metadata_->tables.get_table(record.table_index.value());
+  if (table->state == BlockTable::State::kUnverified) {
+    verify_table(record, *table);
+  }
+  if (table->state == BlockTable::State::kUnreadable) {
+    fail_device(make_error(ErrorCode::kIoError, "cannot read table_index={}",
+                           record.table_index.value()));
+    return failure_;
+  }
+  if (table->state == BlockTable::State::kDamaged) {
+    return make_error(ErrorCode::kUnavailable, "volume_id={} chunk_index={} has a damaged table",
+                      record.volume_id.value(), record.chunk_index.value());
+  }
+  return table;
+}
+
+Future<TableReference> ChunkStore::load_table(ChunkKey key) {
+  const ChunkRecord* record = get_index().find_record(key);
+  if (record == nullptr || !record->has_table()) {
+    co_return nullptr;
+  }
+  TableReference table = metadata_->tables.get_table(record->table_index.value());
+  while (table->state == BlockTable::State::kLoading) {
+    co_await table->loaded.wait();
+  }
+  co_return table;
+}
+
+Future<Result<Buffer>> ChunkStore::read_slot(std::uint32_t slot_index, std::uint32_t first_block,
+                                             std::uint32_t block_count) {
+  const DeviceLayout& layout = get_index().get_layout();
+  Result<Buffer> bytes = co_await device_.read(
+      layout.slots_offset + slot_index * layout.slot_bytes + first_block * kBlockSize,
+      block_count * kBlockSize);
+  consecutive_read_error_count_ = bytes.is_ok() ? 0 : consecutive_read_error_count_ + 1;
+  if (consecutive_read_error_count_ == kMaxConsecutiveReadErrorCount) {
+    fail_device(bytes.get_status());
+  }
+  co_return bytes;
+}
+
+void ChunkStore::fill_status(proto::ShardStatus& status) const {
+  const TimePoint now = loop_.get_time();
+  const DeviceLayout& layout = get_index().get_layout();
+  const std::uint32_t free_count = get_index().get_allocators().slots.get_free_count();
+  status.set_allocated_bytes((layout.slot_capacity - free_count) * layout.slot_bytes);
+  status.set_is_nearly_full(free_count <= layout.slot_capacity / 20);
+  status.set_is_out_of_space(last_refusal_time_ && now < *last_refusal_time_ + kStatusWindow);
+
+  Duration queue_delay = now < last_completion_time_ + kStatusWindow ? last_queue_delay_ : 0s;
+  if (!queue_.empty()) {
+    queue_delay = std::max(queue_delay, now - queue_.front().submit_time);
+  }
+  Duration operation_time = operation_time_;
+  if (!queue_.empty()) {
+    // A device that hangs completes nothing, whichever operation the loop is waiting for.
+    const TimePoint progress_time =
+        std::max({last_completion_time_, round_start_time_, queue_.front().submit_time});
+    const auto operation_count = static_cast<std::int64_t>(
+        round_operation_count_ == 0 ? kMaxRoundUpdateCount : round_operation_count_);
+    operation_time = std::max(operation_time, (now - progress_time) / operation_count);
+  }
+  status.set_queue_delay_us(static_cast<std::uint64_t>(queue_delay / 1us));
+  status.set_operation_time_us(static_cast<std::uint64_t>(operation_time / 1us));
+}
+
+}  // namespace twinblk::storage

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "storage/chunk_update.h"
+#include "storage/store_loader.h"
+
+namespace twinblk::storage {
+
+class CommitRound;
+
+// The chunks on one device. Data is written in place; its metadata goes to the journal after the
+// data is synced. So a crash can damage only blocks that an unacknowledged update was writing, and
+// those keep their old version and fail their checksum. It knows nothing of other replicas.
+class ChunkStore {
+ public:
+  // `on_loss` runs when the store finds that it has lost a chunk of the group. The updates that
+  // erase the chunk and the group's marker are queued by then.
+  ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,
+             std::function<void(std::uint32_t group_index)> on_loss);
+
+  // Completes when the updates, and all earlier ones, are durable and visible. Each update succeeds
+  // or fails by itself; the result is one of the errors. Destroying the Future cancels nothing.
+  Future<Status> commit_updates(std::vector<ChunkUpdate> updates);
+  Future<Status> commit_update(ChunkUpdate update);
+  Future<Status> wait_for_earlier_updates() { return commit_updates({}); }
+
+  // Erases all markers, and makes the next sequence exceed `lost_sequence`.
+  Future<Status> record_rollback(std::uint64_t lost_sequence);
+  // Rewrites the superblock and all records from memory, and makes the journal obsolete.
+  void request_full_checkpoint();
+
+  // Returns the record's table, which may still be loading; null if it has none. Fails with
+  // kUnavailable if the table is damaged.
+  Result<TableReference> get_table(const ChunkRecord& record);
+  // Waits until get_table() would not return a loading table, while the result is kept.
+  Future<TableReference> load_table(ChunkKey key);
+  Future<Result<Buffer>> read_slot(std::uint32_t slot_index, std::uint32_t first_block,
+                                   std::uint32_t block_count);
+  // Completes when the data writes that are in progress have become visible.
+  Future<> wait_for_current_round();
+
+  const ChunkIndex& get_index() const { return metadata_->index; }
+  TableCache& get_tables() { return metadata_->tables; }
+  const Geometry& get_geometry() const { return metadata_->superblock.geometry; }
+  std::uint64_t get_sequence() const { return metadata_->journal.get_sequence(); }
+  // After a device failure every update fails with this error.
+  const Status& get_failure() const { return failure_; }
+  // Sets the fields that describe space and speed.
+  void fill_status(proto::ShardStatus& status) const;
+
+ private:
+  struct Submission {
+    std::vector<ChunkUpdate> updates;
+    TimePoint submit_time;
+    Promise<Status> promise;
+    std::size_t staged_count = 0;
+    Status error;
+  };
+
+  void erase_markers();
+  void verify_table(const ChunkRecord& record, BlockTable& table);
+  void fail_device(const Status& cause);
+  void start_commit_loop();
+  Future<> run_commit_loop();
+  Result<TableReference> get_table_for_update(const ChunkUpdate& update);
+  Future<std::vector<TableReference>> load_queued_tables();
+  void stage_queued_updates(CommitRound& round);
+  Future<Status> write_round(CommitRound& round);
+  Future<Status> switch_journal_half();
+  void complete_submissions();
+
+  EventLoop& loop_;
+  Device& device_;
+  std::unique_ptr<StoreMetadata> metadata_;
+  std::function<void(std::uint32_t)> on_loss_;
+  std::deque<Submission> queue_;
+  Status failure_;
+  int consecutive_read_error_count_ = 0;
+  bool is_checkpoint_requested_ = false;
+  std::optional<TimePoint> last_refusal_time_;
+
+  // The round that is writing; its operation count is zero otherwise.
+  TimePoint round_start_time_;
+  std::uint64_t round_operation_count_ = 0;
+  Condition round_finished_;
+  Duration operation_time_{};
+  Duration last_queue_delay_{};
+  TimePoint last_completion_time_;
+
+  Future<Status> checkpoint_ = Future<Status>::make_ready();
+  Future<> commit_loop_;
+};
+
+}  // namespace twinblk::storage

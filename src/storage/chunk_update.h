@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/checksum.h"
+#include "storage/disk_format.h"
+
+namespace twinblk::storage {
+
+// Consecutive blocks of a chunk that have one version and state.
+struct BlockRun {
+  // kBad is data that does not match its checksums: `data` has the checksums and no bytes.
+  enum class Kind : std::uint8_t { kZero, kData, kBad };
+
+  std::uint32_t first_block = 0;  // Relative to the chunk.
+  std::uint32_t block_count = 0;
+  BlockVersion version;
+  Kind kind = Kind::kZero;
+  BlockData data;
+
+  std::uint32_t get_end_block() const { return first_block + block_count; }
+};
+
+// Some of the writes of a chunk. Merging them keeps the highest version of each block, so the
+// result depends neither on their order nor on repetitions (I14).
+struct ChunkContents {
+  BlockVersion zero_version;  // A write that zeroed the whole chunk; the default value is none.
+  std::vector<BlockRun> runs;
+};
+
+struct ChunkUpdate {
+  enum class Kind : std::uint8_t {
+    kMerge,            // Creates the record if necessary, even for empty contents.
+    kMergeUnlessFenced,  // Fails with kFenced if the chunk has a write of a higher epoch.
+    kErase,
+    kSetRepairFlag,
+    kClearRepairFlag,
+    kClearInvalidRecord,  // key.chunk_index is the record's index.
+  };
+
+  Kind kind = Kind::kMerge;
+  ChunkKey key;
+  ChunkContents contents;
+};
+
+}  // namespace twinblk::storage

@@ -1,0 +1,312 @@
+#include "storage/commit_round.h"
+
+#include "base/probe.h"
+
+namespace twinblk::storage {
+namespace {
+
+using Kind = ChunkUpdate::Kind;
+
+constexpr std::uint64_t kMaxDataWriteBytes = kMiB;
+
+bool is_merge(const ChunkUpdate& update) {
+  return update.kind == Kind::kMerge || update.kind == Kind::kMergeUnlessFenced;
+}
+
+std::uint64_t get_max_epoch(const ChunkContents& contents) {
+  std::uint64_t epoch = contents.zero_version.epoch;
+  for (const BlockRun& run : contents.runs) {
+    epoch = std::max(epoch, run.version.epoch);
+  }
+  return epoch;
+}
+
+void raise_max_version(ChunkRecord& record, BlockVersion version) {
+  record.max_version = EncodedVersion::encode(std::max(record.max_version.decode(), version));
+}
+
+template <typename T>
+void append_object(std::vector<std::byte>& output, const T& object) {
+  const std::span<const std::byte> bytes = get_object_bytes(object);
+  output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+BlockEntry CommitRound::StagedChunk::get_entry(std::uint32_t block_index) const {
+  if (const auto block = blocks.find(block_index); block != blocks.end()) {
+    return block->second.entry;
+  }
+  return table ? table->entries[block_index] : BlockEntry();
+}
+
+bool CommitRound::needs_table(const ChunkRecord& record, const ChunkUpdate& update) {
+  const BlockVersion zero_version = update.contents.zero_version;
+  return record.has_table() && is_merge(update) && zero_version <= record.max_version.decode() &&
+         (!update.contents.runs.empty() || zero_version > record.zero_version.decode());
+}
+
+const ChunkRecord* CommitRound::find_record(const ChunkKey& key) const {
+  const auto chunk = chunks_.find(key);
+  return chunk == chunks_.end() ? index_.find_record(key) : &chunk->second.record;
+}
+
+bool CommitRound::can_stage(const ChunkUpdate& update, const TableReference& table) const {
+  const auto entry = chunks_.find(update.key);
+  if (entry == chunks_.end()) {
+    return true;
+  }
+  const StagedChunk& chunk = entry->second;
+  return chunk.record.is_in_use != 0 &&
+         (chunk.is_table_new || chunk.table || table || !needs_table(chunk.record, update));
+}
+
+CommitRound::StagedChunk& CommitRound::stage_chunk(const ChunkKey& key) {
+  const auto [entry, is_new] = chunks_.try_emplace(key);
+  StagedChunk& chunk = entry->second;
+  if (is_new) {
+    chunk.record_index = index_.find_record_index(key);
+    if (chunk.record_index == kNoIndex) {
+      chunk.record_index = index_.get_allocators().records.allocate_index();
+      chunk.record = ChunkRecord::make(key);
+    } else {
+      chunk.record = *index_.find_record(key);
+    }
+  }
+  return chunk;
+}
+
+Status CommitRound::stage_update(const ChunkUpdate& update, TableReference table) {
+  if (is_merge(update)) {
+    RETURN_IF_ERROR(validate_merge(update));
+    stage_merge(update, std::move(table));
+  } else if (update.kind == Kind::kClearInvalidRecord) {
+    chunks_[update.key].record_index = update.key.chunk_index;
+  } else if (find_record(update.key) != nullptr) {
+    StagedChunk& chunk = stage_chunk(update.key);
+    chunk.record.needs_repair = update.kind == Kind::kSetRepairFlag ? 1 : 0;
+    if (update.kind == Kind::kErase) {
+      release_table(chunk);
+      release_slot(chunk);
+      chunk.record = {};
+    }
+  }
+  return {};
+}
+
+Status CommitRound::validate_merge(const ChunkUpdate& update) const {
+  const ChunkKey& key = update.key;
+  const ChunkRecord* existing_record = find_record(key);
+  const ChunkRecord record = existing_record != nullptr ? *existing_record : ChunkRecord();
+  const std::uint64_t stored_epoch = record.max_version.epoch.value();
+  if (update.kind == Kind::kMergeUnlessFenced && get_max_epoch(update.contents) < stored_epoch) {
+    COUNT_PROBE("storage.write_fenced");
+    return make_error(ErrorCode::kFenced, "volume_id={} chunk_index={}: epoch={} is below {}",
+                      key.volume_id, key.chunk_index, get_max_epoch(update.contents), stored_epoch);
+  }
+  const bool has_runs = !update.contents.runs.empty();
+  const bool has_data = std::ranges::any_of(
+      update.contents.runs, [](const BlockRun& run) { return run.kind != BlockRun::Kind::kZero; });
+  const bool keeps_table =
+      record.has_table() && update.contents.zero_version <= record.max_version.decode();
+  const Allocators& allocators = index_.get_allocators();
+  // Each group can always create its marker.
+  const std::uint32_t reserved_count = key.is_marker() ? 0 : index_.get_geometry().group_count;
+  const char* exhausted_resource = nullptr;
+  if (existing_record == nullptr && allocators.records.get_free_count() <= reserved_count) {
+    exhausted_resource = "chunk record";
+  } else if (has_runs && !keeps_table && allocators.tables.get_free_count() == 0) {
+    exhausted_resource = "block table";
+  } else if (has_data && !record.has_slot() && allocators.slots.get_free_count() == 0) {
+    exhausted_resource = "data slot";
+  } else {
+    return {};
+  }
+  COUNT_PROBE("storage.device_full");
+  return make_error(ErrorCode::kNoSpace,
+                    "the storage device is full: no free {} for volume_id={} chunk_index={}",
+                    exhausted_resource, key.volume_id, key.chunk_index);
+}
+
+void CommitRound::stage_merge(const ChunkUpdate& update, TableReference table) {
+  StagedChunk& chunk = stage_chunk(update.key);
+  if (table && chunk.record.has_table() && !chunk.is_table_new) {
+    chunk.table = std::move(table);
+  }
+  if (update.contents.zero_version > chunk.record.zero_version.decode()) {
+    stage_zero_version(chunk, update.contents.zero_version);
+  }
+  for (const BlockRun& run : update.contents.runs) {
+    if (run.version > chunk.record.zero_version.decode()) {
+      stage_run(chunk, run);
+    }
+  }
+}
+
+void CommitRound::stage_zero_version(StagedChunk& chunk, BlockVersion version) {
+  ChunkRecord& record = chunk.record;
+  const ChunkKey key = record.get_key();
+  if (version > record.max_version.decode()) {
+    release_table(chunk);
+    record.digest = hash_chunk(key, version);
+  } else {
+    COUNT_PROBE("storage.late_chunk_zero");
+    for (std::uint32_t index = 0; index < index_.get_geometry().chunk_block_count; ++index) {
+      const BlockEntry entry = chunk.get_entry(index);
+      if (entry != BlockEntry() && entry.get_version() <= version) {
+        stage_block(chunk, index, {});
+      }
+    }
+    record.digest = record.digest.value() + hash_chunk(key, version) -
+                    hash_chunk(key, record.zero_version.decode());
+  }
+  record.zero_version = EncodedVersion::encode(version);
+  raise_max_version(record, version);
+}
+
+void CommitRound::stage_run(StagedChunk& chunk, const BlockRun& run) {
+  ChunkRecord& record = chunk.record;
+  const bool has_data = run.kind != BlockRun::Kind::kZero;
+  for (std::uint32_t offset = 0; offset < run.block_count; ++offset) {
+    const std::uint32_t block_index = run.first_block + offset;
+    const BlockVersion stored_version = chunk.get_entry(block_index).get_version();
+    // Data of the stored version is written again, which repairs a bad block.
+    if (run.version < stored_version ||
+        (run.version == stored_version && run.kind != BlockRun::Kind::kData)) {
+      COUNT_PROBE("storage.late_block_ignored");
+      continue;
+    }
+    if (!record.has_table()) {
+      record.table_index = index_.get_allocators().tables.allocate_index();
+      chunk.is_table_new = true;
+    }
+    if (has_data && !record.has_slot()) {
+      record.slot_index = index_.get_allocators().slots.allocate_index();
+    }
+    const std::uint32_t checksum = has_data ? run.data.checksums[offset] : 0;
+    stage_block(chunk, block_index,
+                {BlockEntry::make(run.version, has_data, checksum), has_data ? &run : nullptr});
+    data_bytes_ += has_data ? kBlockSize : 0;
+    if (run.kind == BlockRun::Kind::kBad) {
+      COUNT_PROBE("storage.bad_block_copied");
+      record.needs_repair = 1;
+    }
+  }
+  raise_max_version(record, run.version);
+}
+
+void CommitRound::stage_block(StagedChunk& chunk, std::uint32_t block_index, StagedBlock block) {
+  ChunkRecord& record = chunk.record;
+  const ChunkKey key = record.get_key();
+  const BlockEntry previous = chunk.get_entry(block_index);
+  record.digest = record.digest.value() + hash_entry(key, block_index, block.entry) -
+                  hash_entry(key, block_index, previous);
+  record.data_block_count = record.data_block_count.value() + (block.entry.has_data() ? 1 : 0) -
+                            (previous.has_data() ? 1 : 0);
+  chunk.blocks.insert_or_assign(chunk.blocks.end(), block_index, block);
+  ++staged_block_count_;
+}
+
+void CommitRound::release_table(StagedChunk& chunk) {
+  if (chunk.record.has_table()) {
+    released_tables_.push_back(chunk.record.table_index.value());
+  }
+  chunk.record.table_index = kNoIndex;
+  chunk.record.data_block_count = 0;
+  chunk.table = nullptr;
+  chunk.is_table_new = false;
+  chunk.blocks.clear();
+}
+
+void CommitRound::release_slot(StagedChunk& chunk) {
+  if (chunk.record.has_slot()) {
+    released_slots_.push_back(chunk.record.slot_index.value());
+  }
+  chunk.record.slot_index = kNoIndex;
+  chunk.record.needs_repair = 0;
+}
+
+std::vector<std::byte> CommitRound::encode_journal_payload() {
+  std::vector<std::byte> payload;
+  payload.reserve(get_journal_bytes());
+  for (auto& [key, chunk] : chunks_) {
+    ChunkRecord& record = chunk.record;
+    if (record.data_block_count.value() == 0) {
+      release_slot(chunk);
+    }
+    record.checksum = record.compute_checksum(index_.get_format_id(), chunk.record_index);
+    append_object(payload,
+                  JournaledRecord{LittleUint32(chunk.record_index),
+                                  LittleUint32(static_cast<std::uint32_t>(chunk.blocks.size())),
+                                  static_cast<std::uint8_t>(chunk.is_table_new), record});
+    for (const auto& [block_index, block] : chunk.blocks) {
+      append_object(payload, JournaledBlock{LittleUint16(static_cast<std::uint16_t>(block_index)),
+                                            block.entry});
+    }
+  }
+  return payload;
+}
+
+std::vector<DataWrite> CommitRound::list_data_writes() const {
+  const DeviceLayout& layout = index_.get_layout();
+  std::vector<DataWrite> writes;
+  for (const auto& [key, chunk] : chunks_) {
+    for (auto block = chunk.blocks.begin(); block != chunk.blocks.end();) {
+      const std::uint32_t first_block = block->first;
+      const BlockRun* run = block->second.run;
+      std::uint32_t count = 0;
+      while (block != chunk.blocks.end() && block->second.run == run &&
+             block->first == first_block + count) {
+        ++block;
+        ++count;
+      }
+      if (run == nullptr) {
+        continue;
+      }
+      const std::uint64_t size_bytes = count * kBlockSize;
+      const std::uint64_t offset = layout.slots_offset +
+                                   chunk.record.slot_index.value() * layout.slot_bytes +
+                                   first_block * kBlockSize;
+      if (writes.empty() || writes.back().offset + writes.back().size_bytes != offset ||
+          writes.back().size_bytes + size_bytes > kMaxDataWriteBytes) {
+        writes.push_back({offset, 0, {}});
+      }
+      DataWrite& write = writes.back();
+      write.size_bytes += size_bytes;
+      if (run->kind == BlockRun::Kind::kBad) {
+        // The slot's previous contents may belong to another volume.
+        append_zeroes(write.data, size_bytes);
+      } else {
+        write.data.push_back(
+            run->data.bytes.get_slice((first_block - run->first_block) * kBlockSize, size_bytes));
+      }
+    }
+  }
+  return writes;
+}
+
+void CommitRound::apply_changes() {
+  Allocators& allocators = index_.get_allocators();
+  for (auto& [key, chunk] : chunks_) {
+    const std::uint32_t table_index = chunk.record.table_index.value();
+    if (chunk.is_table_new) {
+      chunk.table = tables_.create_table(table_index);
+    }
+    for (const auto& [block_index, block] : chunk.blocks) {
+      tables_.set_entry(table_index, chunk.table, block_index, block.entry);
+    }
+    index_.apply_record(chunk.record_index, chunk.record);
+    if (chunk.record.is_in_use == 0) {
+      allocators.records.release_index(chunk.record_index);
+    }
+  }
+  for (const std::uint32_t table_index : released_tables_) {
+    tables_.erase_table(table_index);
+    allocators.tables.release_index(table_index);
+  }
+  for (const std::uint32_t slot_index : released_slots_) {
+    allocators.slots.release_index(slot_index);
+  }
+}
+
+}  // namespace twinblk::storage

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "storage/chunk_index.h"
+#include "storage/chunk_update.h"
+#include "storage/table_cache.h"
+
+namespace twinblk::storage {
+
+// A journal entry's payload is a sequence of these, each followed by its JournaledBlocks.
+struct JournaledRecord {
+  LittleUint32 record_index;
+  LittleUint32 block_count;
+  std::uint8_t is_table_new;  // The table starts with empty entries.
+  ChunkRecord record;
+};
+
+struct JournaledBlock {
+  LittleUint16 block_index;
+  BlockEntry entry;
+};
+
+struct DataWrite {
+  std::uint64_t offset;
+  std::uint64_t size_bytes;
+  BufferList data;
+};
+
+// Computes the device writes for a group of updates, and applies them to the index and the tables
+// once they are durable. It performs no I/O. Nothing else may change the index meanwhile, and the
+// updates must outlive it.
+class CommitRound {
+ public:
+  CommitRound(ChunkIndex& index, TableCache& tables) : index_(index), tables_(tables) {}
+
+  // False if the update replaces or ignores the record's whole table.
+  static bool needs_table(const ChunkRecord& record, const ChunkUpdate& update);
+
+  // False if the update must wait for the next round. `table` is as for stage_update().
+  bool can_stage(const ChunkUpdate& update, const TableReference& table) const;
+  // `table` is the chunk's valid table, if needs_table() for its current record. An update that
+  // fails has no effect.
+  Status stage_update(const ChunkUpdate& update, TableReference table);
+
+  bool is_empty() const { return chunks_.empty(); }
+  // An upper bound for the size of encode_journal_payload().
+  std::uint64_t get_journal_bytes() const {
+    return chunks_.size() * sizeof(JournaledRecord) + staged_block_count_ * sizeof(JournaledBlock);
+  }
+  std::uint64_t get_data_bytes() const { return data_bytes_; }
+
+  // Call these once each, in this order, after the last update.
+  std::vector<std::byte> encode_journal_payload();
+  std::vector<DataWrite> list_data_writes() const;
+  void apply_changes();
+
+ private:
+  struct StagedBlock {
+    BlockEntry entry;
+    const BlockRun* run;  // Null unless entry.has_data().
+  };
+  struct StagedChunk {
+    std::uint32_t record_index = kNoIndex;
+    ChunkRecord record;
+    TableReference table;  // Null if the table is new or was not needed.
+    bool is_table_new = false;
+    absl::btree_map<std::uint32_t, StagedBlock> blocks;
+
+    BlockEntry get_entry(std::uint32_t block_index) const;
+  };
+
+  const ChunkRecord* find_record(const ChunkKey& key) const;
+  StagedChunk& stage_chunk(const ChunkKey& key);
+  Status validate_merge(const ChunkUpdate& update) const;
+  void stage_merge(const ChunkUpdate& update, TableReference table);
+  void stage_zero_version(StagedChunk& chunk, BlockVersion version);
+  void stage_run(StagedChunk& chunk, const BlockRun& run);
+  void stage_block(StagedChunk& chunk, std::uint32_t block_index, StagedBlock block);
+  void release_table(StagedChunk& chunk);
+  void release_slot(StagedChunk& chunk);
+
+  ChunkIndex& index_;
+  TableCache& tables_;
+  std::map<ChunkKey, StagedChunk> chunks_;
+  // These become free only after the round, because a crash restores their old owners.
+  std::vector<std::uint32_t> released_tables_;
+  std::vector<std::uint32_t> released_slots_;
+  std::uint64_t staged_block_count_ = 0;
+  std::uint64_t data_bytes_ = 0;
+};
+
+}  // namespace twinblk::storage

@@ -1,0 +1,186 @@
+#include "storage/host_requests.h"
+
+#include "storage/chunk_reader.h"
+
+namespace twinblk::storage {
+namespace {
+
+constexpr int kMaxRequestElementCount = 16384;
+constexpr std::size_t kMaxExactChunkCount = 256;
+
+Result<ChunkKey> locate_range(const Geometry& geometry, std::uint64_t volume_id, BlockRange range) {
+  if (VolumeId{volume_id} == kMarkerVolumeId || range.count == 0 ||
+      range.first >= kMaxVolumeSizeBytes / kBlockSize ||
+      geometry.clip_to_chunk(range, range.count) != range) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume_id={} first_block={} block_count={} is not within one chunk",
+                      volume_id, range.first, range.count);
+  }
+  const std::uint32_t chunk_index = geometry.get_chunk_index(range.first);
+  return ChunkKey{geometry.get_group_index(VolumeId{volume_id}, chunk_index), VolumeId{volume_id},
+                  chunk_index};
+}
+
+Result<std::vector<ChunkUpdate>> decode_updates(const Geometry& geometry,
+                                                const proto::WriteBlocksRequest& request,
+                                                const BlockData& data) {
+  const int extent_count = request.first_blocks_size();
+  if (request.block_counts_size() != extent_count || request.has_data_size() != extent_count ||
+      extent_count > kMaxRequestElementCount || request.batch_number() == 0 ||
+      request.batch_number() > kMaxBatchNumber) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the write with extent_count={} batch_number={} is malformed", extent_count,
+                      request.batch_number());
+  }
+  const BlockVersion version{request.epoch(), request.batch_number()};
+  std::vector<ChunkUpdate> updates;
+  std::uint64_t end_block = 0;
+  std::size_t data_block_count = 0;
+  for (int index = 0; index < extent_count; ++index) {
+    const BlockRange range{request.first_blocks(index), request.block_counts(index)};
+    const Result<ChunkKey> key = locate_range(geometry, request.volume_id(), range);
+    RETURN_IF_ERROR(key);
+    const bool has_data = request.has_data(index);
+    if (range.first < std::exchange(end_block, range.get_end()) ||
+        (has_data && range.count > data.checksums.size() - data_block_count)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the extent at first_block={} is out of order or lacks data", range.first);
+    }
+    if (updates.empty() || updates.back().key != *key) {
+      updates.push_back({ChunkUpdate::Kind::kMergeUnlessFenced, *key});
+    }
+    ChunkContents& contents = updates.back().contents;
+    if (!has_data && range.count == geometry.chunk_block_count) {
+      contents.zero_version = version;
+      continue;
+    }
+    contents.runs.push_back({static_cast<std::uint32_t>(range.first % geometry.chunk_block_count),
+                             request.block_counts(index), version,
+                             has_data ? BlockRun::Kind::kData : BlockRun::Kind::kZero,
+                             has_data ? data.get_slice(data_block_count, range.count) : BlockData()});
+    data_block_count += has_data ? range.count : 0;
+  }
+  return updates;
+}
+
+// Appends blocks to the alternating zero and data runs.
+void append_run(proto::ReadBlocksResponse& response, bool has_data, std::uint32_t block_count) {
+  auto& lengths = *response.mutable_run_lengths();
+  if (block_count == 0) {
+    return;
+  }
+  while (lengths.empty() || (lengths.size() % 2 == 0) != has_data) {
+    lengths.Add(0);
+  }
+  lengths[lengths.size() - 1] += block_count;
+}
+
+void append_range(proto::FindAllocatedResponse& response, BlockRange range) {
+  const int last = response.first_blocks_size() - 1;
+  if (last >= 0 && range.count == 1 &&
+      response.first_blocks(last) + response.block_counts(last) == range.first) {
+    response.set_block_counts(last, response.block_counts(last) + 1);
+  } else {
+    response.add_first_blocks(range.first);
+    response.add_block_counts(static_cast<std::uint32_t>(range.count));
+  }
+}
+
+}  // namespace
+
+Future<Result<Message<proto::EmptyResponse>>> write_blocks(
+    ChunkStore& store, ReplicaSet& replicas, Message<proto::WriteBlocksRequest> request) {
+  const auto& checksums = request.body.checksums();
+  const BlockData data{concatenate_buffers(request.payload), {checksums.begin(), checksums.end()}};
+  CO_RETURN_IF_ERROR(data.verify_checksums());
+  Result<std::vector<ChunkUpdate>> updates = decode_updates(store.get_geometry(), request.body, data);
+  CO_RETURN_IF_ERROR(updates);
+  for (const ChunkUpdate& update : *updates) {
+    CO_RETURN_IF_ERROR(replicas.admit_write(update.key.group_index, request.body.map_version()));
+  }
+  Future<Status> commit = store.commit_updates(*std::move(updates));
+  const Status status = co_await commit;
+  CO_RETURN_IF_ERROR(status);
+  co_return Message<proto::EmptyResponse>();
+}
+
+Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
+    ChunkStore& store, ReplicaSet& replicas, Message<proto::ReadBlocksRequest> request) {
+  const BlockRange range{request.body.first_block(), request.body.block_count()};
+  const Result<ChunkKey> key = locate_range(store.get_geometry(), request.body.volume_id(), range);
+  CO_RETURN_IF_ERROR(key);
+  if (range.count > placement::kMaxMessageBlockCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "block_count={} exceeds {}", range.count,
+                         placement::kMaxMessageBlockCount);
+  }
+  CO_RETURN_IF_ERROR(replicas.admit_read(key->group_index, request.body.map_version()));
+  auto next_block = static_cast<std::uint32_t>(range.first % store.get_geometry().chunk_block_count);
+  const ChunkSelection selection{*key, next_block, next_block + request.body.block_count()};
+  const std::uint64_t catch_up_id = replicas.get_catch_up_id(key->group_index);
+  Result<ChunkReadResult> result = co_await read_chunk(store, selection);
+  CO_RETURN_IF_ERROR(result);
+  CO_RETURN_IF_ERROR(replicas.validate_catch_up_id(key->group_index, catch_up_id));
+
+  Message<proto::ReadBlocksResponse> response;
+  for (BlockRun& run : result->contents.runs) {
+    if (run.kind == BlockRun::Kind::kBad) {
+      co_return make_error(ErrorCode::kCorruption, "volume_id={} block={} fails its checksum",
+                           key->volume_id, range.first - selection.first_block + run.first_block);
+    }
+    if (run.kind == BlockRun::Kind::kData) {
+      append_run(response.body, false, run.first_block - next_block);
+      append_run(response.body, true, run.block_count);
+      next_block = run.get_end_block();
+      response.body.mutable_checksums()->Add(run.data.checksums.begin(), run.data.checksums.end());
+      response.payload.push_back(std::move(run.data.bytes));
+    }
+  }
+  append_run(response.body, false, selection.end_block - next_block);
+  co_return response;
+}
+
+Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
+    ChunkStore& store, ReplicaSet& replicas, Message<proto::FindAllocatedRequest> request) {
+  if (request.body.chunk_indexes_size() > kMaxRequestElementCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "chunk_count={} exceeds {}",
+                         request.body.chunk_indexes_size(), kMaxRequestElementCount);
+  }
+  struct TableRead {
+    ChunkKey key;
+    std::uint64_t catch_up_id;
+    Future<Result<std::vector<BlockEntry>>> entries;
+  };
+  const Geometry& geometry = store.get_geometry();
+  Message<proto::FindAllocatedResponse> response;
+  std::vector<TableRead> reads;
+  for (const std::uint32_t chunk_index : request.body.chunk_indexes()) {
+    const BlockRange range = geometry.get_chunk_range(chunk_index);
+    const Result<ChunkKey> key = locate_range(geometry, request.body.volume_id(), range);
+    CO_RETURN_IF_ERROR(key);
+    CO_RETURN_IF_ERROR(replicas.admit_read(key->group_index, request.body.map_version()));
+    const ChunkRecord* record = store.get_index().find_record(*key);
+    if (record == nullptr || !record->has_slot()) {
+      continue;
+    }
+    if (record->data_block_count.value() == range.count || reads.size() == kMaxExactChunkCount) {
+      append_range(response.body, range);
+    } else {
+      reads.push_back(
+          {*key, replicas.get_catch_up_id(key->group_index), read_block_table(store, *key)});
+    }
+  }
+  for (TableRead& read : reads) {
+    const Result<std::vector<BlockEntry>> entries = co_await read.entries;
+    CO_RETURN_IF_ERROR(entries);
+    CO_RETURN_IF_ERROR(replicas.validate_catch_up_id(read.key.group_index, read.catch_up_id));
+    const std::uint64_t first_block = geometry.get_chunk_range(read.key.chunk_index).first;
+    for (std::size_t index = 0; index < entries->size(); ++index) {
+      if ((*entries)[index].has_data()) {
+        append_range(response.body, {first_block + index, 1});
+      }
+    }
+  }
+  co_return response;
+}
+
+}  // namespace twinblk::storage

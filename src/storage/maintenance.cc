@@ -1,0 +1,209 @@
+#include "storage/maintenance.h"
+
+#include <deque>
+
+#include "base/probe.h"
+#include "storage/chunk_reader.h"
+
+namespace twinblk::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = ChunkUpdate::Kind;
+
+// The scrub runs at this rate, or faster if its interval requires that.
+constexpr std::uint64_t kScrubBlocksPerSecond = 1024;
+constexpr Duration kMinScrubPeriod = 60s;
+constexpr Duration kRepairInterval = 250ms;
+constexpr Duration kMaxRepairBackoff = 4s;
+constexpr Duration kRepairTimeout = 2s;
+constexpr std::size_t kMaxConcurrentRepairCount = 8;
+constexpr Duration kManagerTimeout = 2s;
+constexpr std::size_t kEraseBatchSize = 1024;
+constexpr int kMaxQueriedVolumeCount = 1024;
+
+Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key) {
+  std::vector<std::uint32_t> bad_blocks;
+  ChunkSelection selection{key, 0, store.get_geometry().chunk_block_count};
+  while (selection.first_block < selection.end_block) {
+    const Result<ChunkReadResult> result = co_await read_chunk(store, selection);
+    CO_RETURN_IF_ERROR(result);
+    for (const BlockRun& run : result->contents.runs) {
+      for (std::uint32_t index = run.first_block;
+           run.kind == BlockRun::Kind::kBad && index < run.get_end_block(); ++index) {
+        bad_blocks.push_back(index);
+      }
+    }
+    selection.first_block = result->end_block;
+  }
+  co_return bad_blocks;
+}
+
+Future<> scrub_group(ShardContext context, std::uint32_t group_index, Duration interval) {
+  const ChunkIndex& index = context.store.get_index();
+  for (ChunkKey key{.group_index = group_index};; ++key.chunk_index) {
+    const std::vector<const ChunkRecord*> records = index.list_records(key, 1);
+    if (records.empty()) {
+      co_return;
+    }
+    const ChunkRecord record = *records.front();
+    key = record.get_key();
+    const Duration max_delay = interval / static_cast<std::int64_t>(2 * index.get_chunk_count());
+    const Duration delay = Duration(1s) * (record.data_block_count.value() + 1) /
+                           static_cast<std::int64_t>(kScrubBlocksPerSecond);
+    Future<> timer = context.loop.sleep_for(std::min(delay, max_delay));
+    if (record.has_table()) {
+      context.store.get_tables().evict_table(record.table_index.value());
+      static_cast<void>(co_await find_bad_blocks(context.store, key));
+    }
+    co_await timer;
+  }
+}
+
+// Returns true if the chunk has no bad block left.
+Future<bool> repair_chunk(ShardContext context, ChunkKey key) {
+  std::vector<Endpoint> sources;
+  for (const proto::Replica& replica : context.placement.get_group(key.group_index).replicas()) {
+    if (replica.shard_id() != context.shard_id) {
+      sources.push_back(context.placement.get_endpoint(replica.shard_id()));
+    }
+  }
+  Result<std::vector<std::uint32_t>> bad_blocks = co_await find_bad_blocks(context.store, key);
+  for (const Endpoint& source : sources) {
+    if (!bad_blocks.is_ok() || bad_blocks->empty()) {
+      break;
+    }
+    Future<Status> copy =
+        limit_duration(context.loop, kRepairTimeout,
+                       copy_chunk(context.store, context.rpc_client, {source}, key, *bad_blocks));
+    co_await wait_for_any(copy);
+    bad_blocks = co_await find_bad_blocks(context.store, key);
+  }
+  if (!bad_blocks.is_ok() || !bad_blocks->empty()) {
+    co_return false;
+  }
+  COUNT_PROBE("storage.chunk_repaired");
+  Future<Status> commit = context.store.commit_update({Kind::kClearRepairFlag, key});
+  co_await wait_for_any(commit);
+  // Catch-up may have stored a bad block since the last check. Reading it sets the flag again.
+  bad_blocks = co_await find_bad_blocks(context.store, key);
+  co_return true;
+}
+
+// Appends the erasures of up to one batch of the group's chunks, from `first` on.
+void append_erasures(const ChunkIndex& index, const ChunkKey& first, bool is_one_volume,
+                     std::vector<ChunkUpdate>& updates) {
+  for (ChunkKey key = first; updates.size() < kEraseBatchSize; ++key.chunk_index) {
+    const std::vector<const ChunkRecord*> records = index.list_records(key, 1);
+    if (records.empty() || (is_one_volume && records[0]->get_key().volume_id != first.volume_id)) {
+      return;
+    }
+    key = records[0]->get_key();
+    updates.push_back({Kind::kErase, key});
+  }
+}
+
+Future<> release_volume(ChunkStore& store, VolumeId volume_id) {
+  COUNT_PROBE("storage.volume_released");
+  const std::uint32_t group_count = store.get_geometry().group_count;
+  for (std::uint32_t group_index = 0; group_index < group_count && store.get_failure().is_ok();) {
+    std::vector<ChunkUpdate> updates;
+    while (group_index < group_count && updates.size() < kEraseBatchSize) {
+      append_erasures(store.get_index(), {group_index, volume_id}, true, updates);
+      group_index += updates.size() < kEraseBatchSize ? 1 : 0;
+    }
+    Future<Status> commit = store.commit_updates(std::move(updates));
+    co_await wait_for_any(commit);
+  }
+}
+
+}  // namespace
+
+Future<> scrub_chunks(ShardContext context, Duration interval) {
+  const std::uint32_t group_count = context.store.get_geometry().group_count;
+  // The position is not stored, so a random start keeps restarts from starving the last groups.
+  const std::uint64_t first_group = context.loop.generate_random() % group_count;
+  while (true) {
+    Future<> timer = context.loop.sleep_for(std::min(interval, kMinScrubPeriod));
+    for (std::uint32_t count = 0; count < group_count; ++count) {
+      const auto group_index = static_cast<std::uint32_t>((first_group + count) % group_count);
+      co_await scrub_group(context, group_index, interval);
+    }
+    co_await timer;
+    context.store.request_full_checkpoint();
+  }
+}
+
+Future<> repair_bad_blocks(ShardContext context) {
+  const absl::btree_set<ChunkKey>& keys = context.store.get_index().get_repair_keys();
+  Duration delay = kRepairInterval;
+  while (true) {
+    co_await context.loop.sleep_for(delay);
+    bool has_failed = false;
+    for (auto key = keys.begin(); key != keys.end();) {
+      std::deque<Future<bool>> repairs;
+      ChunkKey last_key;
+      for (; key != keys.end() && repairs.size() < kMaxConcurrentRepairCount; ++key) {
+        last_key = *key;
+        repairs.push_back(repair_chunk(context, last_key));
+      }
+      for (Future<bool>& repair : repairs) {
+        const bool is_repaired = co_await repair;
+        has_failed |= !is_repaired;
+      }
+      key = keys.upper_bound(last_key);
+    }
+    delay = has_failed ? std::min(2 * delay, kMaxRepairBackoff) : kRepairInterval;
+  }
+}
+
+Future<> release_moved_groups(ShardContext context, const ReplicaSet& replicas) {
+  const ChunkIndex& index = context.store.get_index();
+  while (true) {
+    Future<> map_change = context.placement.wait_for_change();
+    for (std::uint32_t group = 0; group < index.get_geometry().group_count; ++group) {
+      if (!replicas.may_release_group(group) || !index.has_records(group)) {
+        continue;
+      }
+      COUNT_PROBE("storage.group_released");
+      // The marker goes first, and each batch is queued while the shard is still not a member.
+      do {
+        std::vector<ChunkUpdate> updates;
+        updates.push_back({Kind::kErase, ChunkKey::make_marker(group)});
+        append_erasures(index, {.group_index = group}, false, updates);
+        Future<Status> commit = context.store.commit_updates(std::move(updates));
+        co_await wait_for_any(commit);
+      } while (replicas.may_release_group(group) && index.has_records(group) &&
+               context.store.get_failure().is_ok());
+    }
+    // The timer finds chunks that were still queued when their group moved.
+    Future<> timer = context.loop.sleep_for(kMinScrubPeriod);
+    co_await wait_for_any(map_change, timer);
+  }
+}
+
+Future<> release_deleted_volumes(ShardContext context, Duration interval) {
+  const auto& volumes = context.store.get_index().get_volumes();
+  while (true) {
+    co_await context.loop.sleep_for(interval);
+    for (auto volume = volumes.begin(); volume != volumes.end();) {
+      proto::FindDeletedVolumesRequest request;
+      for (; volume != volumes.end() && request.volume_ids_size() < kMaxQueriedVolumeCount;
+           ++volume) {
+        request.add_volume_ids(to_integer(volume->first));
+      }
+      const Result<proto::FindDeletedVolumesResponse> response =
+          co_await context.manager_client.call<proto::FindDeletedVolumesResponse>(request,
+                                                                                  kManagerTimeout);
+      if (!response.is_ok()) {
+        break;
+      }
+      for (const std::uint64_t volume_id : response->deleted_volume_ids()) {
+        co_await release_volume(context.store, VolumeId{volume_id});
+      }
+      volume = volumes.upper_bound(VolumeId{*request.volume_ids().rbegin()});
+    }
+  }
+}
+
+}  // namespace twinblk::storage

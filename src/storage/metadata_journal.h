@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "io/device.h"
+#include "storage/disk_format.h"
+
+namespace twinblk::storage {
+
+// A redo log in two halves. The caller appends to one half while it checkpoints the changes of the
+// other. Each entry's checksum continues its predecessor's, so stale entries never replay.
+class MetadataJournal {
+ public:
+  MetadataJournal(Device& device, std::uint64_t half_bytes, JournalPosition position)
+      : device_(device), half_bytes_(half_bytes), half_start_(position), end_(position) {}
+
+  // Returns the payloads after the constructor's position, and continues after the last one.
+  Future<Result<std::vector<Buffer>>> replay_entries();
+
+  bool has_space(std::size_t payload_bytes) const;
+  // Completes when the entry is durable. Requires has_space() and no other append in progress.
+  Future<Status> append_entry(std::span<const std::byte> payload);
+  // Requires that a checkpoint has made the other half obsolete.
+  void switch_half();
+
+  const JournalPosition& get_half_start() const { return half_start_; }
+  std::uint64_t get_sequence() const { return end_.previous_sequence; }
+  // The next entry's sequence will exceed `sequence`.
+  void skip_past_sequence(std::uint64_t sequence) {
+    skipped_sequence_ = std::max(skipped_sequence_, sequence);
+  }
+
+ private:
+  std::uint64_t get_device_offset() const {
+    return kSuperblockAreaBytes + end_.half_index * half_bytes_ + used_bytes_;
+  }
+  Future<Status> replay_half(std::vector<Buffer>& payloads);
+
+  Device& device_;
+  std::uint64_t half_bytes_;
+  JournalPosition half_start_;
+  JournalPosition end_;
+  std::uint64_t used_bytes_ = 0;
+  std::uint64_t skipped_sequence_ = 0;
+};
+
+}  // namespace twinblk::storage

@@ -1,0 +1,330 @@
+#include "storage/replica_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "base/probe.h"
+
+namespace twinblk::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMaxCopyingGroupCount = 4;
+constexpr std::size_t kMaxCopyingChunkCount = 8;  // For each group.
+constexpr std::size_t kMaxListedChunkCount = 1024;
+// A listing waits for the queued writes of the source, so each timeout doubles the next one.
+constexpr Duration kInitialListTimeout = 1s;
+constexpr Duration kMaxListTimeout = 32s;
+constexpr Duration kInitialBackoff = 20ms;
+constexpr Duration kMaxBackoff = 1s;
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(ShardContext context, const std::uint64_t& session_id)
+    : context_(context), session_id_(session_id), copying_groups_(kMaxCopyingGroupCount) {
+  apply_map();
+}
+
+void ReplicaSet::apply_map() {
+  for (const proto::PlacementGroup& group : context_.placement.get_map().groups()) {
+    const proto::Replica* entry = placement::find_replica(group, context_.shard_id);
+    if (entry == nullptr) {
+      replicas_.erase(group.index());
+      continue;
+    }
+    Replica& replica = replicas_[group.index()];
+    if (replica.group_version == group.version()) {
+      continue;
+    }
+    replica.group_version = group.version();
+    replica.state = entry->state();
+    // A replica that is in sync now was active in every version since it caught up, because only
+    // its own report for the current version promotes it.
+    replica.catch_up_id = placement::is_in_sync(*entry) ? replica.catch_up_id : 0;
+    replica.is_lost = false;
+    replica.catch_up = {};
+    if (replica.catch_up_id == 0 && placement::is_active(*entry)) {
+      replica.catch_up = catch_up(group.index(), replica);
+    }
+  }
+}
+
+// The new session id makes a manager change the group's version, which starts the catch-up.
+void ReplicaSet::record_loss(std::uint32_t group_index) {
+  if (const auto replica = replicas_.find(group_index); replica != replicas_.end()) {
+    replica->second.catch_up_id = 0;
+  }
+}
+
+const ReplicaSet::Replica* ReplicaSet::find_replica(std::uint32_t group_index) const {
+  const auto replica = replicas_.find(group_index);
+  return replica == replicas_.end() ? nullptr : &replica->second;
+}
+
+std::uint64_t ReplicaSet::get_catch_up_id(std::uint32_t group_index) const {
+  const Replica* replica = find_replica(group_index);
+  return replica == nullptr ? 0 : replica->catch_up_id;
+}
+
+Status ReplicaSet::validate_catch_up_id(std::uint32_t group_index,
+                                        std::uint64_t catch_up_id) const {
+  if (get_catch_up_id(group_index) == catch_up_id) {
+    return {};
+  }
+  COUNT_PROBE("storage.replica_changed_during_read");
+  return make_error(ErrorCode::kUnavailable, "the replica of group_index={} changed during the read",
+                    group_index);
+}
+
+bool ReplicaSet::may_release_group(std::uint32_t group_index) const {
+  return find_replica(group_index) == nullptr &&
+         context_.placement.get_version() >= max_admitted_map_version_;
+}
+
+Status ReplicaSet::make_refusal(std::uint32_t group_index, std::uint64_t map_version,
+                                std::string_view reason) const {
+  const std::uint64_t group_version = context_.placement.get_group(group_index).version();
+  return make_error(group_version > map_version ? ErrorCode::kConflict : ErrorCode::kUnavailable,
+                    "group_index={} group_version={} map_version={}: {}", group_index,
+                    group_version, map_version, reason);
+}
+
+Status ReplicaSet::admit_write(std::uint32_t group_index, std::uint64_t map_version) {
+  const Replica* replica = find_replica(group_index);
+  if (replica == nullptr || replica->state == proto::REPLICA_STATE_EVICTED) {
+    return make_refusal(group_index, map_version, "the shard has no active replica");
+  }
+  // I16: another replica may already have copied from this one, and would miss the write.
+  if (replica->group_version > map_version) {
+    COUNT_PROBE("storage.outdated_write_refused");
+    return make_refusal(group_index, map_version, "the request's map is outdated");
+  }
+  max_admitted_map_version_ = std::max(max_admitted_map_version_, map_version);
+  return {};
+}
+
+Status ReplicaSet::admit_read(std::uint32_t group_index, std::uint64_t map_version) const {
+  const Replica* replica = find_replica(group_index);
+  if (replica == nullptr || replica->state != proto::REPLICA_STATE_IN_SYNC) {
+    return make_refusal(group_index, map_version, "the shard has no in-sync replica");
+  }
+  if (replica->is_lost) {
+    return make_error(ErrorCode::kCorruption,
+                      "every in-sync replica of group_index={} has lost data", group_index);
+  }
+  if (replica->catch_up_id == 0) {
+    COUNT_PROBE("storage.read_refused_during_catch_up");
+    return make_refusal(group_index, map_version, "the replica is catching up");
+  }
+  return {};
+}
+
+void ReplicaSet::fill_status(proto::ShardStatus& status) const {
+  const ChunkIndex& index = context_.store.get_index();
+  for (const auto& [group_index, replica] : replicas_) {
+    proto::ReplicaStatus& entry = *status.add_replicas();
+    entry.set_group_index(group_index);
+    entry.set_group_version(replica.group_version);
+    entry.set_is_caught_up(replica.catch_up_id != 0);
+    entry.set_is_complete(index.is_complete(group_index));
+    entry.set_has_bad_blocks(index.has_bad_blocks(group_index));
+  }
+}
+
+Status ReplicaSet::validate_group_version(std::uint32_t group_index,
+                                          std::uint64_t group_version) const {
+  const Replica* replica = find_replica(group_index);
+  if (replica != nullptr && (group_version == 0 || replica->group_version == group_version)) {
+    return {};
+  }
+  context_.placement.request_refresh();
+  return make_error(ErrorCode::kUnavailable,
+                    "the shard has no replica of group_index={} with group_version={}", group_index,
+                    group_version);
+}
+
+Future<Result<Message<proto::ListChunksResponse>>> ReplicaSet::list_chunks(
+    proto::ListChunksRequest request) {
+  const std::uint32_t group_index = request.group_index();
+  CO_RETURN_IF_ERROR(validate_group_version(group_index, request.group_version()));
+  // The writes of earlier versions, and the erasure of lost chunks, are all in the queue.
+  const std::uint64_t session_id = session_id_;
+  const Status status = co_await context_.store.wait_for_earlier_updates();
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(validate_group_version(group_index, request.group_version()));
+  if (session_id != session_id_) {
+    co_return make_error(ErrorCode::kUnavailable, "the shard has found damaged metadata");
+  }
+
+  const ChunkIndex& index = context_.store.get_index();
+  Message<proto::ListChunksResponse> response;
+  response.body.set_session_id(session_id_);
+  response.body.set_is_caught_up(is_caught_up(group_index));
+  response.body.set_is_complete(index.is_complete(group_index));
+  if (request.group_digest() == index.get_group_digest(group_index)) {
+    co_return response;
+  }
+  const ChunkKey first{group_index, VolumeId{request.first_volume_id()},
+                       request.first_chunk_index()};
+  for (const ChunkRecord* record : index.list_records(first, kMaxListedChunkCount)) {
+    proto::ChunkDigest& chunk = *response.body.add_chunks();
+    chunk.set_volume_id(record->volume_id.value());
+    chunk.set_chunk_index(record->chunk_index.value());
+    chunk.set_digest(record->digest.value());
+  }
+  response.body.set_has_more(response.body.chunks_size() == kMaxListedChunkCount);
+  co_return response;
+}
+
+Future<Result<Message<proto::CopyChunkResponse>>> ReplicaSet::copy_chunk(
+    proto::CopyChunkRequest request) {
+  const VolumeId volume_id{request.volume_id()};
+  const ChunkKey key{context_.store.get_geometry().get_group_index(volume_id, request.chunk_index()),
+                     volume_id, request.chunk_index()};
+  const std::uint64_t group_version = request.group_version();
+  Future<Result<Message<proto::CopyChunkResponse>>> read =
+      serve_chunk_copy(context_.store, key, std::move(request));
+  Result<Message<proto::CopyChunkResponse>> response = co_await read;
+  CO_RETURN_IF_ERROR(response);
+  // Versions only increase, and the caller's listing saw this one before the read.
+  CO_RETURN_IF_ERROR(validate_group_version(key.group_index, group_version));
+  response->body.set_session_id(session_id_);
+  co_return response;
+}
+
+// apply_map() cancels it when the group's version changes.
+Future<> ReplicaSet::catch_up(std::uint32_t group_index, Replica& replica) {
+  // Until the map has this session id, a write that the shard lost may still reach the sources.
+  const std::uint64_t session_id =
+      context_.placement.get_map().shards(static_cast<int>(context_.shard_id)).session_id();
+  Duration backoff = kInitialBackoff;
+  replica.list_timeout = kInitialListTimeout;
+  while (session_id == session_id_) {
+    Status status = co_await merge_sources(group_index, replica);
+    if (status.is_ok() && session_id == session_id_ &&
+        !context_.store.get_index().is_complete(group_index)) {
+      Future<Status> commit = context_.store.commit_update(
+          {ChunkUpdate::Kind::kMerge, ChunkKey::make_marker(group_index)});
+      status = co_await commit;
+    }
+    if (status.is_ok() && session_id == session_id_) {
+      replica.catch_up_id = ++last_catch_up_id_;
+      replica.is_lost = false;
+      co_return;
+    }
+    if (status.get_code() == ErrorCode::kRefused && !std::exchange(replica.is_lost, true)) {
+      COUNT_PROBE("storage.group_lost");
+      spdlog::error("{}", status);
+    }
+    if (status.get_code() == ErrorCode::kTimeout) {
+      replica.list_timeout = std::min(2 * replica.list_timeout, kMaxListTimeout);
+    }
+    co_await context_.loop.sleep_for(backoff);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+  }
+}
+
+Future<Status> ReplicaSet::merge_sources(std::uint32_t group_index, const Replica& replica) {
+  Status error = co_await context_.store.wait_for_earlier_updates();
+  CO_RETURN_IF_ERROR(error);
+  std::vector<std::uint32_t> source_ids;
+  for (const proto::Replica& source : context_.placement.get_group(group_index).replicas()) {
+    if (placement::is_in_sync(source) && source.shard_id() != context_.shard_id) {
+      source_ids.push_back(source.shard_id());
+    }
+  }
+  // Suspended sources come last. The hash spreads a rebuild over the others.
+  std::ranges::sort(source_ids, {}, [&](std::uint32_t id) {
+    return std::pair(context_.placement.get_map().shards(static_cast<int>(id)).is_suspended(),
+                     placement::combine_hash(replica.group_version + group_index, id));
+  });
+  bool has_complete_replica = context_.store.get_index().is_complete(group_index);
+  for (const std::uint32_t source_id : source_ids) {
+    const Result<SourceState> source = co_await merge_source(group_index, replica, source_id);
+    if (!source.is_ok()) {
+      error = source.get_status();
+    } else if (source->is_caught_up) {
+      co_return Status();
+    } else {
+      has_complete_replica |= source->is_complete;
+    }
+  }
+  CO_RETURN_IF_ERROR(error);
+  if (replica.state != proto::REPLICA_STATE_IN_SYNC) {
+    co_return make_error(ErrorCode::kUnavailable, "no source is caught up");
+  }
+  if (!has_complete_replica) {
+    co_return make_error(ErrorCode::kRefused,
+                         "every in-sync replica of group_index={} has lost data", group_index);
+  }
+  COUNT_PROBE("storage.caught_up_from_all_replicas");
+  co_return Status();
+}
+
+Future<Result<ReplicaSet::SourceState>> ReplicaSet::merge_source(std::uint32_t group_index,
+                                                                 const Replica& replica,
+                                                                 std::uint32_t source_id) {
+  CopySource source{context_.placement.get_endpoint(source_id), replica.group_version};
+  proto::ListChunksRequest request;
+  request.set_group_index(group_index);
+  request.set_group_version(replica.group_version);
+  const CallOptions options{.timeout = replica.list_timeout, .channel = Channel::kBulk};
+  std::optional<SourceState> state;
+  while (true) {
+    request.set_group_digest(context_.store.get_index().get_group_digest(group_index));
+    const Result<Message<proto::ListChunksResponse>> response =
+        co_await context_.rpc_client.call<proto::ListChunksResponse>(source.endpoint, request,
+                                                                     options);
+    CO_RETURN_IF_ERROR(response);
+    const proto::ListChunksResponse& list = response->body;
+    if (!state) {
+      state = {list.is_caught_up(), list.is_complete()};
+      source.session_id = list.session_id();
+    } else if (list.session_id() != source.session_id) {
+      co_return make_error(ErrorCode::kUnavailable, "node={} restarted", source.endpoint.name);
+    }
+    if (list.chunks().empty() ||
+        (!state->is_caught_up && replica.state != proto::REPLICA_STATE_IN_SYNC)) {
+      co_return *state;
+    }
+    Future<Status> copy = copy_different_chunks(group_index, source, list);
+    const Status status = co_await copy;
+    CO_RETURN_IF_ERROR(status);
+    if (!list.has_more()) {
+      co_return *state;
+    }
+    request.set_first_volume_id(list.chunks().rbegin()->volume_id());
+    request.set_first_chunk_index(list.chunks().rbegin()->chunk_index() + 1);
+  }
+}
+
+// It continues after kNoSpace, because a later chunk may be a discard that frees space.
+Future<Status> ReplicaSet::copy_different_chunks(std::uint32_t group_index, CopySource source,
+                                                 const proto::ListChunksResponse& list) {
+  const Semaphore::Permit permit = co_await copying_groups_.acquire();
+  Status error;
+  std::deque<Future<Status>> copies;
+  for (auto chunk = list.chunks().begin(); chunk != list.chunks().end() || !copies.empty();) {
+    if (chunk == list.chunks().end() || copies.size() == kMaxCopyingChunkCount) {
+      const Status status = co_await copies.front();
+      copies.pop_front();
+      if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) {
+        co_return status;
+      }
+      error = status.is_ok() ? error : status;
+      continue;
+    }
+    const ChunkKey key{group_index, VolumeId{chunk->volume_id()}, chunk->chunk_index()};
+    const ChunkRecord* record = context_.store.get_index().find_record(key);
+    if (record == nullptr || record->digest.value() != chunk->digest()) {
+      COUNT_PROBE("storage.chunk_copied");
+      copies.push_back(storage::copy_chunk(context_.store, context_.rpc_client, source, key, {}));
+    }
+    ++chunk;
+  }
+  co_return error;
+}
+
+}  // namespace twinblk::storage

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "placement/placement_cache.h"
+#include "storage/chunk_copy.h"
+
+namespace twinblk::storage {
+
+// What the parts of a running shard share. It outlives them.
+struct ShardContext {
+  EventLoop& loop;
+  RpcClient& rpc_client;
+  ManagerClient& manager_client;
+  placement::PlacementCache& placement;
+  ChunkStore& store;
+  std::uint32_t shard_id;
+};
+
+// A shard's replicas of placement groups: which requests each may serve, and its catch-up (I15).
+//
+// A replica is caught up after it has merged the chunks of one in-sync replica that was caught up.
+// If it is in sync itself, merging all other in-sync replicas also suffices, provided that one of
+// them or itself is complete. The state is in memory, so every start begins with catch-up.
+class ReplicaSet {
+ public:
+  // `session_id` is the shard's, and changes as proto::ShardStatus describes.
+  ReplicaSet(ShardContext context, const std::uint64_t& session_id);
+
+  // Call after each change of the map.
+  void apply_map();
+  // Call after the session id has changed.
+  void record_loss(std::uint32_t group_index);
+
+  // These refuse with kConflict if the caller needs a newer map, with kCorruption if the data is
+  // lost, and with kUnavailable otherwise. A write must be queued before the next suspension.
+  Status admit_write(std::uint32_t group_index, std::uint64_t map_version);
+  Status admit_read(std::uint32_t group_index, std::uint64_t map_version) const;
+  // A read that suspends must check that the replica was caught up throughout, since a chunk that
+  // was lost or released meanwhile reads as zeroes. The id is zero if it is not caught up.
+  std::uint64_t get_catch_up_id(std::uint32_t group_index) const;
+  Status validate_catch_up_id(std::uint32_t group_index, std::uint64_t catch_up_id) const;
+
+  // Serves the requests of other shards' catch-up and repair.
+  Future<Result<Message<proto::ListChunksResponse>>> list_chunks(proto::ListChunksRequest request);
+  Future<Result<Message<proto::CopyChunkResponse>>> copy_chunk(proto::CopyChunkRequest request);
+
+  bool is_caught_up(std::uint32_t group_index) const { return get_catch_up_id(group_index) != 0; }
+  // True if the shard has no replica of the group, even in the maps of the writes that it admitted.
+  bool may_release_group(std::uint32_t group_index) const;
+  void fill_status(proto::ShardStatus& status) const;
+
+ private:
+  struct Replica {
+    proto::ReplicaState state = proto::REPLICA_STATE_UNSPECIFIED;
+    std::uint64_t group_version = 0;
+    std::uint64_t catch_up_id = 0;
+    bool is_lost = false;  // No in-sync replica is complete.
+    Duration list_timeout{};
+    Future<> catch_up;
+  };
+  // The source's state when the merge started.
+  struct SourceState {
+    bool is_caught_up;
+    bool is_complete;
+  };
+
+  const Replica* find_replica(std::uint32_t group_index) const;
+  Status make_refusal(std::uint32_t group_index, std::uint64_t map_version,
+                      std::string_view reason) const;
+  Status validate_group_version(std::uint32_t group_index, std::uint64_t group_version) const;
+  Future<> catch_up(std::uint32_t group_index, Replica& replica);
+  Future<Status> merge_sources(std::uint32_t group_index, const Replica& replica);
+  Future<Result<SourceState>> merge_source(std::uint32_t group_index, const Replica& replica,
+                                           std::uint32_t source_id);
+  Future<Status> copy_different_chunks(std::uint32_t group_index, CopySource source,
+                                       const proto::ListChunksResponse& list);
+
+  ShardContext context_;
+  const std::uint64_t& session_id_;
+  std::uint64_t max_admitted_map_version_ = 0;
+  std::uint64_t last_catch_up_id_ = 0;
+  Semaphore copying_groups_;
+  std::map<std::uint32_t, Replica> replicas_;  // By group index.
+};
+
+}  // namespace twinblk::storage

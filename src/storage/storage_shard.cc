@@ -1,0 +1,271 @@
+#include "storage/storage_shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "rpc/rpc_server.h"
+#include "storage/host_requests.h"
+#include "storage/maintenance.h"
+
+namespace twinblk {
+namespace {
+
+using storage::ChunkStore;
+using storage::ReplicaSet;
+
+template <typename Response>
+using ResponseFuture = Future<Result<Message<Response>>>;
+
+class RunningShard final : public StorageShard {
+ public:
+  RunningShard(EventLoop& loop, Network& network, Device& device, StorageOptions options)
+      : loop_(loop),
+        device_(device),
+        options_(std::move(options)),
+        session_id_(loop.generate_random() | 1),
+        rpc_client_(loop, network),
+        manager_client_(loop, rpc_client_, options_.shard.managers),
+        placement_(loop, rpc_client_, manager_client_, [this] { apply_map(); }),
+        rpc_server_(loop) {}
+
+  Future<Status> load_device();
+  void start_serving(std::unique_ptr<Listener> listener);
+
+ private:
+  template <typename Request, typename Response>
+  void register_host_method(ResponseFuture<Response> (*handler)(ChunkStore&, ReplicaSet&,
+                                                                Message<Request>));
+  template <typename Request, typename Response>
+  void register_replica_method(ResponseFuture<Response> (ReplicaSet::*handler)(Request));
+  ResponseFuture<proto::ShardStatus> report_status(std::uint64_t map_version);
+  ResponseFuture<proto::PlacementMap> report_placement(std::uint64_t known_version) const;
+  Status get_device_error() const { return store_ ? store_->get_failure() : Status(); }
+  Status check_serving() const;
+  void observe_map_version(std::uint64_t map_version);
+
+  Future<Status> open_store();
+  const proto::PlacementShard* find_own_entry() const;
+  Future<> join_cluster();
+  Future<Status> prepare_store(proto::PlacementShard entry);
+  void apply_map();
+  void record_loss(std::uint32_t group_index);
+
+  EventLoop& loop_;
+  Device& device_;
+  StorageOptions options_;
+  std::uint64_t session_id_;
+  storage::Superblock superblock_;
+  Status startup_error_;
+  RpcClient rpc_client_;
+  ManagerClient manager_client_;
+  placement::PlacementCache placement_;
+  std::unique_ptr<ChunkStore> store_;     // Null until the device has a geometry.
+  std::unique_ptr<ReplicaSet> replicas_;  // Null until the shard has read a map that lists it.
+  TaskSet tasks_;
+  RpcServer rpc_server_;
+};
+
+Future<Status> RunningShard::load_device() {
+  const Result<storage::Superblock> superblock = co_await storage::open_device(loop_, device_);
+  CO_RETURN_IF_ERROR(superblock);
+  superblock_ = *superblock;
+  if (superblock_.map_id == 0) {
+    co_return Status();
+  }
+  co_return co_await open_store();
+}
+
+Future<Status> RunningShard::open_store() {
+  Result<std::unique_ptr<storage::StoreMetadata>> metadata =
+      co_await storage::load_store(device_, superblock_, options_.table_cache_bytes);
+  CO_RETURN_IF_ERROR(metadata);
+  store_ = std::make_unique<ChunkStore>(loop_, device_, *std::move(metadata),
+                                        std::bind_front(&RunningShard::record_loss, this));
+  co_return co_await store_->wait_for_earlier_updates();
+}
+
+template <typename Request, typename Response>
+void RunningShard::register_host_method(ResponseFuture<Response> (*handler)(ChunkStore&,
+                                                                            ReplicaSet&,
+                                                                            Message<Request>)) {
+  rpc_server_.register_method<Request, Response>(
+      {"host"}, [this, handler](const PeerIdentity&, Message<Request> request) {
+        observe_map_version(request.body.map_version());
+        Status status = check_serving();
+        return status.is_ok() ? handler(*store_, *replicas_, std::move(request))
+                              : ResponseFuture<Response>::make_ready(std::move(status));
+      });
+}
+
+template <typename Request, typename Response>
+void RunningShard::register_replica_method(
+    ResponseFuture<Response> (ReplicaSet::*handler)(Request)) {
+  rpc_server_.register_method<Request, Response>(
+      {"storage"}, [this, handler](const PeerIdentity&, Message<Request> request) {
+        Status status = check_serving();
+        return status.is_ok() ? (*replicas_.*handler)(std::move(request.body))
+                              : ResponseFuture<Response>::make_ready(std::move(status));
+      });
+}
+
+void RunningShard::start_serving(std::unique_ptr<Listener> listener) {
+  register_host_method(storage::write_blocks);
+  register_host_method(storage::read_blocks);
+  register_host_method(storage::find_allocated_blocks);
+  register_replica_method(&ReplicaSet::list_chunks);
+  register_replica_method(&ReplicaSet::copy_chunk);
+  rpc_server_.register_method<proto::GetShardStatusRequest, proto::ShardStatus>(
+      {"manager"}, [this](const PeerIdentity&, const auto& request) {
+        return report_status(request.body.map_version());
+      });
+  rpc_server_.register_method<proto::GetPlacementRequest, proto::PlacementMap>(
+      {"host", "storage"}, [this](const PeerIdentity&, const auto& request) {
+        return report_placement(request.body.known_version());
+      });
+  rpc_server_.start(std::move(listener));
+  tasks_.add_task(join_cluster());
+}
+
+Status RunningShard::check_serving() const {
+  if (!replicas_) {
+    return make_error(ErrorCode::kUnavailable, "storage node={} has not read the placement map yet",
+                      options_.shard.node_name);
+  }
+  return get_device_error();
+}
+
+void RunningShard::observe_map_version(std::uint64_t map_version) {
+  if (map_version > placement_.get_version()) {
+    placement_.request_refresh();
+  }
+}
+
+ResponseFuture<proto::ShardStatus> RunningShard::report_status(std::uint64_t map_version) {
+  observe_map_version(map_version);
+  Message<proto::ShardStatus> response;
+  proto::ShardStatus& status = response.body;
+  status.set_shard_index(options_.shard.shard_index);
+  status.set_session_id(session_id_);
+  status.set_format_id(superblock_.format_id);
+  status.set_size_bytes(superblock_.size_bytes);
+  if (const Status error = startup_error_.is_ok() ? get_device_error() : startup_error_;
+      !error.is_ok()) {
+    status.set_device_error(std::string(error.get_message()));
+  }
+  if (replicas_) {
+    status.set_high_water_mark(store_->get_sequence());
+    store_->fill_status(status);
+    replicas_->fill_status(status);
+  }
+  return ResponseFuture<proto::ShardStatus>::make_ready(std::move(response));
+}
+
+ResponseFuture<proto::PlacementMap> RunningShard::report_placement(
+    std::uint64_t known_version) const {
+  if (!replicas_) {
+    return ResponseFuture<proto::PlacementMap>::make_ready(check_serving());
+  }
+  return ResponseFuture<proto::PlacementMap>::make_ready(
+      Message<proto::PlacementMap>{placement::make_delta(placement_.get_map(), known_version)});
+}
+
+const proto::PlacementShard* RunningShard::find_own_entry() const {
+  for (const proto::PlacementShard& shard : placement_.get_map().shards()) {
+    if (shard.node_name() == options_.shard.node_name &&
+        shard.shard_index() == options_.shard.shard_index) {
+      return &shard;
+    }
+  }
+  return nullptr;
+}
+
+// The linearizable read replaces a stored map version, which an old disk would have forgotten.
+Future<> RunningShard::join_cluster() {
+  Future<std::uint64_t> registration = manager_client_.register_shard(
+      options_.shard, proto::NODE_ROLE_STORAGE, superblock_.format_id, 0);
+  co_await registration;
+  co_await placement_.read_current_map();
+  while (find_own_entry() == nullptr) {
+    co_await placement_.wait_for_change();
+  }
+  Future<Status> preparation = prepare_store(*find_own_entry());
+  startup_error_ = co_await preparation;
+  if (!startup_error_.is_ok()) {
+    spdlog::error("storage node={} shard={} cannot serve: {}", options_.shard.node_name,
+                  options_.shard.shard_index, startup_error_);
+    co_return;
+  }
+  const storage::ShardContext context{loop_,      rpc_client_, manager_client_,
+                                      placement_, *store_,     find_own_entry()->id()};
+  replicas_ = std::make_unique<ReplicaSet>(context, session_id_);
+  tasks_.add_task(storage::scrub_chunks(context, options_.scrub_interval));
+  tasks_.add_task(storage::repair_bad_blocks(context));
+  tasks_.add_task(storage::release_moved_groups(context, *replicas_));
+  tasks_.add_task(storage::release_deleted_volumes(context, options_.deletion_check_interval));
+}
+
+Future<Status> RunningShard::prepare_store(proto::PlacementShard entry) {
+  const std::uint64_t map_id = placement_.get_map().map_id();
+  if (!store_) {
+    std::vector<std::uint32_t> complete_groups;
+    for (const proto::PlacementGroup& group : placement_.get_map().groups()) {
+      const proto::Replica* replica = placement::find_replica(group, entry.id());
+      if (entry.initial_format_id() == superblock_.format_id && replica != nullptr &&
+          placement::is_in_sync(*replica)) {
+        complete_groups.push_back(group.index());
+      }
+    }
+    superblock_.map_id = map_id;
+    superblock_.geometry = placement_.get_geometry();
+    Future<Result<storage::Superblock>> format =
+        storage::format_store(device_, superblock_, std::move(complete_groups));
+    const Result<storage::Superblock> superblock = co_await format;
+    CO_RETURN_IF_ERROR(superblock);
+    superblock_ = *superblock;
+    const Status status = co_await open_store();
+    CO_RETURN_IF_ERROR(status);
+  }
+  if (superblock_.map_id != map_id || superblock_.geometry != placement_.get_geometry()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the device belongs to placement map_id={:x}, but the cluster has {:x}",
+                         superblock_.map_id, map_id);
+  }
+  if (entry.format_id() != superblock_.format_id ||
+      entry.high_water_mark() <= store_->get_sequence()) {
+    co_return Status();
+  }
+  COUNT_PROBE("storage.rollback_detected");
+  spdlog::error("the storage device was rolled back: sequence={} is below high_water_mark={}",
+                store_->get_sequence(), entry.high_water_mark());
+  co_return co_await store_->record_rollback(entry.high_water_mark());
+}
+
+void RunningShard::apply_map() {
+  if (replicas_) {
+    replicas_->apply_map();
+  }
+}
+
+void RunningShard::record_loss(std::uint32_t group_index) {
+  session_id_ = loop_.generate_random() | 1;
+  if (replicas_) {
+    replicas_->record_loss(group_index);
+  }
+}
+
+}  // namespace
+
+Future<Result<std::unique_ptr<StorageShard>>> start_storage_shard(EventLoop& loop, Network& network,
+                                                                  Device& device,
+                                                                  StorageOptions options) {
+  const std::string listen_address = options.shard.listen_address;
+  auto shard = std::make_unique<RunningShard>(loop, network, device, std::move(options));
+  const Status status = co_await shard->load_device();
+  CO_RETURN_IF_ERROR(status);
+  Result<std::unique_ptr<Listener>> listener = network.listen(listen_address);
+  CO_RETURN_IF_ERROR(listener);
+  shard->start_serving(*std::move(listener));
+  co_return std::move(shard);
+}
+
+}  // namespace twinblk
