@@ -2,5 +2,3 @@ add_component(io LIBRARIES twinblk_base OpenSSL::SSL OpenSSL::Crypto PkgConfig::
 
 add_executable(io_benchmark EXCLUDE_FROM_ALL io_benchmark_main.cc)
 target_link_libraries(io_benchmark PRIVATE twinblk_io GTest::gtest PkgConfig::jemalloc)
-add_executable(submission_benchmark EXCLUDE_FROM_ALL submission_benchmark_main.cc)
-target_link_libraries(submission_benchmark PRIVATE twinblk_io)

@@ -31,6 +31,8 @@ Result<FileDescriptor> open_temporary_file(const std::string& path, mode_t mode)
   return file;
 }
 
+}  // namespace
+
 Status sync_parent_directory(const std::filesystem::path& path) {
   const std::string directory_path = path.has_parent_path() ? path.parent_path().string() : ".";
   const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -39,8 +41,6 @@ Status sync_parent_directory(const std::filesystem::path& path) {
   }
   return {};
 }
-
-}  // namespace
 
 Status create_file_atomically(const std::filesystem::path& path, mode_t mode,
                               ExistingFile existing_file,

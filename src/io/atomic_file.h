@@ -9,6 +9,8 @@
 
 namespace twinblk {
 
+Status sync_parent_directory(const std::filesystem::path& path);
+
 enum class ExistingFile : std::uint8_t { kKeep, kReplace };
 
 // Calls `write_contents` with the descriptor of an empty file, then syncs it, moves it to `path`

@@ -44,7 +44,11 @@ Status allocate_blocks(int descriptor, const DeviceFileOptions& options) {
     return ftruncate(descriptor, size_bytes) == 0 ? Status() : make_file_error("resize", path);
   }
   RETURN_IF_ERROR(configure_direct_io(descriptor, path));
-  if (const int error_number = posix_fallocate(descriptor, 0, size_bytes); error_number != 0) {
+  int error_number = EINTR;
+  while (error_number == EINTR) {
+    error_number = posix_fallocate(descriptor, 0, size_bytes);
+  }
+  if (error_number != 0) {
     return make_file_error(fmt::format("allocate size_bytes={} for", size_bytes), path,
                            error_number);
   }
@@ -62,8 +66,12 @@ Status allocate_blocks(int descriptor, const DeviceFileOptions& options) {
 }
 
 Status create_if_missing(const DeviceFileOptions& options) {
-  if (options.size_bytes == 0 || access(options.path.c_str(), F_OK) == 0) {
+  if (options.size_bytes == 0) {
     return {};
+  }
+  if (access(options.path.c_str(), F_OK) == 0) {
+    // The process that created the file may have been killed before it synced the directory.
+    return sync_parent_directory(options.path);
   }
   if (options.size_bytes % kBlockSize != 0) {
     return make_error(ErrorCode::kInvalidArgument, "size_bytes={} of {} is not a multiple of {}",

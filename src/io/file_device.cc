@@ -59,6 +59,10 @@ class Transfer {
 
   // Accounts for the result of one system call. Returns true if the operation has ended.
   bool advance(ssize_t result) {
+    // These mean that nothing was attempted, not that the device failed.
+    if (result == -EAGAIN || result == -EINTR) {
+      return false;
+    }
     if (result < 0 || (result == 0 && first_vector_ < vectors_.size())) {
       error_number_ = result < 0 ? static_cast<int>(-result) : ENODATA;
       return true;

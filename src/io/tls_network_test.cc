@@ -115,8 +115,9 @@ TEST_F(TlsNetworkTest, InvalidAddressesAndFilesGiveErrors) {
               HasSubstr("storage0.key: key values mismatch"));
 }
 
-TEST_F(TlsNetworkTest, SessionDecryptsAnyFragmentationAndRejectsModifiedRecords) {
-  TlsSession client(*create_tls_context(client_options), TlsSession::Side::kClient);
+TEST_F(TlsNetworkTest, SessionDecryptsAnyFragmentationAcrossKeyUpdatesAndRejectsModifiedRecords) {
+  TlsSession client(*create_tls_context(client_options), TlsSession::Side::kClient,
+                    /*records_per_key=*/4);
   TlsSession server(*create_tls_context(server_options), TlsSession::Side::kServer);
   const auto transfer = [](TlsSession& source, TlsSession& target, std::size_t fragment_bytes) {
     BufferList parts;

@@ -6,7 +6,7 @@
 namespace twinblk {
 
 Result<TlsContext> create_tls_context(const TlsOptions& options) {
-  const TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") !=
           1) {
@@ -36,7 +36,8 @@ Result<TlsContext> create_tls_context(const TlsOptions& options) {
   return context;
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side) : ssl_(SSL_new(context.get())) {
+TlsSession::TlsSession(const TlsContext& context, Side side, std::uint64_t records_per_key)
+    : ssl_(SSL_new(context.get())), records_per_key_(records_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   CHECK(ssl_ && bio != nullptr, "cannot allocate a TLS session");
   BIO_set_data(bio, this);
@@ -116,6 +117,12 @@ Status TlsSession::decrypt(std::span<const std::byte> ciphertext, Buffer& plaint
 
 Status TlsSession::encrypt(std::span<const std::byte> plaintext) {
   std::size_t written_bytes = 0;
+  key_record_count_ += divide_rounding_up(plaintext.size(), kMaxRecordSize);
+  // OpenSSL refuses an update while it has received only part of a handshake message.
+  if (key_record_count_ >= records_per_key_ && SSL_is_init_finished(ssl_.get()) == 1 &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    key_record_count_ = 0;
+  }
   if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &written_bytes) != 1) {
     return describe_failure(SSL_get_error(ssl_.get(), 0));
   }

@@ -23,8 +23,11 @@ class TlsSession {
 
   static constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 
+  // RFC 8446 allows 2^24.5 records under one AES-GCM key, and OpenSSL 3.0 does not count them.
+  static constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 23;
+
   // A client's first handshake message is in the output on return.
-  TlsSession(const TlsContext& context, Side side);
+  TlsSession(const TlsContext& context, Side side, std::uint64_t records_per_key = kRecordsPerKey);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -52,6 +55,8 @@ class TlsSession {
   Status describe_failure(int ssl_error) const;
 
   OpensslPointer<SSL, SSL_free> ssl_;
+  std::uint64_t records_per_key_;
+  std::uint64_t key_record_count_ = 0;
   bool is_established_ = false;
   std::span<const std::byte> input_;
   // The ciphertext that OpenSSL has consumed since it last returned plaintext.
