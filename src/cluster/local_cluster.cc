@@ -147,12 +147,15 @@ std::size_t count_running_nodes(const ClusterState& state, std::string_view role
 // Waits only for what the other running nodes make possible.
 Status wait_until_node_ready(const ClusterState& state, const ClusterNode& node,
                              NodeLauncher& launcher) {
-  const bool has_quorum = 2 * count_running_nodes(state, "etcd") > state.list_nodes("etcd").size();
-  if (node.role == "etcd" && !has_quorum) {
-    return {};
+  const std::size_t member_count = state.list_nodes("etcd").size();
+  const std::size_t running_member_count = count_running_nodes(state, "etcd");
+  ClusterNode awaited_node = node;
+  // An etcd member may open its peer port only after all the others have started.
+  if (node.role == "etcd" && running_member_count < member_count) {
+    awaited_node.port_count = 1;
   }
-  RETURN_IF_ERROR(launcher.wait_until_listening({node}));
-  if (!has_quorum || count_running_nodes(state, "manager") == 0) {
+  RETURN_IF_ERROR(launcher.wait_until_listening({awaited_node}));
+  if (2 * running_member_count <= member_count || count_running_nodes(state, "manager") == 0) {
     return {};
   }
   Result<AdminClient> client = create_admin_client(state);

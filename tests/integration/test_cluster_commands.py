@@ -145,3 +145,12 @@ def test_throttled_storage_stores_data(unstarted_cluster: LocalCluster) -> None:
     volume.destage()
     volume.detach()
     verify_bytes(volume.attach("host1").nbd_uri, data)
+
+
+def test_nodes_can_be_started_one_by_one_in_any_order(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--etcd-members", 3, "--hosts", 2, "--storage-nodes", 3)
+    cluster.kill_nodes(cluster.get_nodes())
+    for name in cluster.get_nodes():
+        cluster.start_node(name)
+    cluster.wait_until_healthy()
