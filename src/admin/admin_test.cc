@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "admin/admin_client.h"
+#include "admin/admin_server.h"
+#include "io/tls_test_fixture.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using ::testing::HasSubstr;
+using VolumeResult = Result<api::Volume>;
+
+constexpr Duration kTimeout = std::chrono::seconds(60);
+
+class MockManager : public Manager {
+ public:
+  MOCK_METHOD(Future<VolumeResult>, create_volume, (api::CreateVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::AttachVolumeResponse>>, attach_volume,
+              (api::AttachVolumeRequest, Duration));
+  MOCK_METHOD(Future<VolumeResult>, detach_volume, (api::DetachVolumeRequest, Duration));
+  MOCK_METHOD(Future<VolumeResult>, show_volume, (api::ShowVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListVolumesResponse>>, list_volumes,
+              (api::ListVolumesRequest, Duration));
+  MOCK_METHOD(Future<VolumeResult>, destage_volume, (api::DestageVolumeRequest, Duration));
+  MOCK_METHOD(Future<VolumeResult>, update_volume, (api::UpdateVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::DeleteVolumeResponse>>, delete_volume,
+              (api::DeleteVolumeRequest, Duration));
+  MOCK_METHOD(Future<VolumeResult>, salvage_volume, (api::SalvageVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Node>>, drain_node, (api::DrainNodeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Node>>, undrain_node, (api::UndrainNodeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Node>>, remove_node, (api::RemoveNodeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ClusterStatus>>, get_status, (api::GetStatusRequest, Duration));
+};
+
+Future<VolumeResult> echo_name(api::ShowVolumeRequest request, Duration /*timeout*/) {
+  api::Volume volume;
+  volume.set_name(request.name());
+  co_return volume;
+}
+
+class AdminTest : public LoopTest {
+ protected:
+  std::unique_ptr<AdminServer> start_server(Manager& served_manager, const Endpoint& endpoint) {
+    return *start_admin_server(
+        *loop, served_manager, endpoint.address,
+        issue_test_certificate(directory.get_path(), endpoint.name, "manager"));
+  }
+
+  // The client blocks, so it runs on another thread while this one runs the loop.
+  VolumeResult show_volume(const std::vector<Endpoint>& managers, const TlsOptions& tls,
+                           Duration timeout = kTimeout) {
+    std::future<VolumeResult> result = std::async(std::launch::async, [&] {
+      api::ShowVolumeRequest request;
+      request.set_name("volume0");
+      return AdminClient::create(managers, tls)->call<api::Volume>(request, timeout);
+    });
+    while (result.wait_for(Duration::zero()) != std::future_status::ready) {
+      wait_for(loop->sleep_for(std::chrono::milliseconds(1)));
+    }
+    return result.get();
+  }
+
+  ::testing::StrictMock<MockManager> manager;
+  TlsOptions admin_tls = issue_test_certificate(directory.get_path(), "operator", "admin");
+  Endpoint first{"manager0", find_unused_address()};
+  std::unique_ptr<AdminServer> server = start_server(manager, first);
+  Endpoint second{"manager1", find_unused_address()};
+};
+
+TEST_F(AdminTest, ResponseAndErrorReachTheClient) {
+  EXPECT_CALL(manager, show_volume).WillOnce(echo_name).WillOnce([](const auto&, Duration) {
+    return Future<VolumeResult>::make_ready(Status(ErrorCode::kRefused, "no copy on host0"));
+  });
+  EXPECT_EQ(show_volume({first}, admin_tls)->name(), "volume0");
+  const Status error = show_volume({first}, admin_tls).get_status();
+  EXPECT_EQ(error.get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(error.get_message(), "no copy on host0");
+}
+
+TEST_F(AdminTest, OtherRoleOrAuthorityIsRejected) {
+  const TlsOptions host_tls = issue_test_certificate(directory.get_path(), "host0", "host");
+  EXPECT_EQ(show_volume({first}, host_tls).get_status().get_code(), ErrorCode::kPermissionDenied);
+
+  TlsOptions foreign_tls =
+      issue_test_certificate(directory.get_path(), "other", "admin", "other-ca");
+  foreign_tls.ca_certificate_path = admin_tls.ca_certificate_path;
+  EXPECT_FALSE(show_volume({first}, foreign_tls, std::chrono::milliseconds(500)).is_ok());
+  EXPECT_FALSE(show_volume({{"manager7", first.address}}, admin_tls, std::chrono::milliseconds(500))
+                   .is_ok());
+}
+
+TEST_F(AdminTest, ClientSkipsDeadAndSilentManagers) {
+  const FileDescriptor silent_socket = *listen_on_tcp_socket("127.0.0.1:0");
+  const Endpoint silent{"manager2", get_local_address(silent_socket)};
+  EXPECT_CALL(manager, show_volume).WillOnce(echo_name);
+  EXPECT_TRUE(show_volume({second, silent, first}, admin_tls).is_ok());
+
+  const Status error = show_volume({second}, admin_tls).get_status();
+  EXPECT_EQ(error.get_code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(error.get_message(), HasSubstr(second.address));
+}
+
+TEST_F(AdminTest, CallMovesToNextManagerWhenServerStops) {
+  ::testing::StrictMock<MockManager> second_manager;
+  const std::unique_ptr<AdminServer> second_server = start_server(second_manager, second);
+  Promise<VolumeResult> promise;
+  EXPECT_CALL(manager, show_volume).WillOnce([&](const auto&, Duration) {
+    loop->post([this] { server.reset(); });
+    return promise.get_future();
+  });
+  EXPECT_CALL(second_manager, show_volume).WillOnce(echo_name);
+  EXPECT_TRUE(show_volume({first, second}, admin_tls).is_ok());
+  EXPECT_FALSE(promise.has_future());
+}
+
+TEST_F(AdminTest, DeadlineCancelsTheOperation) {
+  constexpr Duration kShortTimeout = std::chrono::seconds(2);
+  Promise<VolumeResult> promise;
+  EXPECT_CALL(manager, show_volume(::testing::_, ::testing::Lt(kShortTimeout)))
+      .WillOnce([&](const auto&, Duration) { return promise.get_future(); });
+  EXPECT_EQ(show_volume({first}, admin_tls, kShortTimeout).get_status().get_code(),
+            ErrorCode::kTimeout);
+  const TimePoint deadline = loop->get_time() + kTimeout;
+  while (promise.has_future() && loop->get_time() < deadline) {
+    wait_for(loop->sleep_for(std::chrono::milliseconds(1)));
+  }
+  EXPECT_FALSE(promise.has_future());
+}
+
+TEST_F(AdminTest, AddressInUseIsAnError) {
+  EXPECT_THAT(
+      start_admin_server(*loop, manager, first.address, admin_tls).get_status().get_message(),
+      HasSubstr("cannot listen"));
+}
+
+}  // namespace
+}  // namespace twinblk
