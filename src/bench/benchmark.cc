@@ -152,7 +152,7 @@ class BenchmarkRun {
       const double rate = compute_request_rate(options_, driver->get_volume());
       total_rate += loads.emplace_back(rate > 0 ? rate : kRequestRatePerThread, driver.get()).first;
     }
-    std::ranges::stable_sort(loads, std::greater(), &decltype(loads)::value_type::first);
+    std::ranges::sort(loads, std::greater(), &decltype(loads)::value_type::first);
     const std::uint64_t core_count = count_available_cores();
     const std::uint64_t default_count =
         std::min(static_cast<std::uint64_t>(std::ceil(total_rate / kRequestRatePerThread)),

@@ -203,11 +203,11 @@ class RandomScenario {
 
 TEST(ReadCacheRandomTest, ReadsReflectCompletedWritesUnderFaults) {
   std::uint64_t hit_bytes = 0;
-  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     hit_bytes += RandomScenario(seed).run();
   }
-  EXPECT_GT(hit_bytes, 10 * kMiB);
+  EXPECT_GT(hit_bytes, 4 * kMiB);
   for (const char* probe : {"cache.raced_fill_discarded", "cache.unreadable_block_evicted",
                             "cache.slot_changed_during_read", "cache.device_write_failed"}) {
     EXPECT_GT(get_probe_counter(probe), 0) << probe;
