@@ -179,7 +179,7 @@ TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {
   read_hot_set(3000);
   for (std::uint64_t index = 0; index < 20'000; ++index) {
     for (int sector = 0; sector < 3; ++sector) {
-      read_range({100'000'000 + index * 1009, 1});
+      cache_range({100'000'000 + index * 1009, 1});
     }
   }
   EXPECT_GT(read_hot_set(3000), 0.98);
