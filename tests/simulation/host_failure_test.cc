@@ -48,7 +48,10 @@ TEST_P(OwnerFailureTest, MirrorTakesLeaseWithin3SecondsAndDestages) {
   start_scenario();
   inject_fault(*owner, GetParam());
   simulator->run_for(3s);
-  EXPECT_EQ(show_volume().lease_holder(), mirror->name);
+  // The mirror releases the lease as soon as it has destaged everything.
+  const admin::v1::Volume takeover_state = show_volume();
+  EXPECT_EQ(takeover_state.lease_holder(),
+            takeover_state.fragment_count() == 0 ? "" : mirror->name);
   EXPECT_TRUE(wait_for_volume([](const admin::v1::Volume& state) {
     return state.fragment_count() == 0 || (state.has_statistics() && state.dirty_bytes() == 0);
   }));

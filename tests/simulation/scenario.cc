@@ -141,7 +141,27 @@ Status Scenario::read_whole_volume(VolumeWorkload& volume) {
   return run_step(fmt::format("read-back of {}", volume.get_name()), guest->read_whole_volume());
 }
 
+// Corruption of all of a device's superblocks is the one fault that needs an operator.
+void Scenario::replace_unusable_devices() {
+  for (SimulatedNode* node : cluster_.list_nodes(NodeType::kHost)) {
+    if (!node->has_corrupt_device) {
+      continue;
+    }
+    simulator_.run_for(3s);
+    const Result<admin::v1::ClusterStatus> status =
+        simulator_.run_until_ready(cluster_.get_status());
+    const auto is_failed = [node](const admin::v1::Node& entry) {
+      return entry.name() == node->name && entry.state() == "failed";
+    };
+    if (status.is_ok() && std::ranges::any_of(status->nodes(), is_failed)) {
+      cluster_.wipe_node(*node);
+      cluster_.start_node(*node);
+    }
+  }
+}
+
 Status Scenario::verify_recovery() {
+  replace_unusable_devices();
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
     if (volume->get_attached_host().empty()) {
       RETURN_IF_ERROR(attach_elsewhere(*volume));

@@ -57,6 +57,7 @@ class Scenario {
   Status check_histories();
 
  private:
+  void replace_unusable_devices();
   Status attach_elsewhere(VolumeWorkload& volume);
   Status read_whole_volume(VolumeWorkload& volume);
 
