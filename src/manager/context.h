@@ -28,7 +28,14 @@ struct ManagerContext {
   }
 
   Future<Result<proto::EmptyResponse>> ping_shard(Endpoint endpoint, Duration timeout) {
-    return call_shard<proto::EmptyResponse>(std::move(endpoint), proto::PingRequest(), timeout);
+    const proto::PingRequest request;
+    Result<proto::EmptyResponse> response =
+        co_await call_shard<proto::EmptyResponse>(endpoint, request, timeout);
+    // An idle connection to a machine that has since rebooted fails at its first use.
+    if (response.get_status().get_code() == ErrorCode::kUnavailable) {
+      response = co_await call_shard<proto::EmptyResponse>(endpoint, request, timeout);
+    }
+    co_return response;
   }
 
   // Sleeps for a random time below `max_delay`.
