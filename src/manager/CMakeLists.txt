@@ -1,1 +1,3 @@
-add_component(manager LIBRARIES twinblk_backend twinblk_metadata twinblk_placement twinblk_rpc)
+add_component(manager
+  LIBRARIES twinblk_backend twinblk_metadata twinblk_placement twinblk_rpc
+  TEST_LIBRARIES twinblk_simulation twinblk_storage)

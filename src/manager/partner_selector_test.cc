@@ -1,0 +1,74 @@
+#include "manager/partner_selector.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+namespace twinblk {
+namespace {
+
+struct Fleet {
+  int host_count;
+  int rack_count;
+};
+
+class PartnerSelectorTest : public ::testing::TestWithParam<Fleet> {
+ protected:
+  PartnerSelectorTest() {
+    for (int index = 0; index < GetParam().host_count; ++index) {
+      const std::string host = fmt::format("host{}", index);
+      racks[host] = fmt::format("rack{}", index % GetParam().rack_count);
+      selector.add_candidate(host, racks[host]);
+    }
+  }
+
+  std::map<std::string, std::set<std::string>> select_all() {
+    std::map<std::string, std::set<std::string>> partners;
+    for (const auto& [host, rack] : racks) {
+      const std::vector<std::string>& selected = selector.select_partners(host, rack);
+      partners[host].insert(selected.begin(), selected.end());
+    }
+    return partners;
+  }
+
+  std::map<std::string, std::string> racks;
+  PartnerSelector selector;
+};
+
+TEST_P(PartnerSelectorTest, PartnersAreSpreadOverOtherRacksAndNearlySymmetric) {
+  const auto partners = select_all();
+  const auto other_rack_count = static_cast<std::size_t>(GetParam().rack_count - 1);
+  std::size_t mutual_count = 0;
+  std::map<std::string, std::size_t> selection_counts;
+  for (const auto& [host, selected] : partners) {
+    ASSERT_EQ(selected.size(), kMaxPartnerCount);
+    std::map<std::string, std::size_t> counts_by_rack;
+    for (const std::string& partner : selected) {
+      ASSERT_NE(racks[partner], racks[host]);
+      ASSERT_LT(counts_by_rack[racks[partner]]++ * other_rack_count, kMaxPartnerCount);
+      mutual_count += partners.at(partner).count(host);
+      ASSERT_LE(++selection_counts[partner], 2 * kMaxPartnerCount);
+    }
+  }
+  const std::size_t mutual_percent = 100 * mutual_count / (partners.size() * kMaxPartnerCount);
+  RecordProperty("mutual_percent", static_cast<int>(mutual_percent));
+  EXPECT_GE(mutual_percent, 70U);
+}
+
+TEST_P(PartnerSelectorTest, RemovalOfOneHostReplacesAtMostOnePartner) {
+  const auto previous = select_all();
+  selector.remove_candidate("host7");
+  for (const auto& [host, selected] : select_all()) {
+    EXPECT_FALSE(selected.contains("host7"));
+    const auto& previous_selected = previous.at(host);
+    EXPECT_LE(std::ranges::count_if(selected, [&](const auto& name) { return !previous_selected.contains(name); }), 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Fleets, PartnerSelectorTest,
+                         ::testing::Values(Fleet{120, 3}, Fleet{400, 10}, Fleet{2400, 60}));
+
+}  // namespace
+}  // namespace twinblk
