@@ -174,7 +174,8 @@ TEST_F(ControlServiceTest, CacheRecoversFromOutageAndCompaction) {
   const std::uint64_t volume_id = create_volume("a");
   first_manager->store.set_available(false);
   simulator.run_for(seconds(10));
-  EXPECT_EQ(get_code(call_manager<proto::SyncHostResponse>(0, make_sync(0))), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_code(call_manager<proto::SyncHostResponse>(0, make_sync(0))),
+            ErrorCode::kUnavailable);
   const auto deletion = make_named_request<api::DeleteVolumeRequest>("a");
   ASSERT_TRUE(wait_for(other.manager->delete_volume(deletion, kTestTimeout)).is_ok());
   server.compact_history();
@@ -216,7 +217,9 @@ TEST_F(ControlServiceTest, LeaseUpdateReturnsCurrentRecordsDespiteOutdatedCache)
 
   proto::VolumeRecord record = read_record(volume_id);
   record.set_epoch(100);
-  ASSERT_TRUE(server.commit({.mutations = {{make_volume_key(volume_id), record.SerializeAsString()}}}).is_ok());
+  ASSERT_TRUE(
+      server.commit({.mutations = {{make_volume_key(volume_id), record.SerializeAsString()}}})
+          .is_ok());
   EXPECT_EQ(acquire_lease(0, volume_id)->volume().epoch(), 101U);
 }
 
@@ -226,7 +229,9 @@ TEST_F(ControlServiceTest, ClientLeavesDeadManagerAtOnceAndPausedOneAfterTimeout
   for (int client_index = 0; client_index < 10; ++client_index) {
     ManagerClient client(hosts[0]->loop, hosts[0]->rpc_client,
                          {{"dead", "dead"}, {"manager1", "manager1"}, {"manager0", "manager0"}});
-    const auto call = [&] { return wait_for(client.call<proto::SyncHostResponse>(make_sync(0), seconds(1))); };
+    const auto call = [&] {
+      return wait_for(client.call<proto::SyncHostResponse>(make_sync(0), seconds(1)));
+    };
     EXPECT_THAT(get_code(call()), ::testing::AnyOf(ErrorCode::kOk, ErrorCode::kTimeout));
     EXPECT_TRUE(call().is_ok());
   }

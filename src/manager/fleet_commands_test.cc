@@ -85,7 +85,8 @@ TEST_F(FleetCommandsTest, HostWithCopiesIsRemovedOnlyAtOperatorsRisk) {
 }
 
 TEST_F(FleetCommandsTest, StorageNodeCanBeSwitchedOffAfterRemoval) {
-  EXPECT_THAT(run_command(&Manager::drain_node, "storage1").get_status().get_message(), HasSubstr("2 racks"));
+  EXPECT_THAT(run_command(&Manager::drain_node, "storage1").get_status().get_message(),
+              HasSubstr("2 racks"));
   restart_manager();
   ASSERT_TRUE(run_command(&Manager::remove_node, "storage0").is_ok());
   storage_nodes[0].reset();

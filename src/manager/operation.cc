@@ -23,7 +23,8 @@ Future<Status> Operation::wait_before_retry(Status error) {
   if (error.get_code() == ErrorCode::kUnavailable) {
     const TimePoint now = context.loop.get_time();
     first_outage_time_ = first_outage_time_.value_or(now);
-    if (now - *first_outage_time_ > kMaxStoreOutage) {
+    // Two lost replies can be far apart, so the watch must confirm that the outage lasts.
+    if (now - *first_outage_time_ > kMaxStoreOutage && !context.cache.check_freshness().is_ok()) {
       co_return error;
     }
   } else if (error.get_code() == ErrorCode::kConflict || error.get_code() == ErrorCode::kTimeout) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/checksum.h"
+#include "base/types.h"
 
 namespace twinblk {
 namespace {
@@ -20,32 +21,43 @@ std::uint64_t hash_name(const std::string& name) {
   return mix_bits(compute_crc32c(std::as_bytes(std::span(name))));
 }
 
-struct RankedHost {
-  std::size_t rank_in_rack = 0;
-  std::uint64_t score = 0;
-  std::string_view name;
-
-  auto operator<=>(const RankedHost&) const = default;
-};
+// Moves the `count` lowest elements to the front, in order, and returns their end.
+template <typename Elements>
+auto sort_lowest(Elements& elements, std::size_t count) {
+  const auto end = elements.begin() + static_cast<std::ptrdiff_t>(std::min(count, elements.size()));
+  std::partial_sort(elements.begin(), end, elements.end());
+  return end;
+}
 
 }  // namespace
 
 void PartnerSelector::add_candidate(const std::string& host, const std::string& rack) {
-  const auto [entry, is_new] = candidates_.try_emplace(host);
-  if (is_new || entry->second.rack != rack) {
-    entry->second = {rack, hash_name(host)};
-    cached_partners_.clear();
+  const auto [entry, is_new] = racks_by_host_.try_emplace(host, rack);
+  if (!is_new && entry->second == rack) {
+    return;
   }
+  entry->second = rack;
+  invalidate_selections();
 }
 
 void PartnerSelector::remove_candidate(const std::string& host) {
-  if (candidates_.erase(host) > 0) {
-    cached_partners_.clear();
+  if (racks_by_host_.erase(host) > 0) {
+    invalidate_selections();
   }
+}
+
+void PartnerSelector::invalidate_selections() {
+  candidates_by_rack_.clear();
+  cached_partners_.clear();
 }
 
 const std::vector<std::string>& PartnerSelector::select_partners(const std::string& host,
                                                                  const std::string& rack) {
+  if (candidates_by_rack_.empty()) {
+    for (const auto& [name, candidate_rack] : racks_by_host_) {
+      candidates_by_rack_[candidate_rack].push_back({hash_name(name), &name});
+    }
+  }
   const auto [entry, is_new] = cached_partners_.try_emplace({host, rack});
   if (is_new) {
     entry->second = compute_partners(host, rack);
@@ -53,30 +65,37 @@ const std::vector<std::string>& PartnerSelector::select_partners(const std::stri
   return entry->second;
 }
 
-// Takes the best host of every rack before the second best of any rack, and so on.
+// Takes the lowest scores, but from one rack at most one host more than an even share, unless the
+// other racks have too few. An exactly even share would make fewer pairs mutual.
 std::vector<std::string> PartnerSelector::compute_partners(const std::string& host,
                                                            const std::string& rack) const {
   const std::uint64_t host_hash = hash_name(host);
-  std::map<std::string_view, std::vector<RankedHost>> hosts_by_rack;
-  for (const auto& [name, candidate] : candidates_) {
-    if (candidate.rack != rack && name != host) {
-      hosts_by_rack[candidate.rack].push_back({0, mix_bits(host_hash + candidate.name_hash), name});
+  const std::size_t rack_count = candidates_by_rack_.size() - candidates_by_rack_.count(rack);
+  using ScoredHost = std::pair<std::uint64_t, std::string_view>;
+  std::vector<ScoredHost> preferred;
+  std::vector<ScoredHost> surplus;
+  std::vector<ScoredHost> rack_hosts;
+  for (const auto& [other_rack, candidates] : candidates_by_rack_) {
+    if (other_rack == rack) {
+      continue;
+    }
+    rack_hosts.clear();
+    for (const Candidate& candidate : candidates) {
+      rack_hosts.emplace_back(mix_bits(host_hash + candidate.name_hash), *candidate.name);
+    }
+    const auto share_end =
+        sort_lowest(rack_hosts, divide_rounding_up(kMaxPartnerCount, rack_count) + 1);
+    preferred.insert(preferred.end(), rack_hosts.begin(), share_end);
+    if (preferred.size() < kMaxPartnerCount) {
+      surplus.insert(surplus.end(), share_end, rack_hosts.end());
     }
   }
-  std::vector<RankedHost> ranked_hosts;
-  for (auto& [rack_name, hosts] : hosts_by_rack) {
-    std::ranges::sort(hosts);
-    for (std::size_t rank = 0; rank < std::min(hosts.size(), kMaxPartnerCount); ++rank) {
-      ranked_hosts.push_back({rank, hosts[rank].score, hosts[rank].name});
-    }
-  }
-  const std::size_t partner_count = std::min(ranked_hosts.size(), kMaxPartnerCount);
-  std::ranges::partial_sort(ranked_hosts,
-                            ranked_hosts.begin() + static_cast<std::ptrdiff_t>(partner_count));
   std::vector<std::string> partners;
-  partners.reserve(partner_count);
-  for (const RankedHost& partner : std::span(ranked_hosts).first(partner_count)) {
-    partners.emplace_back(partner.name);
+  for (std::vector<ScoredHost>* hosts : {&preferred, &surplus}) {
+    const auto end = sort_lowest(*hosts, kMaxPartnerCount - partners.size());
+    for (auto partner = hosts->begin(); partner != end; ++partner) {
+      partners.emplace_back(partner->second);
+    }
   }
   return partners;
 }

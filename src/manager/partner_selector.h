@@ -12,26 +12,28 @@ inline constexpr std::size_t kMaxPartnerCount = 16;
 
 // Chooses the hosts that may mirror a host's volumes, by rendezvous hashing with a score that is
 // symmetric in the two hosts. The result depends only on the set of candidates, so all managers
-// agree, and a change of one candidate replaces at most one partner of each host.
+// agree. Adding or removing a host in an existing rack replaces at most one partner of each host.
 class PartnerSelector {
  public:
   // Adds a candidate or changes its rack.
   void add_candidate(const std::string& host, const std::string& rack);
   void remove_candidate(const std::string& host);
 
-  // Returns up to kMaxPartnerCount candidates outside `rack`, spread evenly over the other racks.
+  // Returns up to kMaxPartnerCount candidates outside `rack`, spread over the other racks.
   // `host` need not be a candidate. The result is valid until the next call.
   const std::vector<std::string>& select_partners(const std::string& host, const std::string& rack);
 
  private:
   struct Candidate {
-    std::string rack;
     std::uint64_t name_hash = 0;
+    const std::string* name = nullptr;  // A key of racks_by_host_.
   };
 
+  void invalidate_selections();
   std::vector<std::string> compute_partners(const std::string& host, const std::string& rack) const;
 
-  std::map<std::string, Candidate> candidates_;
+  std::map<std::string, std::string> racks_by_host_;
+  std::map<std::string, std::vector<Candidate>> candidates_by_rack_;  // Built on demand.
   // By host and rack.
   std::map<std::pair<std::string, std::string>, std::vector<std::string>> cached_partners_;
 };

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/types.h"
+
 namespace twinblk {
 namespace {
 
@@ -47,14 +49,15 @@ TEST_P(PartnerSelectorTest, PartnersAreSpreadOverOtherRacksAndNearlySymmetric) {
     std::map<std::string, std::size_t> counts_by_rack;
     for (const std::string& partner : selected) {
       ASSERT_NE(racks[partner], racks[host]);
-      ASSERT_LT(counts_by_rack[racks[partner]]++ * other_rack_count, kMaxPartnerCount);
+      ASSERT_LE(++counts_by_rack[racks[partner]],
+                divide_rounding_up(kMaxPartnerCount, other_rack_count) + 1);
       mutual_count += partners.at(partner).count(host);
       ASSERT_LE(++selection_counts[partner], 2 * kMaxPartnerCount);
     }
   }
   const std::size_t mutual_percent = 100 * mutual_count / (partners.size() * kMaxPartnerCount);
   RecordProperty("mutual_percent", static_cast<int>(mutual_percent));
-  EXPECT_GE(mutual_percent, 70U);
+  EXPECT_GE(mutual_percent, 75U);
 }
 
 TEST_P(PartnerSelectorTest, RemovalOfOneHostReplacesAtMostOnePartner) {
@@ -63,8 +66,22 @@ TEST_P(PartnerSelectorTest, RemovalOfOneHostReplacesAtMostOnePartner) {
   for (const auto& [host, selected] : select_all()) {
     EXPECT_FALSE(selected.contains("host7"));
     const auto& previous_selected = previous.at(host);
-    EXPECT_LE(std::ranges::count_if(selected, [&](const auto& name) { return !previous_selected.contains(name); }), 1);
+    EXPECT_LE(std::ranges::count_if(
+                  selected, [&](const auto& name) { return !previous_selected.contains(name); }),
+              1);
   }
+}
+
+TEST(UnevenRacksTest, LargeRackFillsWhatSmallRacksCannot) {
+  PartnerSelector selector;
+  EXPECT_TRUE(selector.select_partners("own", "own-rack").empty());
+  selector.add_candidate("single", "small-rack");
+  for (int index = 0; index < 100; ++index) {
+    selector.add_candidate(fmt::format("host{}", index), "large-rack");
+  }
+  const std::vector<std::string> partners = selector.select_partners("own", "own-rack");
+  EXPECT_EQ(partners.size(), kMaxPartnerCount);
+  EXPECT_EQ(std::ranges::count(partners, "single"), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fleets, PartnerSelectorTest,

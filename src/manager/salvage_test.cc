@@ -22,12 +22,14 @@ class SalvageTest : public ManagerTest {
   static Extent make_extent(BlockRange range) {
     Buffer bytes = Buffer::allocate(range.get_size_bytes());
     RandomSource random(range.first);
-    std::ranges::generate(bytes.get_mutable_bytes(), [&] { return static_cast<std::byte>(random.generate()); });
+    std::ranges::generate(bytes.get_mutable_bytes(),
+                          [&] { return static_cast<std::byte>(random.generate()); });
     return {range, BlockData::from_bytes(bytes)};
   }
 
   std::unique_ptr<BackendVolume> open_volume(std::uint64_t volume_id) {
-    return wait_for(backend->open_volume(VolumeId{volume_id}, Epoch{read_record(volume_id).epoch()}));
+    return wait_for(
+        backend->open_volume(VolumeId{volume_id}, Epoch{read_record(volume_id).epoch()}));
   }
 
   Future<Result<api::Volume>> start_salvage(const std::string& target_name = "copy") {
@@ -50,7 +52,8 @@ class SalvageTest : public ManagerTest {
       const Result<std::vector<Extent>> extents = wait_for(copy->read(range));
       BlockChecksums checksums;
       for (const Extent& extent : *extents) {
-        checksums.insert(checksums.end(), extent.data.checksums.begin(), extent.data.checksums.end());
+        checksums.insert(checksums.end(), extent.data.checksums.begin(),
+                         extent.data.checksums.end());
       }
       EXPECT_EQ(checksums, make_extent(range).data.checksums);
     }

@@ -88,13 +88,13 @@ struct FakeHost : TestProcess {
 
   template <typename Request, typename Response>
   void add_method(std::function<Result<Response>(Request&)> handler) {
-    server.register_method<Request, Response>(
-        {"manager"}, [handler](const PeerIdentity&, Message<Request> request) {
-          using Outcome = Result<Message<Response>>;
-          const Result<Response> response = handler(request.body);
-          return Future<Outcome>::make_ready(response.is_ok() ? Outcome(Message<Response>{*response})
-                                                              : Outcome(response.get_status()));
-        });
+    server.register_method<Request, Response>({"manager"}, [handler](const PeerIdentity&,
+                                                                     Message<Request> request) {
+      using Outcome = Result<Message<Response>>;
+      const Result<Response> response = handler(request.body);
+      return Future<Outcome>::make_ready(response.is_ok() ? Outcome(Message<Response>{*response})
+                                                          : Outcome(response.get_status()));
+    });
   }
 
   proto::Copy get_copy() const {

@@ -14,8 +14,9 @@ TEST_F(VolumeCommandsTest, CreateRejectsBadParameters) {
   const auto create = [&](const api::CreateVolumeRequest& request) {
     return get_code(wait_for(get_manager().create_volume(request, kTestTimeout)));
   };
-  for (const std::string& name : std::vector<std::string>{"", "..", "-a", "a/b", "a b", "a?b", "\xc3\xa9",
-                                                         std::string("a\0b", 3), std::string(65, 'a')}) {
+  for (const std::string& name :
+       std::vector<std::string>{"", "..", "-a", "a/b", "a b", "a?b", "\xc3\xa9",
+                                std::string("a\0b", 3), std::string(65, 'a')}) {
     EXPECT_EQ(create(make_creation(name)), ErrorCode::kInvalidArgument) << name;
   }
   api::CreateVolumeRequest request = make_creation("a");
@@ -34,7 +35,8 @@ TEST_F(VolumeCommandsTest, CreateIsRepeatableAndNeverReusesAnId) {
   EXPECT_EQ(create_volume("a"), volume_id);
   api::CreateVolumeRequest different = make_creation("a");
   different.set_weight(5);
-  EXPECT_EQ(get_code(wait_for(get_manager().create_volume(different, kTestTimeout))), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(get_code(wait_for(get_manager().create_volume(different, kTestTimeout))),
+            ErrorCode::kAlreadyExists);
   EXPECT_TRUE(run_command(&Manager::delete_volume, "a")->was_present());
   EXPECT_FALSE(run_command(&Manager::delete_volume, "a")->was_present());
   EXPECT_EQ(get_code(run_command(&Manager::show_volume, "a")), ErrorCode::kNotFound);
@@ -48,7 +50,8 @@ TEST_F(VolumeCommandsTest, ConcurrentCreationsWithLostRepliesAreListedOnce) {
   std::vector<Future<Result<api::Volume>>> creations;
   for (int index = 0; index < 50; ++index) {
     for (Manager* manager : {&get_manager(), other.manager.get()}) {
-      creations.push_back(manager->create_volume(make_creation(fmt::format("v{}", index)), kTestTimeout));
+      creations.push_back(
+          manager->create_volume(make_creation(fmt::format("v{}", index)), kTestTimeout));
     }
   }
   std::set<std::uint64_t> ids;
@@ -75,10 +78,13 @@ TEST_F(VolumeCommandsTest, AttachToUnusableHostChangesNothing) {
   const std::uint64_t volume_id = create_volume("a");
   ASSERT_TRUE(run_command(&Manager::drain_node, "host1").is_ok());
   hosts[2]->loop.pause();
-  EXPECT_THAT(wait_for(start_attach("a", "host9")).get_status().get_message(), HasSubstr("no host"));
+  EXPECT_THAT(wait_for(start_attach("a", "host9")).get_status().get_message(),
+              HasSubstr("no host"));
   EXPECT_EQ(get_code(wait_for(start_attach("a", "manager0"))), ErrorCode::kNotFound);
-  EXPECT_THAT(wait_for(start_attach("a", "host1")).get_status().get_message(), HasSubstr("draining"));
-  EXPECT_THAT(wait_for(start_attach("a", "host2")).get_status().get_message(), HasSubstr("unreachable"));
+  EXPECT_THAT(wait_for(start_attach("a", "host1")).get_status().get_message(),
+              HasSubstr("draining"));
+  EXPECT_THAT(wait_for(start_attach("a", "host2")).get_status().get_message(),
+              HasSubstr("unreachable"));
   EXPECT_EQ(read_record(volume_id).attachment().generation(), 0U);
   ASSERT_TRUE(run_command(&Manager::undrain_node, "host1").is_ok());
   EXPECT_TRUE(wait_for(start_attach("a", "host1")).is_ok());
@@ -86,7 +92,8 @@ TEST_F(VolumeCommandsTest, AttachToUnusableHostChangesNothing) {
 
 TEST_F(VolumeCommandsTest, SecondAttachmentNeedsForceAndTellsPreviousHost) {
   const std::uint64_t volume_id = create_volume("a");
-  EXPECT_EQ(wait_for(start_attach("a", "host0"))->nbd_uri(), "nbd+unix:///a?socket=/run/a%20b%26c/a");
+  EXPECT_EQ(wait_for(start_attach("a", "host0"))->nbd_uri(),
+            "nbd+unix:///a?socket=/run/a%20b%26c/a");
   ASSERT_TRUE(wait_for(start_attach("a", "host0", true)).is_ok());
   EXPECT_EQ(read_record(volume_id).attachment().generation(), 1U);
   EXPECT_THAT(wait_for(start_attach("a", "host1")).get_status().get_message(),
@@ -99,7 +106,8 @@ TEST_F(VolumeCommandsTest, SecondAttachmentNeedsForceAndTellsPreviousHost) {
 TEST_F(VolumeCommandsTest, AttachWaitsUntilHostServesOrRefuses) {
   create_volume("a");
   hosts[0]->answer = {ErrorCode::kTimeout, "recovering"};
-  EXPECT_THAT(wait_for(start_attach("a", "host0")).get_status().get_message(), HasSubstr("does not serve it yet"));
+  EXPECT_THAT(wait_for(start_attach("a", "host0")).get_status().get_message(),
+              HasSubstr("does not serve it yet"));
   auto attach = start_attach("a", "host0");
   simulator.run_for(seconds(5));
   hosts[0]->answer = {ErrorCode::kRefused, "no copy on host1 or host2"};
@@ -119,7 +127,8 @@ TEST_F(VolumeCommandsTest, SupersededForcedAttachDoesNotAttachAgain) {
 TEST_F(VolumeCommandsTest, DetachReturnsOnlyAfterOpenFragmentIsSealed) {
   const std::uint64_t volume_id = create_served_volume("a");
   hosts[0]->loop.pause();
-  auto detach = get_manager().detach_volume(make_named_request<api::DetachVolumeRequest>("a"), kTestTimeout);
+  auto detach =
+      get_manager().detach_volume(make_named_request<api::DetachVolumeRequest>("a"), kTestTimeout);
   simulator.run_for(seconds(20));
   ASSERT_TRUE(acquire_lease(1, volume_id).is_ok());
   simulator.run_for(seconds(5));
@@ -159,12 +168,14 @@ TEST_F(VolumeCommandsTest, DestageFollowsTheLease) {
   EXPECT_TRUE(run_command(&Manager::destage_volume, "clean").is_ok());
   const std::uint64_t volume_id = create_served_volume("a");
   hosts[0]->answer = {ErrorCode::kTimeout, "ask again"};
-  auto destage = get_manager().destage_volume(make_named_request<api::DestageVolumeRequest>("a"), kTestTimeout);
+  auto destage = get_manager().destage_volume(make_named_request<api::DestageVolumeRequest>("a"),
+                                              kTestTimeout);
   simulator.run_for(seconds(1));
   hosts[0]->loop.pause();
   ASSERT_TRUE(acquire_lease(1, volume_id).is_ok());
   EXPECT_TRUE(simulator.run_until_ready(destage, seconds(3)).is_ok());
-  EXPECT_THAT(hosts[0]->destage_operation_ids, ::testing::Each(hosts[1]->destage_operation_ids.at(0)));
+  EXPECT_THAT(hosts[0]->destage_operation_ids,
+              ::testing::Each(hosts[1]->destage_operation_ids.at(0)));
 }
 
 TEST_F(VolumeCommandsTest, UpdateGrowsOnlyDetachedVolume) {

@@ -66,11 +66,11 @@ class PlacementController::Implementation {
         options_(options),
         monitor_(options) {
     rpc_server.register_method<proto::GetPlacementRequest, proto::PlacementMap>(
-        {"host", "storage"}, [this](const PeerIdentity&, const auto& request) {
+        {"host", "storage", "manager"}, [this](const PeerIdentity&, const auto& request) {
           return serve_placement(request.body.known_version());
         });
     rpc_server.register_method<proto::ReportSlowShardsRequest, proto::EmptyResponse>(
-        {"host"}, [this](const PeerIdentity&, const auto& request) {
+        {"host", "manager"}, [this](const PeerIdentity&, const auto& request) {
           for (const std::uint32_t shard_id : request.body.shard_ids()) {
             monitor_.record_slow_report(shard_id);
           }

@@ -89,7 +89,7 @@ void RunningShard::register_host_method(ResponseFuture<Response> (*handler)(Chun
                                                                             ReplicaSet&,
                                                                             Message<Request>)) {
   rpc_server_.register_method<Request, Response>(
-      {"host"}, [this, handler](const PeerIdentity&, Message<Request> request) {
+      {"host", "manager"}, [this, handler](const PeerIdentity&, Message<Request> request) {
         observe_map_version(request.body.map_version());
         Status status = check_serving();
         return status.is_ok() ? handler(*store_, *replicas_, std::move(request))
@@ -119,7 +119,7 @@ void RunningShard::start_serving(std::unique_ptr<Listener> listener) {
         return report_status(request.body.map_version());
       });
   rpc_server_.register_method<proto::GetPlacementRequest, proto::PlacementMap>(
-      {"host", "storage"}, [this](const PeerIdentity&, const auto& request) {
+      {"host", "storage", "manager"}, [this](const PeerIdentity&, const auto& request) {
         return report_placement(request.body.known_version());
       });
   rpc_server_.start(std::move(listener));
