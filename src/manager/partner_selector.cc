@@ -1,6 +1,7 @@
 #include "manager/partner_selector.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -48,27 +49,52 @@ void PartnerSelector::remove_candidate(const std::string& host) {
 
 void PartnerSelector::invalidate_selections() {
   candidates_by_rack_.clear();
+  cached_preferences_.clear();
   cached_partners_.clear();
 }
 
 const std::vector<std::string>& PartnerSelector::select_partners(const std::string& host,
+                                                                 const std::string& rack) {
+  const auto [entry, is_new] = cached_partners_.try_emplace({host, rack});
+  std::vector<std::string>& partners = entry->second;
+  if (!is_new) {
+    return partners;
+  }
+  std::set<std::string_view> partner_racks;
+  for (const bool is_mutual_pass : {true, false}) {
+    for (const std::string& candidate : get_preferences(host, rack)) {
+      const std::string& candidate_rack = racks_by_host_.at(candidate);
+      const bool is_mutual =
+          std::ranges::count(get_preferences(candidate, candidate_rack), host) > 0;
+      const bool is_needed = partners.size() < kMinPartnerCount ||
+                             (partner_racks.size() == 1 && !partner_racks.contains(candidate_rack));
+      if (is_mutual_pass ? is_mutual : !is_mutual && is_needed) {
+        partners.push_back(candidate);
+        partner_racks.insert(candidate_rack);
+      }
+    }
+  }
+  return partners;
+}
+
+const std::vector<std::string>& PartnerSelector::get_preferences(const std::string& host,
                                                                  const std::string& rack) {
   if (candidates_by_rack_.empty()) {
     for (const auto& [name, candidate_rack] : racks_by_host_) {
       candidates_by_rack_[candidate_rack].push_back({hash_name(name), &name});
     }
   }
-  const auto [entry, is_new] = cached_partners_.try_emplace({host, rack});
+  const auto [entry, is_new] = cached_preferences_.try_emplace({host, rack});
   if (is_new) {
-    entry->second = compute_partners(host, rack);
+    entry->second = compute_preferences(host, rack);
   }
   return entry->second;
 }
 
 // Takes the lowest scores, but from one rack at most one host more than an even share, unless the
 // other racks have too few. An exactly even share would make fewer pairs mutual.
-std::vector<std::string> PartnerSelector::compute_partners(const std::string& host,
-                                                           const std::string& rack) const {
+std::vector<std::string> PartnerSelector::compute_preferences(const std::string& host,
+                                                              const std::string& rack) const {
   const std::uint64_t host_hash = hash_name(host);
   const std::size_t rack_count = candidates_by_rack_.size() - candidates_by_rack_.count(rack);
   using ScoredHost = std::pair<std::uint64_t, std::string_view>;
@@ -90,14 +116,14 @@ std::vector<std::string> PartnerSelector::compute_partners(const std::string& ho
       surplus.insert(surplus.end(), share_end, rack_hosts.end());
     }
   }
-  std::vector<std::string> partners;
+  std::vector<std::string> names;
   for (std::vector<ScoredHost>* hosts : {&preferred, &surplus}) {
-    const auto end = sort_lowest(*hosts, kMaxPartnerCount - partners.size());
-    for (auto partner = hosts->begin(); partner != end; ++partner) {
-      partners.emplace_back(partner->second);
+    const auto end = sort_lowest(*hosts, kMaxPartnerCount - names.size());
+    for (auto entry = hosts->begin(); entry != end; ++entry) {
+      names.emplace_back(entry->second);
     }
   }
-  return partners;
+  return names;
 }
 
 }  // namespace twinblk

@@ -9,10 +9,13 @@
 namespace twinblk {
 
 inline constexpr std::size_t kMaxPartnerCount = 16;
+// A host with fewer mutual partners, or with all in one rack, also gets one-sided ones.
+inline constexpr std::size_t kMinPartnerCount = 8;
 
-// Chooses the hosts that may mirror a host's volumes, by rendezvous hashing with a score that is
-// symmetric in the two hosts. The result depends only on the set of candidates, so all managers
-// agree. Adding or removing a host in an existing rack replaces at most one partner of each host.
+// Chooses the hosts that may mirror a host's volumes. Each host prefers kMaxPartnerCount others, by
+// rendezvous hashing with a score that is symmetric in the two hosts. Hosts that prefer each other
+// are partners, which also bounds the number of hosts that mirror to one. The result depends only
+// on the set of candidates, so all managers agree, and few pairs change when a host is added.
 class PartnerSelector {
  public:
   // Adds a candidate or changes its rack.
@@ -24,18 +27,22 @@ class PartnerSelector {
   const std::vector<std::string>& select_partners(const std::string& host, const std::string& rack);
 
  private:
+  // By host and rack.
+  using HostLists = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
   struct Candidate {
     std::uint64_t name_hash = 0;
     const std::string* name = nullptr;  // A key of racks_by_host_.
   };
 
   void invalidate_selections();
-  std::vector<std::string> compute_partners(const std::string& host, const std::string& rack) const;
+  const std::vector<std::string>& get_preferences(const std::string& host, const std::string& rack);
+  std::vector<std::string> compute_preferences(const std::string& host,
+                                               const std::string& rack) const;
 
   std::map<std::string, std::string> racks_by_host_;
   std::map<std::string, std::vector<Candidate>> candidates_by_rack_;  // Built on demand.
-  // By host and rack.
-  std::map<std::pair<std::string, std::string>, std::vector<std::string>> cached_partners_;
+  HostLists cached_preferences_;
+  HostLists cached_partners_;
 };
 
 }  // namespace twinblk

@@ -42,33 +42,39 @@ class PartnerSelectorTest : public ::testing::TestWithParam<Fleet> {
 TEST_P(PartnerSelectorTest, PartnersAreSpreadOverOtherRacksAndNearlySymmetric) {
   const auto partners = select_all();
   const auto other_rack_count = static_cast<std::size_t>(GetParam().rack_count - 1);
+  std::size_t total_count = 0;
   std::size_t mutual_count = 0;
   std::map<std::string, std::size_t> selection_counts;
   for (const auto& [host, selected] : partners) {
-    ASSERT_EQ(selected.size(), kMaxPartnerCount);
+    ASSERT_GE(selected.size(), kMinPartnerCount);
+    ASSERT_LE(selected.size(), kMaxPartnerCount);
+    total_count += selected.size();
     std::map<std::string, std::size_t> counts_by_rack;
     for (const std::string& partner : selected) {
       ASSERT_NE(racks[partner], racks[host]);
       ASSERT_LE(++counts_by_rack[racks[partner]],
                 divide_rounding_up(kMaxPartnerCount, other_rack_count) + 1);
       mutual_count += partners.at(partner).count(host);
-      ASSERT_LE(++selection_counts[partner], 2 * kMaxPartnerCount);
+      ASSERT_LE(++selection_counts[partner], kMaxPartnerCount + 3);
     }
   }
-  const std::size_t mutual_percent = 100 * mutual_count / (partners.size() * kMaxPartnerCount);
+  const std::size_t mutual_percent = 100 * mutual_count / total_count;
   RecordProperty("mutual_percent", static_cast<int>(mutual_percent));
-  EXPECT_GE(mutual_percent, 75U);
+  RecordProperty("total_count", static_cast<int>(total_count));
+  EXPECT_GE(mutual_percent, 98U);
 }
 
-TEST_P(PartnerSelectorTest, RemovalOfOneHostReplacesAtMostOnePartner) {
+TEST_P(PartnerSelectorTest, RemovalOfOneHostKeepsOtherPairs) {
   const auto previous = select_all();
   selector.remove_candidate("host7");
+  EXPECT_GE(selector.select_partners("host7", racks["host7"]).size(), kMinPartnerCount);
+  racks.erase("host7");
   for (const auto& [host, selected] : select_all()) {
     EXPECT_FALSE(selected.contains("host7"));
-    const auto& previous_selected = previous.at(host);
-    EXPECT_LE(std::ranges::count_if(
-                  selected, [&](const auto& name) { return !previous_selected.contains(name); }),
-              1);
+    const auto is_lost = [&kept = selected](const auto& name) {
+      return name != "host7" && !kept.contains(name);
+    };
+    EXPECT_LE(std::ranges::count_if(previous.at(host), is_lost), 1) << host;
   }
 }
 
@@ -80,7 +86,7 @@ TEST(UnevenRacksTest, LargeRackFillsWhatSmallRacksCannot) {
     selector.add_candidate(fmt::format("host{}", index), "large-rack");
   }
   const std::vector<std::string> partners = selector.select_partners("own", "own-rack");
-  EXPECT_EQ(partners.size(), kMaxPartnerCount);
+  EXPECT_GE(partners.size(), kMinPartnerCount);
   EXPECT_EQ(std::ranges::count(partners, "single"), 1);
 }
 
