@@ -8,14 +8,12 @@
 namespace twinblk::log_internal {
 namespace {
 
-using std::chrono_literals::operator""ms;
-
 constexpr StreamOptions kRelocationStreamOptions{.max_commits_in_flight = 1,
                                                  .max_batch_pages = 256};
 // Destage frees most records within 2 s, so younger segments are copied only for a waiting append.
-constexpr Duration kMinSegmentAge = 3000ms;
-constexpr Duration kEvacuationPollInterval = 1000ms;
-constexpr Duration kReadRetryDelay = 50ms;
+constexpr Duration kMinSegmentAge = std::chrono::seconds(3);
+constexpr Duration kEvacuationPollInterval = std::chrono::seconds(1);
+constexpr Duration kReadRetryDelay = std::chrono::milliseconds(50);
 constexpr int kReadAttemptCount = 3;
 constexpr std::uint64_t kMaxChunkCostPages = 256;
 

@@ -22,7 +22,7 @@ class Replayer {
     for (const TrimPoint& trim_point : checkpoint.trim_points) {
       state_.index.trim_volume(trim_point.volume_id, trim_point.sequence);
     }
-    std::ranges::stable_sort(checkpoint.segments, {}, &SegmentGeneration::generation);
+    std::ranges::sort(checkpoint.segments, {}, &SegmentGeneration::generation);
     Status status = co_await load_segments(checkpoint.segments);
     CO_RETURN_IF_ERROR(status);
     co_await resolve_duplicates();

@@ -79,7 +79,7 @@ class WriteLog {
   // Under a limit of `limit_bytes`, appends succeed while get_total_cost_bytes() is at most this
   // value, whatever volumes have stopped trimming. With the default segment size and a limit of at
   // least a quarter of the device, it exceeds 75% of the limit on a device of 256 MiB or more. On a
-  // device below 64 MiB it is about 47% of (limit_bytes - 820 KiB).
+  // device below 64 MiB it is about 47% of (limit_bytes - 820 KiB). Zero guarantees nothing.
   virtual std::uint64_t get_guaranteed_cost_bytes(std::uint64_t limit_bytes) const = 0;
 };
 

@@ -218,8 +218,9 @@ class LogModel {
   }
 
   Status collect_completions() {
+    const std::uint64_t guaranteed_bytes = get_log().get_guaranteed_cost_bytes(limit_bytes_);
     const bool is_over_capacity =
-        get_log().get_total_cost_bytes() > get_log().get_guaranteed_cost_bytes(limit_bytes_);
+        guaranteed_bytes == 0 || get_log().get_total_cost_bytes() > guaranteed_bytes;
     for (auto operation = operations_.begin(); operation != operations_.end();) {
       operation->may_lack_space |= is_over_capacity;
       if (operation->future.is_ready()) {
