@@ -31,7 +31,7 @@ struct Piece {
   const Extent* extent;
   BlockRange range;
   std::uint32_t group_index;
-  std::uint64_t group_version = 0;  // The version under which it was last sent.
+  std::uint64_t group_version = 0;                  // The version under which it was last sent.
   std::uint32_t pending_mask = kTooFewReplicasBit;  // By position in the group.
   TimePoint send_time;
 };

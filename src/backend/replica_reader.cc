@@ -47,8 +47,8 @@ Result<std::vector<Extent>> decode_extents(BlockRange range,
     const std::size_t first_data_block = data_block_count;
     data_block_count += has_data ? length : 0;
     if (length > 0 && data_block_count <= data.checksums.size()) {
-      extents.push_back(
-          {{next_block, length}, has_data ? data.get_slice(first_data_block, length) : BlockData()});
+      extents.push_back({{next_block, length},
+                         has_data ? data.get_slice(first_data_block, length) : BlockData()});
     }
     next_block += length;
     has_data = !has_data;
@@ -295,9 +295,8 @@ Future<Result<std::vector<BlockRange>>> ReplicaReader::find_allocated_ranges(Vol
 }
 
 // "May hold data" is always a correct answer, so chunks whose replicas do not answer get that.
-Future<> ReplicaReader::find_in_chunks(VolumeId volume_id,
-                                             std::vector<std::uint32_t> chunk_indexes,
-                                             std::vector<BlockRange>& ranges) {
+Future<> ReplicaReader::find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
+                                       std::vector<BlockRange>& ranges) {
   CallOptions options{.timeout = kInitialFindTimeout};
   for (int attempt = 0; attempt < placement::kReplicaCount && !chunk_indexes.empty(); ++attempt) {
     std::map<std::uint32_t, proto::FindAllocatedRequest> requests;

@@ -35,7 +35,7 @@ class ReplicaReader {
   Future<ReadResult> read_piece(VolumeId volume_id, BlockRange range);
   Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range);
   Future<> find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
-                                std::vector<BlockRange>& ranges);
+                          std::vector<BlockRange>& ranges);
 
   ClientContext context_;
   absl::flat_hash_map<std::uint32_t, TimePoint> avoidance_deadlines_;  // By shard id.

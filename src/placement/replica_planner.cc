@@ -37,7 +37,7 @@ class ReplicaPlanner {
     int joining_count = 0;
   };
   struct Rack {
-    std::vector<std::uint32_t> candidates;  // The shards that may receive replicas.
+    std::vector<std::uint32_t> candidates;        // The shards that may receive replicas.
     std::optional<std::uint32_t> best_candidate;  // Empty until it is needed.
   };
 
@@ -164,8 +164,8 @@ void ReplicaPlanner::count_replica(const Replica& replica, int sign) {
   racks_[load.rack].best_candidate.reset();
 }
 
-void ReplicaPlanner::set_replica(PlacementGroup& group, Replica& replica,
-                                 proto::ReplicaState state, bool is_outgoing) {
+void ReplicaPlanner::set_replica(PlacementGroup& group, Replica& replica, proto::ReplicaState state,
+                                 bool is_outgoing) {
   count_replica(replica, -1);
   replica.set_state(state);
   replica.set_is_outgoing(is_outgoing);
@@ -323,9 +323,9 @@ void ReplicaPlanner::rebalance_group(PlacementGroup& group) {
   if (group.version() == map_.version() || std::ranges::any_of(replicas, is_joining)) {
     return;
   }
-  // With three in-sync replicas or fewer, the move to which an outgoing one belongs has failed.
+  // A replica that is still outgoing belongs to a move that has failed.
   for (Replica& replica : *group.mutable_replicas()) {
-    if (replica.is_outgoing() && std::ranges::count_if(replicas, is_in_sync) <= kReplicaCount) {
+    if (replica.is_outgoing()) {
       set_replica(group, replica, replica.state());
       return;
     }

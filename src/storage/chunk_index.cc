@@ -63,10 +63,10 @@ std::vector<std::uint32_t> ChunkIndex::build_index() {
   for (std::uint32_t index = 0; index < records_.size(); ++index) {
     const ChunkRecord& record = records_[index];
     // Valid records conflict only if the device lost some writes and kept later ones.
-    if (!is_valid(index) || (record.is_in_use != 0 &&
-                             (record_indexes_.contains(record.get_key()) ||
-                              is_claimed(used_tables, record.table_index.value()) ||
-                              is_claimed(used_slots, record.slot_index.value())))) {
+    if (!is_valid(index) ||
+        (record.is_in_use != 0 && (record_indexes_.contains(record.get_key()) ||
+                                   is_claimed(used_tables, record.table_index.value()) ||
+                                   is_claimed(used_slots, record.slot_index.value())))) {
       invalid_indexes.push_back(index);
       used_records[index] = true;
     } else if (record.is_in_use != 0) {

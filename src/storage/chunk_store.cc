@@ -252,8 +252,9 @@ void ChunkStore::verify_table(const ChunkRecord& record, BlockTable& table) {
     return;
   }
   COUNT_PROBE("storage.damaged_table");
-  spdlog::error("the block table of volume_id={} chunk_index={} is damaged; copying the chunk again",
-                key.volume_id, key.chunk_index);
+  spdlog::error(
+      "the block table of volume_id={} chunk_index={} is damaged; copying the chunk again",
+      key.volume_id, key.chunk_index);
   table.state = BlockTable::State::kDamaged;
   static_cast<void>(commit_updates(
       {{Kind::kErase, ChunkKey::make_marker(key.group_index)}, {Kind::kErase, key}}));
@@ -269,8 +270,8 @@ Result<TableReference> ChunkStore::get_table(const ChunkRecord& record) {
     verify_table(record, *table);
   }
   if (table->state == BlockTable::State::kUnreadable) {
-    fail_device(make_error(ErrorCode::kIoError, "cannot read table_index={}",
-                           record.table_index.value()));
+    fail_device(
+        make_error(ErrorCode::kIoError, "cannot read table_index={}", record.table_index.value()));
     return failure_;
   }
   if (table->state == BlockTable::State::kDamaged) {

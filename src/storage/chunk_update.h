@@ -31,7 +31,7 @@ struct ChunkContents {
 
 struct ChunkUpdate {
   enum class Kind : std::uint8_t {
-    kMerge,            // Creates the record if necessary, even for empty contents.
+    kMerge,              // Creates the record if necessary, even for empty contents.
     kMergeUnlessFenced,  // Fails with kFenced if the chunk has a write of a higher epoch.
     kErase,
     kSetRepairFlag,

@@ -2,8 +2,8 @@
 
 // The structures on a storage shard's device. docs/formats/storage-device.md describes them.
 
-#include <boost/endian/buffers.hpp>
 #include <array>
+#include <boost/endian/buffers.hpp>
 #include <compare>
 #include <cstdint>
 #include <cstring>

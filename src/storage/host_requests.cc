@@ -54,10 +54,11 @@ Result<std::vector<ChunkUpdate>> decode_updates(const Geometry& geometry,
       contents.zero_version = version;
       continue;
     }
-    contents.runs.push_back({static_cast<std::uint32_t>(range.first % geometry.chunk_block_count),
-                             request.block_counts(index), version,
-                             has_data ? BlockRun::Kind::kData : BlockRun::Kind::kZero,
-                             has_data ? data.get_slice(data_block_count, range.count) : BlockData()});
+    contents.runs.push_back(
+        {static_cast<std::uint32_t>(range.first % geometry.chunk_block_count),
+         request.block_counts(index), version,
+         has_data ? BlockRun::Kind::kData : BlockRun::Kind::kZero,
+         has_data ? data.get_slice(data_block_count, range.count) : BlockData()});
     data_block_count += has_data ? range.count : 0;
   }
   return updates;
@@ -93,7 +94,8 @@ Future<Result<Message<proto::EmptyResponse>>> write_blocks(
   const auto& checksums = request.body.checksums();
   const BlockData data{concatenate_buffers(request.payload), {checksums.begin(), checksums.end()}};
   CO_RETURN_IF_ERROR(data.verify_checksums());
-  Result<std::vector<ChunkUpdate>> updates = decode_updates(store.get_geometry(), request.body, data);
+  Result<std::vector<ChunkUpdate>> updates =
+      decode_updates(store.get_geometry(), request.body, data);
   CO_RETURN_IF_ERROR(updates);
   for (const ChunkUpdate& update : *updates) {
     CO_RETURN_IF_ERROR(replicas.admit_write(update.key.group_index, request.body.map_version()));
@@ -114,7 +116,8 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
                          placement::kMaxMessageBlockCount);
   }
   CO_RETURN_IF_ERROR(replicas.admit_read(key->group_index, request.body.map_version()));
-  auto next_block = static_cast<std::uint32_t>(range.first % store.get_geometry().chunk_block_count);
+  auto next_block =
+      static_cast<std::uint32_t>(range.first % store.get_geometry().chunk_block_count);
   const ChunkSelection selection{*key, next_block, next_block + request.body.block_count()};
   const std::uint64_t catch_up_id = replicas.get_catch_up_id(key->group_index);
   Result<ChunkReadResult> result = co_await read_chunk(store, selection);

@@ -74,8 +74,8 @@ Status ReplicaSet::validate_catch_up_id(std::uint32_t group_index,
     return {};
   }
   COUNT_PROBE("storage.replica_changed_during_read");
-  return make_error(ErrorCode::kUnavailable, "the replica of group_index={} changed during the read",
-                    group_index);
+  return make_error(ErrorCode::kUnavailable,
+                    "the replica of group_index={} changed during the read", group_index);
 }
 
 bool ReplicaSet::may_release_group(std::uint32_t group_index) const {
@@ -181,8 +181,9 @@ Future<Result<Message<proto::ListChunksResponse>>> ReplicaSet::list_chunks(
 Future<Result<Message<proto::CopyChunkResponse>>> ReplicaSet::copy_chunk(
     proto::CopyChunkRequest request) {
   const VolumeId volume_id{request.volume_id()};
-  const ChunkKey key{context_.store.get_geometry().get_group_index(volume_id, request.chunk_index()),
-                     volume_id, request.chunk_index()};
+  const ChunkKey key{
+      context_.store.get_geometry().get_group_index(volume_id, request.chunk_index()), volume_id,
+      request.chunk_index()};
   const std::uint64_t group_version = request.group_version();
   Future<Result<Message<proto::CopyChunkResponse>>> read =
       serve_chunk_copy(context_.store, key, std::move(request));

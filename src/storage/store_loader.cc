@@ -22,10 +22,11 @@ Future<Status> write_superblock(Device& device, const Superblock& superblock) {
 
 Future<Status> load_records(Device& device, StoreMetadata& metadata) {
   const DeviceLayout& layout = metadata.index.get_layout();
-  std::uint32_t remaining_count = std::min(metadata.superblock.record_count, layout.record_capacity);
+  std::uint32_t remaining_count =
+      std::min(metadata.superblock.record_count, layout.record_capacity);
   for (std::uint64_t offset = layout.records_offset; remaining_count > 0;) {
-    const std::uint64_t page_count =
-        std::min<std::uint64_t>(divide_rounding_up(remaining_count, kRecordsPerPage), kPagesPerRead);
+    const std::uint64_t page_count = std::min<std::uint64_t>(
+        divide_rounding_up(remaining_count, kRecordsPerPage), kPagesPerRead);
     const Result<Buffer> pages = co_await device.read(offset, page_count * kBlockSize);
     CO_RETURN_IF_ERROR(pages);
     for (std::uint64_t page = 0; page < page_count; ++page) {
@@ -132,8 +133,9 @@ Future<Result<Superblock>> format_store(Device& device, Superblock superblock,
   const Result<DeviceLayout> layout =
       DeviceLayout::compute(superblock.size_bytes, superblock.geometry);
   CO_RETURN_IF_ERROR(layout);
-  superblock.replay_position = {.previous_checksum = static_cast<std::uint32_t>(superblock.format_id),
-                                .previous_sequence = 1};
+  superblock.replay_position = {
+      .previous_checksum = static_cast<std::uint32_t>(superblock.format_id),
+      .previous_sequence = 1};
   StoreMetadata metadata(device, superblock, *layout, 0);
   for (std::uint32_t index = 0; index < complete_groups.size(); ++index) {
     ChunkRecord marker = ChunkRecord::make(ChunkKey::make_marker(complete_groups[index]));

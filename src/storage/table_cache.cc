@@ -26,7 +26,8 @@ TableReference TableCache::insert_table(std::uint32_t table_index) {
       tables_.erase(entry);
     }
   }
-  const auto [entry, is_new] = tables_.insert_or_assign(table_index, std::make_shared<BlockTable>());
+  const auto [entry, is_new] =
+      tables_.insert_or_assign(table_index, std::make_shared<BlockTable>());
   if (is_new) {
     clock_.push_back(table_index);
   }

@@ -1,0 +1,1 @@
+add_component(backend_simulation LIBRARIES twinblk_backend twinblk_storage twinblk_simulation)

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "backend_cluster.h"
+#include "base/probe.h"
+#include "stamped_blocks.h"
+
+namespace twinblk::testing {
+
+// A cluster with one host and one open volume. Its methods run the simulator.
+class BackendFixture : public ::testing::Test {
+ protected:
+  static constexpr VolumeId kVolumeId{1};
+  static constexpr std::uint64_t kChunkBlockCount = 16;
+
+  void start_cluster(const BackendClusterOptions& options) {
+    cluster_.emplace(options);
+    ASSERT_TRUE(cluster_->wait_until_healthy(std::chrono::seconds(2)));
+    host_ = cluster_->create_host("host0");
+    volume_ = open_volume(*host_, Epoch{1});
+  }
+
+  // Every chunk is on all three nodes.
+  void start_three_nodes() { start_cluster({.node_count = 3}); }
+
+  Simulator& get_simulator() { return cluster_->get_simulator(); }
+  TestStorageNode& get_node(std::size_t index) { return cluster_->get_nodes()[index]; }
+  SimulatedDevice& get_device(std::size_t index) { return *get_node(index).devices.front(); }
+
+  std::unique_ptr<BackendVolume> open_volume(TestHost& host, Epoch epoch) {
+    return get_simulator().run_until_ready(host.backend->open_volume(kVolumeId, epoch));
+  }
+
+  Future<Status> start_write(BlockRange range, std::uint64_t stamp) {
+    return volume_->write({make_extent(range, stamp)});
+  }
+
+  void write_blocks(BlockRange range, std::uint64_t stamp) {
+    const Status status = get_simulator().run_until_ready(start_write(range, stamp));
+    ASSERT_TRUE(status.is_ok()) << status.get_message();
+  }
+
+  Stamps read_blocks(BlockRange range) {
+    return decode_stamps(*get_simulator().run_until_ready(volume_->read(range)));
+  }
+
+  // Returns no stamps if the node refuses.
+  Stamps read_replica(std::size_t node_index, BlockRange range) {
+    const Result<Buffer> bytes =
+        cluster_->read_replica(get_endpoint(get_node(node_index)), kVolumeId, range);
+    return bytes.is_ok() ? decode_stamps(*bytes) : Stamps();
+  }
+
+  template <typename T>
+  bool completes_within(Future<T>& future, Duration timeout) {
+    return get_simulator().run_until([&] { return future.is_ready(); }, timeout);
+  }
+
+  // Returns the device offsets of the blocks that hold `stamp`.
+  std::vector<std::uint64_t> find_stamp(std::size_t node_index, std::uint64_t stamp) {
+    std::vector<std::uint64_t> offsets;
+    for (const std::uint64_t index : get_device(node_index).get_written_blocks()) {
+      const Buffer block = get_device(node_index).get_contents(index * kBlockSize, kBlockSize);
+      if (decode_stamps(block).front() == stamp) {
+        offsets.push_back(index * kBlockSize);
+      }
+    }
+    return offsets;
+  }
+
+  void corrupt_stamp(std::size_t node_index, std::uint64_t stamp) {
+    const std::vector<std::uint64_t> offsets = find_stamp(node_index, stamp);
+    ASSERT_EQ(offsets.size(), 1U);
+    get_device(node_index).corrupt_bytes(offsets.front());
+  }
+
+  void restart_with_contents(std::size_t node_index, const SimulatedDevice::Snapshot& contents) {
+    cluster_->stop_node(get_node(node_index));
+    get_device(node_index).restore_snapshot(contents);
+    cluster_->start_node(get_node(node_index));
+  }
+
+  std::optional<BackendCluster> cluster_;
+  std::unique_ptr<TestHost> host_;
+  std::unique_ptr<BackendVolume> volume_;
+};
+
+}  // namespace twinblk::testing

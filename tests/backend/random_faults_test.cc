@@ -1,0 +1,51 @@
+#include "random_faults.h"
+
+#include <absl/strings/numbers.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/probe.h"
+
+namespace twinblk::testing {
+namespace {
+
+std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  std::uint64_t value = default_value;
+  CHECK(text == nullptr || absl::SimpleAtoi(text, &value), "{} is not an integer", name);
+  return value;
+}
+
+// TWINBLK_FIRST_SEED and TWINBLK_SEED_COUNT select other seeds; SPDLOG_LEVEL=info lists the faults.
+TEST(RandomFaultsTest, ResultsMatchModelAndRedundancyReturns) {
+  const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 40);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const Result<std::uint64_t> result = run_random_faults(seed);
+    EXPECT_TRUE(result.is_ok()) << "seed=" << seed << ": " << result.get_status().get_message();
+  }
+  for (const auto& [name, count] : get_probe_counts()) {
+    RecordProperty(name, std::to_string(count));
+  }
+  if (seed_count < 40) {
+    return;
+  }
+  for (const char* name :
+       {"backend.hedged_read_won", "backend.write_repeated_for_new_placement",
+        "placement.replacement_added", "placement.replica_readmitted",
+        "placement.replica_rebalanced", "placement.slow_shard_suspended",
+        "storage.caught_up_from_all_replicas", "storage.chunk_repaired", "storage.damaged_table",
+        "storage.device_failed", "storage.group_released", "storage.late_block_ignored",
+        "storage.outdated_write_refused", "storage.read_raced_with_write",
+        "storage.rollback_detected"}) {
+    EXPECT_GT(get_probe_counter(name), 0U) << name;
+  }
+}
+
+TEST(RandomFaultsTest, SeedReproducesRun) {
+  EXPECT_EQ(*run_random_faults(7), *run_random_faults(7));
+}
+
+}  // namespace
+}  // namespace twinblk::testing
