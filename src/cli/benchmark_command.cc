@@ -10,6 +10,13 @@ namespace twinblk {
 namespace {
 
 std::atomic<bool> is_interrupted = false;
+// Lets a caller match its own samples, such as CPU times, to the measured interval.
+std::vector<double> interval_boundaries;
+
+void record_interval_boundary() {
+  const std::chrono::duration<double> time = std::chrono::system_clock::now().time_since_epoch();
+  interval_boundaries.push_back(time.count());
+}
 
 struct BenchmarkArguments {
   BenchmarkOptions options;
@@ -47,6 +54,7 @@ std::vector<BenchmarkVolume> plan_cluster_volumes(const BenchmarkArguments& argu
 Status print_report(const Invocation& invocation, const BenchmarkReport& report,
                     const Json& counters) {
   Json value = Json::parse(format_report_as_json(report));
+  value["interval_unix_seconds"] = interval_boundaries;
   value["host_counters"] = counters;
   std::string text = format_report_as_text(report);
   if (!counters.is_null()) {
@@ -68,7 +76,10 @@ Status run_on_cluster(const Invocation& invocation, const BenchmarkArguments& ar
   BenchmarkVolumes volumes(*std::move(client), invocation.timeout);
   options.volumes = plan_cluster_volumes(arguments);
   options.require_atomic_blocks = true;
-  options.report_interval_boundary = [&] { volumes.sample_counters(); };
+  options.report_interval_boundary = [&] {
+    record_interval_boundary();
+    volumes.sample_counters();
+  };
   const Status creation = volumes.create_volumes(options, arguments.host);
   const Result<BenchmarkReport> report = creation.is_ok() ? run_benchmark(options) : creation;
   progress->set_text("deleting the volumes");
@@ -95,6 +106,7 @@ Status run_command(const Invocation& invocation, const BenchmarkArguments& argum
   install_signal_handlers();
   std::optional<ProgressLine> progress("connecting");
   options.report_progress = std::bind_front(&ProgressLine::set_text, &*progress);
+  options.report_interval_boundary = record_interval_boundary;
   options.is_interrupted = &is_interrupted;
   options.stall_timeout = invocation.timeout;
   if (arguments.nbd_uris.empty()) {

@@ -1,0 +1,141 @@
+"""Clusters, clients and CPU accounting for the performance scenarios."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/integration"))
+from local_cluster import LocalCluster, run_program, run_twinblk  # noqa: E402
+
+Figures = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Settings:
+    """`medium` is tmpfs (everything), disk (caches; storage nodes on tmpfs) or all-disk."""
+
+    medium: str
+    disk_directory: Path
+    tmpfs_directory: Path
+    duration_seconds: int
+    cluster_options: list[str]
+    bench_options: list[str]
+
+    def get_cache_directory(self) -> Path:
+        return self.tmpfs_directory if self.medium == "tmpfs" else self.disk_directory
+
+
+@contextlib.contextmanager
+def start_cluster(settings: Settings, *options: object) -> Iterator[LocalCluster]:
+    storage_parent = (
+        settings.disk_directory if settings.medium == "all-disk" else settings.tmpfs_directory)
+    with (
+        tempfile.TemporaryDirectory(dir=settings.get_cache_directory()) as directory,
+        tempfile.TemporaryDirectory(dir=storage_parent) as storage_directory,
+        # The cluster prints its logs when it stops.
+        open(os.environ.get("TWINBLK_BENCH_LOG", os.devnull), "a") as log,
+        contextlib.redirect_stdout(log),
+        LocalCluster(Path(directory) / "cluster") as cluster,
+    ):
+        cluster.start("--storage-directory", storage_directory, *options, *settings.cluster_options)
+        yield cluster
+
+
+def read_cpu_seconds(pid: int) -> float:
+    tasks = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(task.read_text().split()[0]) for task in tasks) / 1e9
+
+
+class CpuSampler:
+    """A context manager that samples the CPU time of every node."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._pids = {name: pid for name, pid in cluster.get_pids().items() if pid}
+        self._samples: list[tuple[float, dict[str, float]]] = []
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._sample_continuously)
+
+    def __enter__(self) -> CpuSampler:
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._stop.set()
+        self._thread.join()
+
+    def _sample_continuously(self) -> None:
+        while not self._stop.wait(0.5):
+            # A kernel worker thread may exit while it is read.
+            with contextlib.suppress(OSError):
+                cpu_seconds = {name: read_cpu_seconds(pid) for name, pid in self._pids.items()}
+                self._samples.append((time.time(), cpu_seconds))
+
+    def compute_cores(self, start_time: float, end_time: float) -> dict[str, float]:
+        samples = [sample for sample in self._samples if start_time <= sample[0] <= end_time]
+        (first_time, first), (last_time, last) = samples[0], samples[-1]
+        return {name: (last[name] - first[name]) / (last_time - first_time) for name in first}
+
+
+def sum_cores(cores: dict[str, float], name_prefix: str) -> float:
+    return round(sum(value for name, value in cores.items() if name.startswith(name_prefix)), 3)
+
+
+def format_latency(summary: Figures) -> str:
+    return " / ".join(f"{summary[key]:.0f}" for key in ("p50_us", "p99_us", "p999_us"))
+
+
+def measure_floor(settings: Settings) -> Figures:
+    floor = json.loads(run_twinblk("floor", settings.get_cache_directory(), "--json").stdout)
+    return {f"floor_{mode}_us": format_latency(floor[mode]) for mode in ("polling", "sleeping")}
+
+
+def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Figures:
+    """Runs `twinblk bench`, which fails on a wrong read. Latencies are p50 / p99 / p99.9."""
+    with CpuSampler(cluster) as sampler:
+        report = cluster.run_json(
+            "bench", "--duration", settings.duration_seconds, *options, *settings.bench_options)
+    cores = sampler.compute_cores(*report["interval_unix_seconds"])
+    group = report["groups"][0]
+    counters = report["host_counters"] or {}
+    return {
+        "offered_paid_iops": round(group["offered_paid_iops"]),
+        "achieved_paid_iops": round(group["achieved_paid_iops"]),
+        "mb_per_second": round(group["achieved_bytes_per_second"] / 1e6),
+        "write_us": format_latency(group["write_4k" if group["write_4k"]["count"] else "write"]),
+        "read_us": format_latency(group["read"]),
+        "generator_lag_us": format_latency(group["scheduling_lag"]),
+        "worst_window": round(min(v["worst_window_of_offered"] for v in group["volumes"]), 3),
+        "read_miss_percent": round(counters.get("read_miss_percent") or 0, 1),
+        "log_wrap_count": round(counters.get("log_wrap_count") or 0, 1),
+        "host0_cores": sum_cores(cores, "host0"),
+        "host_cores": sum_cores(cores, "host"),
+        "storage_cores": sum_cores(cores, "storage"),
+    }
+
+
+def run_fio(target_arguments: list[str], settings: Settings, *options: str) -> Figures:
+    """Fills the target, then runs one job on new, incompressible data."""
+    common = ["fio", "--name=job", *target_arguments, "--size=2G", "--output-format=json"]
+    run_program(*common, "--rw=write", "--bs=1M", "--iodepth=4", "--refill_buffers")
+    output = run_program(
+        *common, "--time_based", f"--runtime={settings.duration_seconds}", "--ramp_time=3",
+        "--refill_buffers", "--norandommap", "--lat_percentiles=1", *options).stdout
+    job = json.loads(output[output.index("{"):])["jobs"][0]
+    result = max(job["read"], job["write"], key=lambda direction: float(direction["iops"]))
+    percentiles = result["lat_ns"]["percentile"]
+    return {
+        "iops": round(result["iops"]),
+        "mb_per_second": round(result["bw_bytes"] / 1e6),
+        "latency_us": " / ".join(
+            f"{percentiles[key] / 1000:.0f}" for key in ("50.000000", "99.000000", "99.900000")),
+    }

@@ -1,0 +1,112 @@
+#!/usr/bin/python3
+"""Runs performance scenarios on temporary local clusters and prints one JSON line for each.
+
+Example: bench/performance.py full-host depth-1 --medium disk
+"""
+
+from __future__ import annotations
+
+import argparse
+import json
+import shlex
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from measurement import (CpuSampler, Figures, Settings, measure_floor, run_bench, run_fio,
+                         start_cluster, sum_cores)
+
+FIO_JOBS = {
+    "depth-1": ["--rw=randwrite", "--bs=4k", "--iodepth=1"],
+    "depth-32": ["--rw=randwrite", "--bs=4k", "--iodepth=32"],
+    "sequential": ["--rw=write", "--bs=1M", "--iodepth=8"],
+    "cached-read": ["--rw=randread", "--bs=4k", "--iodepth=1", "--size=32M"],
+}
+
+
+def measure_full_host(settings: Settings) -> Figures:
+    # Hosts that share one disk would measure each other's syncs, so on disk only one is loaded.
+    options = [] if settings.medium == "tmpfs" else ["--single-host"]
+    with start_cluster(settings, "--cache-size", "2GiB") as cluster:
+        return run_bench(cluster, settings, "--working-set", "4GiB", *options)
+
+
+def measure_burst(settings: Settings) -> Figures:
+    with start_cluster(settings, "--cache-size", "4GiB") as cluster:
+        return run_bench(cluster, settings, "--profile", "simple", "--volumes", 16, "--rate", 18750,
+                         "--zipf", 0.99, "--working-set", "2GiB", "--warm-up", 5)
+
+
+def measure_efficiency(settings: Settings) -> Figures:
+    with start_cluster(settings, "--cache-size", "4GiB") as cluster:
+        figures = run_bench(cluster, settings, "--profile", "simple", "--volumes", 16,
+                            "--queue-depth", 32, "--zipf", 0.99, "--working-set", "2GiB",
+                            "--warm-up", 5)
+    iops = figures["achieved_paid_iops"]
+    return figures | {
+        "writes_per_host_core": round(iops / figures["host_cores"]),
+        "writes_per_core": round(iops / (figures["host_cores"] + figures["storage_cores"])),
+    }
+
+
+def measure_idle(settings: Settings) -> Figures:
+    with start_cluster(settings, "--cache-size", "2GiB") as cluster:
+        for _ in range(30):
+            cluster.create_volume("50GB").attach()
+        start_time = time.time()
+        with CpuSampler(cluster) as sampler:
+            time.sleep(settings.duration_seconds)
+        return {"host0_cores": sum_cores(sampler.compute_cores(start_time, time.time()), "host0")}
+
+
+def measure_with_fio(name: str, settings: Settings) -> Figures:
+    with start_cluster(settings, "--cache-size", "4GiB") as cluster:
+        volume = cluster.create_volume("2GiB", paid_iops=20000).attach()
+        return run_fio(["--ioengine=nbd", f"--uri={volume.nbd_uri}"], settings, *FIO_JOBS[name])
+
+
+SCENARIOS: dict[str, Callable[[Settings], Figures]] = {
+    "floor": measure_floor,
+    "full-host": measure_full_host,
+    "burst": measure_burst,
+    "efficiency": measure_efficiency,
+    "idle": measure_idle,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, *FIO_JOBS])
+    parser.add_argument("--medium", choices=["tmpfs", "disk", "all-disk"], default="tmpfs",
+                        help="disk keeps the storage nodes on tmpfs")
+    parser.add_argument("--disk-directory", type=Path, default=Path("/var/tmp"))
+    parser.add_argument("--tmpfs-directory", type=Path, default=Path("/dev/shm"))
+    parser.add_argument("--duration", type=int, default=20, help="measured seconds")
+    parser.add_argument("--cluster-options", type=shlex.split, default=[],
+                        help="more options for `twinblk cluster up`")
+    parser.add_argument("--bench-options", type=shlex.split, default=[],
+                        help="more options for `twinblk bench`")
+    parser.add_argument("--peer", type=shlex.split, metavar="FIO_ARGUMENTS",
+                        help="run the fio scenarios on this 2 GiB target instead, OVERWRITING it")
+    return parser.parse_args()
+
+
+def run_scenarios() -> None:
+    arguments = parse_arguments()
+    settings = Settings(arguments.medium, arguments.disk_directory, arguments.tmpfs_directory,
+                        arguments.duration, arguments.cluster_options, arguments.bench_options)
+    for name in arguments.scenarios:
+        labels = {"scenario": name, "medium": settings.medium}
+        if name in SCENARIOS:
+            figures = SCENARIOS[name](settings)
+        elif arguments.peer:
+            labels["medium"] = "peer"
+            figures = run_fio(arguments.peer, settings, *FIO_JOBS[name])
+        else:
+            figures = measure_with_fio(name, settings)
+        print(json.dumps(labels | figures), flush=True)
+
+
+if __name__ == "__main__":
+    run_scenarios()
