@@ -117,6 +117,8 @@ def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Fi
         "worst_window": round(min(v["worst_window_of_offered"] for v in group["volumes"]), 3),
         "read_miss_percent": round(counters.get("read_miss_percent") or 0, 1),
         "log_wrap_count": round(counters.get("log_wrap_count") or 0, 1),
+        "mirrored_over_written": round(
+            counters.get("incoming_mirror_bytes", 0) / max(1, counters.get("write_bytes", 0)), 2),
         "host0_cores": sum_cores(cores, "host0"),
         "host_cores": sum_cores(cores, "host"),
         "storage_cores": sum_cores(cores, "storage"),

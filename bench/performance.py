@@ -27,7 +27,8 @@ FIO_JOBS = {
 def measure_full_host(settings: Settings) -> Figures:
     # Hosts that share one disk would measure each other's syncs, so on disk only one is loaded.
     options = [] if settings.medium == "tmpfs" else ["--single-host"]
-    with start_cluster(settings, "--cache-size", "2GiB") as cluster:
+    # With two hosts, each mirrors all of the other's writes.
+    with start_cluster(settings, "--hosts", 2, "--cache-size", "2GiB") as cluster:
         return run_bench(cluster, settings, "--working-set", "4GiB", *options)
 
 
