@@ -67,7 +67,7 @@ One is worse whenever the device stalls. The noise does not separate 2 from 4.
 ## Testing
 
 The model test runs 1,000 random steps per seed. `TWINBLK_LOG_FIRST_SEED` and `TWINBLK_LOG_SEED_COUNT` select
-the seeds.
+the seeds. Seeds 1 to 20,000 pass after the two corrections below.
 
 | Defect injected on purpose | Test that detects it |
 |---|---|
