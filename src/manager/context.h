@@ -14,7 +14,7 @@ struct ManagerContext {
   ManagerContext(EventLoop& event_loop, Network& network, MetadataStore& store)
       : loop(event_loop), rpc_client(loop, network), cache(loop, store), records(store, cache) {}
 
-  // Calls a shard, whose address is empty if it has not registered.
+  // Calls a shard, whose address is empty if it has not registered. `request` is idempotent.
   template <typename Response, typename Request>
   Future<Result<Response>> call_shard(Endpoint endpoint, Request request, Duration timeout) {
     if (endpoint.address.empty()) {
@@ -23,19 +23,16 @@ struct ManagerContext {
     const CallOptions options{.timeout = timeout};
     Result<Message<Response>> response =
         co_await rpc_client.call<Response>(endpoint, request, options);
+    // An idle connection to a machine that has since rebooted fails at its first use.
+    if (response.get_status().get_code() == ErrorCode::kUnavailable) {
+      response = co_await rpc_client.call<Response>(endpoint, request, options);
+    }
     CO_RETURN_IF_ERROR(response);
     co_return std::move(response->body);
   }
 
   Future<Result<proto::EmptyResponse>> ping_shard(Endpoint endpoint, Duration timeout) {
-    const proto::PingRequest request;
-    Result<proto::EmptyResponse> response =
-        co_await call_shard<proto::EmptyResponse>(endpoint, request, timeout);
-    // An idle connection to a machine that has since rebooted fails at its first use.
-    if (response.get_status().get_code() == ErrorCode::kUnavailable) {
-      response = co_await call_shard<proto::EmptyResponse>(endpoint, request, timeout);
-    }
-    co_return response;
+    return call_shard<proto::EmptyResponse>(std::move(endpoint), proto::PingRequest(), timeout);
   }
 
   // Sleeps for a random time below `max_delay`.
