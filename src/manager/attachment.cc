@@ -1,5 +1,6 @@
 #include "manager/attachment.h"
 
+#include <algorithm>
 #include <chrono>
 #include <tuple>
 
@@ -184,6 +185,18 @@ Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRe
   co_return std::move(health);
 }
 
+// True if a process that the open fragment needs for every write and lease renewal is gone (I5).
+bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& volume) {
+  const proto::Fragment& fragment = *find_open_fragment(volume);
+  const auto has_ended = [&](const proto::Copy& process) {
+    const proto::NodeRecord* node = cache.find_node(process.host());
+    return node != nullptr &&
+           (node->is_removed() ||
+            get_volume_shard(*node, volume.id()).incarnation() != process.incarnation());
+  };
+  return has_ended(fragment.owner()) || std::ranges::any_of(fragment.copies(), has_ended);
+}
+
 }  // namespace
 
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
@@ -233,6 +246,13 @@ Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
                   record.name(), record.lease().host());
   if (!*needs_change) {
     const VolumeHealth health = co_await check_lasting_refusal(operation, record);
+    if (health.is_refused && !has_ended_process(operation.context.cache, record)) {
+      // The hosts may be running and cut off from the managers only.
+      co_return make_error(ErrorCode::kRefused,
+                           "volume {} is recorded as detached, but its previous host may still "
+                           "serve it because it cannot be fenced: {}",
+                           record.name(), health.problem);
+    }
     if (health.is_refused) {
       // No host can seal the fragment. Any later attachment has to fence it first.
       COUNT_PROBE("manager.refused_volume_detached");

@@ -138,7 +138,7 @@ TEST_F(VolumeCommandsTest, DetachReturnsOnlyAfterOpenFragmentIsSealed) {
   EXPECT_TRUE(run_command(&Manager::detach_volume, "a").is_ok());
 }
 
-TEST_F(VolumeCommandsTest, VolumeWithoutCopiesIsRefusedButCanBeDetachedAndDeleted) {
+TEST_F(VolumeCommandsTest, VolumeWithoutCopiesIsRefusedButCanBeDeleted) {
   create_served_volume("a");
   EXPECT_EQ(get_code(run_command(&Manager::delete_volume, "a")), ErrorCode::kFailedPrecondition);
   hosts.erase(0);
@@ -148,7 +148,8 @@ TEST_F(VolumeCommandsTest, VolumeWithoutCopiesIsRefusedButCanBeDetachedAndDelete
   EXPECT_FALSE(volume.has_statistics());
   EXPECT_THAT(volume.problem(), HasSubstr("host0 or host1"));
   EXPECT_EQ(get_code(run_command(&Manager::destage_volume, "a")), ErrorCode::kRefused);
-  EXPECT_EQ(run_command(&Manager::detach_volume, "a")->state(), "refused");
+  // Silent hosts may still be serving, so the detach is recorded but does not report success.
+  EXPECT_EQ(get_code(run_command(&Manager::detach_volume, "a")), ErrorCode::kRefused);
   EXPECT_TRUE(run_command(&Manager::delete_volume, "a").is_ok());
 }
 

@@ -12,6 +12,7 @@ using MirrorFailureTest = NodeFaultFixture;
 using OwnerFailureTest = NodeFaultFixture;
 using OwnerAbsenceTest = NodeFaultFixture;
 using HostRestartTest = NodeFaultFixture;
+using DetachTest = ScenarioFixture;
 using CacheDeviceTest = ScenarioFixture;
 using BothCopiesLostTest = ScenarioFixture;
 
@@ -86,6 +87,15 @@ TEST_P(OwnerAbsenceTest, FencedHostAcknowledgesNoWriteAndServesNoStaleRead) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, OwnerAbsenceTest,
                          testing::Values(NodeFault::kPause, NodeFault::kIsolation), get_fault_name);
+
+TEST_F(DetachTest, DoesNotCompleteWhileHostsAreCutOffFromManagers) {
+  start_scenario();
+  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->get_fabric().set_isolated(manager->name, true);
+  }
+  EXPECT_FALSE(simulator->run_until_ready(volume->change_attachment("", 30s)).is_ok());
+  simulator->run_for(1s);
+}
 
 TEST_P(HostRestartTest, ServesWithin2Seconds) {
   options.cluster.destage_delay = 30s;
