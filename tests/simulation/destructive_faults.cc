@@ -130,8 +130,13 @@ Future<> FaultInjector::replace_storage_node(SimulatedNode& node) {
     co_return;
   }
   COUNT_PROBE("fault.remove_storage_node");
-  co_await loop_.sleep_for(random_.generate_duration(0s, 2s));
-  const Status status = co_await cluster_.decommission_node(node, Scenario::kProgressTimeout + 30s);
+  // The command is rejected until the new node has registered.
+  const TimePoint deadline = loop_.get_time() + Scenario::kProgressTimeout;
+  Status status;
+  do {
+    co_await loop_.sleep_for(random_.generate_duration(0s, 2s));
+    status = co_await cluster_.decommission_node(node, Scenario::kProgressTimeout + 30s);
+  } while (status.get_code() == ErrorCode::kFailedPrecondition && loop_.get_time() < deadline);
   cluster_.record_violation(status);
 }
 

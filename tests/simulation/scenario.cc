@@ -164,6 +164,8 @@ Status Scenario::verify_recovery() {
   replace_unusable_devices();
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
     if (volume->get_attached_host().empty()) {
+      // Attach fails at once for a host that is still starting, or while a refusal lasts.
+      simulator_.run_for(3s);
       RETURN_IF_ERROR(attach_elsewhere(*volume));
     }
     RETURN_IF_ERROR(wait_for_requests(*volume));
