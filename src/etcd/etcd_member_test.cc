@@ -78,6 +78,18 @@ TEST_F(EtcdMemberTest, MemberThatCrashesWhileJoiningJoinsAgain) {
   EXPECT_EQ(read_key("key"), "value");
 }
 
+TEST_F(EtcdMemberTest, VoterRestartsWhileAnotherMemberIsJoining) {
+  start_cluster(3);
+  write_key("key", "value");
+  kill_member(0);
+  start_member(0);
+  ASSERT_TRUE(wait_until_logged(0, "rejoins as a learner"));
+  kill_member(1);
+  start_member(1);
+  ASSERT_TRUE(wait_until_all_vote());
+  EXPECT_EQ(read_key("key"), "value");
+}
+
 TEST_F(EtcdMemberTest, ClusterRestartsAfterCrashDuringJoin) {
   start_cluster(3);
   write_key("key", "value");

@@ -316,6 +316,8 @@ Status promote_own_member(const EtcdMemberOptions& options) {
   const Result<GrpcCredentials> credentials = load_grpc_credentials(options.tls);
   RETURN_IF_ERROR(credentials);
   const std::string peer_url = make_member_url(find_own_address(options)->peer_address);
+  const Result<RaftLogPosition> position = read_raft_log_position(get_etcd_directory(options));
+  RETURN_IF_ERROR(position);
   for (std::size_t attempt = 0;; ++attempt) {
     std::this_thread::sleep_for(kPollInterval);
     const EtcdMemberAddress& member = options.members[attempt % options.members.size()];
@@ -323,6 +325,12 @@ Status promote_own_member(const EtcdMemberOptions& options) {
       continue;
     }
     MemberClient client(*credentials, {member.name, member.client_address});
+    // etcd is silent until it has had a quorum, which may need a wrapper that waits to hear from
+    // it.
+    if (client.exchange_log_position(*position).get_status().get_code() !=
+        ErrorCode::kUnsupported) {
+      continue;
+    }
     const Result<MemberList> membership = client.list_members();
     const etcdserverpb::Member* own_member =
         membership.is_ok() ? find_member(*membership, peer_url) : nullptr;

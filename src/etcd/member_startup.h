@@ -23,7 +23,8 @@ std::string make_member_url(const std::string& address);
 // `options` has both listen addresses.
 Result<InitialCluster> prepare_member_start(const EtcdMemberOptions& options);
 
-// Blocks until the running member is a voter, and promotes it if it is a learner.
+// Blocks until the running member is a voter, and promotes it if it is a learner. Until then it
+// also reports the member's log position to the wrappers of the others.
 Status promote_own_member(const EtcdMemberOptions& options);
 
 }  // namespace twinblk
