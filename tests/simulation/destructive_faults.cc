@@ -47,6 +47,17 @@ Future<> FaultInjector::run_destructive_faults() {
   }
 }
 
+Future<> FaultInjector::run_unbounded_wipes() {
+  COUNT_PROBE("fault.unbounded_wipes");
+  const double host_fraction = random_.generate_bool(0.5) ? 0.9 : 0.1;
+  co_await loop_.sleep_for(random_.generate_duration(0s, 3s));
+  while (is_injecting_) {
+    const bool is_host = random_.generate_bool(host_fraction);
+    tasks_.add_task(wipe_device(choose_node(is_host ? NodeType::kHost : NodeType::kStorage)));
+    co_await sleep_for_fault_duration();
+  }
+}
+
 // Returns true if health is "ok" and no host crashed during the check; false once faults stop.
 Future<bool> FaultInjector::wait_for_full_redundancy() {
   while (is_injecting_) {

@@ -11,13 +11,14 @@ namespace twinblk {
 
 using namespace std::chrono_literals;
 
-FaultInjector::FaultInjector(Scenario& scenario)
+FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
     : scenario_(scenario),
       cluster_(scenario.get_cluster()),
       simulator_(scenario.get_simulator()),
       random_(simulator_.get_random()),
       loop_(cluster_.get_operator_loop()),
-      max_fault_interval_(random_.generate_duration(500ms, 4s)),
+      data_loss_(data_loss),
+      max_fault_interval_(random_.generate_duration(200ms, random_.generate_bool(0.5) ? 1s : 4s)),
       max_fault_duration_(random_.generate_duration(2s, 8s)) {
   const std::vector<std::pair<Fault, std::uint64_t>> max_weights{
       {&FaultInjector::crash_one_node, 12},  {&FaultInjector::crash_managers, 1},
@@ -43,7 +44,9 @@ FaultInjector::FaultInjector(Scenario& scenario)
 Status FaultInjector::inject_faults(Duration duration) {
   const Duration end_time = simulator_.get_elapsed_time() + duration;
   is_injecting_ = true;
-  if (random_.generate_bool(0.6)) {
+  if (data_loss_ == DataLoss::kUnbounded) {
+    tasks_.add_task(run_unbounded_wipes());
+  } else if (random_.generate_bool(0.6)) {
     tasks_.add_task(run_destructive_faults());
   }
   while (simulator_.get_elapsed_time() < end_time && cluster_.get_violation().is_ok()) {

@@ -8,10 +8,15 @@
 
 namespace twinblk {
 
+enum class DataLoss : std::uint8_t {
+  kNone,       // At most one copy of any data is missing at a time.
+  kUnbounded,  // Any number of devices are wiped. Data may be lost, but must never be served stale.
+};
+
 // Injects a random mix of overlapping faults. docs/simulation.md describes the fault model.
 class FaultInjector {
  public:
-  explicit FaultInjector(Scenario& scenario);
+  FaultInjector(Scenario& scenario, DataLoss data_loss);
 
   // Injects faults for `duration`, then runs until all of them have ended.
   Status inject_faults(Duration duration);
@@ -50,6 +55,7 @@ class FaultInjector {
 
   // Faults that remove one copy of data, one at a time (destructive_faults.cc).
   Future<> run_destructive_faults();
+  Future<> run_unbounded_wipes();
   Future<bool> wait_for_full_redundancy();
   Future<> wipe_device(SimulatedNode& node);
   Future<> roll_back_device(SimulatedNode& node);
@@ -62,6 +68,7 @@ class FaultInjector {
   Simulator& simulator_;
   RandomSource& random_;
   SimulatedEventLoop& loop_;
+  DataLoss data_loss_;
   std::vector<Fault> enabled_faults_;  // Repetition is weight.
   Duration max_fault_interval_;
   Duration max_fault_duration_;

@@ -67,9 +67,14 @@ ScenarioOptions generate_options(RandomSource& random) {
 
 Status run_phases(Scenario& scenario) {
   RETURN_IF_ERROR(scenario.start_volumes());
-  FaultInjector injector(scenario);
-  RETURN_IF_ERROR(
-      injector.inject_faults(scenario.get_simulator().get_random().generate_duration(3s, 20s)));
+  RandomSource& random = scenario.get_simulator().get_random();
+  const DataLoss data_loss = random.generate_bool(0.1) ? DataLoss::kUnbounded : DataLoss::kNone;
+  FaultInjector injector(scenario, data_loss);
+  RETURN_IF_ERROR(injector.inject_faults(random.generate_duration(3s, 20s)));
+  if (data_loss == DataLoss::kUnbounded) {
+    scenario.read_surviving_data();
+    return {};
+  }
   return scenario.verify_recovery();
 }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <tuple>
 
 namespace twinblk {
 namespace {
@@ -179,6 +180,20 @@ Status Scenario::verify_recovery() {
     RETURN_IF_ERROR(read_whole_volume(*volume));
   }
   return run_step("final health", cluster_.wait_for_health("ok", kProgressTimeout));
+}
+
+void Scenario::read_surviving_data() {
+  constexpr Duration kAttemptTimeout = 3s;
+  const std::vector<SimulatedNode*> hosts = cluster_.list_nodes(NodeType::kHost);
+  simulator_.run_for(kAttemptTimeout);
+  for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
+    const std::string& host = simulator_.get_random().choose_element(hosts)->name;
+    std::ignore = simulator_.run_until_ready(volume->change_attachment(host, kAttemptTimeout));
+    if (SimulatedGuest* guest = volume->find_attached_guest()) {
+      std::ignore = simulator_.run_until_ready(limit_duration(
+          cluster_.get_operator_loop(), kAttemptTimeout, guest->read_whole_volume()));
+    }
+  }
 }
 
 Status Scenario::check_histories() {

@@ -53,6 +53,8 @@ class Scenario {
   // Requires that I/O completes, health becomes "ok" and all data reads back, again after a destage
   // and an attach to another host. Call it when all faults have ended.
   Status verify_recovery();
+  // Tries the same reads and attachments, but requires no success.
+  void read_surviving_data();
   // Returns a recorded violation, or else one in a volume's history.
   Status check_histories();
 
