@@ -181,7 +181,7 @@ void OptionHandler::handle_info(OptionParser parser) {
   if (is_name_requested) {
     send_reply(kOptionReplyInfo, Uint16(kInfoName), export_name_);
   }
-  send_reply(kOptionReplyInfo, BlockSizeInfo{.minimum_bytes = kMinBlockBytes,
+  send_reply(kOptionReplyInfo, BlockSizeInfo{.minimum_bytes = 1,
                                              .preferred_bytes = kBlockSize,
                                              .maximum_bytes = kMaxRequestBytes});
   send_reply(kOptionReplyInfo, ExportInfo{.description = describe_export()});

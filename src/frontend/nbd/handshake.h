@@ -10,8 +10,6 @@
 
 namespace twinblk::nbd {
 
-// The advertised minimum. The server also accepts requests that are not aligned to it.
-inline constexpr std::uint32_t kMinBlockBytes = 512;
 inline constexpr std::uint32_t kAllocationContextId = 1;
 
 // What a client selected during the handshake.

@@ -26,8 +26,7 @@ TEST_F(NbdHandshakeTest, ListAndInfoDescribeTheExport) {
                           FieldsAre(kOptionReplyAck, "")));
   const auto replies =
       client->exchange_option(kOptionInfo, encode_string(Uint32(0), Uint16(1), Uint16(kInfoName)));
-  const BlockSizeInfo sizes{
-      .minimum_bytes = 512, .preferred_bytes = 4096, .maximum_bytes = 1 << 25};
+  const BlockSizeInfo sizes{.minimum_bytes = 1, .preferred_bytes = 4096, .maximum_bytes = 1 << 25};
   EXPECT_THAT(replies, Contains(FieldsAre(kOptionReplyInfo, encode_string(sizes))));
   EXPECT_THAT(replies, Contains(FieldsAre(kOptionReplyInfo, std::string("\0\1disk", 6))));
   client->start_transmission();

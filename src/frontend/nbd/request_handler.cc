@@ -11,6 +11,7 @@
 namespace twinblk::nbd {
 namespace {
 
+constexpr std::uint64_t kSectorBytes = 512;
 // A request keeps its permits while the connection has more unsent bytes than this.
 constexpr std::size_t kMaxUnaccountedReplyBytes = 256 * kKiB;
 constexpr std::size_t kMaxExtentCount = 65536;
@@ -57,7 +58,7 @@ ChunkHeader make_final_chunk(const RequestHeader& request, std::uint16_t type,
 }
 
 // Returns alternating data and hole extents that cover `range`. Data is rounded outwards to
-// kMinBlockBytes, as the protocol requires.
+// kSectorBytes, as the protocol recommends.
 std::vector<ExtentDescriptor> build_extents(ByteRange range,
                                             const std::vector<ByteRange>& allocated_ranges) {
   constexpr std::uint32_t kHoleFlags = kStateHole | kStateZero;
@@ -73,10 +74,10 @@ std::vector<ExtentDescriptor> build_extents(ByteRange range,
     }
   };
   for (const ByteRange& allocated : allocated_ranges) {
-    append_until(allocated.offset / kMinBlockBytes * kMinBlockBytes, kHoleFlags);
-    append_until(divide_rounding_up(allocated.offset + allocated.size_bytes, kMinBlockBytes) *
-                     kMinBlockBytes,
-                 0);
+    append_until(allocated.offset / kSectorBytes * kSectorBytes, kHoleFlags);
+    append_until(
+        divide_rounding_up(allocated.offset + allocated.size_bytes, kSectorBytes) * kSectorBytes,
+        0);
   }
   append_until(range.offset + range.size_bytes, kHoleFlags);
   return extents;
