@@ -83,7 +83,6 @@ def send_until_closed(connection: socket.socket, data: bytes) -> None:
         pytest.param(CLIENT_FLAGS + b"x" * 16, id="option-magic"),
         pytest.param(CLIENT_FLAGS + encode_option(OPTION_EXPORT_NAME, b"other"), id="export-name"),
         pytest.param(HANDSHAKE + b"x" * 28, id="request-magic"),
-        pytest.param(HANDSHAKE + encode_request(COMMAND_WRITE, 0, 2**32 - 1), id="write-size"),
     ],
 )
 def test_fatal_message_closes_the_connection(checked_volume: Volume, message: bytes) -> None:
@@ -114,6 +113,7 @@ def test_invalid_requests_get_error_replies(checked_volume: Volume) -> None:
             encode_request(99, 0, 512),
             encode_request(COMMAND_READ, 2**64 - 512, 1024),
             encode_request(COMMAND_READ, 0, 64 * MIB),
+            encode_request(COMMAND_WRITE, 0, 33 * MIB) + bytes(33 * MIB),
             encode_request(COMMAND_WRITE, 0, 512, flags=0x8000) + bytes(512),
             encode_request(COMMAND_WRITE, 2**64 - 256, 512) + bytes(512),
         ]:
@@ -122,9 +122,10 @@ def test_invalid_requests_get_error_replies(checked_volume: Volume) -> None:
             assert error in (errno.EINVAL, errno.ENOSPC, errno.EOVERFLOW) and cookie == 42
 
 
-def test_truncated_write_changes_nothing(checked_volume: Volume) -> None:
+@pytest.mark.parametrize("size_bytes", [8192, 2**32 - 1])
+def test_truncated_write_changes_nothing(checked_volume: Volume, size_bytes: int) -> None:
     with connect_to_export(checked_volume) as connection:
-        connection.sendall(HANDSHAKE + encode_request(COMMAND_WRITE, 0, 8192) + bytes(5000))
+        connection.sendall(HANDSHAKE + encode_request(COMMAND_WRITE, 0, size_bytes) + bytes(5000))
         connection.shutdown(socket.SHUT_WR)
         send_until_closed(connection, b"")
 

@@ -57,8 +57,8 @@ def test_refused_operations_name_the_cause(volume: Volume) -> None:
     for command, exit_code, expected_message in [
         ("volume show missing", 1, "missing"),
         ("volume attach missing --host host0", 1, "missing"),
-        (f"volume attach {volume.name} --host host9", 1, "host9"),
-        (f"volume attach {volume.name} --host storage0", 1, "storage0"),
+        (f"volume attach {volume.name} --host host9 --force", 1, "host9"),
+        (f"volume attach {volume.name} --host storage0 --force", 1, "storage0"),
         (f"volume attach {volume.name} --host host1", 1, "--force"),
         (f"volume create {volume.name} --size 1G --iops 5", 1, volume.name),
         (f"volume delete {volume.name}", 1, "detach"),
@@ -69,6 +69,7 @@ def test_refused_operations_name_the_cause(volume: Volume) -> None:
     ]:
         result = volume.cluster.run(*command.split(), "--json", expected_exit_code=exit_code)
         assert expected_message in result.stderr and result.stdout == "", command
+    assert volume.get_report()["attached_host"] == "host0"
 
 
 def test_update_changes_rates_and_grows_a_detached_volume(volume: Volume) -> None:
