@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "manager/fleet_survey.h"
@@ -39,7 +40,7 @@ std::set<ShardId> list_fleet_shards(const MetadataCache& cache) {
 
 std::optional<NodeDefect> find_node_defect(const FleetSurvey& survey,
                                            const proto::NodeRecord& node) {
-  const NodeDefect unregistered{"starting", "has not finished registering"};
+  NodeDefect unregistered{"starting", "has not finished registering"};
   for (int index = 0; index < node.shards_size(); ++index) {
     const auto entry = survey.find({node.name(), static_cast<std::uint32_t>(index)});
     if (entry == survey.end() || node.shards(index).address().empty()) {
@@ -99,7 +100,9 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey,
 }
 
 void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems) {
-  std::ranges::stable_sort(problems, std::greater(), &Problem::level);
+  std::ranges::sort(problems, [](const Problem& left, const Problem& right) {
+    return std::tie(right.level, left.description) < std::tie(left.level, right.description);
+  });
   if (problems.empty()) {
     status.set_health("ok");
   } else {

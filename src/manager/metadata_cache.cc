@@ -27,7 +27,7 @@ Status replace_record(std::map<std::string, Record>& records, const std::string&
                       const KeyValue& entry) {
   Result<Record> record = parse_record<Record>(entry);
   if (record.is_ok() && entry.value) {
-    records[key] = *std::move(record);
+    records[key] = std::move(*record);
   } else {
     records.erase(key);
   }
@@ -158,7 +158,7 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     for (const std::string& host : list_volume_hosts(*volume)) {
       records_.volume_ids_by_host[host].insert(volume_id);
     }
-    records_.volumes[volume_id] = *std::move(volume);
+    records_.volumes[volume_id] = std::move(*volume);
   }
   return volume.get_status();
 }
