@@ -10,8 +10,8 @@ namespace {
 constexpr std::array kKeepProbabilities{0.0, 0.5, 0.95, 1.0};
 
 void copy_bytes(const Buffer& source, Buffer& destination, std::uint64_t destination_offset) {
-  std::ranges::copy(source.get_bytes(),
-                    destination.get_mutable_bytes().data() + destination_offset);
+  std::copy_n(source.get_bytes().data(), source.get_size(),
+              destination.get_mutable_bytes().data() + destination_offset);
 }
 
 Buffer get_block_slice(const Buffer& bytes, std::uint64_t block_index) {

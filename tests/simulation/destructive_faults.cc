@@ -15,7 +15,7 @@ Future<> FaultInjector::run_destructive_faults() {
   constexpr std::array<DestructiveFault, 5> kFaults{
       &FaultInjector::wipe_device, &FaultInjector::roll_back_device, &FaultInjector::fail_device,
       &FaultInjector::corrupt_device, &FaultInjector::replace_storage_node};
-  while (is_injecting_ && !has_latent_corruption_) {
+  while (is_injecting_) {
     const bool is_host = random_.generate_bool(0.5);
     SimulatedNode& node = choose_node(is_host ? NodeType::kHost : NodeType::kStorage);
     const DestructiveFault fault =
@@ -24,21 +24,18 @@ Future<> FaultInjector::run_destructive_faults() {
     for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
       snapshots_.push_back(device->take_snapshot());
     }
-    co_await loop_.sleep_for(random_.generate_duration(0s, 4s));
+    // Some snapshots are older than the high-water marks, which managers store every 10 s.
+    const Duration max_snapshot_age = random_.generate_bool(0.15) ? 15s : 3s;
+    co_await loop_.sleep_for(random_.generate_duration(0s, max_snapshot_age));
     const bool is_redundant = co_await wait_for_full_redundancy();
     if (!is_redundant) {
       co_return;
     }
     damaged_host_ = is_host ? &node : nullptr;
     co_await (this->*fault)(node);
-    if (has_latent_corruption_ && is_host) {
-      // Health cannot reveal a corrupt log record that nothing has read, but a destage removes it.
-      for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
-        const Status status = co_await volume->destage_volume(20s);
-        if (!status.is_ok()) {
-          co_return;
-        }
-      }
+    // Health cannot reveal corruption that nothing has read, so the node stays damaged.
+    if (node.has_corrupt_device) {
+      co_return;
     }
     const bool is_repaired = co_await wait_for_full_redundancy();
     if (is_repaired) {
@@ -126,7 +123,6 @@ Future<> FaultInjector::corrupt_device(SimulatedNode& node) {
     device.corrupt_bytes(offset, size_bytes);
   }
   node.has_corrupt_device = true;
-  has_latent_corruption_ = true;
   if (random_.generate_bool(0.5)) {
     co_await sleep_for_fault_duration();
     cluster_.crash_node(node, choose_crash_mode());

@@ -76,7 +76,6 @@ class FaultInjector {
   // While a host's copies are lost, no other host may crash (I9).
   SimulatedNode* damaged_host_ = nullptr;
   std::size_t host_crash_count_ = 0;
-  bool has_latent_corruption_ = false;
   std::vector<SimulatedDevice::Snapshot> snapshots_;  // Of the next destructive fault's node.
   TaskSet tasks_;
 };

@@ -55,6 +55,8 @@ ScenarioOptions generate_options(RandomSource& random) {
     COUNT_PROBE("fault.full_log");
     options.cluster.cache_size_bytes = 4 * kMiB;
     options.cluster.destage_delay = 20s;
+    // Slow volumes pin the segments that they share with the fast one.
+    options.volumes.resize(random.generate_between(1, 6), generate_workload(random));
     options.volumes[0] = {.size_bytes = 2 * kMiB,
                           .max_think_time = 600ms,
                           .max_request_blocks = 64,
@@ -70,7 +72,9 @@ Status run_phases(Scenario& scenario) {
   RandomSource& random = scenario.get_simulator().get_random();
   const DataLoss data_loss = random.generate_bool(0.1) ? DataLoss::kUnbounded : DataLoss::kNone;
   FaultInjector injector(scenario, data_loss);
-  RETURN_IF_ERROR(injector.inject_faults(random.generate_duration(3s, 20s)));
+  // The long seeds reach the timers that run for tens of seconds.
+  const Duration max_duration = random.generate_bool(0.04) ? 100s : 20s;
+  RETURN_IF_ERROR(injector.inject_faults(random.generate_duration(3s, max_duration)));
   if (data_loss == DataLoss::kUnbounded) {
     scenario.read_surviving_data();
     return {};

@@ -1,7 +1,10 @@
 #include "simulation/random_scenario.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
+
+#include "base/probe.h"
 
 namespace twinblk {
 namespace {
@@ -31,6 +34,45 @@ TEST_P(RandomScenarioTest, SeedRepeatsItsEventsExactly) {
     EXPECT_EQ(first.request_count, second.request_count) << "seed=" << seed;
     EXPECT_NE(first.trace_hash, other.trace_hash);
   }
+}
+
+TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
+  spdlog::set_level(spdlog::level::off);
+  std::vector<std::string> missing_probes{"backend.hedged_read_won",
+                                          "backend.read_failover",
+                                          "backend.write_repeated_for_new_placement",
+                                          "host.dirty_budget_full",
+                                          "host.fragment_remirrored",
+                                          "host.lease_released_by_fence",
+                                          "host.lease_taken_over",
+                                          "host.live_fragment_sealed",
+                                          "host.read_repeated_after_lease_check",
+                                          "host.record_resent",
+                                          "host.suspect_copy_recovered",
+                                          "host.tail_synced",
+                                          "host.trimmed_through_etcd",
+                                          "host.waited_for_lease_expiry",
+                                          "log.torn_record_dropped",
+                                          "manager.device_generation_increased",
+                                          "manager.takeover_refused",
+                                          "mirror.read_from_other_copy",
+                                          "mirror.request_fenced",
+                                          "mirror.request_for_earlier_incarnation",
+                                          "mirror.slow_copy_detected",
+                                          "placement.replacement_added",
+                                          "placement.replica_evicted",
+                                          "placement.replica_readmitted",
+                                          "storage.chunk_repaired",
+                                          "storage.late_block_ignored",
+                                          "storage.outdated_write_refused",
+                                          "storage.read_refused_during_catch_up",
+                                          "storage.write_fenced"};
+  for (std::uint64_t seed = 1; seed <= 500 && !missing_probes.empty(); ++seed) {
+    run_random_scenario(seed);
+    std::erase_if(missing_probes,
+                  [](const std::string& name) { return get_probe_counter(name) > 0; });
+  }
+  EXPECT_THAT(missing_probes, testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomScenarioTest,
