@@ -63,6 +63,10 @@ VolumeHistory::Write VolumeHistory::begin_write(SessionId session_id, ByteRange 
   return {request_id, encode_contents(volume_salt_, requests_.back().runs[0].content_id, range)};
 }
 
+RequestId VolumeHistory::begin_write_without_data(SessionId session_id, ByteRange range) {
+  return begin_request(RequestType::kWrite, session_id, range);
+}
+
 RequestId VolumeHistory::begin_zeroing(SessionId session_id, ByteRange range) {
   return begin_request(RequestType::kZeroing, session_id, range);
 }
@@ -98,13 +102,19 @@ void VolumeHistory::complete_modification(RequestId request_id) {
 }
 
 void VolumeHistory::complete_read(RequestId request_id, const BufferList& data) {
-  Request& request = complete_request(request_id);
-  if (get_total_size(data) != request.range.size_bytes) {
+  const ByteRange range = requests_.at(to_integer(request_id)).range;
+  if (get_total_size(data) != range.size_bytes) {
     record_violation(request_id,
                      fmt::format("a read returned size_bytes={}", get_total_size(data)));
     return;
   }
-  request.runs = decode_contents(volume_salt_, request.range.offset, concatenate_buffers(data));
+  complete_decoded_read(request_id,
+                        decode_contents(volume_salt_, range.offset, concatenate_buffers(data)));
+}
+
+void VolumeHistory::complete_decoded_read(RequestId request_id, std::vector<ContentRun> runs) {
+  Request& request = complete_request(request_id);
+  request.runs = std::move(runs);
   for (const ContentRun& run : request.runs) {
     if (run.content_id > requests_.size()) {
       record_violation(request_id, "a read returned bytes that were never written there");

@@ -53,6 +53,8 @@ class VolumeHistory {
   bool is_fenced(SessionId session_id) const;
 
   Write begin_write(SessionId session_id, ByteRange range);
+  // For a history that was recorded elsewhere. The write's ContentId is its RequestId plus 1.
+  RequestId begin_write_without_data(SessionId session_id, ByteRange range);
   RequestId begin_zeroing(SessionId session_id, ByteRange range);
   RequestId begin_read(SessionId session_id, ByteRange range);
   RequestId begin_block_status(SessionId session_id, ByteRange range);
@@ -60,6 +62,7 @@ class VolumeHistory {
   // Call these only on success. A request that fails needs no call.
   void complete_modification(RequestId request_id);
   void complete_read(RequestId request_id, const BufferList& data);
+  void complete_decoded_read(RequestId request_id, std::vector<ContentRun> runs);
   void complete_block_status(RequestId request_id, const std::vector<ByteRange>& allocated_ranges);
 
   std::size_t get_request_count() const { return requests_.size(); }

@@ -1,0 +1,252 @@
+#include "faults/history_recorder.h"
+
+#include <libnbd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdio>
+#include <fstream>
+#include <list>
+#include <memory>
+#include <thread>
+
+#include "faults/request_generator.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::int64_t kReportIntervalNs = 100'000'000;
+constexpr std::int64_t kMaxBurstNs = 5'000'000;
+constexpr auto kReconnectInterval = std::chrono::milliseconds(20);
+constexpr std::uint64_t kScanRequestBytes = 256 * kKiB;
+// An export that was detached never recovers, but the host may export the volume again.
+constexpr std::uint64_t kMaxSessionErrorCount = 100;
+
+std::uint64_t compute_salt(const std::string& volume) {
+  std::uint64_t salt = 0;
+  for (const char character : volume) {
+    salt = mix_bits(salt + static_cast<unsigned char>(character));
+  }
+  return salt;
+}
+
+class Recorder {
+ public:
+  Recorder(const RecordOptions& options, const volatile std::sig_atomic_t& is_stopped)
+      : options_(options),
+        is_stopped_(is_stopped),
+        output_(options.output_path),
+        salt_(compute_salt(options.header.volume)),
+        generator_(options.seed, options.size_bytes),
+        next_request_id_((std::uint64_t{std::random_device()()} << 31) + 1) {}
+
+  Status run_sessions() {
+    output_ << format_header(options_.header) << std::flush;
+    while (!is_finished()) {
+      if (connect_to_server()) {
+        run_session();
+      }
+      handle_.reset();
+      std::this_thread::sleep_for(kReconnectInterval);
+      report_progress(false);
+    }
+    report_progress(true);
+    if (!output_.flush()) {
+      return make_error(ErrorCode::kIoError, "cannot write output_path={}", options_.output_path);
+    }
+    if (options_.is_scan_only && (error_count_ > 0 || is_stopped_ != 0)) {
+      return make_error(ErrorCode::kIoError, "the scan is incomplete: error_count={}",
+                        error_count_);
+    }
+    return {};
+  }
+
+ private:
+  struct Request {
+    HistoryEvent event;
+    std::int64_t first_send_time_ns = 0;
+    Buffer data;
+    std::int64_t cookie = -1;
+  };
+  // The reads, or the modifications. Each has half of the queue, so neither stalls the other.
+  struct Queue {
+    std::list<Request> requests;
+    std::int64_t next_send_time_ns = 0;
+    std::uint64_t success_count = 0;
+    std::int64_t stall_ns = 0;  // Since the last report.
+    std::int64_t longest_stall_ns = 0;
+  };
+
+  // Strictly increases, so that the file's order is the order of its times.
+  std::int64_t get_time_ns() {
+    const Duration time = options_.uses_wall_clock
+                              ? std::chrono::system_clock::now().time_since_epoch()
+                              : std::chrono::steady_clock::now().time_since_epoch();
+    return last_time_ns_ = std::max(last_time_ns_ + 1, time.count());
+  }
+
+  void log_event(HistoryEvent event) {
+    event.time_ns = get_time_ns();
+    output_ << format_event(event) << std::flush;
+  }
+
+  bool is_scan_sent() const { return scan_offset_ >= options_.size_bytes; }
+
+  bool is_finished() const {
+    return is_stopped_ != 0 || !output_ ||
+           (options_.is_scan_only && is_scan_sent() && reads_.requests.empty());
+  }
+
+  bool connect_to_server() {
+    handle_.reset(nbd_create());
+    CHECK(handle_ != nullptr, "{}", nbd_get_error());
+    nbd_aio_connect_uri(handle_.get(), options_.nbd_uri.c_str());
+    while (nbd_aio_is_connecting(handle_.get()) == 1 && !is_finished()) {
+      nbd_poll(handle_.get(), 50);
+      report_progress(false);
+    }
+    return nbd_aio_is_ready(handle_.get()) == 1;
+  }
+
+  bool is_connected() const {
+    return nbd_aio_is_ready(handle_.get()) == 1 || nbd_aio_is_processing(handle_.get()) == 1;
+  }
+
+  void run_session() {
+    log_event({.type = EventType::kOpen});
+    ++connection_count_;
+    if (!options_.is_scan_only) {
+      scan_offset_ = 0;
+    }
+    for (Queue* queue : {&writes_, &reads_}) {
+      for (Request& request : queue->requests) {
+        send_request(request);
+      }
+    }
+    const std::uint64_t error_count_limit = error_count_ + kMaxSessionErrorCount;
+    while (is_connected() && !is_finished() && error_count_ < error_count_limit) {
+      fill_queue(reads_);
+      fill_queue(writes_);
+      nbd_poll(handle_.get(), 1);
+      collect_replies(reads_);
+      collect_replies(writes_);
+      report_progress(false);
+    }
+    if (nbd_aio_is_ready(handle_.get()) == 1) {
+      nbd_aio_disconnect(handle_.get(), 0);
+    }
+    handle_.reset();
+    log_event({.type = EventType::kClose});
+  }
+
+  void fill_queue(Queue& queue) {
+    while (queue.requests.size() < options_.queue_depth / 2) {
+      const std::int64_t time_ns = get_time_ns();
+      HistoryEvent event;
+      if (&queue == &reads_ && !is_scan_sent()) {
+        event = {.type = EventType::kRead, .range = {scan_offset_, kScanRequestBytes}};
+        scan_offset_ += kScanRequestBytes;
+      } else if (!options_.is_scan_only && time_ns >= queue.next_send_time_ns) {
+        event = &queue == &reads_ ? generator_.draw_read() : generator_.draw_modification();
+        queue.next_send_time_ns = std::max(queue.next_send_time_ns, time_ns - kMaxBurstNs) +
+                                  2'000'000'000 / options_.iops;
+      } else {
+        return;
+      }
+      send_request(queue.requests.emplace_back(Request{std::move(event), time_ns}));
+    }
+  }
+
+  // A repeated write has new contents, so a late effect of the first attempt is recognized.
+  void send_request(Request& request) {
+    const std::uint64_t request_id = request.event.request_id = next_request_id_++;
+    const ByteRange range = request.event.range;
+    const nbd_completion_callback no_callback{};
+    nbd_handle* handle = handle_.get();
+    log_event(request.event);
+    if (request.event.type == EventType::kRead) {
+      request.data = Buffer::allocate(range.size_bytes);
+      request.cookie = nbd_aio_pread(handle, request.data.get_mutable_bytes().data(),
+                                     range.size_bytes, range.offset, no_callback, 0);
+    } else if (request.event.type == EventType::kWrite) {
+      request.data = encode_contents(salt_, request_id, range);
+      request.cookie = nbd_aio_pwrite(handle, request.data.get_bytes().data(), range.size_bytes,
+                                      range.offset, no_callback, 0);
+    } else if (request_id % 2 == 0) {
+      request.cookie = nbd_aio_zero(handle, range.size_bytes, range.offset, no_callback, 0);
+    } else {
+      request.cookie = nbd_aio_trim(handle, range.size_bytes, range.offset, no_callback, 0);
+    }
+    CHECK(request.cookie >= 0 || !is_connected(), "{}", nbd_get_error());
+  }
+
+  void collect_replies(Queue& queue) {
+    for (auto request = queue.requests.begin(); request != queue.requests.end();) {
+      const int result = request->cookie < 0
+                             ? 0
+                             : nbd_aio_command_completed(
+                                   handle_.get(), static_cast<std::uint64_t>(request->cookie));
+      // libnbd fails the unanswered requests of a closed connection with ENOTCONN.
+      if (result == 0 || (result < 0 && nbd_get_errno() == ENOTCONN)) {
+        ++request;
+        continue;
+      }
+      HistoryEvent reply{.type = result > 0 ? EventType::kSuccess : EventType::kError,
+                         .request_id = request->event.request_id};
+      if (result > 0 && &queue == &reads_) {
+        reply.runs = decode_contents(salt_, request->event.range.offset, request->data);
+      }
+      log_event(std::move(reply));
+      ++(result > 0 ? queue.success_count : error_count_);
+      record_stall(queue, *request);
+      request = queue.requests.erase(request);
+    }
+  }
+
+  void record_stall(Queue& queue, const Request& request) const {
+    queue.stall_ns = std::max(queue.stall_ns, last_time_ns_ - request.first_send_time_ns);
+    queue.longest_stall_ns = std::max(queue.longest_stall_ns, queue.stall_ns);
+  }
+
+  void report_progress(bool is_final) {
+    if (get_time_ns() < next_report_time_ns_ && !is_final) {
+      return;
+    }
+    next_report_time_ns_ = last_time_ns_ + kReportIntervalNs;
+    fmt::print(R"({{"time_ns": {}, "connection_count": {}, "error_count": {})", last_time_ns_,
+               connection_count_, error_count_);
+    for (auto [name, queue] : {std::pair("read", &reads_), std::pair("write", &writes_)}) {
+      if (!queue->requests.empty()) {
+        record_stall(*queue, queue->requests.front());
+      }
+      fmt::print(R"(, "{0}_count": {1}, "{0}_stall_ms": {2}, "longest_{0}_stall_ms": {3})", name,
+                 queue->success_count, std::exchange(queue->stall_ns, 0) / 1'000'000,
+                 queue->longest_stall_ns / 1'000'000);
+    }
+    fmt::print("}}\n");
+    static_cast<void>(std::fflush(stdout));
+  }
+
+  const RecordOptions& options_;
+  const volatile std::sig_atomic_t& is_stopped_;
+  std::ofstream output_;
+  std::uint64_t salt_;
+  RequestGenerator generator_;
+  std::uint64_t next_request_id_;
+  Queue reads_;
+  Queue writes_;
+  std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nullptr, nbd_close};
+  std::uint64_t scan_offset_ = 0;
+  std::uint64_t connection_count_ = 0;
+  std::uint64_t error_count_ = 0;
+  std::int64_t last_time_ns_ = 0;
+  std::int64_t next_report_time_ns_ = 0;
+};
+
+}  // namespace
+
+Status record_history(const RecordOptions& options, const volatile std::sig_atomic_t& is_stopped) {
+  return Recorder(options, is_stopped).run_sessions();
+}
+
+}  // namespace twinblk
