@@ -54,13 +54,16 @@ class FaultScenario:
         self.volumes: list[RecordedVolume] = []
         self.paused_nodes: set[str] = set()
 
-    def start(self, *options: object, volume_hosts: Iterable[str] = ("host0",)) -> RecordedVolume:
+    def start(
+        self, *options: object, volume_hosts: Iterable[str] = ("host0",),
+        volume_size_mib: int = VOLUME_SIZE_MIB,
+    ) -> RecordedVolume:
         """Starts a cluster and the load, and returns the first volume."""
         self.cluster.start(
             "--cache-size", f"{CACHE_SIZE_MIB}MiB", "--storage-size", "8GiB", *options
         )
         for host in volume_hosts:
-            volume = RecordedVolume(self.cluster, self.directory, VOLUME_SIZE_MIB)
+            volume = RecordedVolume(self.cluster, self.directory, volume_size_mib)
             self.volumes.append(volume)
             volume.attach(host).start_load()
         self.wait_for_progress()
@@ -69,6 +72,10 @@ class FaultScenario:
     def wait_for_progress(self) -> None:
         for volume in self.volumes:
             volume.wait_for_progress()
+
+    def stop_load(self) -> None:
+        for volume in self.volumes:
+            volume.stop_load()
 
     def pause_nodes(self, names: Iterable[str]) -> None:
         pids = self.cluster.get_pids()
@@ -182,8 +189,7 @@ def scenario(
         try:
             yield fault_scenario
         finally:
-            for volume in fault_scenario.volumes:
-                volume.stop_load()
+            fault_scenario.stop_load()
             for log_path in cluster.directory.glob("*/node.log"):
                 shutil.copy(log_path, directory / f"{log_path.parent.name}.log")
             print(f"history_directory={directory}")

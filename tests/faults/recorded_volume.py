@@ -46,6 +46,10 @@ class Recorder:
             lines = file.read().split(b"\n")[:-1]
         return json.loads(lines[-1]) if lines else {}
 
+    def list_reports(self, start_time_ns: int) -> list[dict[str, int]]:
+        reports = map(json.loads, self._progress_path.read_text().split("\n")[:-1])
+        return [report for report in reports if report["time_ns"] > start_time_ns]
+
     def wait_for_increase(self, key: str, count: int) -> None:
         """Counts from the first report after the call, so earlier replies are excluded."""
         start_time_ns = time.monotonic_ns()
