@@ -35,6 +35,11 @@ struct Connection {
   // True if the client has left while requests from it may still be unread.
   bool is_draining() const { return receiver.is_pending() && stream->is_peer_closed(); }
 
+  bool has_abandoned_modifications() const {
+    return handler && handler->is_modifying() &&
+           (!receiver.is_pending() || stream->is_peer_closed());
+  }
+
   void drop_unread_requests() {
     receiver = {};
     dropped.set_value();
@@ -64,6 +69,7 @@ class Server final : public Export {
   Future<Status> run_session(Connection& connection);
   Future<Status> receive_requests(Connection& connection);
   Future<> drain_earlier_connections(const Connection& connection);
+  Future<> wait_for_abandoned_modifications(const Connection& connection);
   void drop_blocked_closed_connections();
 
   EventLoop& loop_;
@@ -115,6 +121,7 @@ Future<Status> Server::run_session(Connection& connection) {
   CO_RETURN_IF_ERROR(options);
   connection.handler.emplace(*connection.stream, volume_, export_name_, *options);
   co_await drain_earlier_connections(connection);
+  co_await wait_for_abandoned_modifications(connection);
   co_return co_await receive_requests(connection);
 }
 
@@ -177,6 +184,21 @@ Future<> Server::drain_earlier_connections(const Connection& connection) {
       Future<> receiver_stopped = receiver_stopped_.wait();
       co_await wait_for_any(receiver_stopped, timer);
     }
+  }
+}
+
+// I11: a read does not wait for a write in progress, so the new client could otherwise see a block
+// change between two reads although it has not written it.
+Future<> Server::wait_for_abandoned_modifications(const Connection& connection) {
+  while (true) {
+    const auto earlier = std::ranges::find_if(connections_, [&](const Connection& candidate) {
+      return &candidate == &connection || candidate.has_abandoned_modifications();
+    });
+    if (&*earlier == &connection) {
+      co_return;
+    }
+    COUNT_PROBE("nbd.waited_for_abandoned_modification");
+    co_await earlier->handler->wait_for_modifications();
   }
 }
 

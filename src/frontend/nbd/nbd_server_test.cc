@@ -144,6 +144,21 @@ TEST_F(NbdServerTest, NewConnectionWaitsForUnreadWritesOfClosedConnection) {
   EXPECT_EQ(volume_.get_request_count(), kConnectionRequestLimit + 13);
 }
 
+TEST_F(NbdServerTest, NewConnectionReadsOnlyAfterSubmittedWritesOfClosedConnectionFinish) {
+  auto client = connect_client();
+  volume_.set_stalled(true);
+  client->send_write(0, "old");
+  simulator_.run_for(10ms);
+  client.reset();
+  client = connect_client();
+  client->send_message(RequestHeader{.type = kCommandRead, .length = 3});
+  simulator_.run_for(1min);
+  EXPECT_EQ(volume_.get_request_count(), 1);
+  volume_.set_stalled(false);
+  simulator_.run_for(10ms);
+  EXPECT_EQ(volume_.get_request_count(), 2);
+}
+
 TEST_F(NbdServerTest, UnreadWritesOfClosedConnectionAreDroppedInLongStall) {
   block_connection_before_write().reset();
   expect_new_write_wins(*connect_client(), 1min);

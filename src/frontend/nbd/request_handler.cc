@@ -156,7 +156,11 @@ Future<> RequestHandler::execute_request(Request request) {
       Future<Status> modification = header.type == kCommandWrite
                                         ? volume_.write(range.offset, std::move(request.data))
                                         : volume_.write_zeroes(range);
+      ++modification_count_;
       status = co_await modification;
+      if (--modification_count_ == 0) {
+        modifications_finished_.notify_all();
+      }
     }
     if (status.is_ok()) {
       stream_.send(encode_message(SimpleReply{.cookie = header.cookie}));

@@ -37,6 +37,11 @@ class RequestHandler {
   // Submits the request to the volume before it returns, and completes after the reply.
   Future<> execute_request(Request request);
 
+  // True while the volume has not completed a submitted modification.
+  bool is_modifying() const { return modification_count_ > 0; }
+  // Completes when is_modifying() next becomes false.
+  Future<> wait_for_modifications() { return modifications_finished_.wait(); }
+
  private:
   Future<Status> report_block_status(RequestHeader header);
   void send_read_reply(const RequestHeader& header, BufferList data);
@@ -47,6 +52,8 @@ class RequestHandler {
   const std::string& export_name_;
   const SessionOptions options_;
   std::uint64_t error_count_ = 0;
+  std::size_t modification_count_ = 0;
+  Condition modifications_finished_;
 };
 
 }  // namespace twinblk::nbd
