@@ -1,7 +1,12 @@
+#include <cstdlib>
+
 #include "cli/command.h"
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
+  // gRPC's own resolver waits for DNS even if /etc/hosts has the name, and then exceeds every RPC
+  // timeout while DNS is down. Only the environment selects getaddrinfo. No thread exists yet.
+  setenv("GRPC_DNS_RESOLVER", "native", 0);  // NOLINT(concurrency-mt-unsafe)
   twinblk::CommandLine command_line;
   twinblk::Command root = command_line.get_root();
   twinblk::add_cluster_commands(root);
