@@ -53,6 +53,7 @@ class FaultScenario:
         self.directory = directory
         self.volumes: list[RecordedVolume] = []
         self.paused_nodes: set[str] = set()
+        self.removed_nodes: set[str] = set()
 
     def start(
         self, *options: object, volume_hosts: Iterable[str] = ("host0",),
@@ -139,9 +140,10 @@ class FaultScenario:
         assert any(name in problem for problem in status["problems"]), status
 
     def select_other_host(self, *excluded_hosts: str) -> str:
+        unusable_hosts = {*excluded_hosts, *self.paused_nodes, *self.removed_nodes}
         return next(
             name for name, node in self.cluster.get_nodes("host").items()
-            if node["pid"] and name not in {*excluded_hosts, *self.paused_nodes}
+            if node["pid"] and name not in unusable_hosts
         )
 
     def destage_to_cold_hosts(self) -> None:

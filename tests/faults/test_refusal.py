@@ -24,7 +24,7 @@ def assert_refused(scenario: FaultScenario, volume: RecordedVolume, hosts: list[
 
 
 def fail_both_copies(scenario: FaultScenario, volume: RecordedVolume) -> list[str]:
-    """Pauses the owner and then its mirror, so that the owner cannot choose another one."""
+    """Pauses the owner and its mirror. No manager runs meanwhile, so the copies cannot change."""
     scenario.cluster.wait_until_healthy()
     scenario.pause_nodes(["manager0"])
     scenario.pause_nodes(scenario.cluster.get_nodes("host"))
@@ -61,6 +61,7 @@ def test_one_restarted_copy_is_not_believed_alone(scenario: FaultScenario, resol
     else:
         scenario.cluster.run("node", "remove", hosts[0], expected_exit_code=1)
         scenario.cluster.run("node", "remove", hosts[0], "--accept-rollback-risk")
+        scenario.removed_nodes.add(hosts[0])
     wait_until(lambda: volume.get_report()["state"] != "refused", "the volume recovers")
     volume.attach(new_host, "--force").scan_blocks()
     scenario.verify_recovery()
