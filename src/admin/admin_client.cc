@@ -126,4 +126,18 @@ Status AdminClient::call_method(const Message& request, Message& response, Durat
   }
 }
 
+Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::vector<admin::v1::Volume> volumes;
+  admin::v1::ListVolumesRequest request;
+  request.set_include_statistics(true);
+  do {
+    const auto page = client.call<admin::v1::ListVolumesResponse>(request, deadline - Clock::now());
+    RETURN_IF_ERROR(page);
+    volumes.insert(volumes.end(), page->volumes().begin(), page->volumes().end());
+    request.set_page_token(page->next_page_token());
+  } while (!request.page_token().empty());
+  return volumes;
+}
+
 }  // namespace twinblk

@@ -41,4 +41,7 @@ class AdminClient {
   std::unique_ptr<State> state_;
 };
 
+// Returns every page, with statistics.
+Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout);
+
 }  // namespace twinblk

@@ -1,7 +1,5 @@
 #include "bench/benchmark.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <cmath>
 #include <future>
@@ -87,13 +85,6 @@ std::uint64_t compute_block_count(const BenchmarkOptions& options, const Benchma
   const auto size_bytes = static_cast<std::uint64_t>(
       static_cast<double>(options.working_set_bytes) * get_weight(volume) / total_weight);
   return std::max(size_bytes / kBlockSize, get_max_request_block_count(options));
-}
-
-std::uint64_t count_available_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0
-             ? static_cast<std::uint64_t>(CPU_COUNT(&cores))
-             : 1;
 }
 
 class BenchmarkRun {

@@ -10,12 +10,11 @@
 #include "base/status.h"
 #include "base/types.h"
 #include "bench/read_verifier.h"
+#include "io/machine.h"
 
 struct nbd_handle;
 
 namespace twinblk {
-
-inline TimePoint get_current_time() { return std::chrono::steady_clock::now(); }
 
 struct NbdRequest {
   BlockRange range;

@@ -4,7 +4,6 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "cluster/files.h"
 #include "daemon/config.h"
 
 namespace twinblk {
@@ -23,21 +22,6 @@ Result<AdminClient> connect_to_cluster(const Invocation& invocation) {
       load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path);
   RETURN_IF_ERROR(config);
   return AdminClient::create(config->managers, config->tls);
-}
-
-Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout) {
-  const TimePoint deadline = get_current_time() + timeout;
-  std::vector<admin::v1::Volume> volumes;
-  admin::v1::ListVolumesRequest request;
-  request.set_include_statistics(true);
-  do {
-    const auto page =
-        client.call<admin::v1::ListVolumesResponse>(request, deadline - get_current_time());
-    RETURN_IF_ERROR(page);
-    volumes.insert(volumes.end(), page->volumes().begin(), page->volumes().end());
-    request.set_page_token(page->next_page_token());
-  } while (!request.page_token().empty());
-  return volumes;
 }
 
 std::string format_health(const admin::v1::ClusterStatus& status) {

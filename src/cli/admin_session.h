@@ -3,7 +3,6 @@
 #include <memory>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "admin/admin_client.h"
 #include "cli/command.h"
@@ -23,9 +22,6 @@ Result<Response> call_cluster(const Invocation& invocation, const Request& reque
   const ProgressLine progress(activity);
   return client->call<Response>(request, invocation.timeout);
 }
-
-// Returns every page, with statistics.
-Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout);
 
 // One line for the health, and one for each problem.
 std::string format_health(const admin::v1::ClusterStatus& status);

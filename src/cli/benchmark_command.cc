@@ -46,7 +46,7 @@ std::vector<BenchmarkVolume> plan_cluster_volumes(const BenchmarkArguments& argu
       {.size_bytes = divide_rounding_up(arguments.options.working_set_bytes, kMiB) * kMiB,
        .paid_iops = std::min<std::uint64_t>(20'000, 60'000 / arguments.volume_count)});
   for (std::size_t index = 0; index < volumes.size(); ++index) {
-    volumes[index].name = fmt::format("simple{}", index);
+    volumes[index].name = fmt::format("bench-{:02}", index);
   }
   return volumes;
 }

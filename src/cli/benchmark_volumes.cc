@@ -46,14 +46,14 @@ Status BenchmarkVolumes::create_volumes(BenchmarkOptions& options, std::string m
   RETURN_IF_ERROR(hosts);
   measured_host_ = measured_host.empty() ? hosts->front() : std::move(measured_host);
   std::erase(*hosts, measured_host_);
-  const std::string prefix = fmt::format("bench-{:06x}-", std::random_device()() >> 8);
+  const std::string suffix = fmt::format("-{:06x}", std::random_device()() >> 8);
   std::size_t other_index = 0;
   for (BenchmarkVolume& volume : options.volumes) {
     if (options.is_interrupted->load()) {
       return make_error(ErrorCode::kUnavailable, "interrupted");
     }
     options.report_progress("attaching " + volume.name);
-    volume.name = prefix + volume.name;
+    volume.name += suffix;
     RETURN_IF_ERROR(create_volume(volume, volume.group == VolumeGroup::kMeasured
                                               ? measured_host_
                                               : (*hosts)[other_index++ % hosts->size()]));

@@ -193,7 +193,7 @@ Result<ClusterState> load_cluster_state(const std::filesystem::path& directory) 
                       "{} holds no cluster; create one with `twinblk cluster up`",
                       directory.string());
   }
-  RETURN_IF_ERROR(UniqueDescriptor::open(path, O_RDONLY));
+  RETURN_IF_ERROR(open_file(path, O_RDONLY));
   try {
     const nlohmann::json document = nlohmann::json::parse(read_file(path));
     if (document.at("format_version") != kFormatVersion) {

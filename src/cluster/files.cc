@@ -6,39 +6,28 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <cstring>
 #include <fstream>
 #include <sstream>
 #include <thread>
 
+#include "io/atomic_file.h"
+
 namespace twinblk {
 
-Status make_system_error(std::string_view operation, const std::filesystem::path& path) {
-  const char* cause = std::strerror(errno);
-  return make_error(ErrorCode::kIoError, "cannot {} {}: {}", operation, path.string(), cause);
-}
-
-Result<UniqueDescriptor> UniqueDescriptor::open(const std::filesystem::path& path, int flags) {
-  const int value = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (value < 0) {
-    return make_system_error("open", path);
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
+  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_valid()) {
+    return make_file_error("open", path.native());
   }
-  return UniqueDescriptor(value);
+  return file;
 }
 
-UniqueDescriptor::~UniqueDescriptor() {
-  if (value_ >= 0) {
-    ::close(value_);
-  }
-}
-
-Result<UniqueDescriptor> lock_directory(const std::filesystem::path& directory,
-                                        TimePoint deadline) {
-  Result<UniqueDescriptor> descriptor = UniqueDescriptor::open(directory, O_RDONLY | O_DIRECTORY);
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory, TimePoint deadline) {
+  Result<FileDescriptor> descriptor = open_file(directory, O_RDONLY | O_DIRECTORY);
   RETURN_IF_ERROR(descriptor);
-  while (::flock(descriptor->get_value(), LOCK_EX | LOCK_NB) != 0) {
+  while (::flock(descriptor->get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) {
-      return make_system_error("lock", directory);
+      return make_file_error("lock", directory.native());
     }
     if (get_current_time() > deadline) {
       return make_error(ErrorCode::kTimeout,
@@ -59,22 +48,16 @@ std::string read_file(const std::filesystem::path& path, std::uint64_t offset) {
 }
 
 Status replace_file(const std::filesystem::path& path, std::string_view contents) {
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  const auto file = UniqueDescriptor::open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_DSYNC);
-  RETURN_IF_ERROR(file);
-  while (!contents.empty()) {
-    const ssize_t written_bytes = ::write(file->get_value(), contents.data(), contents.size());
-    if (written_bytes < 0) {
-      return make_system_error("write", temporary_path);
+  return create_file_atomically(path, S_IRUSR | S_IWUSR, ExistingFile::kReplace, [&](int file) {
+    while (!contents.empty()) {
+      const ssize_t written_bytes = ::write(file, contents.data(), contents.size());
+      if (written_bytes < 0) {
+        return make_file_error("write", path.native());
+      }
+      contents.remove_prefix(static_cast<std::size_t>(written_bytes));
     }
-    contents.remove_prefix(static_cast<std::size_t>(written_bytes));
-  }
-  const auto directory = UniqueDescriptor::open(path.parent_path(), O_RDONLY | O_DIRECTORY);
-  RETURN_IF_ERROR(directory);
-  if (::rename(temporary_path.c_str(), path.c_str()) != 0 || ::fsync(directory->get_value()) != 0) {
-    return make_system_error("replace", path);
-  }
-  return {};
+    return Status();
+  });
 }
 
 Result<std::filesystem::path> create_runtime_directory() {
@@ -83,7 +66,7 @@ Result<std::filesystem::path> create_runtime_directory() {
   struct stat attributes{};
   if ((::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
       ::lstat(path.c_str(), &attributes) != 0) {
-    return make_system_error("create", path);
+    return make_file_error("create", path.native());
   }
   if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != ::geteuid() ||
       (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {

@@ -7,37 +7,21 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/status.h"
 #include "base/types.h"
+#include "io/file_descriptor.h"
+#include "io/machine.h"
 
 namespace twinblk {
 
 inline constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 
-inline TimePoint get_current_time() { return std::chrono::steady_clock::now(); }
-
-// Returns kIoError with the text of errno.
-Status make_system_error(std::string_view operation, const std::filesystem::path& path);
-
-class UniqueDescriptor {
- public:
-  // Adds O_CLOEXEC. A new file has mode 0600.
-  static Result<UniqueDescriptor> open(const std::filesystem::path& path, int flags);
-
-  explicit UniqueDescriptor(int value) : value_(value) {}
-  UniqueDescriptor(UniqueDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
-  ~UniqueDescriptor();
-
-  int get_value() const { return value_; }
-
- private:
-  int value_;
-};
+// Adds O_CLOEXEC. A new file has mode 0600.
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
 
 // Holds an exclusive lock on a directory until the result is destroyed.
-Result<UniqueDescriptor> lock_directory(const std::filesystem::path& directory, TimePoint deadline);
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory, TimePoint deadline);
 
 // Returns the contents from `offset` on, or an empty string if the file is unreadable.
 std::string read_file(const std::filesystem::path& path, std::uint64_t offset = 0);

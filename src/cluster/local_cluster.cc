@@ -144,6 +144,18 @@ std::size_t count_running_nodes(const ClusterState& state, std::string_view role
       }));
 }
 
+// A restarted host creates a volume's socket only after it has registered.
+std::string describe_export_blocker(AdminClient& client, const ClusterNode& host) {
+  const Result<std::vector<admin::v1::Volume>> volumes = list_volumes(client, kStatusTimeout);
+  if (!volumes.is_ok()) {
+    return std::string(volumes.get_status().get_message());
+  }
+  const auto volume = std::ranges::find_if(*volumes, [&](const admin::v1::Volume& candidate) {
+    return candidate.attached_host() == host.name && candidate.nbd_uri().empty();
+  });
+  return volume != volumes->end() ? volume->name() + " is not exported yet" : "";
+}
+
 // Waits only for what the other running nodes make possible.
 Status wait_until_node_ready(const ClusterState& state, const ClusterNode& node,
                              NodeLauncher& launcher) {
@@ -160,14 +172,20 @@ Status wait_until_node_ready(const ClusterState& state, const ClusterNode& node,
   }
   Result<AdminClient> client = create_admin_client(state);
   RETURN_IF_ERROR(client);
-  // The managers or etcd may be paused.
-  const TimePoint metadata_deadline = get_current_time() + kStatusTimeout;
+  // The managers or etcd may be paused, and a volume may need another stopped host.
+  TimePoint grace_deadline = get_current_time() + kStatusTimeout;
   return launcher.wait_until_unblocked({node}, [&]() -> std::string {
     const Result<ClusterStatus> status = query_status(*client);
+    std::string blocker = "the managers do not answer";
     if (status.is_ok() && status->is_metadata_available()) {
-      return describe_node_blocker(*status, node);
+      blocker = describe_node_blocker(*status, node);
+      if (!blocker.empty()) {
+        grace_deadline = get_current_time() + kStatusTimeout;
+      } else if (node.role == "host") {
+        blocker = describe_export_blocker(*client, node);
+      }
     }
-    return get_current_time() < metadata_deadline ? "the managers do not answer" : "";
+    return get_current_time() < grace_deadline ? blocker : "";
   });
 }
 
@@ -181,7 +199,7 @@ Result<ClusterStatus> start_cluster(const std::filesystem::path& directory,
     RETURN_IF_ERROR(complete_options(requested_options, count_available_cores()));
     std::filesystem::create_directories(directory);
   }
-  const Result<UniqueDescriptor> lock = lock_directory(directory, deadline);
+  const Result<FileDescriptor> lock = lock_directory(directory, deadline);
   RETURN_IF_ERROR(lock);
   const bool is_new = load_cluster_state(directory).get_status().get_code() == ErrorCode::kNotFound;
   Result<ClusterState> state = is_new ? plan_new_cluster(directory, requested_options)
@@ -219,7 +237,7 @@ Status start_cluster_node(const std::filesystem::path& directory, const std::str
   NodeLauncher launcher(*state, deadline, report_progress);
   {
     // The lock is released before the wait, since this node may need another one to be started.
-    const Result<UniqueDescriptor> lock = lock_directory(directory, deadline);
+    const Result<FileDescriptor> lock = lock_directory(directory, deadline);
     RETURN_IF_ERROR(lock);
     RETURN_IF_ERROR(create_runtime_directory());
     RETURN_IF_ERROR(create_cluster_files(*state));
@@ -235,7 +253,7 @@ Status start_cluster_node(const std::filesystem::path& directory, const std::str
 Status stop_cluster(const std::filesystem::path& directory, Duration timeout) {
   const TimePoint deadline = get_current_time() + timeout;
   RETURN_IF_ERROR(load_cluster_state(directory));
-  const Result<UniqueDescriptor> lock = lock_directory(directory, deadline);
+  const Result<FileDescriptor> lock = lock_directory(directory, deadline);
   RETURN_IF_ERROR(lock);
   // Nodes may have been added while this command waited for the lock.
   const Result<ClusterState> state = load_cluster_state(directory);

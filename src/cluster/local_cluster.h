@@ -22,7 +22,8 @@ Result<admin::v1::ClusterStatus> start_cluster(const std::filesystem::path& dire
                                                Duration timeout,
                                                const ProgressCallback& report_progress);
 
-// Returns when the node listens and, if the managers answer, they report it as running.
+// Returns when the node listens and, if the managers answer, they report it as running and a
+// host's volumes as exported.
 Status start_cluster_node(const std::filesystem::path& directory, const std::string& node_name,
                           Duration timeout, const ProgressCallback& report_progress);
 

@@ -18,10 +18,10 @@ using namespace std::chrono_literals;
 constexpr struct flock kWholeFileLock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_path) {
-  const Result<UniqueDescriptor> file = UniqueDescriptor::open(lock_path, O_RDONLY);
+  const Result<FileDescriptor> file = open_file(lock_path, O_RDONLY);
   struct flock lock = kWholeFileLock;
   // A holder in another pid namespace is reported as 0, which kill() would treat as a group.
-  if (!file.is_ok() || ::fcntl(file->get_value(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
+  if (!file.is_ok() || ::fcntl(file->get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
       lock.l_pid <= 0) {
     return std::nullopt;
   }
@@ -94,8 +94,8 @@ std::optional<pid_t> find_process(const std::filesystem::path& lock_path) {
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const std::filesystem::path& lock_path,
                             const std::filesystem::path& log_path) {
-  RETURN_IF_ERROR(UniqueDescriptor::open(lock_path, O_WRONLY | O_CREAT));
-  RETURN_IF_ERROR(UniqueDescriptor::open(log_path, O_WRONLY | O_CREAT));
+  RETURN_IF_ERROR(open_file(lock_path, O_WRONLY | O_CREAT));
+  RETURN_IF_ERROR(open_file(log_path, O_WRONLY | O_CREAT));
   std::string executable = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<char*> argument_pointers{executable.data()};
   for (const std::string& argument : arguments) {
@@ -105,7 +105,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
 
   const pid_t pid = ::fork();
   if (pid < 0) {
-    return make_system_error("start", executable);
+    return make_file_error("start", executable);
   }
   if (pid == 0) {
     execute_in_child(argument_pointers.data(), lock_path.c_str(), log_path.c_str());

@@ -12,19 +12,18 @@ namespace twinblk {
 
 bool is_port_free(std::uint16_t port) {
   // With SO_REUSEADDR on both sockets, this probe does not prevent a node's concurrent bind.
-  const UniqueDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
-  ::setsockopt(socket.get_value(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return ::bind(socket.get_value(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
-         0;
+  return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
 Result<PortRegistry> PortRegistry::open(const std::filesystem::path& directory,
                                         TimePoint deadline) {
   std::filesystem::create_directories(directory);
-  Result<UniqueDescriptor> lock = lock_directory(directory, deadline);
+  Result<FileDescriptor> lock = lock_directory(directory, deadline);
   RETURN_IF_ERROR(lock);
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     std::error_code error;

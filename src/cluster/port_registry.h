@@ -23,11 +23,11 @@ class PortRegistry {
   void reserve_port(std::uint16_t port, const std::filesystem::path& owner);
 
  private:
-  PortRegistry(std::filesystem::path directory, UniqueDescriptor lock)
+  PortRegistry(std::filesystem::path directory, FileDescriptor lock)
       : directory_(std::move(directory)), lock_(std::move(lock)) {}
 
   std::filesystem::path directory_;
-  UniqueDescriptor lock_;
+  FileDescriptor lock_;
 };
 
 }  // namespace twinblk

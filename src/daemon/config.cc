@@ -1,6 +1,5 @@
 #include "daemon/config.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 
 #include "daemon/config_file.h"
 #include "daemon/socket_export_factory.h"
+#include "io/machine.h"
 
 namespace twinblk {
 namespace {
@@ -248,14 +248,6 @@ CertificateRequest make_certificate_request(const std::string& name, const std::
     hosts.emplace_back(kEtcdAccessName);
   }
   return {.name = name, .role = role, .hosts = std::move(hosts)};
-}
-
-std::uint64_t count_available_cores() {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof(cores), &cores) != 0) {
-    return CPU_SETSIZE;  // It fails only if the machine has more.
-  }
-  return static_cast<std::uint64_t>(CPU_COUNT(&cores));
 }
 
 }  // namespace twinblk

@@ -83,7 +83,4 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path);
 CertificateRequest make_certificate_request(const std::string& name, const std::string& role,
                                             std::vector<std::string> hosts);
 
-// The number of cores that this process may run on.
-std::uint64_t count_available_cores();
-
 }  // namespace twinblk

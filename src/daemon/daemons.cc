@@ -13,6 +13,8 @@
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
 #include "etcd/etcd_store.h"
+#include "io/file_descriptor.h"
+#include "io/machine.h"
 #include "log/device_label.h"
 #include "manager/manager.h"
 
@@ -31,20 +33,16 @@ void prepare_process(const std::string& node_name, const std::string& log_level)
 Status create_private_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", path.string(),
-                      error.message());
-  }
-  return {};
+  return error ? make_file_error("create", path.native(), error.value()) : Status();
 }
 
 // A killed predecessor keeps the file locked until the kernel has completed its writes.
 Result<DeviceFile> open_device_file(const DeviceFileOptions& options) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  const auto deadline = get_current_time() + std::chrono::seconds(3);
   while (true) {
     Result<DeviceFile> file = DeviceFile::open(options);
     if (file.get_status().get_code() != ErrorCode::kFailedPrecondition ||
-        std::chrono::steady_clock::now() > deadline) {
+        get_current_time() > deadline) {
       return file;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));

@@ -46,11 +46,15 @@ def test_start_restarts_one_node(cluster: LocalCluster, name: str, stop_signal: 
     cluster.wait_until_healthy()
 
 
-def test_start_immediately_after_sigkill_starts_a_new_process(cluster: LocalCluster) -> None:
+def test_start_immediately_after_sigkill_restores_the_exports(cluster: LocalCluster) -> None:
+    volume = cluster.create_volume(MIB).attach()
     for _ in range(5):
+        data = os.urandom(4096)
+        write_bytes(volume.nbd_uri, data)
         pid = cluster.get_pids()["host0"]
         cluster.signal_nodes(["host0"], signal.SIGKILL)
         cluster.start_node("host0")
+        verify_bytes(volume.nbd_uri, data)
         assert cluster.get_pids()["host0"] not in (None, pid)
 
 

@@ -44,6 +44,11 @@ def test_volume_life_cycle_is_safe_to_retry(shared_cluster: LocalCluster) -> Non
     verify_bytes(shared_cluster.create_volume("1GiB", volume.name).attach().nbd_uri, bytes(MIB))
 
 
+def test_volume_may_be_named_like_a_command(shared_cluster: LocalCluster) -> None:
+    for name in ("status", "list", "host"):
+        assert shared_cluster.create_volume(MIB, name).get_report()["name"] == name
+
+
 def test_size_spellings(shared_cluster: LocalCluster) -> None:
     for text, size_bytes in [
         ("10GiB", 10 * GIB), ("10G", 10 * GIB), ("10 GB", 10**10), ("500gb", 500 * 10**9),
