@@ -1,5 +1,7 @@
 #include "backend/replica_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <deque>
 #include <map>
@@ -14,9 +16,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReadTimeout = 10s;
-// The third replica is asked within 240 ms.
 constexpr Duration kMinHedgeDelay = 40ms;
-constexpr Duration kMaxHedgeDelay = 120ms;
+constexpr int kHedgeLatencyFactor = 4;
+constexpr double kHedgeBudgetPerRead = 0.03;
+// After two silent replicas, the third is asked within 240 ms.
+constexpr Duration kMaxSilence = 120ms;
+// A replica loses its preference for each this many outstanding reads.
+constexpr int kOutstandingCountStep = 8;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kAvoidanceAfterError = 500ms;
 constexpr Duration kAvoidanceAfterDelay = 2s;
@@ -80,7 +86,7 @@ std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges, BlockRange 
 
 }  // namespace
 
-// Reads one piece. It asks the next replica after an error or after the hedge delay, and takes the
+// Reads one piece. It asks the next replica after an error or when a call is late, and takes the
 // first valid response.
 class ReplicaReader::HedgedRead {
  public:
@@ -101,9 +107,10 @@ class ReplicaReader::HedgedRead {
           (corrupt_count == std::ssize(shard_ids) || (corrupt_count > 1 && range_.count > 1))) {
         co_return corruption_;
       }
-      const bool has_started = start_next_call(shard_ids, now);
-      const Duration delay = has_started ? reader_.get_hedge_delay() : kRetryDelay;
-      Future<> timer = context_.loop.sleep_until(now + delay);
+      const bool is_exhausted =
+          get_hedge_time(shard_ids) <= now && !start_next_call(shard_ids, now);
+      Future<> timer =
+          context_.loop.sleep_until(is_exhausted ? now + kRetryDelay : get_hedge_time(shard_ids));
       co_await wait_for_any(calls_[0].result, calls_[1].result, calls_[2].result, timer);
       for (Call& call : calls_) {
         if (call.result.is_ready() && call.result.get_value().is_ok()) {
@@ -114,7 +121,7 @@ class ReplicaReader::HedgedRead {
           record_failure(call);
         }
       }
-      if (timer.is_ready() && !has_started) {
+      if (timer.is_ready() && is_exhausted) {
         context_.placement.request_refresh();
         failed_ids_.clear();
         corrupt_ids_.clear();
@@ -129,6 +136,17 @@ class ReplicaReader::HedgedRead {
     Future<ReadResult> result;
   };
 
+  // The time at which every outstanding call is late.
+  TimePoint get_hedge_time(const ShardList& shard_ids) const {
+    TimePoint time = TimePoint::min();
+    for (const Call& call : calls_) {
+      if (call.result.is_pending()) {
+        time = std::max(time, reader_.get_hedge_time(call.shard_id, call.start_time, shard_ids));
+      }
+    }
+    return time;
+  }
+
   bool start_next_call(const ShardList& shard_ids, TimePoint now) {
     Call* free_call = nullptr;
     ShardList excluded_ids = failed_ids_;
@@ -141,6 +159,9 @@ class ReplicaReader::HedgedRead {
     }
     for (const std::uint32_t shard_id : shard_ids) {
       if (free_call != nullptr && std::ranges::count(excluded_ids, shard_id) == 0) {
+        const bool is_hedge = excluded_ids.size() > failed_ids_.size();
+        reader_.hedge_budget_ = std::clamp(
+            reader_.hedge_budget_ + (is_hedge ? -1 : kHedgeBudgetPerRead), 0.0, kMaxHedgeBudget);
         *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_id_, range_)};
         return true;
       }
@@ -149,8 +170,10 @@ class ReplicaReader::HedgedRead {
   }
 
   void record_success(const Call& winner) {
-    const Duration latency = context_.loop.get_time() - winner.start_time;
-    reader_.average_latency_ += (latency - reader_.average_latency_) / 16;
+    const TimePoint now = context_.loop.get_time();
+    ShardHistory& history = reader_.histories_[winner.shard_id];
+    history.average_latency += (now - winner.start_time - history.average_latency) / 8;
+    history.last_response_time = now;
     for (const Call& call : calls_) {
       if (call.result.is_pending() && call.start_time < winner.start_time) {
         COUNT_PROBE("backend.hedged_read_won");
@@ -184,7 +207,7 @@ class ReplicaReader::HedgedRead {
   std::array<Call, placement::kReplicaCount> calls_;
 };
 
-// All hosts prefer the same replica of a chunk, so that its block table stays cached there.
+// Among equally loaded replicas a hash decides, so that a chunk's table stays cached on one.
 ReplicaReader::ShardList ReplicaReader::rank_replicas(VolumeId volume_id, std::uint32_t chunk_index,
                                                       TimePoint now) const {
   const placement::PlacementCache& cache = context_.placement;
@@ -196,20 +219,40 @@ ReplicaReader::ShardList ReplicaReader::rank_replicas(VolumeId volume_id, std::u
     }
   }
   std::ranges::sort(shard_ids, {}, [&](std::uint32_t shard_id) {
-    const auto entry = avoidance_deadlines_.find(shard_id);
-    return std::pair(entry == avoidance_deadlines_.end() ? now : std::max(entry->second, now),
-                     placement::combine_hash(to_integer(volume_id) + chunk_index, shard_id));
+    const ShardHistory history = get_history(shard_id);
+    return std::tuple(std::max(history.avoidance_deadline, now),
+                      history.outstanding_count / kOutstandingCountStep,
+                      placement::combine_hash(to_integer(volume_id) + chunk_index, shard_id));
   });
   return shard_ids;
 }
 
 void ReplicaReader::avoid_shard(std::uint32_t shard_id, Duration duration) {
-  avoidance_deadlines_[shard_id] = context_.loop.get_time() + duration;
+  histories_[shard_id].avoidance_deadline = context_.loop.get_time() + duration;
   context_.placement.request_refresh();
 }
 
-Duration ReplicaReader::get_hedge_delay() const {
-  return std::clamp(4 * average_latency_, kMinHedgeDelay, kMaxHedgeDelay);
+ReplicaReader::ShardHistory ReplicaReader::get_history(std::uint32_t shard_id) const {
+  const auto entry = histories_.find(shard_id);
+  return entry == histories_.end() ? ShardHistory() : entry->second;
+}
+
+// A read is late if its shard has stopped answering, or if it takes much longer than the fastest
+// replica usually does. The second rule has a budget, because under overload it multiplies the
+// load.
+TimePoint ReplicaReader::get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
+                                        const ShardList& replica_ids) const {
+  const TimePoint silence_time =
+      std::max(start_time, get_history(shard_id).last_response_time) + kMaxSilence;
+  if (hedge_budget_ < 1) {
+    return silence_time;
+  }
+  Duration best_latency = kReadTimeout;
+  for (const std::uint32_t replica_id : replica_ids) {
+    best_latency = std::min(best_latency, get_history(replica_id).average_latency);
+  }
+  return std::min(start_time + std::max(kMinHedgeDelay, kHedgeLatencyFactor * best_latency),
+                  silence_time);
 }
 
 Future<ReplicaReader::ReadResult> ReplicaReader::read(VolumeId volume_id, BlockRange range) {
@@ -268,6 +311,8 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
   request.set_first_block(range.first);
   request.set_block_count(static_cast<std::uint32_t>(range.count));
   const CallOptions options{.timeout = kReadTimeout};
+  ++histories_[shard_id].outstanding_count;
+  const absl::Cleanup end_read = [this, shard_id] { --histories_[shard_id].outstanding_count; };
   const Result<Message<proto::ReadBlocksResponse>> response =
       co_await context_.rpc_client.call<proto::ReadBlocksResponse>(
           context_.placement.get_endpoint(shard_id), request, options);

@@ -24,11 +24,20 @@ class ReplicaReader {
   using ShardList = absl::InlinedVector<std::uint32_t, placement::kMaxReplicaCount>;
   using ReadResult = Result<std::vector<Extent>>;
   class HedgedRead;
+  static constexpr double kMaxHedgeBudget = 256;
+  struct ShardHistory {
+    TimePoint avoidance_deadline;
+    TimePoint last_response_time;
+    Duration average_latency{};
+    int outstanding_count = 0;
+  };
 
   // Returns the in-sync replicas of the chunk, best first.
   ShardList rank_replicas(VolumeId volume_id, std::uint32_t chunk_index, TimePoint now) const;
   void avoid_shard(std::uint32_t shard_id, Duration duration);
-  Duration get_hedge_delay() const;
+  ShardHistory get_history(std::uint32_t shard_id) const;
+  TimePoint get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
+                           const ShardList& replica_ids) const;
 
   Future<ReadResult> read_pieces(VolumeId volume_id, BlockRange range,
                                  std::uint64_t max_block_count);
@@ -38,8 +47,9 @@ class ReplicaReader {
                           std::vector<BlockRange>& ranges);
 
   ClientContext context_;
-  absl::flat_hash_map<std::uint32_t, TimePoint> avoidance_deadlines_;  // By shard id.
-  Duration average_latency_{};
+  absl::flat_hash_map<std::uint32_t, ShardHistory> histories_;  // By shard id.
+  // The remaining number of hedges for reads whose shard still answers.
+  double hedge_budget_ = kMaxHedgeBudget;
 };
 
 }  // namespace twinblk::backend

@@ -49,6 +49,12 @@ std::vector<ShardObservation> list_shards(const proto::PlacementMap& map,
   return shards;
 }
 
+bool has_replicas(const proto::PlacementMap& map, std::uint32_t shard_id) {
+  return std::ranges::any_of(map.groups(), [&](const proto::PlacementGroup& group) {
+    return find_replica(group, shard_id) != nullptr;
+  });
+}
+
 void record_response(ShardObservation& shard, Result<Message<proto::ShardStatus>> response) {
   if (!response.is_ok()) {
     shard.error = response.get_status().get_message();
@@ -81,9 +87,9 @@ bool is_busy_at_normal_speed(const proto::ShardStatus& status, std::uint64_t typ
 }
 
 void add_new_shards(proto::PlacementMap& map, std::vector<ShardObservation>& observations) {
-  const auto unusable = std::ranges::remove_if(
-      observations.begin() + map.shards_size(), observations.end(),
-      [](const ShardObservation& shard) { return !shard.status || shard.is_leaving; });
+  const auto unusable =
+      std::ranges::remove_if(observations.begin() + map.shards_size(), observations.end(),
+                             [](const ShardObservation& shard) { return !shard.status; });
   observations.erase(unusable.begin(), unusable.end());
   observations.resize(std::min<std::size_t>(observations.size(), kMaxShardCount));
   for (auto id = static_cast<std::uint32_t>(map.shards_size()); id < observations.size(); ++id) {
@@ -105,9 +111,17 @@ Future<std::vector<ShardObservation>> poll_shards(RpcClient& rpc_client,
   request.set_map_version(map.version());
   std::vector<Future<Result<Message<proto::ShardStatus>>>> responses;
   responses.reserve(shards.size());
-  for (const ShardObservation& shard : shards) {
-    responses.push_back(rpc_client.call<proto::ShardStatus>({shard.node_name, shard.address},
-                                                            request, {.timeout = timeout}));
+  for (int id = 0; std::cmp_less(id, shards.size()); ++id) {
+    const ShardObservation& shard = shards[static_cast<std::size_t>(id)];
+    // A node that is gone for good would make every poll last until its timeout.
+    if (shard.is_removed && id < map.shards_size() && map.shards(id).is_suspended() &&
+        !has_replicas(map, static_cast<std::uint32_t>(id))) {
+      responses.push_back(Future<Result<Message<proto::ShardStatus>>>::make_ready(
+          make_error(ErrorCode::kUnavailable, "the node was removed")));
+    } else {
+      responses.push_back(rpc_client.call<proto::ShardStatus>({shard.node_name, shard.address},
+                                                              request, {.timeout = timeout}));
+    }
   }
   for (std::size_t index = 0; index < shards.size(); ++index) {
     co_await wait_for_any(responses[index]);

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxRoundUpdateCount = 1024;
 constexpr std::uint64_t kMaxRoundDataBytes = 16 * kMiB;
 // With the one update that exceeds it, a round still fits in the smallest journal half.
 constexpr std::uint64_t kMaxRoundJournalBytes = 64 * kKiB;
+// Writes never queue behind more reads than this.
+constexpr std::uint64_t kMaxDeviceReadCount = 64;
 constexpr int kMaxConsecutiveReadErrorCount = 32;
 constexpr Duration kStatusWindow = 2s;
 // For operation_time_us, a round costs its writes, its two syncs and one operation for this size.
@@ -26,7 +28,11 @@ constexpr std::uint64_t kOperationBytes = 64 * kKiB;
 
 ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,
                        std::function<void(std::uint32_t)> on_loss)
-    : loop_(loop), device_(device), metadata_(std::move(metadata)), on_loss_(std::move(on_loss)) {
+    : loop_(loop),
+      device_(device),
+      metadata_(std::move(metadata)),
+      on_loss_(std::move(on_loss)),
+      read_permits_(kMaxDeviceReadCount) {
   if (metadata_->journal.get_half_start().half_index !=
       metadata_->superblock.replay_position.half_index) {
     checkpoint_ = write_checkpoint(device_, *metadata_);
@@ -296,9 +302,13 @@ Future<TableReference> ChunkStore::load_table(ChunkKey key) {
 Future<Result<Buffer>> ChunkStore::read_slot(std::uint32_t slot_index, std::uint32_t first_block,
                                              std::uint32_t block_count) {
   const DeviceLayout& layout = get_index().get_layout();
+  const Semaphore::Permit permit = co_await read_permits_.acquire();
   Result<Buffer> bytes = co_await device_.read(
       layout.slots_offset + slot_index * layout.slot_bytes + first_block * kBlockSize,
       block_count * kBlockSize);
+  // A round that shares the device with many reads is not a sign of a slow device.
+  round_operation_count_ +=
+      round_operation_count_ == 0 ? 0 : 1 + block_count * kBlockSize / kOperationBytes;
   consecutive_read_error_count_ = bytes.is_ok() ? 0 : consecutive_read_error_count_ + 1;
   if (consecutive_read_error_count_ == kMaxConsecutiveReadErrorCount) {
     fail_device(bytes.get_status());

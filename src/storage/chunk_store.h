@@ -80,6 +80,7 @@ class ChunkStore {
   std::function<void(std::uint32_t)> on_loss_;
   std::deque<Submission> queue_;
   Status failure_;
+  Semaphore read_permits_;
   int consecutive_read_error_count_ = 0;
   bool is_checkpoint_requested_ = false;
   std::optional<TimePoint> last_refusal_time_;
