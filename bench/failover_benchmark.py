@@ -36,15 +36,15 @@ def measure_stalls(scenario: FaultScenario, target: str, fault: str) -> Millisec
     volume.wait_for_progress(5000)
     cluster = scenario.cluster
     cluster.wait_until_healthy()
-    names = {
+    names_by_target: dict[str, list[str]] = {
         "nothing": [],
         "mirror": [volume.get_mirror()],
         "owner": [volume.host],
         "storage": ["storage0"],
         "control-plane": [*cluster.get_nodes("manager"), *cluster.get_nodes("etcd")],
-    }[target]
+    }
     start_time_ns = time.monotonic_ns()
-    scenario.fail_nodes(names, fault)
+    scenario.fail_nodes(names_by_target[target], fault)
     if target == "owner":
         cluster.start_node(volume.host)
     time.sleep(OBSERVATION_SECONDS)
@@ -146,7 +146,8 @@ def run_measurement(measure: Measurement, parent_directory: Path) -> Millisecond
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent_directory)))
             scenario = FaultScenario(stack.enter_context(LocalCluster(directory / "c")), directory)
             stack.callback(scenario.stop_load)
-            return measure(scenario)
+            result = measure(scenario)
+        return result
     except Exception:
         print(output.getvalue(), file=sys.stderr)
         raise

@@ -44,7 +44,7 @@ class Recorder:
         with self._progress_path.open("rb") as file:
             file.seek(max(0, file.seek(0, os.SEEK_END) - 1024))
             lines = file.read().split(b"\n")[:-1]
-        return json.loads(lines[-1]) if lines else {}
+        return dict(json.loads(lines[-1])) if lines else {}
 
     def list_reports(self, start_time_ns: int) -> list[dict[str, int]]:
         reports = map(json.loads, self._progress_path.read_text().split("\n")[:-1])

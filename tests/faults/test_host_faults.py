@@ -83,7 +83,7 @@ def test_mirror_destages_alone_and_owner_returns_without_errors(
 
     def is_destaged_by_another_host() -> bool:
         report = volume.get_report()
-        return report["lease_holder"] != "host0" and report["dirty_bytes"] == 0
+        return bool(report["lease_holder"] != "host0" and report["dirty_bytes"] == 0)
 
     wait_until(is_destaged_by_another_host, "the mirror takes the lease and destages")
     scenario.restore_nodes()
