@@ -119,8 +119,13 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
 
 Status create_node_files(const ClusterState& state, const ClusterNode& node) {
   const std::filesystem::path directory = state.get_node_directory(node);
-  std::filesystem::create_directories(directory);
-  std::filesystem::create_directories(state.get_data_directory(node));
+  for (const std::filesystem::path& path : {directory, state.get_data_directory(node)}) {
+    std::error_code error;
+    std::filesystem::create_directories(path, error);
+    if (error) {
+      return make_file_error("create", path.native(), error.value());
+    }
+  }
   if (std::filesystem::exists(state.get_config_path(node))) {
     return {};
   }

@@ -97,8 +97,12 @@ def test_failed_start_reports_the_node_and_stops_the_others(cluster: LocalCluste
 
 def test_failed_creation_is_repeatable_with_other_options(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
-    cluster.run("cluster", "up", cluster.directory, "--cache-size", "32MiB", "--timeout", "1ms",
-                expected_exit_code=1)
+    regular_file = cluster.directory / "file"
+    regular_file.touch()
+    for options in (["--timeout", "1ms"], ["--storage-directory", str(regular_file)]):
+        command = ["cluster", "up", cluster.directory, "--cache-size", "32MiB", *options]
+        cluster.run(*command, expected_exit_code=1)
+        assert not (cluster.directory / "cluster.json").exists()
     cluster.start()
 
 
