@@ -57,11 +57,11 @@ Status validate_options(const BenchmarkOptions& options) {
   RETURN_IF_ERROR(validate_seconds("duration_seconds", options.duration, 0.01));
   RETURN_IF_ERROR(validate_seconds("stall_timeout_seconds", options.stall_timeout, 0.01));
   const bool is_simple = options.profile == BenchmarkProfile::kSimple;
-  if (is_simple) {
-    RETURN_IF_ERROR(validate_simple_workload(options.simple));
-  }
   for (const BenchmarkVolume& volume : options.volumes) {
-    if (!is_simple || options.simple.requests_per_second != 0) {
+    if (is_simple) {
+      RETURN_IF_ERROR(validate_simple_workload(options.get_workload(volume)));
+    }
+    if (!is_simple || options.get_workload(volume).requests_per_second != 0) {
       RETURN_IF_ERROR(validate_range("requests_per_second", compute_request_rate(options, volume),
                                      0.001, 10'000'000));
     }
@@ -82,9 +82,11 @@ std::uint64_t compute_block_count(const BenchmarkOptions& options, const Benchma
   for (const BenchmarkVolume& member : options.volumes) {
     total_weight += member.group == volume.group ? get_weight(member) : 0;
   }
-  const auto size_bytes = static_cast<std::uint64_t>(
+  const auto share_bytes = static_cast<std::uint64_t>(
       static_cast<double>(options.working_set_bytes) * get_weight(volume) / total_weight);
-  return std::max(size_bytes / kBlockSize, get_max_request_block_count(options));
+  const std::uint64_t size_bytes =
+      volume.working_set_bytes > 0 ? volume.working_set_bytes : share_bytes;
+  return std::max(size_bytes / kBlockSize, get_max_request_block_count(options, volume));
 }
 
 class BenchmarkRun {
@@ -123,7 +125,7 @@ class BenchmarkRun {
       }
       const std::uint64_t block_count = std::min(compute_block_count(options_, volume),
                                                  connection->get_size_bytes() / kBlockSize);
-      if (block_count < get_max_request_block_count(options_)) {
+      if (block_count < get_max_request_block_count(options_, volume)) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "nbd_uri={} has size_bytes={}, which is less than one request",
                           volume.nbd_uri, connection->get_size_bytes());

@@ -6,6 +6,8 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <iosfwd>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,15 +28,6 @@ enum class VolumeGroup : std::uint8_t {
   kOtherHosts  // Attach these to other hosts, which mirror to the measured host.
 };
 
-struct BenchmarkVolume {
-  std::string name;
-  VolumeGroup group = VolumeGroup::kMeasured;
-  std::uint64_t size_bytes =
-      0;  // The size to create. The run uses the size that the server reports.
-  std::uint64_t paid_iops = 0;
-  std::string nbd_uri;  // Set by the caller.
-};
-
 struct SimpleWorkload {
   std::uint64_t request_size_bytes = kBlockSize;  // A multiple of 4 KiB, at most 32 MiB.
   double write_fraction = 1.0;
@@ -42,6 +35,17 @@ struct SimpleWorkload {
   double requests_per_second = 0;
   std::uint64_t queue_depth = 1;
   double zipf_exponent = 0;  // Zero is uniform.
+};
+
+struct BenchmarkVolume {
+  std::string name;
+  VolumeGroup group = VolumeGroup::kMeasured;
+  std::uint64_t size_bytes =
+      0;  // The size to create. The run uses the size that the server reports.
+  std::uint64_t paid_iops = 0;
+  std::string nbd_uri;                     // Set by the caller.
+  std::optional<SimpleWorkload> workload;  // Replaces BenchmarkOptions::simple.
+  std::uint64_t working_set_bytes = 0;     // Zero selects a share of the group's working set.
 };
 
 struct BenchmarkOptions {
@@ -70,6 +74,10 @@ struct BenchmarkOptions {
   std::function<void()> report_interval_boundary;
   // Optional. Setting it, from a signal handler for example, ends the run with an error.
   const std::atomic<bool>* is_interrupted = nullptr;
+
+  const SimpleWorkload& get_workload(const BenchmarkVolume& volume) const {
+    return volume.workload ? *volume.workload : simple;
+  }
 };
 
 // The 30 volumes of the measured host, whose paid rates sum to 60,000, followed by 30 equal volumes
@@ -80,6 +88,9 @@ std::vector<BenchmarkVolume> make_full_host_volumes(bool include_other_hosts);
 // rates, and fewer URIs get the sums of those rates, assigned round-robin.
 std::vector<BenchmarkVolume> make_volumes_from_uris(BenchmarkProfile profile,
                                                     const std::vector<std::string>& nbd_uris);
+
+// Parses the JSON of `twinblk bench --workloads`, for the profile kSimple.
+Result<std::vector<BenchmarkVolume>> parse_volume_workloads(std::istream& input);
 
 struct LatencySummary {
   std::uint64_t count = 0;
@@ -100,6 +111,11 @@ struct VolumeReport {
   // offered in the same window and as a fraction of `paid_iops`.
   double worst_window_of_offered = 0;
   double worst_window_of_paid = 0;
+  LatencySummary write;
+  LatencySummary read;
+  // Only for a volume with its own workload: the completed paid I/Os in the one-second windows that
+  // start 0, 0.1, 0.2 ... seconds into the measured interval.
+  std::vector<double> window_paid_iops;
 };
 
 struct GroupReport {

@@ -14,6 +14,7 @@ using std::chrono::milliseconds;
 // Each power of two has 2^kPrecisionBitCount buckets.
 constexpr std::uint64_t kPrecisionBitCount = 7;
 constexpr Duration kWindowDuration = std::chrono::seconds(1);
+constexpr Duration kSeriesStep = milliseconds(100);
 constexpr std::size_t kMaxReportedFailureCount = 20;
 
 std::uint64_t get_bucket_index(std::uint64_t value) {
@@ -49,6 +50,12 @@ VolumeReport summarize_volume(const BenchmarkOptions& options, const BenchmarkVo
   }
   if (report.paid_iops > 0) {
     report.worst_window_of_paid = std::ranges::min(completed) / report.paid_iops;
+  }
+  report.write = measurements.write.compute_summary();
+  report.read = measurements.read.compute_summary();
+  const auto stride = static_cast<std::size_t>(kSeriesStep / measurements.completed.get_step());
+  for (std::size_t index = 0; volume.workload && index < completed.size(); index += stride) {
+    report.window_paid_iops.push_back(completed[index]);
   }
   return report;
 }

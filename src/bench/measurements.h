@@ -35,6 +35,7 @@ class TrafficSeries {
   std::uint64_t get_request_count() const { return request_count_; }
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   std::uint64_t get_paid_io_count() const { return paid_io_count_; }
+  Duration get_step() const { return step_; }
   // The paid I/Os per second in each sliding window. A shorter interval is one window.
   std::vector<double> compute_window_rates() const;
 

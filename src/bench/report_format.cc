@@ -66,7 +66,10 @@ Json convert_group(const GroupReport& group) {
                        {"achieved_paid_iops", volume.achieved_paid_iops},
                        {"worst_window_of_offered", volume.worst_window_of_offered},
                        {"worst_window_of_paid",
-                        volume.paid_iops > 0 ? Json(volume.worst_window_of_paid) : Json()}});
+                        volume.paid_iops > 0 ? Json(volume.worst_window_of_paid) : Json()},
+                       {"write", convert_latency(volume.write)},
+                       {"read", convert_latency(volume.read)},
+                       {"window_paid_iops", volume.window_paid_iops}});
   }
   return {{"group", get_group_name(group.group)},
           {"offered_requests_per_second", group.offered_requests_per_second},

@@ -61,8 +61,9 @@ bool VolumeDriver::has_free_queue_slot() const {
     return requests_.size() < kMaxOpenLoopQueueDepth &&
            in_flight_bytes_ < kMaxOpenLoopInFlightBytes;
   }
-  return requests_.size() <
-         (phase_ == BenchmarkPhase::kLoad ? options_.simple.queue_depth : kPassQueueDepth);
+  return requests_.size() < (phase_ == BenchmarkPhase::kLoad
+                                 ? options_.get_workload(volume_).queue_depth
+                                 : kPassQueueDepth);
 }
 
 TimePoint VolumeDriver::get_next_send_time() const {

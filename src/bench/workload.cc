@@ -109,13 +109,14 @@ std::vector<BenchmarkVolume> make_volumes_from_uris(BenchmarkProfile profile,
 double compute_request_rate(const BenchmarkOptions& options, const BenchmarkVolume& volume) {
   return options.rate_scale * (options.profile == BenchmarkProfile::kFullHost
                                    ? static_cast<double>(volume.paid_iops) / compute_mean_paid_ios()
-                                   : options.simple.requests_per_second);
+                                   : options.get_workload(volume).requests_per_second);
 }
 
-std::uint64_t get_max_request_block_count(const BenchmarkOptions& options) {
+std::uint64_t get_max_request_block_count(const BenchmarkOptions& options,
+                                          const BenchmarkVolume& volume) {
   return options.profile == BenchmarkProfile::kFullHost
              ? kFullHostSizeClasses.back().max_block_count
-             : options.simple.request_size_bytes / kBlockSize;
+             : options.get_workload(volume).request_size_bytes / kBlockSize;
 }
 
 ZipfDistribution::ZipfDistribution(std::uint64_t count, double exponent)
@@ -151,13 +152,18 @@ double ZipfDistribution::invert_integral(double area) const {
 RequestGenerator::RequestGenerator(const BenchmarkOptions& options, std::size_t volume_index,
                                    std::uint64_t block_count)
     : is_full_host_(options.profile == BenchmarkProfile::kFullHost),
-      write_fraction_(is_full_host_ ? kFullHostWriteFraction : options.simple.write_fraction),
+      write_fraction_(is_full_host_
+                          ? kFullHostWriteFraction
+                          : options.get_workload(options.volumes[volume_index]).write_fraction),
       requests_per_second_(compute_request_rate(options, options.volumes[volume_index])),
       block_count_(block_count),
-      alignment_block_count_(is_full_host_ ? 1 : get_max_request_block_count(options)),
+      alignment_block_count_(
+          is_full_host_ ? 1 : get_max_request_block_count(options, options.volumes[volume_index])),
       position_count_(block_count / alignment_block_count_),
       position_stride_(choose_stride(position_count_)),
-      ranks_(position_count_, is_full_host_ ? kFullHostZipfExponent : options.simple.zipf_exponent),
+      ranks_(position_count_,
+             is_full_host_ ? kFullHostZipfExponent
+                           : options.get_workload(options.volumes[volume_index]).zipf_exponent),
       random_(combine_seed(options.seed, volume_index)) {}
 
 WorkloadRequest RequestGenerator::generate_request() {

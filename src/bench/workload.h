@@ -17,7 +17,8 @@ inline std::uint64_t count_paid_ios(BlockRange range) {
 double compute_request_rate(const BenchmarkOptions& options, const BenchmarkVolume& volume);
 
 // The longest request. A working set has at least this many blocks.
-std::uint64_t get_max_request_block_count(const BenchmarkOptions& options);
+std::uint64_t get_max_request_block_count(const BenchmarkOptions& options,
+                                          const BenchmarkVolume& volume);
 
 // Draws ranks from 0 through count - 1, with probability proportional to (rank + 1)^-exponent, in
 // constant time and memory (rejection-inversion, by Hörmann and Derflinger).

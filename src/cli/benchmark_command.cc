@@ -1,4 +1,5 @@
 #include <csignal>
+#include <fstream>
 
 #include "cli/admin_session.h"
 #include "cli/benchmark_volumes.h"
@@ -21,6 +22,7 @@ void record_interval_boundary() {
 struct BenchmarkArguments {
   BenchmarkOptions options;
   std::vector<std::string> nbd_uris;
+  std::string workloads_path;
   std::string host;
   bool is_single_host = false;
   std::uint64_t volume_count = 1;
@@ -93,6 +95,23 @@ Status run_on_cluster(const Invocation& invocation, const BenchmarkArguments& ar
   return deletion;
 }
 
+Status load_workloads(const BenchmarkArguments& arguments, BenchmarkOptions& options) {
+  if (!arguments.nbd_uris.empty() || !arguments.host.empty() || !arguments.simple_option.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--workloads excludes --uri, --host and the options of --profile simple");
+  }
+  std::ifstream file(arguments.workloads_path);
+  if (!file) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot open --workloads {}",
+                      arguments.workloads_path);
+  }
+  Result<std::vector<BenchmarkVolume>> volumes = parse_volume_workloads(file);
+  RETURN_IF_ERROR(volumes);
+  options.profile = BenchmarkProfile::kSimple;
+  options.volumes = *std::move(volumes);
+  return {};
+}
+
 Status run_command(const Invocation& invocation, const BenchmarkArguments& arguments) {
   BenchmarkOptions options = arguments.options;
   if (options.profile != BenchmarkProfile::kSimple && !arguments.simple_option.empty()) {
@@ -102,6 +121,11 @@ Status run_command(const Invocation& invocation, const BenchmarkArguments& argum
   if (!arguments.nbd_uris.empty() && !arguments.host.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "pass either --uri or --host, not both");
   }
+  if (!arguments.workloads_path.empty()) {
+    RETURN_IF_ERROR(load_workloads(arguments, options));
+  } else {
+    options.volumes = make_volumes_from_uris(options.profile, arguments.nbd_uris);
+  }
   raise_file_limit();
   install_signal_handlers();
   std::optional<ProgressLine> progress("connecting");
@@ -109,10 +133,9 @@ Status run_command(const Invocation& invocation, const BenchmarkArguments& argum
   options.report_interval_boundary = record_interval_boundary;
   options.is_interrupted = &is_interrupted;
   options.stall_timeout = invocation.timeout;
-  if (arguments.nbd_uris.empty()) {
+  if (options.volumes.empty()) {
     return run_on_cluster(invocation, arguments, options, progress);
   }
-  options.volumes = make_volumes_from_uris(options.profile, arguments.nbd_uris);
   const Result<BenchmarkReport> report = run_benchmark(options);
   progress.reset();
   RETURN_IF_ERROR(report);
@@ -161,6 +184,10 @@ void add_benchmark_command(Command root) {
                        });
   command.add_text_list({"--uri", "URI", "OVERWRITE these NBD exports instead of using a cluster"},
                         arguments->nbd_uris);
+  command.add_text(
+      {"--workloads", "FILE",
+       "OVERWRITE the exports in this JSON file, each with its own workload (docs/benchmark.md)"},
+      arguments->workloads_path);
   command.add_value({"--host", "HOST", "The measured host (default: the first)"}, parse_api_name,
                     arguments->host);
   command.add_flag("--single-host", "full-host: load no other host, so that none mirrors to it",
