@@ -28,9 +28,11 @@ run_apt() {
     apt-get -qq -o DPkg::Lock::Timeout=600 -o Acquire::Retries=3 "$@"
 }
 
-# Installs the missing packages of scripts/packages.txt that have no group or one of the arguments.
+# Installs the missing packages of scripts/packages.txt that have no group, or whose group is one
+# of the arguments or this machine's architecture.
 install_packages() {
   local package group missing_packages=()
+  set -- "$@" "$(dpkg --print-architecture)"
   while read -r package group; do
     if [[ -z $package || $package == \#* || (-n $group && " $* " != *" $group "*) ]]; then
       continue

@@ -1,4 +1,5 @@
-add_component(io LIBRARIES twinblk_base OpenSSL::SSL OpenSSL::Crypto PkgConfig::uring)
+add_component(io LIBRARIES
+  twinblk_base OpenSSL::SSL OpenSSL::Crypto PkgConfig::uring ${IPSEC_MB_LIBRARY})
 
 add_executable(io_benchmark EXCLUDE_FROM_ALL io_benchmark_main.cc)
 target_link_libraries(io_benchmark PRIVATE twinblk_io GTest::gtest PkgConfig::jemalloc)

@@ -71,6 +71,27 @@ TEST_F(TlsNetworkTest, ClientWithoutACertificateOrTls13IsRejected) {
   expect_valid_client_is_accepted();
 }
 
+TEST_F(TlsNetworkTest, PeerWithOpensslsOwnCiphersExchangesData) {
+  for (const char* suite : {"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"}) {
+    const TlsContext stock(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+    ASSERT_EQ(SSL_CTX_set_ciphersuites(stock.get(), suite), 1);
+    SSL_CTX_use_certificate_chain_file(stock.get(), client_options.certificate_path.c_str());
+    SSL_CTX_use_PrivateKey_file(stock.get(), client_options.private_key_path.c_str(),
+                                SSL_FILETYPE_PEM);
+    SocketStream client(
+        *wait_for(connect_tcp_socket(loop->get_reactor(), endpoint.address)),
+        std::make_unique<TlsSession>(stock, TlsSession::Side::kClient, /*records_per_key=*/4),
+        "server");
+    ASSERT_TRUE(wait_for(client.complete_handshake()).is_ok());
+    const std::unique_ptr<Stream> server = wait_for(tls_listener->accept());
+    const Buffer data = make_random_buffer(300001, 1);
+    client.send(data);
+    server->send(data);
+    EXPECT_TRUE(have_equal_bytes(*wait_for(receive_at_least(*server, data.get_size())), data));
+    EXPECT_TRUE(have_equal_bytes(*wait_for(receive_at_least(client, data.get_size())), data));
+  }
+}
+
 TEST_F(TlsNetworkTest, SilentAndMalformedClientsDoNotBlockAccept) {
   const std::unique_ptr<Stream> silent = *wait_for(connect_to_plain_tcp(*loop, endpoint.address));
   const std::unique_ptr<Stream> malformed =

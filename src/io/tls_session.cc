@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "io/aes_gcm_provider.h"
+
 namespace twinblk {
 
 Result<TlsContext> create_tls_context(const TlsOptions& options) {
-  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  TlsContext context(
+      SSL_CTX_new_ex(get_aes_gcm_library_context(), kAesGcmProviderQuery, TLS_method()),
+      SSL_CTX_free);
   if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") !=
           1) {
