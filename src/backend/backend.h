@@ -24,6 +24,8 @@ struct VolumeRate {
   std::uint64_t paid_iops = 0;
   std::uint64_t weight = 0;
   std::uint64_t limit_iops = 0;  // Zero is unlimited.
+
+  bool operator==(const VolumeRate&) const = default;
 };
 
 // One lease holder's access to a volume's destaged data, used by one thread. Operations retry

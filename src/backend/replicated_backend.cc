@@ -53,11 +53,30 @@ class ReplicatedBackend final : public Backend {
   backend::ReplicaReader reader_;
 };
 
+struct Clients {
+  Clients(EventLoop& loop, std::shared_ptr<Network> shared_network, std::vector<Endpoint> managers)
+      : network(std::move(shared_network)),
+        rpc_client(loop, *network),
+        manager_client(loop, rpc_client, std::move(managers)),
+        backend(loop, rpc_client, manager_client) {}
+
+  std::shared_ptr<Network> network;
+  RpcClient rpc_client;
+  ManagerClient manager_client;
+  ReplicatedBackend backend;
+};
+
 }  // namespace
 
 std::unique_ptr<Backend> create_replicated_backend(EventLoop& loop, RpcClient& rpc_client,
                                                    ManagerClient& manager_client) {
   return std::make_unique<ReplicatedBackend>(loop, rpc_client, manager_client);
+}
+
+std::shared_ptr<Backend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
+                                            std::vector<Endpoint> managers) {
+  const auto clients = std::make_shared<Clients>(loop, std::move(network), std::move(managers));
+  return {clients, &clients->backend};
 }
 
 }  // namespace twinblk

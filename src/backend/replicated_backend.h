@@ -4,6 +4,7 @@
 
 #include "backend/backend.h"
 #include "io/event_loop.h"
+#include "io/network.h"
 
 namespace twinblk {
 
@@ -15,5 +16,9 @@ class RpcClient;
 // before the first open_volume(). The arguments outlive the result.
 std::unique_ptr<Backend> create_replicated_backend(EventLoop& loop, RpcClient& rpc_client,
                                                    ManagerClient& manager_client);
+
+// The same, with RPC and manager clients of its own.
+std::shared_ptr<Backend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
+                                            std::vector<Endpoint> managers);
 
 }  // namespace twinblk

@@ -10,8 +10,10 @@
 #include <thread>
 
 #include "admin/admin_server.h"
+#include "backend/replicated_backend.h"
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
+#include "daemon/threaded_backend.h"
 #include "etcd/etcd_store.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
@@ -120,6 +122,13 @@ Future<Status> serve_until_cancelled(const std::string& address) {
   return {};
 }
 
+Result<std::shared_ptr<Backend>> connect_host_to_backend(const ShardedNodeConfig& config,
+                                                         UringEventLoop& loop) {
+  auto network = create_tls_network(loop, config.tls);
+  RETURN_IF_ERROR(network);
+  return connect_to_backend(loop, std::move(*network), config.managers);
+}
+
 Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
                                 UringEventLoop& loop, std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
@@ -129,7 +138,11 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   HostOptions options = config.options;
   options.shard = node.make_shard_options(shard_index);
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
-  const auto shard = co_await start_host_shard(loop, **network, *device, export_factory, options);
+  BackendFactory factory = std::bind_front(connect_host_to_backend, std::cref(config.node));
+  const auto backend = co_await create_threaded_backend(loop, std::move(factory));
+  CO_RETURN_IF_ERROR(backend);
+  const auto shard =
+      co_await start_host_shard(loop, **network, *device, **backend, export_factory, options);
   CO_RETURN_IF_ERROR(shard);
   co_return co_await serve_until_cancelled(options.shard.listen_address);
 }

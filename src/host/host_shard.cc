@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "backend/replicated_backend.h"
 #include "host/cache_device.h"
 #include "host/volume_registry.h"
 #include "rpc/rpc_server.h"
@@ -15,14 +14,14 @@ namespace {
 class RunningHostShard final : public HostShard {
  public:
   RunningHostShard(EventLoop& loop, Network& network, std::unique_ptr<CacheDevice> device,
-                   ExportFactory& export_factory, HostOptions options,
+                   Backend& backend, ExportFactory& export_factory, HostOptions options,
                    std::unique_ptr<Listener> listener)
       : loop_(loop),
         options_(std::move(options)),
         device_(std::move(device)),
         rpc_client_(loop, network),
         manager_(loop, rpc_client_, options_.shard.managers),
-        backend_(create_replicated_backend(loop, rpc_client_, manager_)),
+        backend_(backend),
         server_(loop),
         startup_(register_and_serve(export_factory, std::move(listener))) {}
 
@@ -65,7 +64,7 @@ class RunningHostShard final : public HostShard {
                      .identity = std::move(identity),
                      .manager = manager_,
                      .transport = {loop_, rpc_client_, directory_, *copy_service_, shard.node_name},
-                     .backend = *backend_,
+                     .backend = backend_,
                      .read_cache = device_->get_read_cache(),
                      .export_factory = export_factory});
     registry_.emplace(*context_, *device_);
@@ -78,7 +77,7 @@ class RunningHostShard final : public HostShard {
   std::unique_ptr<CacheDevice> device_;
   RpcClient rpc_client_;
   ManagerClient manager_;
-  std::unique_ptr<Backend> backend_;
+  Backend& backend_;
   HostDirectory directory_;
   std::optional<CopyService> copy_service_;
   std::optional<ShardContext> context_;
@@ -90,13 +89,13 @@ class RunningHostShard final : public HostShard {
 }  // namespace
 
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
-                                                            Device& device,
+                                                            Device& device, Backend& backend,
                                                             ExportFactory& export_factory,
                                                             HostOptions options) {
   std::unique_ptr<CacheDevice> cache_device = co_await CacheDevice::open_device(loop, device);
   Result<std::unique_ptr<Listener>> listener = network.listen(options.shard.listen_address);
   CO_RETURN_IF_ERROR(listener);
-  co_return std::make_unique<RunningHostShard>(loop, network, std::move(cache_device),
+  co_return std::make_unique<RunningHostShard>(loop, network, std::move(cache_device), backend,
                                                export_factory, std::move(options),
                                                std::move(*listener));
 }

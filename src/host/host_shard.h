@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "backend/backend.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "frontend/block_volume.h"
@@ -47,7 +48,7 @@ class HostShard {
 // is this shard's part of the cache device, at least 4 MiB. If it is unreadable, the shard runs
 // without it. The arguments outlive the result.
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
-                                                            Device& device,
+                                                            Device& device, Backend& backend,
                                                             ExportFactory& export_factory,
                                                             HostOptions options);
 

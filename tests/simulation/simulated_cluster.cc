@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "backend/replicated_backend.h"
 #include "base/synchronization.h"
 #include "host/host_shard.h"
 #include "storage/storage_shard.h"
@@ -54,6 +55,7 @@ struct NodeProcess final : ExportFactory {
   SimulatedCluster::ExportHandler export_handler;
   std::vector<std::function<void()>> operation_cancellers;
   Condition stopped;
+  std::vector<std::shared_ptr<Backend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
   std::vector<std::unique_ptr<StorageShard>> storage_shards;
   std::unique_ptr<Manager> manager;
@@ -189,7 +191,11 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     shard.listen_address = shard.advertised_address = make_address(node.name, shard.shard_index);
     Device& device = *node.devices[shard.shard_index];
     if (node.type == NodeType::kHost) {
-      auto startup = start_host_shard(process.loop, process.network, device, process,
+      // The process owns its network, so the pointer owns nothing.
+      const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
+      Backend& backend = *process.backends.emplace_back(
+          connect_to_backend(process.loop, network, manager_endpoints_));
+      auto startup = start_host_shard(process.loop, process.network, device, backend, process,
                                       {.shard = shard,
                                        .destage_delay = options_.destage_delay,
                                        .recent_data_bytes = options_.recent_data_bytes});
