@@ -31,14 +31,17 @@ the same choice for cache devices, and attached volumes keep serving meanwhile.
   fault tests all passed; the deadlock was found by reasoning about a quick rolling restart, and a
   test for it then hung in 4 of 4 runs. Now the child process that promotes the learner also reports
   its position to waiting wrappers: 16 of 16 runs pass.
-- The first version set the directory aside before a bootstrap. A log whose first record is damaged
+- The first version removed the member and then set its directory aside, so that no voter would ever
+  have an empty disk. A test that restarts members at random moments failed in 1 of 48 runs: the
+  removal timed out because another member had just died, the member started from its disk, helped to
+  commit its own removal and exited. The directory now goes first. That loses nothing, because the
+  others have just shown a quorum without it.
+- The first version also set the directory aside before a bootstrap. A log whose first record is damaged
   looks empty, so a single member would have started a new cluster silently. It now leaves the
   directory for etcd to reject.
 
 ## Smaller choices
 
-- Remove the member first, then set its directory aside. In the other order a crash in between leaves
-  a voter with an empty disk.
 - Members with equal logs start together. Otherwise every clean restart of the cluster would pass
   through a configuration of two voters, which tolerates no failure.
 - `--strict-reconfig-check` is off, because it refuses a new learner until all voters have been

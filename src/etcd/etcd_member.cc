@@ -9,6 +9,7 @@
 #include <csignal>
 #include <set>
 
+#include "etcd/etcd_process.h"
 #include "etcd/member_startup.h"
 #include "io/file_descriptor.h"
 
@@ -35,46 +36,6 @@ Result<EtcdMemberOptions> complete_options(EtcdMemberOptions options) {
     options.listen_peer_address = own_address->peer_address;
   }
   return options;
-}
-
-std::vector<std::string> make_etcd_arguments(const EtcdMemberOptions& options,
-                                             const InitialCluster& cluster) {
-  const EtcdMemberAddress& address = *find_own_address(options);
-  std::vector<std::string> arguments{
-      options.etcd_program,
-      "--name=" + options.name,
-      "--data-dir=" + get_etcd_directory(options).string(),
-      "--listen-client-urls=" + make_member_url(options.listen_client_address),
-      "--advertise-client-urls=" + make_member_url(address.client_address),
-      "--listen-peer-urls=" + make_member_url(options.listen_peer_address),
-      "--initial-advertise-peer-urls=" + make_member_url(address.peer_address),
-      "--initial-cluster=" + cluster.members,
-      "--initial-cluster-state=" + cluster.state,
-      "--initial-cluster-token=twinblk",
-      "--client-cert-auth",
-      "--peer-client-cert-auth",
-      "--client-cert-allowed-hostname=" + options.authorized_dns_name,
-      "--peer-cert-allowed-hostname=" + options.authorized_dns_name,
-      "--enable-grpc-gateway=false",
-      "--heartbeat-interval=50",
-      "--election-timeout=500",
-      "--pre-vote",
-      // It refuses a learner until all voters have been connected for 5 s. The wrapper changes the
-      // membership only while the other voters have a quorum, which is the purpose of that check.
-      "--strict-reconfig-check=false",
-      "--auto-compaction-mode=revision",
-      "--auto-compaction-retention=10000",
-      "--quota-backend-bytes=4294967296",
-      "--max-request-bytes=8388608",
-      "--logger=zap",
-      "--log-level=warn",
-  };
-  for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.push_back(prefix + "trusted-ca-file=" + options.tls.ca_certificate_path.string());
-    arguments.push_back(prefix + "cert-file=" + options.tls.certificate_path.string());
-    arguments.push_back(prefix + "key-file=" + options.tls.private_key_path.string());
-  }
-  return arguments;
 }
 
 // Forks the process that promotes the member, because nothing of the wrapper survives exec. It
@@ -121,18 +82,7 @@ Status run_etcd_member(const EtcdMemberOptions& options) {
   RETURN_IF_ERROR(promoter_trigger);
   const Result<InitialCluster> cluster = prepare_member_start(*completed);
   RETURN_IF_ERROR(cluster);
-
-  std::vector<std::string> arguments = make_etcd_arguments(*completed, *cluster);
-  std::vector<char*> argument_pointers;
-  argument_pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) {
-    argument_pointers.push_back(argument.data());
-  }
-  argument_pointers.push_back(nullptr);
-  spdlog::default_logger()->flush();
-  ::execvp(argument_pointers[0], argument_pointers.data());
-  return make_system_error(ErrorCode::kNotFound, "run",
-                           options.etcd_program + " (Debian package etcd-server)");
+  return execute_etcd(*completed, *cluster);
 }
 
 }  // namespace twinblk

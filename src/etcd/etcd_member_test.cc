@@ -131,6 +131,23 @@ TEST_F(EtcdMemberTest, TwoOfFiveMembersRejoinTogether) {
   EXPECT_EQ(read_key("key"), "value");
 }
 
+// The pauses choose the moments of the crashes; no result depends on their length.
+TEST_F(EtcdMemberTest, ClusterRecoversFromRestartsAtRandomMoments) {
+  start_cluster(3);
+  std::minstd_rand random(static_cast<unsigned>(::testing::UnitTest::GetInstance()->random_seed()));
+  for (int round = 0; round < 2; ++round) {
+    write_key("key", std::to_string(round));
+    for (int crash = 0; crash < 6; ++crash) {
+      const auto index = static_cast<int>(random() % 3);
+      kill_member(index);
+      start_member(index);
+      wait_for(loop->sleep_for(std::chrono::milliseconds(1 << (random() % 10))));
+    }
+    ASSERT_TRUE(wait_until_all_vote());
+    EXPECT_EQ(read_key("key"), std::to_string(round));
+  }
+}
+
 TEST_F(EtcdMemberTest, OutdatedMajorityWaitsForTheOnlyCurrentDisk) {
   stop_with_one_current_disk();
   start_member(0);

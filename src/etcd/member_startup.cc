@@ -1,5 +1,6 @@
 #include "etcd/member_startup.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -208,6 +209,10 @@ class MemberStartup {
       return make_file_error("rename", current.string(), error.value());
     }
     exchange_.set_position(options_.name, {});
+    const FileDescriptor parent(::open(options_.data_directory.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!parent.is_valid() || ::fsync(parent.get()) != 0) {
+      return make_file_error("sync", options_.data_directory.string());
+    }
     return {};
   }
 
@@ -225,7 +230,7 @@ class MemberStartup {
                           is_bootstrap ? "new" : "existing"};
   }
 
-  // etcd allows one learner, and a joining member exits if the membership changes as it starts.
+  // etcd allows only one learner.
   Status wait_for_other_joins(Round& round) {
     const auto learner = std::ranges::find_if(round.membership, [&](const auto& member) {
       return member.is_learner() && &member != find_member(round.membership, peer_url_);
@@ -246,19 +251,13 @@ class MemberStartup {
   // leaves a state from which a later call continues.
   Result<InitialCluster> rejoin_as_learner(Round& round) {
     RETURN_IF_ERROR(wait_for_other_joins(round));
+    // A removal that times out can commit later, and etcd would then exit if it ran from this disk.
+    RETURN_IF_ERROR(discard_etcd_directory());
     if (const etcdserverpb::Member* own_member = find_member(round.membership, peer_url_)) {
       RETURN_IF_ERROR(round.quorum_member->remove_member(own_member->id()));
     }
-    RETURN_IF_ERROR(discard_etcd_directory());
     const Result<MemberList> membership = round.quorum_member->add_learner(peer_url_);
     RETURN_IF_ERROR(membership);
-    // The new process compares the list with that of whichever member it asks.
-    for (const EtcdMemberAddress& member : options_.members) {
-      if (running_members_.contains(member.name)) {
-        std::ignore =
-            MemberClient(credentials_, {member.name, member.client_address}).list_members();
-      }
-    }
     spdlog::info("{} rejoins as a learner", options_.name);
     std::vector<std::string> entries;
     for (const etcdserverpb::Member& member : *membership) {
@@ -268,7 +267,9 @@ class MemberStartup {
                                            : fmt::format("member-{:x}={}", member.id(), url));
       }
     }
-    return InitialCluster{fmt::format("{}", fmt::join(entries, ",")), "existing"};
+    InitialCluster cluster{fmt::format("{}", fmt::join(entries, ",")), "existing"};
+    RETURN_IF_ERROR(initialize_learner(options_, cluster));
+    return cluster;
   }
 
   const EtcdMemberOptions& options_;
@@ -281,17 +282,6 @@ class MemberStartup {
 };
 
 }  // namespace
-
-const EtcdMemberAddress* find_own_address(const EtcdMemberOptions& options) {
-  const auto member = std::ranges::find(options.members, options.name, &EtcdMemberAddress::name);
-  return member == options.members.end() ? nullptr : &*member;
-}
-
-std::filesystem::path get_etcd_directory(const EtcdMemberOptions& options) {
-  return options.data_directory / "current";
-}
-
-std::string make_member_url(const std::string& address) { return "https://" + address; }
 
 Result<InitialCluster> prepare_member_start(const EtcdMemberOptions& options) {
   const Result<GrpcCredentials> credentials = load_grpc_credentials(options.tls);
