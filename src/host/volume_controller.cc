@@ -81,6 +81,15 @@ Future<> VolumeController::follow_record() {
     if (session_ && session_->is_over()) {
       stop_session();
     }
+    // A manager's cache may show an earlier attachment to this host. Exporting that one would give
+    // a reconnecting guest kFenced although its attachment has not ended.
+    if (metadata_.get_local_generation() != 0 && !metadata_.has_linearizable_read()) {
+      const Status status = co_await metadata_.refresh_record();
+      if (!status.is_ok()) {
+        co_await context_.loop.sleep_for(kMinRetryInterval);
+      }
+      continue;
+    }
     update_export();
     if (std::exchange(applied_revision, record.revision()) != record.revision()) {
       context_.transport.local_service.free_obsolete_records(record);

@@ -33,6 +33,7 @@ void VolumeMetadata::apply_view(const proto::VolumeView& view) {
   for (const proto::NodeRecord& node : view.nodes()) {
     context_.transport.directory.update_host(node);
   }
+  has_linearizable_read_ = true;
   apply_record(view.volume());
 }
 

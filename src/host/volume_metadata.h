@@ -15,6 +15,8 @@ class VolumeMetadata {
   VolumeId get_id() const { return VolumeId{record_.id()}; }
   // The object stays valid, but its fields are replaced at any suspension.
   const proto::VolumeRecord& get_record() const { return record_; }
+  // False while the record may be older than this object.
+  bool has_linearizable_read() const { return has_linearizable_read_; }
   bool is_deleted() const { return is_deleted_; }
   // The attachment's generation if it is to this host, and otherwise zero.
   std::uint64_t get_local_generation() const;
@@ -42,6 +44,7 @@ class VolumeMetadata {
   ShardContext& context_;
   proto::VolumeRecord record_;
   bool is_deleted_ = false;
+  bool has_linearizable_read_ = false;
   Condition changed_;
 };
 

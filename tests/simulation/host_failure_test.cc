@@ -107,6 +107,24 @@ TEST_P(HostRestartTest, ServesWithin2Seconds) {
   EXPECT_EQ(volume->get_statistics().error_count, 0);
 }
 
+// The guest would receive kFenced, which is a violation, if the host exported the old attachment.
+TEST_P(HostRestartTest, IgnoresEarlierAttachmentInLaggingManagerCache) {
+  start_scenario();
+  SimulatedNode& lagging_manager = cluster->get_node("manager0");
+  SimulatedNode& current_manager = cluster->get_node("manager1");
+  cluster->get_metadata_server().get_options().max_watch_lag = 1000s;
+  cluster->set_paused(lagging_manager, true);
+  ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
+  ASSERT_OK(scenario->run_step("attach", volume->change_attachment(owner->name, 10s)));
+  inject_fault(*owner, GetParam());
+  cluster->crash_node(current_manager, CrashMode::kProcessKill);
+  cluster->set_paused(lagging_manager, false);
+  cluster->start_node(*owner);
+  expect_service_by(simulator->get_elapsed_time() + 2s);
+  cluster->get_metadata_server().get_options() = {};
+  cluster->crash_node(lagging_manager, CrashMode::kProcessKill);
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, HostRestartTest,
                          testing::Values(NodeFault::kKill, NodeFault::kPowerLoss), get_fault_name);
 
