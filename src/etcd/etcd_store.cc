@@ -168,6 +168,25 @@ class EtcdStore final : public MetadataStore {
     co_return std::move(changes);
   }
 
+  // A learner refuses linearizable reads.
+  Future<std::vector<Status>> list_member_errors() override {
+    const api::RangeRequest request = make_quorum_probe();
+    std::vector<Future<Result<api::RangeResponse>>> probes;
+    probes.reserve(members_.size());
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      probes.push_back(call_member(get_connection(index), &api::KV::Stub::AsyncRange, request,
+                                   2 * kReadTimeout));
+    }
+    std::vector<Status> errors;
+    for (Future<Result<api::RangeResponse>>& probe : probes) {
+      const Result<api::RangeResponse> response = co_await probe;
+      if (!response.is_ok()) {
+        errors.push_back(response.get_status());
+      }
+    }
+    co_return std::move(errors);
+  }
+
  private:
   template <typename Request, typename Response>
   using UnaryMethod = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (api::KV::Stub::*)(

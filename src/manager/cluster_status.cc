@@ -121,11 +121,13 @@ void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems)
 Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& services) {
   ManagerContext& context = services.context;
   const MetadataCache& cache = context.cache;
+  Future<std::vector<Status>> member_check = context.store.list_member_errors();
   const Status store_status =
       co_await limit_duration(context.loop, kStoreTimeout, context.cache.synchronize());
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
   const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
   const RedundancyReport backend = co_await backend_check;
+  const std::vector<Status> member_errors = co_await member_check;
 
   admin::v1::ClusterStatus status;
   std::vector<Problem> problems;
@@ -134,6 +136,9 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
     problems.push_back({.description = fmt::format("failover and commands need etcd, which this "
                                                    "manager cannot read ({})",
                                                    store_status)});
+  }
+  for (const Status& error : member_errors) {
+    problems.push_back({.description = fmt::format("an etcd member does not vote: {}", error)});
   }
   for (const std::string& key : cache.get_unreadable_keys()) {
     problems.push_back({RedundancyLevel::kCritical, fmt::format("etcd key {} is unreadable", key)});

@@ -11,8 +11,12 @@ namespace twinblk {
 
 // What every part of a manager uses. It outlives them.
 struct ManagerContext {
-  ManagerContext(EventLoop& event_loop, Network& network, MetadataStore& store)
-      : loop(event_loop), rpc_client(loop, network), cache(loop, store), records(store, cache) {}
+  ManagerContext(EventLoop& event_loop, Network& network, MetadataStore& metadata_store)
+      : loop(event_loop),
+        store(metadata_store),
+        rpc_client(loop, network),
+        cache(loop, store),
+        records(store, cache) {}
 
   // Calls a shard, whose address is empty if it has not registered. `request` is idempotent.
   template <typename Response, typename Request>
@@ -42,6 +46,7 @@ struct ManagerContext {
   }
 
   EventLoop& loop;
+  MetadataStore& store;
   RpcClient rpc_client;
   MetadataCache cache;
   RecordStore records;

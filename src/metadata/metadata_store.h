@@ -52,6 +52,8 @@ class MetadataStore {
   // Returns the changes after `revision` in commit order, waiting a bounded time for the first;
   // the list may be empty. Returns kNotFound if that history is gone: call read_prefix again.
   virtual Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) = 0;
+  // Returns an error that names the member for each one that is unreachable or does not vote.
+  virtual Future<std::vector<Status>> list_member_errors() { co_return std::vector<Status>(); }
 };
 
 }  // namespace twinblk

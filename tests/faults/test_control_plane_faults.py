@@ -20,8 +20,10 @@ def test_failover_works_without_any_one_manager_or_member(
     for nodes in (["manager0", "etcd0"], ["manager1", "etcd1"], ["etcd2"]):
         scenario.fail_nodes(nodes, fault)
         volume.wait_for_progress()
+        scenario.assert_status_names(nodes[-1])
         volume.attach(scenario.select_other_host(volume.host), "--force").wait_for_progress()
         scenario.restore_nodes()
+        scenario.cluster.wait_until_healthy()
     scenario.verify_recovery()
 
 
@@ -71,6 +73,7 @@ def test_member_with_replaced_disk_catches_up(scenario: FaultScenario, disk: str
         volume.attach(scenario.select_other_host(volume.host), "--force").wait_for_progress()
         scenario.replace_disk(name, disk)
         scenario.restore_nodes()
+        scenario.cluster.wait_until_healthy()
         assert volume.get_report()["attached_host"] == volume.host
     scenario.verify_recovery()
 
