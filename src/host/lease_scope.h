@@ -11,7 +11,7 @@ struct LeaseScope {
   LeaseScope(ShardContext& shard_context, VolumeMetadata& volume_metadata, Epoch lease_epoch)
       : context(shard_context),
         metadata(volume_metadata),
-        copies(context.transport, metadata.get_id(), lease_epoch),
+        copies(context.transport, metadata.get_record(), lease_epoch),
         log_reader(copies, metadata.get_record()) {}
 
   // Commits a transition as the holder of this lease, and raises the record's trim point.

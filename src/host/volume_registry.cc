@@ -139,7 +139,7 @@ VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::handle_request
     Message<proto::AdoptVolumeRequest> request) {
   const proto::VolumeRecord& record = request.body.view().volume();
   const ShardOptions& shard = context_.options.shard;
-  if (record.id() == 0 || record.id() % shard.shard_count != shard.shard_index) {
+  if (record.id() == 0 || record.shard_key() % shard.shard_count != shard.shard_index) {
     co_return make_error(ErrorCode::kInvalidArgument, "volume_id={} is not on shard_index={}",
                          record.id(), shard.shard_index);
   }

@@ -11,6 +11,7 @@
 namespace twinblk {
 namespace {
 
+constexpr std::uint64_t kShardKeyMultipleCount = 1024;
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
 constexpr Duration kNotificationTimeout = std::chrono::seconds(1);
 // Longer than a host takes to answer with kRefused or kTimeout.
@@ -24,7 +25,7 @@ Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::strin
   if (node == nullptr) {
     co_return;
   }
-  const Endpoint endpoint = get_volume_endpoint(*node, view.volume().id());
+  const Endpoint endpoint = get_volume_endpoint(*node, view.volume());
   proto::AdoptVolumeRequest request;
   *request.mutable_view() = std::move(view);
   // A host that misses this learns of the change from its next SyncHostRequest.
@@ -39,8 +40,7 @@ Future<> wait_until_superseded(ManagerContext& context, proto::VolumeRecord volu
     co_await context.loop.sleep_for(kCachePollInterval);
     const proto::VolumeRecord* current = context.cache.find_volume(volume.id());
     const proto::NodeRecord* node = context.cache.find_node(endpoint.name);
-    if (current == nullptr || node == nullptr ||
-        get_volume_endpoint(*node, volume.id()) != endpoint ||
+    if (current == nullptr || node == nullptr || get_volume_endpoint(*node, volume) != endpoint ||
         current->attachment().generation() > volume.attachment().generation() ||
         (current->lease().epoch() > volume.lease().epoch() &&
          current->lease().host() != endpoint.name)) {
@@ -57,7 +57,7 @@ Future<Result<Response>> call_volume_host(Operation& operation, const proto::Vol
   if (node == nullptr) {
     co_return make_error(ErrorCode::kTimeout, "host {} is not registered", host);
   }
-  const Endpoint endpoint = get_volume_endpoint(*node, view.volume().id());
+  const Endpoint endpoint = get_volume_endpoint(*node, view.volume());
   Future<Result<Response>> call =
       operation.context.call_shard<Response>(endpoint, std::move(request), kHostCallTimeout);
   Future<> superseded = wait_until_superseded(operation.context, view.volume(), endpoint);
@@ -120,8 +120,24 @@ Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, 
   co_return Status();
 }
 
+// Selects the shard of `host` with the least paid rate, owned or mirrored. The multiple of the
+// shard count spreads volumes on hosts that have another count.
+std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeRecord& host,
+                               std::uint64_t volume_id) {
+  std::vector<std::uint64_t> shard_iops(static_cast<std::size_t>(host.shards_size()));
+  for (const std::uint64_t other_id : cache.get_host_volume_ids(host.name())) {
+    const proto::VolumeRecord& other = *cache.find_volume(other_id);
+    shard_iops[get_shard_index(host, other)] += other.paid_iops();
+  }
+  const auto index =
+      static_cast<std::size_t>(std::ranges::min_element(shard_iops) - shard_iops.begin());
+  return static_cast<std::uint32_t>(index +
+                                    shard_iops.size() * (volume_id % kShardKeyMultipleCount));
+}
+
+// Assigns the shard key of a volume that was never attached.
 Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std::string name,
-                                                   std::uint64_t volume_id) {
+                                                   proto::VolumeRecord& volume) {
   Result<proto::NodeRecord> node =
       co_await context.records.read_record<proto::NodeRecord>(make_node_key(name));
   CO_RETURN_IF_ERROR(node);
@@ -134,7 +150,10 @@ Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std:
                          "host {0} is {1}; choose another host or run `twinblk node undrain {0}`",
                          name, node->is_removed() ? "removed" : "draining");
   }
-  const Endpoint endpoint = get_volume_endpoint(*node, volume_id);
+  if (volume.attachment().generation() == 0) {
+    volume.set_shard_key(choose_shard_key(context.cache, *node, volume.id()));
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, volume);
   const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kPingTimeout);
   if (!ping.is_ok()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -160,7 +179,7 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
   }
   operation.pending_step = fmt::format("host {} has not answered", request.host());
   const Result<proto::NodeRecord> host =
-      co_await read_usable_host(operation.context, request.host(), record.id());
+      co_await read_usable_host(operation.context, request.host(), *volume.view.mutable_volume());
   CO_RETURN_IF_ERROR(host);
   if (find_view_node(volume.view, host->name()) == nullptr) {
     *volume.view.add_nodes() = *host;
@@ -192,7 +211,7 @@ bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& vo
     const proto::NodeRecord* node = cache.find_node(process.host());
     return node != nullptr &&
            (node->is_removed() ||
-            get_volume_shard(*node, volume.id()).incarnation() != process.incarnation());
+            get_volume_shard(*node, volume).incarnation() != process.incarnation());
   };
   return has_ended(fragment.owner()) || std::ranges::any_of(fragment.copies(), has_ended);
 }

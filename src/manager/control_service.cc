@@ -52,7 +52,7 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
                                            const proto::SyncHostRequest& request) {
   std::set<std::uint64_t> volume_ids;
   for (const std::uint64_t volume_id : cache.get_host_volume_ids(host.name())) {
-    if (get_shard_index(host, volume_id) == request.shard_index()) {
+    if (get_shard_index(host, *cache.find_volume(volume_id)) == request.shard_index()) {
       volume_ids.insert(volume_id);
     }
   }

@@ -39,7 +39,7 @@ std::set<ShardId> list_volume_shards(const MetadataCache& cache,
   std::set<ShardId> shards;
   for (const std::string& host : list_volume_hosts(volume)) {
     if (const proto::NodeRecord* node = cache.find_node(host)) {
-      shards.insert({host, get_shard_index(*node, volume.id())});
+      shards.insert({host, get_shard_index(*node, volume)});
     }
   }
   return shards;

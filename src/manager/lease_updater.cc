@@ -69,7 +69,7 @@ std::optional<Endpoint> find_holder_to_probe(const proto::VolumeView& view,
   if (holder == nullptr || !requires_silent_holder(view.volume(), request)) {
     return std::nullopt;
   }
-  return get_volume_endpoint(*holder, request.volume_id());
+  return get_volume_endpoint(*holder, view.volume());
 }
 
 // The node records are compared too, so the response never has an outdated device generation.

@@ -63,16 +63,17 @@ bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t v
   return volume_id >= cluster.first_volume_id() && volume_id < cluster.next_volume_id();
 }
 
-std::uint32_t get_shard_index(const proto::NodeRecord& host, std::uint64_t volume_id) {
-  return static_cast<std::uint32_t>(volume_id % static_cast<std::uint64_t>(host.shards_size()));
+std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume) {
+  return volume.shard_key() % static_cast<std::uint32_t>(host.shards_size());
 }
 
-const proto::ShardRecord& get_volume_shard(const proto::NodeRecord& host, std::uint64_t volume_id) {
-  return host.shards(static_cast<int>(get_shard_index(host, volume_id)));
+const proto::ShardRecord& get_volume_shard(const proto::NodeRecord& host,
+                                           const proto::VolumeRecord& volume) {
+  return host.shards(static_cast<int>(get_shard_index(host, volume)));
 }
 
-Endpoint get_volume_endpoint(const proto::NodeRecord& host, std::uint64_t volume_id) {
-  return {host.name(), get_volume_shard(host, volume_id).address()};
+Endpoint get_volume_endpoint(const proto::NodeRecord& host, const proto::VolumeRecord& volume) {
+  return {host.name(), get_volume_shard(host, volume).address()};
 }
 
 bool is_fully_registered(const proto::NodeRecord& node) {

@@ -40,9 +40,10 @@ std::string_view get_role_name(proto::NodeRole role);
 bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t volume_id);
 
 // These require a node with at least one shard.
-std::uint32_t get_shard_index(const proto::NodeRecord& host, std::uint64_t volume_id);
-const proto::ShardRecord& get_volume_shard(const proto::NodeRecord& host, std::uint64_t volume_id);
-Endpoint get_volume_endpoint(const proto::NodeRecord& host, std::uint64_t volume_id);
+std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume);
+const proto::ShardRecord& get_volume_shard(const proto::NodeRecord& host,
+                                           const proto::VolumeRecord& volume);
+Endpoint get_volume_endpoint(const proto::NodeRecord& host, const proto::VolumeRecord& volume);
 
 // True once every shard has registered.
 bool is_fully_registered(const proto::NodeRecord& node);

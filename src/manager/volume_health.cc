@@ -40,7 +40,7 @@ class VolumeAssessor {
     if (node == nullptr) {
       return nullptr;
     }
-    const auto entry = survey_.find({host, get_shard_index(*node, volume_.id())});
+    const auto entry = survey_.find({host, get_shard_index(*node, volume_)});
     return entry != survey_.end() && entry->second.is_ok() ? &*entry->second : nullptr;
   }
 
@@ -68,8 +68,7 @@ class VolumeAssessor {
       report_defect(report == nullptr ? "is unreachable" : "is on a failed cache device");
       return false;
     }
-    const proto::ShardRecord& shard =
-        get_volume_shard(*cache_.find_node(copy.host()), volume_.id());
+    const proto::ShardRecord& shard = get_volume_shard(*cache_.find_node(copy.host()), volume_);
     if (copy.device_generation() != 0 && copy.device_generation() != shard.device_generation()) {
       report_defect("is on a cache device that was replaced or rolled back");
       // The lease holder verifies a sealed fragment by its contents, so it may still be complete.

@@ -27,8 +27,11 @@ class CopyClient {
  public:
   using Predicate = std::function<bool(const CopyReports&)>;
 
-  CopyClient(const CopyTransport& transport, VolumeId volume_id, Epoch lease_epoch)
-      : transport_(transport), volume_id_(volume_id), lease_epoch_(lease_epoch) {}
+  CopyClient(const CopyTransport& transport, const proto::VolumeRecord& record, Epoch lease_epoch)
+      : transport_(transport),
+        volume_id_(VolumeId{record.id()}),
+        shard_key_(record.shard_key()),
+        lease_epoch_(lease_epoch) {}
 
   EventLoop& get_loop() const { return transport_.loop; }
   const HostDirectory& get_directory() const { return transport_.directory; }
@@ -46,7 +49,7 @@ class CopyClient {
                  ? std::move(response)
                  : limit_duration(transport_.loop, options.timeout, std::move(response));
     }
-    const std::optional<Endpoint> endpoint = transport_.directory.find_endpoint(host, volume_id_);
+    const std::optional<Endpoint> endpoint = transport_.directory.find_endpoint(host, shard_key_);
     if (!endpoint) {
       return Future<Result<Message<Response>>>::make_ready(
           make_error(ErrorCode::kUnavailable, "host={} has no known address", host));
@@ -73,6 +76,7 @@ class CopyClient {
 
   const CopyTransport& transport_;
   VolumeId volume_id_;
+  std::uint32_t shard_key_;
   Epoch lease_epoch_;
 };
 

@@ -15,12 +15,12 @@ const proto::NodeRecord* HostDirectory::find_host(const std::string& name) const
 }
 
 std::optional<Endpoint> HostDirectory::find_endpoint(const std::string& name,
-                                                     VolumeId volume_id) const {
+                                                     std::uint32_t shard_key) const {
   const proto::NodeRecord* host = find_host(name);
   if (host == nullptr || host->shards().empty()) {
     return std::nullopt;
   }
-  const auto shard_index = to_integer(volume_id) % static_cast<std::uint64_t>(host->shards_size());
+  const auto shard_index = shard_key % static_cast<std::uint32_t>(host->shards_size());
   const std::string& address = host->shards(static_cast<int>(shard_index)).address();
   if (address.empty()) {
     return std::nullopt;

@@ -20,8 +20,8 @@ class HostDirectory {
 
   const std::vector<std::string>& get_partners() const { return partners_; }
   const proto::NodeRecord* find_host(const std::string& name) const;
-  // The shard of host `name` that deals with the volume, if it has registered.
-  std::optional<Endpoint> find_endpoint(const std::string& name, VolumeId volume_id) const;
+  // The shard of host `name` that the key selects, if it has registered.
+  std::optional<Endpoint> find_endpoint(const std::string& name, std::uint32_t shard_key) const;
   // False if either host is unknown.
   bool are_in_different_racks(const std::string& first, const std::string& second) const;
 
