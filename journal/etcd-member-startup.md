@@ -36,6 +36,11 @@ the same choice for cache devices, and attached volumes keep serving meanwhile.
   removal timed out because another member had just died, the member started from its disk, helped to
   commit its own removal and exited. The directory now goes first. That loses nothing, because the
   others have just shown a quorum without it.
+- With that fixed, the same test failed in 4 of 182 runs: a member with an empty directory exits if no
+  peer confirms its member list, and after `exec` nothing could retry. The wrapper now runs that step
+  in a child process, stops it once it has a log, and only then replaces itself. After that, 350 runs
+  with 14 in parallel had no failure (`etcd_test --gtest_filter='*RandomMoments*' --gtest_shuffle
+  --gtest_repeat=N`).
 - The first version also set the directory aside before a bootstrap. A log whose first record is damaged
   looks empty, so a single member would have started a new cluster silently. It now leaves the
   directory for etcd to reject.
@@ -53,5 +58,4 @@ the same choice for cache devices, and attached volumes keep serving meanwhile.
 
 Three members on loopback and one disk, on a 32-core machine with a load average of about 30; single
 runs. `twinblk volume create` directly after SIGKILL of each member in turn took 68, 523 and 91 ms.
-`twinblk cluster up` of the stopped cluster took 0.5 s. Twenty repetitions of the first eight fault
-tests (`etcd_test --gtest_filter='EtcdMember*'`) had no failure.
+`twinblk cluster up` of the stopped cluster took 0.5 s.
