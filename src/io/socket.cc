@@ -4,6 +4,9 @@
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 
+#include <array>
+#include <string_view>
+
 namespace twinblk {
 namespace {
 
@@ -20,6 +23,18 @@ constexpr SocketOption kTcpOptions[] = {
     {IPPROTO_TCP, TCP_KEEPIDLE, 15}, {IPPROTO_TCP, TCP_KEEPINTVL, 5}, {IPPROTO_TCP, TCP_KEEPCNT, 3},
 };
 
+// BBR paces with a timer for each burst, and periodically limits a connection to four packets for
+// 200 ms (see journal/transport-tuning.md). Every kernel has Reno and allows it without privileges.
+bool replace_paced_congestion_control(int descriptor) {
+  constexpr std::string_view kReplacement = "reno";
+  std::array<char, 16> name{};
+  socklen_t name_bytes = name.size() - 1;
+  return getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &name_bytes) == 0 &&
+         (!std::string_view(name.data()).starts_with("bbr") ||
+          setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(),
+                     kReplacement.size()) == 0);
+}
+
 }  // namespace
 
 Result<FileDescriptor> open_stream_socket(int family) {
@@ -32,6 +47,9 @@ Result<FileDescriptor> open_stream_socket(int family) {
       if (setsockopt(descriptor.get(), level, name, &value, sizeof(value)) != 0) {
         return make_system_error(ErrorCode::kUnavailable, "configure", "a TCP socket");
       }
+    }
+    if (!replace_paced_congestion_control(descriptor.get())) {
+      return make_system_error(ErrorCode::kUnavailable, "set", "the TCP congestion control");
     }
   }
   return descriptor;
