@@ -35,6 +35,10 @@ class Stream {
   // outstanding. The result may share a large allocation, so copy what is retained for long.
   virtual Future<Result<Buffer>> receive() = 0;
 
+  // Like receive(), but a stream may save a copy: it then stores the bytes at the start of
+  // `destination` and returns a slice of that.
+  virtual Future<Result<Buffer>> receive_into(const Buffer& /*destination*/) { return receive(); }
+
   // Queues data. Everything queued before the event loop next polls is sent together. Data for a
   // broken stream is dropped; receive() reports the failure.
   virtual void send(Buffer data) = 0;

@@ -13,6 +13,8 @@ namespace {
 // The most that one slice sends; each takes about 45 microseconds (see journal/tls-stream.md).
 constexpr std::size_t kTlsSliceBytes = 5 * TlsSession::kMaxRecordSize;
 constexpr std::size_t kPlainSliceBytes = 256 * kKiB;
+// For a smaller destination, reading ahead to the next message saves more than the copy costs.
+constexpr std::size_t kMinDirectReceiveBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -50,11 +52,14 @@ bool SocketStream::run_slice() {
   return can_send() || is_input_needed();
 }
 
-Future<Result<Buffer>> SocketStream::receive() {
+Future<Result<Buffer>> SocketStream::receive() { return receive_into({}); }
+
+Future<Result<Buffer>> SocketStream::receive_into(const Buffer& destination) {
   CHECK(!receive_promise_.has_future(), "a stream has two outstanding receive() calls");
   if (!input_.is_empty() || !receive_status_.is_ok()) {
     return Future<Result<Buffer>>::make_ready(take_input());
   }
+  destination_ = destination.get_size() >= kMinDirectReceiveBytes ? destination : Buffer();
   // Reading from the event loop keeps a fast sender from monopolizing the thread.
   if (is_readable_) {
     socket_->get_reactor().schedule_task(*this);
@@ -70,13 +75,19 @@ void SocketStream::receive_slice() {
   if (!is_input_needed()) {
     return;
   }
-  const std::span<std::byte> bytes =
-      socket_->get_reactor().get_receive_buffer().get_mutable_bytes();
+  std::span<std::byte> bytes = socket_->get_reactor().get_receive_buffer().get_mutable_bytes();
+  if (!tls_ && !destination_.is_empty()) {
+    bytes = destination_.get_mutable_bytes().first(std::min(bytes.size(), destination_.get_size()));
+  }
   const ssize_t result = recv(socket_->get_descriptor(), bytes.data(), bytes.size(), 0);
   if (result > 0) {
     // A short read empties the socket, and later data raises an event. A hangup has only one.
     is_readable_ = has_hangup_event_ || static_cast<std::size_t>(result) == bytes.size();
-    accept_input(static_cast<std::size_t>(result));
+    if (tls_) {
+      accept_ciphertext(bytes.first(static_cast<std::size_t>(result)));
+    } else {
+      accept_plaintext(static_cast<std::size_t>(result));
+    }
   } else if (result == 0) {
     receive_status_ = make_error(ErrorCode::kUnavailable, "{} closed the connection", description_);
   } else if (errno == EAGAIN) {
@@ -88,24 +99,42 @@ void SocketStream::receive_slice() {
   deliver_input();
 }
 
-void SocketStream::accept_input(std::size_t size_bytes) {
+void SocketStream::accept_plaintext(std::size_t size_bytes) {
   Buffer& shared_buffer = socket_->get_reactor().get_receive_buffer();
-  const std::span<const std::byte> bytes = shared_buffer.get_bytes().first(size_bytes);
-  if (tls_) {
-    if (const Status status = tls_->decrypt(bytes, input_); !status.is_ok()) {
-      receive_status_ =
-          make_error(tls_->is_established() ? ErrorCode::kUnavailable : status.get_code(), "{}: {}",
-                     description_, status);
-      // Sends the alert.
-      consume_queue(queued_bytes_);
-      send_slice();
-      fail_sending();
-    }
+  if (!destination_.is_empty()) {
+    deliver_destination(size_bytes);
   } else if (size_bytes < shared_buffer.get_size() / 4) {
-    input_ = Buffer::copy_from(bytes);
+    input_ = Buffer::copy_from(shared_buffer.get_bytes().first(size_bytes));
   } else {
     input_ = shared_buffer.get_slice(0, size_bytes);
     shared_buffer = Buffer::allocate(Reactor::kReceiveBufferSize);
+  }
+}
+
+void SocketStream::accept_ciphertext(std::span<const std::byte> ciphertext) {
+  Status status;
+  std::span<std::byte> output = destination_.get_mutable_bytes();
+  if (!output.empty()) {
+    status = tls_->decrypt_into(ciphertext, output);
+    deliver_destination(destination_.get_size() - output.size());
+  }
+  if (output.empty() && status.is_ok()) {
+    status = tls_->decrypt(ciphertext, input_);
+  }
+  if (!status.is_ok()) {
+    receive_status_ =
+        make_error(tls_->is_established() ? ErrorCode::kUnavailable : status.get_code(), "{}: {}",
+                   description_, status);
+    // Sends the alert.
+    consume_queue(queued_bytes_);
+    send_slice();
+    fail_sending();
+  }
+}
+
+void SocketStream::deliver_destination(std::size_t size_bytes) {
+  if (size_bytes > 0) {
+    receive_promise_.set_value(std::exchange(destination_, {}).get_slice(0, size_bytes));
   }
 }
 
@@ -117,7 +146,8 @@ void SocketStream::deliver_input() {
     } else if (!receive_status_.is_ok()) {
       handshake_promise_.set_value(receive_status_);
     }
-  } else if (!input_.is_empty() || !receive_status_.is_ok()) {
+  } else if (receive_promise_.has_future() && (!input_.is_empty() || !receive_status_.is_ok())) {
+    destination_ = {};
     receive_promise_.set_value(take_input());
   }
 }

@@ -26,6 +26,7 @@ class SocketStream final : public Stream, private Reactor::Task {
 
   const PeerIdentity& get_peer() const override { return peer_; }
   Future<Result<Buffer>> receive() override;
+  Future<Result<Buffer>> receive_into(const Buffer& destination) override;
   void send(Buffer data) override;
   std::size_t get_unsent_bytes() const override;
   Future<> wait_until_sent(std::size_t limit_bytes) override;
@@ -42,7 +43,9 @@ class SocketStream final : public Stream, private Reactor::Task {
 
   bool is_input_needed() const;
   void receive_slice();
-  void accept_input(std::size_t size_bytes);
+  void accept_plaintext(std::size_t size_bytes);
+  void accept_ciphertext(std::span<const std::byte> ciphertext);
+  void deliver_destination(std::size_t size_bytes);
   void deliver_input();
   Result<Buffer> take_input();
 
@@ -63,6 +66,8 @@ class SocketStream final : public Stream, private Reactor::Task {
 
   bool is_readable_ = true;
   bool has_hangup_event_ = false;
+  // Of the outstanding receive_into(); may be empty.
+  Buffer destination_;
   Buffer input_;
   // Reported after input_.
   Status receive_status_;

@@ -1,5 +1,6 @@
 #include "io/socket_stream.h"
 
+#include "io/stream_reader.h"
 #include "io/tls_test_fixture.h"
 #include "io/unix_socket.h"
 
@@ -8,6 +9,11 @@ namespace {
 
 // Larger than the kernel's socket buffers.
 constexpr std::size_t kBacklogBytes = 64 * kMiB;
+
+Future<> close_when_sent(std::unique_ptr<Stream> stream) {
+  co_await stream->wait_until_sent(0);
+  stream.reset();
+}
 
 // The parameter is true for TLS and false for a Unix socket.
 class SocketStreamTest : public TlsTest, public ::testing::WithParamInterface<bool> {
@@ -47,6 +53,34 @@ TEST_P(SocketStreamTest, MixedSizesArriveIntactInBothDirections) {
   }
   EXPECT_TRUE(have_equal_bytes(*wait_for(receive_at_least(*server, data.get_size())), data));
   EXPECT_TRUE(have_equal_bytes(*wait_for(receive_at_least(*client, data.get_size())), data));
+}
+
+TEST_P(SocketStreamTest, ReaderReturnsMixedSizesIntactBeforeTheEndOfTheStream) {
+  const Buffer data = make_random_buffer(24 * kMiB, 1);
+  client->send(data);
+  const Future<> sent = close_when_sent(std::move(client));
+  StreamReader reader(*server);
+  std::minstd_rand engine(2);
+  for (std::size_t offset = 0; offset < data.get_size();) {
+    const std::size_t size_bytes =
+        std::min<std::size_t>(engine() % (1U << (engine() % 20)), data.get_size() - offset);
+    ASSERT_TRUE(have_equal_bytes(*wait_for(reader.read_copy(size_bytes)),
+                                 data.get_slice(offset, size_bytes)));
+    offset += size_bytes;
+  }
+  EXPECT_EQ(reader.get_received_bytes(), data.get_size());
+  EXPECT_EQ(wait_for(reader.read_copy(kMiB)).get_status().get_code(), ErrorCode::kUnavailable);
+}
+
+TEST_P(SocketStreamTest, LargeDestinationIsFilledDirectlyUnlessItsCallWasCancelled) {
+  const Buffer destination = Buffer::allocate_zeroed(kMiB);
+  static_cast<void>(server->receive_into(destination));
+  client->send(make_random_buffer(100, 1));
+  EXPECT_EQ(wait_for(server->receive())->get_size(), 100);
+  EXPECT_TRUE(have_equal_bytes(destination, Buffer::allocate_zeroed(kMiB)));
+  client->send(make_random_buffer(100, 1));
+  EXPECT_EQ(wait_for(server->receive_into(destination))->get_bytes().data(),
+            destination.get_bytes().data());
 }
 
 TEST_P(SocketStreamTest, SmallSendsLeaveTogetherBeforeYieldCompletes) {

@@ -66,8 +66,20 @@ Future<Status> StreamReader::consume_stream(std::byte* output, std::size_t size_
 }
 
 Future<Result<Buffer>> StreamReader::fill_buffer(Buffer buffer) {
-  const Status status = co_await read_into(buffer.get_mutable_bytes());
-  CO_RETURN_IF_ERROR(status);
+  for (std::size_t filled_bytes = 0; filled_bytes < buffer.get_size();) {
+    const std::span<std::byte> rest = buffer.get_mutable_bytes().subspan(filled_bytes);
+    if (get_buffered_bytes() == 0) {
+      const Buffer destination = buffer.get_slice(filled_bytes, rest.size());
+      Result<Buffer> chunk = co_await stream_.receive_into(destination);
+      CO_RETURN_IF_ERROR(chunk);
+      chunk_ = *std::move(chunk);
+      received_bytes_ += chunk_.get_size();
+    }
+    const std::size_t part_bytes = std::min(rest.size(), get_buffered_bytes());
+    const bool is_in_place = chunk_.get_bytes().data() == rest.data();
+    consume_buffered(is_in_place ? nullptr : rest.data(), part_bytes);
+    filled_bytes += part_bytes;
+  }
   co_return std::move(buffer);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "io/aes_gcm_provider.h"
 
@@ -93,29 +94,35 @@ PeerIdentity TlsSession::get_peer() const {
 }
 
 Status TlsSession::decrypt(std::span<const std::byte> ciphertext, Buffer& plaintext) {
+  // Plaintext is shorter than its ciphertext, so all of it fits.
+  Buffer buffer =
+      Buffer::allocate(ciphertext.size() + std::min(buffered_input_bytes_, kMaxRecordSize) +
+                       static_cast<std::size_t>(SSL_pending(ssl_.get())));
+  std::span<std::byte> output = buffer.get_mutable_bytes();
+  Status status = decrypt_into(ciphertext, output);
+  plaintext = buffer.get_slice(0, buffer.get_size() - output.size());
+  return status;
+}
+
+Status TlsSession::decrypt_into(std::span<const std::byte>& ciphertext,
+                                std::span<std::byte>& output) {
   input_ = ciphertext;
   // Other users of OpenSSL on this thread may have left errors.
   if (ERR_peek_error() != 0) {
     ERR_clear_error();
   }
-  // Plaintext is shorter than its ciphertext, so each SSL_read_ex() returns a whole record.
-  Buffer buffer =
-      Buffer::allocate(ciphertext.size() + std::min(buffered_input_bytes_, kMaxRecordSize));
-  std::size_t plaintext_bytes = 0;
   Status status;
-  while (!input_.empty() && status.is_ok()) {
-    const std::span<std::byte> output = buffer.get_mutable_bytes().subspan(plaintext_bytes);
-    std::size_t record_bytes = 0;
-    if (SSL_read_ex(ssl_.get(), output.data(), output.size(), &record_bytes) == 1) {
-      plaintext_bytes += record_bytes;
+  while (!output.empty() && status.is_ok() && (!input_.empty() || SSL_pending(ssl_.get()) > 0)) {
+    std::size_t plaintext_bytes = 0;
+    if (SSL_read_ex(ssl_.get(), output.data(), output.size(), &plaintext_bytes) == 1) {
+      output = output.subspan(plaintext_bytes);
       buffered_input_bytes_ = 0;
     } else if (const int error = SSL_get_error(ssl_.get(), 0); error != SSL_ERROR_WANT_READ) {
       status = describe_failure(error);
     }
   }
-  input_ = {};
+  ciphertext = std::exchange(input_, {});
   is_established_ = is_established_ || SSL_is_init_finished(ssl_.get()) == 1;
-  plaintext = buffer.get_slice(0, plaintext_bytes);
   return status;
 }
 

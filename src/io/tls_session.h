@@ -39,6 +39,10 @@ class TlsSession {
   // to the contents of the records that it completes, even if a later record causes an error.
   Status decrypt(std::span<const std::byte> ciphertext, Buffer& plaintext);
 
+  // Like decrypt(), but stops when `output` is full, and removes what it used from the front of
+  // both spans. Call decrypt() next, with the remaining `ciphertext`, even if that is empty.
+  Status decrypt_into(std::span<const std::byte>& ciphertext, std::span<std::byte>& output);
+
   // Appends records to the output.
   Status encrypt(std::span<const std::byte> plaintext);
 
