@@ -25,7 +25,8 @@ struct PlacementOptions {
   std::uint64_t chunk_size_bytes = 4 * kMiB;
   // From 1 to 16,384; about 30 for each storage shard that the cluster will have.
   std::uint32_t group_count = 256;
-  // A replica that is unreachable or slow for this long is evicted, so that writes continue.
+  // A replica that is silent for this long is evicted, so that writes continue. Shards are polled
+  // four times in this period.
   Duration eviction_delay = std::chrono::seconds(1);
   // An evicted replica that has not returned after this long is replaced on another node.
   Duration replacement_delay = std::chrono::seconds(15);

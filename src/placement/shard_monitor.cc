@@ -58,6 +58,7 @@ bool has_replicas(const proto::PlacementMap& map, std::uint32_t shard_id) {
 void record_response(ShardObservation& shard, Result<Message<proto::ShardStatus>> response) {
   if (!response.is_ok()) {
     shard.error = response.get_status().get_message();
+    shard.has_timed_out = response.get_status().get_code() == ErrorCode::kTimeout;
   } else if (response->body.shard_index() != shard.shard_index) {
     shard.error = fmt::format("address={} belongs to shard_index={}", shard.address,
                               response->body.shard_index());
@@ -183,8 +184,10 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
   } else if (history.failed_poll_count < kMinFailedPollCount && history.failed_poll_count++ == 0) {
     history.first_failure_time = now;
   }
-  const bool is_down = history.failed_poll_count >= kMinFailedPollCount &&
-                       now - history.first_failure_time >= options_.eviction_delay;
+  // A refused connection or a failed device is no transient delay, so there is nothing to wait for.
+  const bool is_down =
+      history.failed_poll_count >= kMinFailedPollCount &&
+      (!observation.has_timed_out || now - history.first_failure_time >= options_.eviction_delay);
   const bool is_slow = std::exchange(history.is_reported_slow, false) &&
                        !(observation.status &&
                          is_busy_at_normal_speed(*observation.status, typical_operation_time_us));

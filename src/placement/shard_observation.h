@@ -21,6 +21,7 @@ struct ShardObservation {
   // Empty if the shard did not answer or its device failed; `error` then has the cause.
   std::optional<proto::ShardStatus> status;
   std::string error;
+  bool has_timed_out = false;
 
   // Returns the default value if the shard did not report the group.
   const proto::ReplicaStatus& get_replica_status(std::uint32_t group_index) const {

@@ -11,8 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = ChunkUpdate::Kind;
 
-// The scrub runs at this rate, or faster if its interval requires that.
+// The scrub keeps within both limits, unless its interval requires more.
 constexpr std::uint64_t kScrubBlocksPerSecond = 1024;
+constexpr int kScrubIdleFactor = 20;  // The pause after a chunk, relative to its read time.
 constexpr Duration kMinScrubPeriod = 60s;
 constexpr Duration kRepairInterval = 250ms;
 constexpr Duration kMaxRepairBackoff = 4s;
@@ -51,12 +52,13 @@ Future<> scrub_group(ShardContext context, std::uint32_t group_index, Duration i
     const Duration max_delay = interval / static_cast<std::int64_t>(2 * index.get_chunk_count());
     const Duration delay = Duration(1s) * (record.data_block_count.value() + 1) /
                            static_cast<std::int64_t>(kScrubBlocksPerSecond);
-    Future<> timer = context.loop.sleep_for(std::min(delay, max_delay));
+    const TimePoint start_time = context.loop.get_time();
     if (record.has_table()) {
       context.store.get_tables().evict_table(record.table_index.value());
       static_cast<void>(co_await find_bad_blocks(context.store, key));
     }
-    co_await timer;
+    const Duration idle_time = kScrubIdleFactor * (context.loop.get_time() - start_time);
+    co_await context.loop.sleep_until(start_time + std::min(std::max(delay, idle_time), max_delay));
   }
 }
 

@@ -262,8 +262,10 @@ TEST_F(InvariantsTest, I17InvalidRecordMakesReplicaCatchUp) {
   write_blocks({0, 1}, 7);
   get_simulator().run_for(5s);
   cluster_->stop_node(get_node(0));
+  constexpr std::uint64_t kRecordBytes = 80;
   constexpr std::uint64_t kRecordsOffset = 2 * kBlockSize + 512 * kKiB;
-  get_device(0).corrupt_bytes(kRecordsOffset + 8 * 80);  // The first record after the markers.
+  get_device(0).corrupt_bytes(kRecordsOffset +
+                              8 * kRecordBytes);  // The first record after the markers.
   const std::uint64_t detection_count = get_probe_counter("storage.invalid_record");
   cluster_->start_node(get_node(0));
   ASSERT_TRUE(cluster_->wait_until_healthy());
