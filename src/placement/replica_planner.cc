@@ -247,8 +247,8 @@ void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group) {
       permanent_replicas.push_back(&replica);
     }
   }
-  std::ranges::stable_sort(permanent_replicas, {}, [&](const Replica* replica) {
-    return get_load(replica->shard_id(), 0);
+  std::ranges::sort(permanent_replicas, {}, [&](const Replica* replica) {
+    return std::pair(get_load(replica->shard_id(), 0), replica->shard_id());
   });
   RackSet racks;
   absl::InlinedVector<std::uint32_t, kReplicaCount> retained_ids;

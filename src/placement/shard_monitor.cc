@@ -181,8 +181,9 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
   }
   if (observation.status) {
     history.failed_poll_count = 0;
-  } else if (history.failed_poll_count < kMinFailedPollCount && history.failed_poll_count++ == 0) {
-    history.first_failure_time = now;
+  } else {
+    history.first_failure_time = history.failed_poll_count == 0 ? now : history.first_failure_time;
+    history.failed_poll_count = std::min(history.failed_poll_count + 1, kMinFailedPollCount);
   }
   // A refused connection or a failed device is no transient delay, so there is nothing to wait for.
   const bool is_down =
