@@ -12,9 +12,9 @@
 namespace twinblk {
 namespace {
 
-// The approximate limit of one system call on tmpfs, which takes 16 microseconds. It blocks the
-// event loop and, if it writes, every other thread's writes to the file.
-constexpr std::uint64_t kInlineSliceBytes = 128 * kKiB;
+// The approximate limit of one system call on tmpfs, which takes about 10 microseconds. It blocks
+// the event loop and, if it writes, every other thread's writes to the file.
+constexpr std::uint64_t kInlineSliceBytes = 64 * kKiB;
 
 enum class OperationKind : std::uint8_t { kRead, kWrite, kSync };
 
@@ -33,6 +33,7 @@ class Transfer {
 
   OperationKind get_kind() const { return kind_; }
   const BufferList& get_buffers() const { return buffers_; }
+  std::size_t get_size_bytes() const { return get_total_size(buffers_); }
   int get_errno() const { return error_number_; }
 
   void prepare_submission(io_uring_sqe* entry, int descriptor) const {
@@ -184,6 +185,8 @@ class FileDevice final : public Device {
       return false;
     }
 
+    std::size_t get_transfer_bytes() const override { return transfer.get_size_bytes(); }
+
     void complete() {
       promise.set_value(device.finish<T>(transfer));
       --device.submitted_count_;
@@ -219,10 +222,14 @@ class FileDevice final : public Device {
     return submission->promise.get_future();
   }
 
-  // Periodically returns false, so that a caller's loop over ready futures lets the event loop
-  // poll.
+  // Returns false for a bulk transfer, and periodically for others, so that a caller's loop over
+  // ready futures lets the event loop poll.
   bool admit_inline(const Transfer& transfer) {
-    inline_bytes_ += std::max(get_total_size(transfer.get_buffers()), kBlockSize);
+    const std::size_t size_bytes = std::max(transfer.get_size_bytes(), kBlockSize);
+    if (size_bytes > Reactor::kBulkThresholdBytes) {
+      return false;
+    }
+    inline_bytes_ += size_bytes;
     if (inline_bytes_ <= 2 * kInlineSliceBytes) {
       return true;
     }

@@ -15,7 +15,8 @@ namespace {
 constexpr unsigned kSubmissionEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 1024;
 
-constexpr Duration kMinBacklogDuration = std::chrono::microseconds(20);
+constexpr Duration kShortIterationDuration = std::chrono::microseconds(25);
+constexpr Duration kMaxBulkDuration = std::chrono::microseconds(400);
 
 }  // namespace
 
@@ -70,35 +71,34 @@ void Reactor::schedule_task(Task& task) {
   }
 }
 
-void Reactor::run_slice_of_first(internal::IntrusiveList<Task>& tasks) {
-  Task& task = tasks.front();
-  tasks.pop_front();
-  if (task.run_slice()) {
-    unfinished_tasks_.push_back(task);
-  }
-}
-
 bool Reactor::run_tasks() {
-  const bool has_backlog = !unfinished_tasks_.empty();
-  const bool has_work = has_backlog || !new_tasks_.empty();
+  const bool has_work = !new_tasks_.empty() || !bulk_tasks_.empty();
   while (!new_tasks_.empty()) {
-    run_slice_of_first(new_tasks_);
-  }
-  if (unfinished_tasks_.empty()) {
-    return has_work;
-  }
-  TimePoint now = read_boot_clock();
-  if (has_backlog) {
-    // Backlogs get as much time as the rest of the iteration took, so neither starves the other.
-    const TimePoint deadline = now + std::clamp(now - unfinished_tasks_paused_at_,
-                                                kMinBacklogDuration, 20 * kMinBacklogDuration);
-    while (!unfinished_tasks_.empty() && now < deadline) {
-      run_slice_of_first(unfinished_tasks_);
-      now = read_boot_clock();
+    Task& task = new_tasks_.front();
+    new_tasks_.pop_front();
+    if (task.get_transfer_bytes() > kBulkThresholdBytes || task.run_slice()) {
+      bulk_tasks_.push_back(task);
     }
   }
-  unfinished_tasks_paused_at_ = now;
-  return true;
+  if (!bulk_tasks_.empty()) {
+    run_bulk_tasks();
+  }
+  return has_work;
+}
+
+// A short iteration runs one slice. A long one gives bulk tasks almost as much time as it took
+// itself, so that small requests cannot starve them.
+void Reactor::run_bulk_tasks() {
+  const TimePoint start = read_boot_clock();
+  const TimePoint deadline =
+      start + std::min(start - last_poll_time_ - kShortIterationDuration, kMaxBulkDuration);
+  do {
+    Task& task = bulk_tasks_.front();
+    bulk_tasks_.pop_front();
+    if (task.run_slice()) {
+      bulk_tasks_.push_back(task);
+    }
+  } while (!bulk_tasks_.empty() && read_boot_clock() < deadline);
 }
 
 io_uring_sqe* Reactor::allocate_submission(CompletionHandler& handler) {
@@ -149,6 +149,7 @@ bool Reactor::poll(Duration timeout) {
   const int event_count =
       epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
   CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 failed with errno={}", errno);
+  last_poll_time_ = read_boot_clock();
   has_event |= reap_completions();
   for (const epoll_event& event :
        std::span(events).first(static_cast<std::size_t>(std::max(event_count, 0)))) {

@@ -21,7 +21,9 @@ TimePoint read_boot_clock();
 // never destroy another callback object. Devices and sockets share its ownership.
 class Reactor {
  public:
-  static constexpr std::size_t kReceiveBufferSize = 128 * kKiB;
+  static constexpr std::size_t kReceiveBufferSize = 64 * kKiB;
+  // A task with more than this to transfer is a bulk task.
+  static constexpr std::size_t kBulkThresholdBytes = 32 * kKiB;
 
   class EventHandler {
    public:
@@ -34,8 +36,9 @@ class Reactor {
   // Destruction cancels a scheduled task.
   class Task : public internal::ListHook {
    public:
-    // Does a bounded amount of work. Returns true if more remains.
+    // Does at most about 15 microseconds of work. Returns true if more remains.
     virtual bool run_slice() = 0;
+    virtual std::size_t get_transfer_bytes() const = 0;
 
    protected:
     ~Task() = default;
@@ -58,7 +61,8 @@ class Reactor {
   // Calls epoll_ctl(). Events are edge-triggered.
   Status control_events(int operation, int descriptor, std::uint32_t events, EventHandler* handler);
 
-  // Runs the task's first slice before the next poll, unless it is already scheduled.
+  // Does nothing if the task is already scheduled. A small task runs before the next poll. Bulk
+  // tasks run after the small ones and take turns, usually with a poll after each slice.
   void schedule_task(Task& task);
   // Returns true if any task ran.
   bool run_tasks();
@@ -77,15 +81,15 @@ class Reactor {
  private:
   void submit_entries();
   bool reap_completions();
-  void run_slice_of_first(internal::IntrusiveList<Task>& tasks);
+  void run_bulk_tasks();
 
   io_uring ring_{};
   bool has_ring_ = false;
   FileDescriptor epoll_;
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferSize);
   internal::IntrusiveList<Task> new_tasks_;
-  internal::IntrusiveList<Task> unfinished_tasks_;
-  TimePoint unfinished_tasks_paused_at_;
+  internal::IntrusiveList<Task> bulk_tasks_;
+  TimePoint last_poll_time_;
 };
 
 }  // namespace twinblk

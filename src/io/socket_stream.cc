@@ -10,9 +10,8 @@
 namespace twinblk {
 namespace {
 
-// The most that one slice sends; each takes about 45 microseconds (see journal/tls-stream.md).
-constexpr std::size_t kTlsSliceBytes = 5 * TlsSession::kMaxRecordSize;
-constexpr std::size_t kPlainSliceBytes = 256 * kKiB;
+// The most that one slice sends. With its TLS overhead, it fits in one segmentation offload packet.
+constexpr std::size_t kSendSliceBytes = 63 * kKiB;
 // For a smaller destination, reading ahead to the next message saves more than the copy costs.
 constexpr std::size_t kMinDirectReceiveBytes = 16 * kKiB;
 
@@ -32,7 +31,8 @@ SocketStream::~SocketStream() {
 }
 
 Future<Status> SocketStream::complete_handshake() {
-  socket_->get_reactor().schedule_task(*this);
+  schedule_sending();
+  socket_->get_reactor().schedule_task(receive_task_);
   return handshake_promise_.get_future();
 }
 
@@ -40,16 +40,37 @@ void SocketStream::handle_events(std::uint32_t epoll_events) {
   has_hangup_event_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= has_hangup_event_ || (epoll_events & EPOLLIN) != 0;
   is_writable_ |= (epoll_events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
-  receive_slice();
-  if (can_send() || is_input_needed()) {
-    socket_->get_reactor().schedule_task(*this);
+  if (receive_task_.get_transfer_bytes() <= Reactor::kBulkThresholdBytes) {
+    receive_slice();
+  }
+  if (is_input_needed()) {
+    socket_->get_reactor().schedule_task(receive_task_);
+  }
+  schedule_sending();
+}
+
+void SocketStream::schedule_sending() {
+  if (can_send()) {
+    socket_->get_reactor().schedule_task(send_task_);
   }
 }
 
-bool SocketStream::run_slice() {
-  send_slice();
-  receive_slice();
-  return can_send() || is_input_needed();
+bool SocketStream::ReceiveTask::run_slice() {
+  stream.receive_slice();
+  // Input can make TLS produce output.
+  stream.schedule_sending();
+  return stream.is_input_needed();
+}
+
+bool SocketStream::SendTask::run_slice() {
+  if (stream.tls_ && stream.tls_->get_output().empty() &&
+      stream.queued_bytes_ > Reactor::kBulkThresholdBytes) {
+    // Bulk data is encrypted in one slice and sent in the next.
+    stream.encrypt_slice();
+  } else {
+    stream.send_slice();
+  }
+  return stream.can_send();
 }
 
 Future<Result<Buffer>> SocketStream::receive() { return receive_into({}); }
@@ -62,7 +83,7 @@ Future<Result<Buffer>> SocketStream::receive_into(const Buffer& destination) {
   destination_ = destination.get_size() >= kMinDirectReceiveBytes ? destination : Buffer();
   // Reading from the event loop keeps a fast sender from monopolizing the thread.
   if (is_readable_) {
-    socket_->get_reactor().schedule_task(*this);
+    socket_->get_reactor().schedule_task(receive_task_);
   }
   return receive_promise_.get_future();
 }
@@ -175,9 +196,7 @@ void SocketStream::send(Buffer data) {
   }
   queued_bytes_ += data.get_size();
   queue_.push_back(std::move(data));
-  if (is_writable_) {
-    socket_->get_reactor().schedule_task(*this);
-  }
+  schedule_sending();
 }
 
 std::size_t SocketStream::get_unsent_bytes() const {
@@ -222,7 +241,7 @@ void SocketStream::send_slice() {
 void SocketStream::send_plaintext() {
   std::array<iovec, 256> vectors;
   std::size_t vector_count = 0;
-  std::size_t remaining_bytes = kPlainSliceBytes;
+  std::size_t remaining_bytes = kSendSliceBytes;
   for (Buffer& buffer : queue_) {
     const std::size_t part_bytes = std::min(buffer.get_size(), remaining_bytes);
     vectors[vector_count++] = {buffer.get_mutable_bytes().data(), part_bytes};
@@ -235,8 +254,10 @@ void SocketStream::send_plaintext() {
 }
 
 void SocketStream::send_ciphertext() {
-  if (tls_->get_output().empty() && !encrypt_slice().is_ok()) {
-    fail_sending();
+  if (tls_->get_output().empty()) {
+    encrypt_slice();
+  }
+  if (has_send_failed_) {
     return;
   }
   const std::span<const std::byte> output = tls_->get_output();
@@ -245,10 +266,11 @@ void SocketStream::send_ciphertext() {
 }
 
 // Every record but the last is full. Only a record that spans several buffers is gathered first.
-Status SocketStream::encrypt_slice() {
+void SocketStream::encrypt_slice() {
   std::array<std::byte, TlsSession::kMaxRecordSize> gathered;
-  for (std::size_t total_bytes = 0; total_bytes < kTlsSliceBytes && queued_bytes_ > 0;) {
-    const std::size_t record_bytes = std::min(queued_bytes_, gathered.size());
+  for (std::size_t total_bytes = 0; total_bytes < kSendSliceBytes && queued_bytes_ > 0;) {
+    const std::size_t record_bytes =
+        std::min({queued_bytes_, gathered.size(), kSendSliceBytes - total_bytes});
     const std::byte* record = queue_.front().get_bytes().data();
     if (queue_.front().get_size() < record_bytes) {
       std::size_t offset = 0;
@@ -259,11 +281,13 @@ Status SocketStream::encrypt_slice() {
       }
       record = gathered.data();
     }
-    RETURN_IF_ERROR(tls_->encrypt({record, record_bytes}));
+    if (!tls_->encrypt({record, record_bytes}).is_ok()) {
+      fail_sending();
+      return;
+    }
     consume_queue(record_bytes);
     total_bytes += record_bytes;
   }
-  return {};
 }
 
 // Returns the number of bytes that the socket accepted.

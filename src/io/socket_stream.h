@@ -14,7 +14,7 @@ namespace twinblk {
 
 // A Stream over a connected socket, with or without TLS. The kernel never holds a pointer to its
 // memory, and its futures do not refer to it, so it can be destroyed at any time.
-class SocketStream final : public Stream, private Reactor::Task {
+class SocketStream final : public Stream {
  public:
   // `tls` may be null. `description` names the peer in errors.
   SocketStream(std::unique_ptr<Socket> socket, std::unique_ptr<TlsSession> tls,
@@ -38,8 +38,25 @@ class SocketStream final : public Stream, private Reactor::Task {
     Promise<void> promise;
   };
 
+  // Each direction is a task of its own, so that bulk data in one does not delay the other.
+  struct ReceiveTask final : Reactor::Task {
+    explicit ReceiveTask(SocketStream& owner) : stream(owner) {}
+    bool run_slice() override;
+    std::size_t get_transfer_bytes() const override { return stream.destination_.get_size(); }
+
+    SocketStream& stream;
+  };
+
+  struct SendTask final : Reactor::Task {
+    explicit SendTask(SocketStream& owner) : stream(owner) {}
+    bool run_slice() override;
+    std::size_t get_transfer_bytes() const override { return stream.get_unsent_bytes(); }
+
+    SocketStream& stream;
+  };
+
   void handle_events(std::uint32_t epoll_events);
-  bool run_slice() override;
+  void schedule_sending();
 
   bool is_input_needed() const;
   void receive_slice();
@@ -53,7 +70,7 @@ class SocketStream final : public Stream, private Reactor::Task {
   void send_slice();
   void send_plaintext();
   void send_ciphertext();
-  Status encrypt_slice();
+  void encrypt_slice();
   std::size_t send_vectors(std::span<iovec> vectors);
   void consume_queue(std::size_t size_bytes);
   void fail_sending();
@@ -79,6 +96,9 @@ class SocketStream final : public Stream, private Reactor::Task {
   std::deque<Buffer> queue_;
   std::size_t queued_bytes_ = 0;
   std::vector<SendWaiter> send_waiters_;
+
+  ReceiveTask receive_task_{*this};
+  SendTask send_task_{*this};
 };
 
 }  // namespace twinblk
