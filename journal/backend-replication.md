@@ -46,6 +46,8 @@ It passed 398 of its first 400 seeds, and returned no wrong read in any run.
 - A move whose target began to drain left its source marked as outgoing for ever (2 of 400 seeds).
 - A node that registered while draining never entered the map, so nothing scrubbed its superblocks,
   and it could not restart after they were corrupted (1 of 3,000 seeds).
+- Repeated failures filled a group's six entries with in-sync replicas in two usable racks, which left
+  no entry for the third rack, so a drain never finished (1 of 4,000 seeds).
 
 ## Breaking each invariant
 

@@ -98,6 +98,7 @@ class ReplicaPlanner {
   void evict_replicas(PlacementGroup& group);
   void remove_surplus_replicas(PlacementGroup& group);
   void readmit_replicas(PlacementGroup& group);
+  bool make_room_for_replica(PlacementGroup& group);
   void add_replacements(PlacementGroup& group);
   void rebalance_group(PlacementGroup& group);
 
@@ -221,7 +222,8 @@ void ReplicaPlanner::promote_replicas(PlacementGroup& group) {
 // lets the last replica serve without a peer to compare with. Writes still wait for a second one.
 bool ReplicaPlanner::may_evict_from(const PlacementGroup& group, const Replica& replica) const {
   const RackSet remaining_racks = collect_racks(group, [&](const Replica& other) {
-    return is_in_sync(other) && is_usable(other) && get_status(group, other).is_complete();
+    return &other != &replica && is_in_sync(other) && is_usable(other) &&
+           get_status(group, other).is_complete();
   });
   const ShardObservation& observation = get_observation(replica);
   const bool is_abandoned = observation.is_removed && observation.is_overdue && !observation.status;
@@ -286,6 +288,28 @@ void ReplicaPlanner::readmit_replicas(PlacementGroup& group) {
   }
 }
 
+// Repeated failures can fill a group with evicted replicas, or with several in one rack.
+bool ReplicaPlanner::make_room_for_replica(PlacementGroup& group) {
+  const auto is_redundant = [&](const Replica& replica) {
+    const RackSet other_racks = collect_racks(group, [&](const Replica& other) {
+      return &other != &replica && is_permanent(group, other);
+    });
+    return (get_observation(replica).is_leaving || contains_rack(other_racks, get_rack(replica))) &&
+           may_evict_from(group, replica);
+  };
+  for (const bool may_be_active : {false, true}) {
+    for (int position = kMaxReplicaCount - 1;
+         position >= 0 && group.replicas_size() == kMaxReplicaCount; --position) {
+      const Replica& replica = group.replicas(position);
+      if (may_be_active ? is_redundant(replica) : !is_active(replica)) {
+        COUNT_PROBE("placement.full_group_trimmed");
+        remove_replica(group, position);
+      }
+    }
+  }
+  return group.replicas_size() < kMaxReplicaCount;
+}
+
 void ReplicaPlanner::add_replacements(PlacementGroup& group) {
   // A suspended replica that could not be evicted blocks writes, so nothing is worth waiting for.
   const bool is_blocked = std::ranges::any_of(group.replicas(), [&](const Replica& replica) {
@@ -300,13 +324,7 @@ void ReplicaPlanner::add_replacements(PlacementGroup& group) {
   });
   while (std::ssize(racks) < kReplicaCount) {
     const std::optional<std::uint32_t> shard_id = choose_shard(group, racks);
-    for (int position = group.replicas_size() - 1; position >= 0; --position) {
-      if (shard_id && group.replicas_size() == kMaxReplicaCount &&
-          !is_active(group.replicas(position))) {
-        remove_replica(group, position);
-      }
-    }
-    if (!shard_id || group.replicas_size() == kMaxReplicaCount) {
+    if (!shard_id || !make_room_for_replica(group)) {
       return;
     }
     COUNT_PROBE("placement.replacement_added");

@@ -43,6 +43,12 @@ TEST(RandomFaultsTest, ResultsMatchModelAndRedundancyReturns) {
   }
 }
 
+TEST(RandomFaultsTest, SeedsThatFoundBugsPass) {
+  for (const std::uint64_t seed : {75U, 292U, 649U, 11067U}) {
+    EXPECT_EQ(run_random_faults(seed).get_status().get_message(), "ok") << "seed=" << seed;
+  }
+}
+
 TEST(RandomFaultsTest, SeedReproducesRun) {
   EXPECT_EQ(*run_random_faults(7), *run_random_faults(7));
 }
