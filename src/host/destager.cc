@@ -15,6 +15,7 @@ constexpr std::uint64_t kMaxRoundRecords = 8192;
 // Guest requests run between slices.
 constexpr std::uint64_t kItemsPerSlice = 64;
 constexpr std::uint64_t kPressureDivisor = 4;
+constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
 std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges) {
@@ -43,6 +44,14 @@ Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics
       due_sequence_(index_.get_committed_sequence()),
       task_(destage_continuously()) {}
 
+Status Destager::get_status() const {
+  if (write_start_time_ && loop_.get_time() - *write_start_time_ >= kStalledWriteDuration) {
+    return make_error(ErrorCode::kTimeout, "a write has waited for the backend for duration_s={}",
+                      (loop_.get_time() - *write_start_time_) / std::chrono::seconds(1));
+  }
+  return status_;
+}
+
 bool Destager::is_under_pressure() const {
   return index_.get_cost_bytes(index_.get_destaged_sequence(), index_.get_committed_sequence()) >
          callbacks_.get_budget_bytes() / kPressureDivisor;
@@ -56,7 +65,7 @@ void Destager::handle_new_work() {
 }
 
 void Destager::request_cut(Sequence cut) {
-  cut_ = std::max(cut_, cut);
+  cuts_.insert(cut);
   became_urgent_.notify_all();
 }
 
@@ -71,7 +80,9 @@ Sequence Destager::find_due_sequence() {
     due_sequence_ = checkpoints_.front().second;
     checkpoints_.pop_front();
   }
-  return is_under_pressure() ? index_.get_committed_sequence() : std::max(cut_, due_sequence_);
+  cuts_.erase(cuts_.begin(), cuts_.upper_bound(index_.get_destaged_sequence()));
+  const Sequence last_cut = cuts_.empty() ? Sequence{0} : *cuts_.rbegin();
+  return is_under_pressure() ? index_.get_committed_sequence() : std::max(last_cut, due_sequence_);
 }
 
 Future<> Destager::destage_continuously() {
@@ -107,10 +118,11 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
   while (round.last_sequence < target && data_bytes < kMaxRoundBytes &&
          zero_blocks < kMaxRoundZeroBlocks) {
     const Sequence sequence = ++round.last_sequence;
+    const auto next_cut = cuts_.lower_bound(sequence);
     for (const DirtyExtent& extent : index_.find_extents(index_.get_header(sequence).range)) {
       // I13 and I18. A later record stands in for this one only if it has two copies and does not
       // lie beyond a cut; otherwise its contents are written early.
-      const bool crosses_cut = sequence <= cut_ && extent.sequence > cut_;
+      const bool crosses_cut = next_cut != cuts_.end() && extent.sequence > *next_cut;
       if (extent.sequence != sequence && !crosses_cut &&
           callbacks_.has_two_copies(extent.sequence)) {
         continue;
@@ -169,7 +181,9 @@ Future<Status> Destager::run_round(Sequence target) {
     for (const Extent& extent : *extents) {
       size_bytes += extent.data.bytes.get_size();
     }
+    write_start_time_ = loop_.get_time();
     const Status status = co_await contents_.get_backend().write(std::move(*extents));
+    write_start_time_.reset();
     if (!status.is_ok()) {
       // No write may follow a failed one under the same lease.
       spdlog::warn("volume={}: destage failed: {}", scope_.metadata.get_record().name(), status);

@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -32,8 +34,8 @@ class Destager {
   // Destages through `cut` without delay, and lets no later record stand in for one of those (I18).
   void request_cut(Sequence cut);
 
-  // The error of the last round, if it failed.
-  const Status& get_status() const { return status_; }
+  // An error if the last round failed, or if the present one has long waited for the backend.
+  Status get_status() const;
 
  private:
   struct Round {
@@ -54,11 +56,12 @@ class Destager {
   const DirtyIndex& index_;
   VolumeStatistics& statistics_;
   Callbacks callbacks_;
-  Sequence cut_{};
+  std::set<Sequence> cuts_;  // Those that are not destaged yet.
   Sequence due_sequence_{};
   // The committed sequence at recent times, which gives the age of the records.
   std::deque<std::pair<TimePoint, Sequence>> checkpoints_;
   Status status_;
+  std::optional<TimePoint> write_start_time_;
   Condition became_dirty_;
   Condition became_urgent_;
   Future<> task_;
