@@ -206,8 +206,15 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
   const VolumeId volume_id{request.body.volume_id()};
   CO_RETURN_IF_ERROR(validate_epoch(volume_id, Epoch{request.body.lease_epoch()}));
   CO_RETURN_IF_ERROR(log_);
-  const Status status = co_await (*log_)->trim(volume_id, Sequence{request.body.sequence()});
+  const Sequence sequence{request.body.sequence()};
+  const Status status = co_await (*log_)->trim(volume_id, sequence);
   CO_RETURN_IF_ERROR(status);
+  // free_obsolete_records() removes a volume without records, including its pending trims.
+  if ((*log_)->get_trim_sequence(volume_id) < sequence) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "volume_id={} was removed during the trim to sequence={}", volume_id,
+                         sequence);
+  }
   co_return Message<proto::EmptyResponse>();
 }
 

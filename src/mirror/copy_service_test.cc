@@ -129,6 +129,18 @@ TEST_F(CopyServiceTest, OutdatedRecordDoesNotEraseTrimPoint) {
   EXPECT_EQ(append_record(2, 9), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(CopyServiceTest, TrimThatOutdatedRecordCancelsIsNotAcknowledged) {
+  Message<proto::TrimLogRequest> request;
+  request.body.set_volume_id(to_integer(kVolumeId));
+  request.body.set_sequence(9);
+  auto trim = service_.handle_request(request);
+  proto::VolumeRecord record;
+  record.set_id(to_integer(kVolumeId));
+  service_.free_obsolete_records(record);
+  const bool is_acknowledged = simulator_.run_until_ready(trim).is_ok();
+  EXPECT_EQ(is_acknowledged, fence_copy(1).trim_sequence() == 9);
+}
+
 TEST(BudgetAllocatorTest, SharesFollowPaidRatesAndShrinkWhenLogFills) {
   BudgetAllocator allocator(1000, 4000);
   const TimePoint expiry(std::chrono::seconds(1));
