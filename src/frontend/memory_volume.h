@@ -42,6 +42,7 @@ class MemoryVolume final : public BlockVolume {
       std::copy_n(data.get_bytes().data() + (part.offset - offset), part.size_bytes,
                   get_stored_bytes(part).data());
     }
+    last_written_buffer_ = std::move(data);
     return complete_request(Status());
   }
 
@@ -67,6 +68,7 @@ class MemoryVolume final : public BlockVolume {
   }
   // Requests that complete later return `error`, unless it is success.
   void set_error(Status error) { error_ = std::move(error); }
+  const Buffer& get_last_written_buffer() const { return last_written_buffer_; }
   std::uint64_t get_request_count() const { return request_count_; }
 
  private:
@@ -105,6 +107,7 @@ class MemoryVolume final : public BlockVolume {
 
   std::uint64_t size_bytes_;
   std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
+  Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;
   Status error_;
   bool is_stalled_ = false;

@@ -129,6 +129,19 @@ TEST_F(NbdServerTest, OutstandingRequestsFinishBeforeDisconnect) {
   }
 }
 
+TEST_F(NbdServerTest, WriteInProgressDoesNotChangeWithMemoryOfClient) {
+  const auto client = connect_client();
+  fabric_.get_options().rechunk_probability = 0;
+  volume_.set_stalled(true);
+  Buffer data = Buffer::allocate_zeroed(kBlockSize);
+  client->send_message(RequestHeader{.type = kCommandWrite, .length = kBlockSize});
+  client->send_buffer(data);
+  simulator_.run_for(10ms);
+  data.get_mutable_bytes().front() = std::byte{1};
+  ASSERT_EQ(volume_.get_last_written_buffer().get_size(), kBlockSize);
+  EXPECT_EQ(volume_.get_last_written_buffer().get_bytes().front(), std::byte{0});
+}
+
 TEST_F(NbdServerTest, TruncatedWriteChangesNothing) {
   auto client = connect_client();
   client->send_message(RequestHeader{.type = kCommandWrite, .length = 8}, Uint32(~0U));

@@ -49,6 +49,9 @@ class TestClient {
     stream_->send(encode_message(parts...));
   }
 
+  // The simulated network delivers the same memory to the server.
+  void send_buffer(Buffer buffer) { stream_->send(std::move(buffer)); }
+
   template <typename Wire>
   Wire receive_struct() {
     Wire value;
