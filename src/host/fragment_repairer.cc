@@ -159,6 +159,18 @@ Future<CopyReports> FragmentRepairer::inspect_targets(const std::vector<proto::C
       Duration::zero());
 }
 
+// A replacement that failed can still commit later, until the record has another revision.
+Future<> FragmentRepairer::advance_revision() {
+  const proto::UpdateLeaseRequest request;
+  while (true) {
+    const auto record = co_await scope_.update_lease(request, index_.get_destaged_sequence());
+    if (record.is_ok()) {
+      co_return;
+    }
+    co_await scope_.context.loop.sleep_for(kRetryInterval);
+  }
+}
+
 Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
                                                 std::vector<std::string> retained) {
   const Sequence last{fragment.last_sequence()};
@@ -180,6 +192,7 @@ Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
   reports = co_await inspect_targets(targets);
   proto::UpdateLeaseRequest request;
   request.mutable_replace_copies()->set_fragment_epoch(fragment.epoch());
+  request.mutable_replace_copies()->set_expected_revision(scope_.metadata.get_record().revision());
   for (const proto::Copy& target : targets) {
     if (!is_complete(fragment, last, target.host(), reports)) {
       co_return make_error(ErrorCode::kUnavailable, "the new copy on {} is incomplete",
@@ -189,7 +202,10 @@ Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
   }
   const auto record =
       co_await scope_.update_lease(std::move(request), index_.get_destaged_sequence());
-  CO_RETURN_IF_ERROR(record);
+  if (!record.is_ok()) {
+    co_await advance_revision();
+    co_return record.get_status();
+  }
   COUNT_PROBE("host.fragment_remirrored");
   spdlog::info("volume={}: fragment epoch={} now has copies on {} and {}", record->name(),
                fragment.epoch(), targets.front().host(), targets.back().host());

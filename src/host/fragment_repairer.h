@@ -37,6 +37,7 @@ class FragmentRepairer {
                                  const CopyReports& reports);
   Future<Status> repair_fragment(const proto::Fragment& fragment, Sequence committed,
                                  const CopyReports& reports);
+  Future<> advance_revision();
   Future<Status> replace_copies(const proto::Fragment& fragment, std::vector<std::string> retained);
 
   LeaseScope& scope_;

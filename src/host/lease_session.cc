@@ -68,6 +68,10 @@ Future<> LeaseSession::run_session() {
     supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
   }
   co_await seal_recovered_fragment();
+  if (is_over()) {
+    // Another holder has sealed the fragment, possibly before the end of this index (I3).
+    co_return;
+  }
   start_background_work();
   Future<> rate_updates = follow_rate();
   if (commit_queue_ == nullptr) {

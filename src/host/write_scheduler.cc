@@ -76,6 +76,8 @@ void WriteScheduler::fail_waiting_writes(const Status& error) {
     piece.completion.set_value(error);
   }
   waiting_.clear();
+  ++failure_count_;
+  last_failure_ = error;
   commit_queue_.notify_progress();
 }
 
@@ -134,11 +136,12 @@ Future<> WriteScheduler::merge_and_submit(Piece piece) {
   const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
   const auto position = blocked_ranges_.insert(blocked_ranges_.end(), header.range);
   blocked_cost_bytes_ += header.get_cost_bytes();
+  const std::uint64_t initial_failure_count = failure_count_;
   while (overlaps_blocked_range(header.range, position)) {
     co_await range_unblocked_.wait();
   }
-  Status status;
-  if (piece.is_partial()) {
+  Status status = failure_count_ == initial_failure_count ? Status() : last_failure_;
+  if (status.is_ok() && piece.is_partial()) {
     status = co_await merge_partial_blocks(piece);
   }
   blocked_ranges_.erase(position);

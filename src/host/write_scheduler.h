@@ -29,7 +29,7 @@ class WriteScheduler {
 
   // Empty `data` writes zeroes. Destroying the Future does not cancel the modification.
   Future<Status> modify_range(ByteRange range, Buffer data, TimePoint start_time);
-  // Fails the modifications that are not yet admitted.
+  // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
 
  private:
@@ -65,6 +65,8 @@ class WriteScheduler {
   BlockedRanges blocked_ranges_;
   std::uint64_t blocked_cost_bytes_ = 0;
   Condition range_unblocked_;
+  std::uint64_t failure_count_ = 0;  // Calls of fail_waiting_writes().
+  Status last_failure_;
   TaskSet tasks_;
 };
 

@@ -74,8 +74,10 @@ class VolumeAssessor {
       // The lease holder verifies a sealed fragment by its contents, so it may still be complete.
       return fragment.is_sealed();
     }
+    // The holder's last inspection of a sealed fragment may precede the restart, so that fragment
+    // counts as unverified until it is destaged or its copies are replaced.
     if (report->incarnation() != shard.incarnation() ||
-        (!fragment.is_sealed() && report->incarnation() != copy.incarnation())) {
+        report->incarnation() != copy.incarnation()) {
       report_defect("is not verified since its host restarted");
     }
     return true;

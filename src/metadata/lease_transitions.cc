@@ -137,8 +137,14 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   return {};
 }
 
+// I9.
 Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies& transition,
                       const RackLookup& find_rack) {
+  if (record.revision() != transition.expected_revision()) {
+    return make_error(ErrorCode::kConflict,
+                      "volume={}: expected_revision={} differs from revision={}", record.name(),
+                      transition.expected_revision(), record.revision());
+  }
   RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
   for (proto::Fragment& fragment : *record.mutable_fragments()) {
     if (fragment.epoch() != transition.fragment_epoch()) {
