@@ -57,17 +57,11 @@ def measure_stalls(scenario: FaultScenario, target: str, fault: str) -> Millisec
 
 def measure_takeover(scenario: FaultScenario, fault: str) -> Milliseconds:
     volume = scenario.start("--hosts", 4, "--racks", 4, "--destage-delay", "1h")
+    # `volume show` would add the timeout of the manager's request to the silent holder.
+    log_path = Path(scenario.cluster.get_nodes()[volume.get_mirror()]["log_file"])
     start_time = time.monotonic()
     scenario.fail_nodes(["host0"], fault)
-
-    def has_new_holder() -> bool:
-        # A report about a paused holder takes until the manager's request to it times out.
-        result = scenario.cluster.run(
-            "volume", "show", volume.name, "--json", "--timeout", "100ms", expected_exit_code=None
-        )
-        return re.search(r'"lease_holder": ?"host[1-9]"', result.stdout) is not None
-
-    wait_until(has_new_holder, "the mirror takes the lease")
+    wait_until(lambda: "recovered trim_sequence" in log_path.read_text(), "the mirror recovers")
     result = {"takeover": get_elapsed_ms(start_time)}
     wait_until(lambda: volume.get_report()["dirty_bytes"] == 0, "the log is destaged")
     result["destaged"] = get_elapsed_ms(start_time)
@@ -88,7 +82,11 @@ def measure_first_io(
 ) -> Milliseconds:
     """Times the first read and write from the owner's death, and then verifies all data."""
     cluster = scenario.cluster
-    cluster.start("--host-shards", 1, "--dirty-fraction", 0.35, "--destage-delay", "1h")
+    # ext4 needs minutes to delete a storage device after a million scattered writes.
+    cluster.start(
+        "--host-shards", 1, "--dirty-fraction", 0.35, "--destage-delay", "1h",
+        "--storage-directory", "/dev/shm",
+    )
     for host in cluster.get_nodes("host"):
         # A sparse device needs disk space only for the data that the run writes.
         path = scenario.get_device_path(host)
@@ -106,7 +104,6 @@ def measure_first_io(
     scenario.kill_nodes(["host0"])
     if recovery == "restart":
         cluster.start_node("host0")
-        volume.attach("host0")
     else:
         (third_host,) = {"host1", "host2"} - {report["mirror_host"]}
         volume.attach(third_host, "--force")
@@ -159,7 +156,7 @@ def run_benchmark() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--dirty-gib", type=int, default=4)
     parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()),
-                        help="holds the devices; needs about 7 times --dirty-gib")
+                        help="holds the cache devices; needs 5 times --dirty-gib")
     arguments = parser.parse_args()
     print(f"core_count={os.cpu_count()} load_average={os.getloadavg()[0]:.1f}")
     for name, measure in list_measurements(arguments.dirty_gib * GIB).items():
