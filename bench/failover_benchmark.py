@@ -20,8 +20,8 @@ Milliseconds = dict[str, float]
 Measurement = Callable[[FaultScenario], Milliseconds]
 
 OBSERVATION_SECONDS = 8
-# Every host can then hold the dirty data of 4 KiB records below half of its budget.
-CACHE_BYTES_PER_DIRTY_BYTE = 12
+# Destage starts at a quarter of the dirty budget, in which a 4 KiB record counts twice.
+CACHE_BYTES_PER_DIRTY_BYTE = 25
 
 
 def get_elapsed_ms(start_time: float) -> float:

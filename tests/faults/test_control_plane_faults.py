@@ -1,5 +1,7 @@
 """Failures of managers, etcd members and the whole cluster under recorded load."""
 
+import json
+
 import pytest
 
 from fault_scenario import FaultScenario
@@ -34,19 +36,9 @@ def test_volume_serves_and_destages_without_the_control_plane(
     scenario: FaultScenario, fault: str, roles: list[str]
 ) -> None:
     volume = scenario.start()
-    mirror = volume.get_mirror()
     scenario.fail_nodes([f"{role}0" for role in roles], fault)
-    recorder = volume.recorders["host0"]
-    # The requested writes are twice the dirty budget, so they need destage and trimming.
-    target = recorder.get_progress()["write_count"] + 3000
-
-    def has_reached_target() -> bool:
-        progress = recorder.get_progress()
-        if progress["write_stall_ms"] > 5000:
-            pytest.fail(f"writes stall: mirror={mirror} progress={progress}")
-        return progress["write_count"] >= target
-
-    wait_until(has_reached_target, "writes continue")
+    # These writes are twice the dirty budget, so they need destage and trimming.
+    volume.wait_for_progress(3000)
     volume.scan_blocks()
     scenario.verify_recovery()
 
@@ -97,7 +89,7 @@ def test_member_with_replaced_disk_forms_no_stale_majority(
     result = scenario.cluster.run(
         "volume", "show", volume.name, "--json", "--timeout", 10, expected_exit_code=None
     )
-    assert '"host0"' not in result.stdout.split('"attached_host"')[-1][:12], result.stdout
+    assert result.returncode == 1 or json.loads(result.stdout)["attached_host"] == "host1"
     scenario.restore_nodes()
     assert volume.get_report()["attached_host"] == "host1"
     scenario.verify_recovery()

@@ -158,7 +158,6 @@ def test_truncated_cache_device_does_not_stop_the_client(
     volume.scan_blocks()
     volume.wait_for_progress()
     volume.destage()
-    scenario.cluster.run("status")
     scenario.replace_disk(host, "empty")
     scenario.verify_recovery()
 

@@ -7,7 +7,7 @@ import pytest
 
 from fault_scenario import BLOCK_SIZE, FaultScenario, corrupt_blocks, list_allocated_blocks
 from local_cluster import MIB, wait_until
-from nbd_client import connect_nbd
+from nbd_client import connect_nbd, write_bytes
 from recorded_volume import RecordedVolume, check_histories
 
 pytest_plugins = ["fault_scenario"]
@@ -46,6 +46,28 @@ def test_returning_node_catches_up_before_health_is_ok(scenario: FaultScenario, 
     volume.wait_for_progress()
     scenario.restore_nodes()
     scenario.cluster.wait_until_healthy()
+    scenario.scan_only_replica("storage1")
+    scenario.verify_recovery()
+
+
+def test_returning_node_copies_only_what_changed(scenario: FaultScenario) -> None:
+    volume = scenario.start(*THREE_NODES)
+    unchanged_data = random.Random(1).randbytes(128 * MIB)
+    unchanged_volume = scenario.cluster.create_volume(len(unchanged_data)).attach("host1")
+    write_bytes(unchanged_volume.nbd_uri, unchanged_data)
+    unchanged_volume.destage()
+    scenario.cluster.wait_until_healthy()
+    scenario.kill_nodes(["storage1"])
+    volume.wait_for_progress()
+    volume.stop_load()
+    volume.destage()
+    scenario.restore_nodes()
+    scenario.cluster.wait_until_healthy()
+    # The other volume is smaller than this limit, so it may even be copied entirely.
+    counters = Path(f"/proc/{scenario.cluster.get_pids()['storage1']}/io").read_text()
+    written_bytes = int(counters.split("\nwrite_bytes:")[1].split()[0])
+    assert written_bytes < len(unchanged_data) // 2
+    print(f"written_bytes={written_bytes}")
     scenario.scan_only_replica("storage1")
     scenario.verify_recovery()
 
