@@ -31,7 +31,8 @@ def get_elapsed_ms(start_time: float) -> float:
 def measure_stalls(scenario: FaultScenario, target: str, fault: str) -> Milliseconds:
     """Returns the longest request latencies from the fault until recovery is under way."""
     volume = scenario.start(
-        "--hosts", 4, "--racks", 4, "--managers", 2, "--etcd-members", 3, volume_size_mib=512
+        "--hosts", 4, "--racks", 4, "--managers", 2, "--etcd-members", 3,
+        "--cache-size", "256MiB", volume_size_mib=1024,
     )
     volume.wait_for_progress(5000)
     cluster = scenario.cluster

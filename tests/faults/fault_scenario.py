@@ -60,9 +60,9 @@ class FaultScenario:
         volume_size_mib: int = VOLUME_SIZE_MIB,
     ) -> RecordedVolume:
         """Starts a cluster and the load, and returns the first volume."""
-        self.cluster.start(
-            "--cache-size", f"{CACHE_SIZE_MIB}MiB", "--storage-size", "8GiB", *options
-        )
+        if "--cache-size" not in options:
+            options += ("--cache-size", f"{CACHE_SIZE_MIB}MiB")
+        self.cluster.start("--storage-size", "8GiB", *options)
         for host in volume_hosts:
             volume = RecordedVolume(self.cluster, self.directory, volume_size_mib)
             self.volumes.append(volume)
