@@ -83,7 +83,7 @@ def measure_first_io(
 ) -> Milliseconds:
     """Times the first read and write from the owner's death, and then verifies all data."""
     cluster = scenario.cluster
-    # ext4 needs minutes to delete a storage device after a million scattered writes.
+    # ext4 needs minutes to delete a storage device after many scattered writes.
     cluster.start(
         "--host-shards", 1, "--dirty-fraction", 0.35, "--destage-delay", "1h",
         "--storage-directory", "/dev/shm",

@@ -1,0 +1,96 @@
+# Checking the promises from outside
+
+The simulator runs the protocol code, but not the NBD sockets, io_uring, TLS, gRPC, etcd or the
+configuration files. This check was written independently of the product. It drives only the binary,
+and shares only the linearizability search with the simulator. `docs/fault-tests.md` has the commands.
+
+## The checker
+
+`tests/history` was reviewed before it was reused. No error was found in its search. It had three
+gaps for real processes, which `tests/faults/history_checker.cc` closes:
+
+- A lost write is invisible unless it is read. Every block must now be read after its last
+  acknowledgement, and the recorder reads the whole volume after each connect.
+- It accepts any failed request, so a server that fails everything passes. An error is now a
+  violation unless an attach elsewhere has begun.
+- It needs one order of all events.
+
+| Way to merge several clocks | Result |
+|---|---|
+| Widen every request by the uncertainty | Not built. At 100 ms it would excuse any stale read within 200 ms, even on one machine |
+| Chosen: move an event only past other machines' events within the uncertainty | Exact order except at handoffs |
+
+Servers that drop, revert, tear, corrupt or misplace one of about 1,000 writes all fail the check.
+
+## Promises
+
+"Local" names a test in `tests/faults`; "machines" is a run of the next section.
+
+| Promise | Check | Result |
+|---|---|---|
+| P1, P2: an acknowledged write survives, untorn | Every history. No flush is sent, so P2 is checked in its stronger form | Holds |
+| P3: a fenced host acknowledges nothing and serves nothing stale | Old hosts keep their clients. Local forced attaches from live, paused and killed owners, and back; machines | Holds |
+| P5: backpressure | Local volumes write several times their dirty budget; `tests/integration` fills the log | Holds |
+| P5: refusal names both hosts, and ends when a copy returns | `test_refusal.py` | Holds. A copy that has restarted needs the other one or `--accept-rollback-risk` (I9) |
+| P4 | Not checked: rate control does not exist yet | |
+| A failed mirror is replaced and the backlog copied | The owner is then killed too | Holds |
+| The mirror destages alone; a returning owner sees only a delay | Local; on machines, after partitions of 6 s the stall was 6.4 to 7.0 s | Holds |
+| A restarted host serves on the same socket | Local, machines | Holds |
+| A reconnecting client's old writes finish first (I11) | Every history | **Failed**; fixed |
+| Corrupt or failed cache device | An eighth of the blocks corrupted, then a restart or an attach; the file truncated | Holds. A write or sync error was not injected |
+| Storage node killed, paused or slow; three copies restored | The replacement's file must contain every block | Holds |
+| A returning storage node copies only what changed | It wrote 4.4 MiB while it stored over 128 MiB | Holds |
+| Empty or old disks catch up before they answer or vote | Each role, also while the nodes with current data are down | Holds |
+| Scrub; reads skip corrupt replicas | Half of the blocks on one node, and on two | Holds |
+| Storage nodes are added and removed online | All three replaced under load | Holds |
+| Serving and destage need no manager or etcd | Killed and paused, for twice the dirty budget | Holds |
+| Failover with any one manager and member down | A rolling failure of all of them | **Failed**; fixed |
+| `status` is true | After `ok`, the other copies are removed | Holds for data. Corruption that nothing has read is not reported |
+| Salvage | Equals the destaged contents; the original stays refused | Holds |
+| Power loss of the whole cluster | Machines | Holds, within the limit below |
+| Deployment by `docs/configuration.md` | `bench/deploy` | **Failed** with host names; fixed |
+
+Six local random seeds of 300 s each passed, with 1.5 million acknowledged writes.
+
+## Separate machines
+
+Nine virtual machines with a 2 ms round trip: four hosts and four storage nodes of two shards each,
+which shared their machines with three etcd members and two managers, and one for the operator. Four
+volumes; a clock uncertainty of 100 ms. All histories passed without `--allow-errors`.
+
+| Run | Faults | Acknowledged writes |
+|---|---|---|
+| 1 | Power loss of a host, a storage machine, all hosts, all storage machines and the cluster; two-way, one-way and partial partitions; a pause; disks capped at 20 IOPS; 200 ms of delay; 10% loss; 8 forced attaches | 372,595 |
+| 2 | 41 random power losses, partitions and pauses in 250 s, including three power losses of the whole cluster. During and after them, 173 forced attaches to random hosts | 341,846 more |
+| 3 | At five times the rate: a machine with a storage node and an etcd member destroyed and replaced; two power losses of all of them while capped disks had a backlog | 513,298 |
+
+The injected power loss drops unsynced buffered writes, but keeps `O_DIRECT` writes and tears no
+block. It therefore tests etcd, file creation and simultaneous silent deaths, and **cannot show a
+missing sync on the devices**. Only the simulator does.
+
+## Defects found
+
+1. **A block changed between two reads without a write.** Five of the first 58 cluster tests failed.
+   A client closed its connection with a write in progress, and the next connection read the old
+   contents and later the new ones. The server ordered that write before later writes, but reads do
+   not wait for writes. A new connection now waits until closed ones' writes have finished.
+2. **A cluster with host names never started** on machines without a name server. gRPC's resolver
+   queries DNS even for a name in `/etc/hosts`, which took longer than every timeout. It now uses
+   `getaddrinfo`. No test covers this, since it needs a silent name server.
+3. **A rolling restart stopped etcd.** `status` was `ok` while a restarted member was still a
+   learner, so stopping the next one left one of two voters. `status` now probes every member.
+4. **OpenSSL was cleaned up at exit while gRPC's threads used it.** LeakSanitizer reported it in 1 of
+   25 tests, and in 3 of 34 cycles of `cluster up` and `down` with its slow unwinder. The cleanup is
+   now disabled, and 63 cycles were clean.
+
+A wrong guess: `the socket already has a listener` after an upgrade looked like a restart race. The
+upgrade had crossed the commit that changed which shard holds a volume, so two shards served it. That
+run was discarded and repeated from empty disks.
+
+## Delays that remain
+
+| Fault | Observed |
+|---|---|
+| The owner's disk is capped at 20 IOPS | The log moves to two other hosts at once, but reads and partial writes take 0.6 to 1.8 s for as long as the cap lasts. The read cache, which stays on that disk, is the likely cause |
+| A storage node falls silent and the dirty budget is about 10 MiB | Writes stall for 240 to 750 ms. With 51 MiB the stall is at most 45 ms |
+| Every storage node is down | Partial writes wait for their reads. The recorder's other writes then queue behind them |
