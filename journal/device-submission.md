@@ -50,7 +50,8 @@ or 8 GB/s. The mapping has no such limit, and was still rejected:
 `process_vm_writev` avoids the torn sector and the signal, but not the delay. If the inode lock appears
 in a profile, one file per shard removes it without these costs.
 
-One call copies about 128 KiB at most, and a larger operation continues in later slices. This bounds the
+One call copies about 64 KiB at most (128 KiB before `transport-tuning.md`),
+and a larger operation continues in later slices. This bounds the
 time for which a bulk write blocks the loop and the lock. Its effect was not measured separately.
 Through `FileDevice`, one thread does 270,000 to 680,000 scattered 4 KiB operations per second.
 

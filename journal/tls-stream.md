@@ -1,7 +1,8 @@
 # TLS streams
 
 One thread serves small, latency-critical messages and multi-megabyte backlogs. Both need few system
-calls, and the second must not delay the first.
+calls, and the second must not delay the first. This is the first design; `tls-cipher.md` and
+`transport-tuning.md` later replaced its cipher, slice sizes and scheduling.
 
 ## Design
 

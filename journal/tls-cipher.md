@@ -1,0 +1,42 @@
+# The TLS cipher
+
+A loaded host moves about 1.5 GB/s through TLS, and libcrypto was 26% of its profile. OpenSSL 3.0's
+AES-GCM handles one block per instruction; VAES handles four.
+
+| Option | Result |
+|---|---|
+| A newer OpenSSL | Not in Debian 12 |
+| Kernel TLS | Not in the development kernel |
+| A provider that calls intel-ipsec-mb (chosen) | See below. libssl keeps the handshake, nonces, key updates and alerts |
+| Our own record layer over intel-ipsec-mb | Not built. It would remove two copies per direction and libssl's work per record, but with the provider all of `memmove` is 6 to 10% of a host and libssl 2 to 3% |
+
+## Measurements
+
+A 32-core AMD EPYC virtual machine, shared with builds. Old and new alternated three times;
+`transport-tuning.md` describes the conditions of the `io_benchmark` runs.
+
+| Measurement | OpenSSL | Provider |
+|---|---|---|
+| Encrypting a 64-byte record through EVP, CPU ns | 445 to 462 | 189 to 192 |
+| A 4,200-byte record | 2,263 to 2,393 | 648 to 677 |
+| A 16 KiB record | 7,672 to 8,002 (2.1 GB/s) | 1,690 to 1,755 (9.5 GB/s) |
+| `io_benchmark /dev/shm 500 8m`: one stream, GB/s | 1.02, 0.79, 0.96 | 2.14, 2.06, 2.55 |
+| The same: a 4 KiB round trip beside that stream, p50 in µs | 90, 72, 95 | 43, 50, 47 |
+| Share of the cryptography libraries in a host's profile (one profile each) | 26% | 10% |
+
+The cipher is now a fifth of a bulk sender's time, and `sendmsg` three fifths. Over loopback that
+includes the receiver's TCP processing.
+
+## Scope and tests
+
+- The provider exists only in a private `OSSL_LIB_CTX`, so gRPC is unaffected. That context does not
+  read `openssl.cnf`; the protocol version and cipher suites are set in `create_tls_context`.
+- It refuses short tags, other nonce sizes, a missing tag and a second message without a new nonce.
+- The tests compare it with OpenSSL at every size up to 2,000 bytes and a sample up to 17,000, check
+  the specification's known answers, modify every byte of a message, and exchange data with a peer
+  that uses OpenSSL's own ciphers.
+- Under `qemu-x86_64 -cpu MODEL io_test --gtest_filter='*AesGcm*'`, the tests pass with Haswell (AVX2),
+  SandyBridge (AVX) and Westmere (SSE). Nehalem has no AES-NI and uses OpenSSL's ciphers, as do other
+  architectures. No build for another architecture was run.
+- Debian's intel-ipsec-mb 1.3 stores to one global error variable in every call, so threads share
+  that cache line. Its cost was not isolated.
