@@ -188,6 +188,20 @@ TEST_F(WriteLogTest, ReadRejectsAnIntactPageOfAnotherRecord) {
   EXPECT_TRUE(has_code(verify_record(make_key(1, 1)), ErrorCode::kCorruption));
 }
 
+TEST_F(WriteLogTest, ReadRejectsAnIntactBatchOfAnotherRecord) {  // I17.
+  // The same seed gives the same format id and layout.
+  LogHarness other;
+  ASSERT_TRUE(is_ok(other.open_log()));
+  ASSERT_TRUE(is_ok(other.append_record(make_key(2, 1), 10)));
+  ASSERT_TRUE(is_ok(append_record(make_key(1, 1), 10)));
+  const std::uint64_t page = find_data_page(make_key(1, 1));
+  ASSERT_EQ(other.log->get_format_id(), log->get_format_id());
+  ASSERT_EQ(other.find_data_page(make_key(2, 1)), page);
+  write_pages(page - 1, other.get_page(page - 1));
+  write_pages(page, other.get_page(page));
+  EXPECT_TRUE(has_code(read_blocks(make_key(1, 1), 0, 1), ErrorCode::kCorruption));
+}
+
 TEST_F(WriteLogTest, DamagedRecordStaysListedUntilADuplicateReplacesIt) {
   ASSERT_TRUE(is_ok(append_records(1, 1, 30, 10)));
   corrupt_page(find_data_page(make_key(1, 2)) + 4);
@@ -234,6 +248,14 @@ TEST_F(WriteLogTest, FailedWriteFailsAllLaterAppendsAndTrimsButNotReads) {
   EXPECT_TRUE(has_code(trim_volume(1, 1), ErrorCode::kIoError));
   EXPECT_FALSE(log->find_header(make_key(1, 2)));
   EXPECT_TRUE(is_ok(verify_record(make_key(1, 1))));
+}
+
+TEST_F(WriteLogTest, OneFailedAppendFailsTheDevice) {  // I4.
+  ASSERT_TRUE(is_ok(append_record(make_key(1, 1))));
+  simulator.run_for(std::chrono::seconds(1));
+  device.get_options().write_error_probability = 1;
+  EXPECT_TRUE(has_code(append_record(make_key(1, 2)), ErrorCode::kIoError));
+  EXPECT_TRUE(has_code(log->get_device_status(), ErrorCode::kIoError));
 }
 
 TEST_F(WriteLogTest, FuturesMayOutliveTheLog) {

@@ -89,6 +89,19 @@ TEST_F(LeaseTransitionsTest, DelayedDuplicateDoesNotSealNextFragment) {
   EXPECT_EQ(apply_request(request), ErrorCode::kConflict);
 }
 
+TEST_F(LeaseTransitionsTest, ReplacementOfCopiesAppliesOnlyToExpectedRevision) {
+  ASSERT_EQ(reconfigure_log(7, {}), ErrorCode::kOk);
+  proto::UpdateLeaseRequest request = create_request();
+  request.mutable_replace_copies()->set_fragment_epoch(record_.fragments(0).epoch());
+  request.mutable_replace_copies()->set_expected_revision(5);
+  request.mutable_replace_copies()->add_copies()->set_host("a1");
+  request.mutable_replace_copies()->add_copies()->set_host("c1");
+  record_.set_revision(5);
+  EXPECT_EQ(apply_request(request), ErrorCode::kOk);
+  record_.set_revision(6);
+  EXPECT_EQ(apply_request(request), ErrorCode::kConflict);
+}
+
 TEST_F(LeaseTransitionsTest, PreviousHolderIsFenced) {
   const proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
   ASSERT_EQ(acquire_lease("b1"), ErrorCode::kOk);

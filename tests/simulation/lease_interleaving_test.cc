@@ -136,6 +136,43 @@ TEST_F(RecoveryTest, BlockNeverReturnsToEarlierWriteWhileRecordsAreSentAgain) {
   }
 }
 
+// I7.
+TEST_F(RecoveryTest, RecordBeyondSealDoesNotHideRecordOfNextFragment) {
+  options.host_count = 8;
+  start_cluster();
+  for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_backend_reachable(*host, false);
+  }
+  ASSERT_OK(write_block(*owner, 0, 1));
+  // Only the owner stores the second record, and it never learns of the seal.
+  for (const std::string& peer : {mirror->name, std::string("manager0"), std::string("manager1")}) {
+    cluster->get_fabric().set_partitioned(owner->name, peer, true);
+  }
+  const Future<Status> abandoned_write = get_guest(*owner).write_blocks({1, 1}, 2);
+  simulator->run_for(5ms);
+  SimulatedNode& second_owner = find_spare_host();
+  ASSERT_OK(run_operation(attach_volume(second_owner)));
+  ASSERT_OK(write_block(second_owner, 2, 3));
+  SimulatedNode& third_owner = find_spare_host();
+  ASSERT_OK(run_operation(attach_volume(third_owner)));
+  set_backend_reachable(third_owner, true);
+  EXPECT_EQ(read_block(third_owner, 2), 3);
+  EXPECT_EQ(read_block(third_owner, 1), 0);
+}
+
+// I9.
+TEST_F(RecoveryTest, EmptiedCopyThatAnswersReceivesItsRecordsAgain) {
+  start_cluster();
+  set_backend_reachable(*owner, false);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  cluster->wipe_node(*mirror);
+  cluster->start_node(*mirror);
+  simulator->run_for(3s);
+  cluster->wipe_node(*owner);
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  EXPECT_EQ(read_block(*mirror, 0), 1);
+}
+
 // I12. A device that completes no write stands for one without free space.
 TEST_F(RecoveryTest, AttachDoesNotWaitForCopyThatCannotStoreItsMissingRecords) {
   start_cluster();
