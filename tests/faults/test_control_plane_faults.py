@@ -38,7 +38,17 @@ def test_volume_serves_and_destages_without_the_control_plane(
     volume = scenario.start()
     scenario.fail_nodes([f"{role}0" for role in roles], fault)
     # These writes are twice the dirty budget, so they need destage and trimming.
-    volume.wait_for_progress(3000)
+    recorder = volume.recorders["host0"]
+    expected_write_count = recorder.get_progress()["write_count"] + 3000
+
+    def has_finished_writes() -> bool:
+        progress = recorder.get_progress()
+        if progress["write_stall_ms"] > 5000:
+            pytest.fail(f"writes stall: progress={progress}")
+        return progress["write_count"] >= expected_write_count
+
+    wait_until(has_finished_writes, "writes continue")
+    volume.wait_for_progress()
     volume.scan_blocks()
     scenario.verify_recovery()
 

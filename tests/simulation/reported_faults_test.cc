@@ -91,6 +91,24 @@ TEST_P(ReportedFaultSweepTest, CrashDuringRemirroringKeepsCompleteCopy) {
   expect_blocks(target, 1);
 }
 
+// 5.
+TEST_F(ReportedFaultTest, LossOfOwnerDuringRemirroringKeepsAbsentCompleteCopy) {
+  options.host_count = 6;
+  start_cluster();
+  set_backend_reachable(*owner, false);
+  fill_blocks(1);
+  // The owner has not read any record for the new copy when it is lost.
+  set_device_latency(*owner, 1s);
+  cluster->set_paused(*mirror, true);
+  ASSERT_TRUE(simulator->run_until([this] { return read_record().fragments_size() == 2; }));
+  SimulatedNode& target = find_current_mirror();
+  simulator->run_for(800ms);
+  cluster->wipe_node(*owner);
+  cluster->set_paused(*mirror, false);
+  ASSERT_OK(run_operation(attach_volume(target)));
+  expect_blocks(target, 1);
+}
+
 // 6.
 TEST_P(ReportedFaultSweepTest, ReplicaThatLostPowerDuringRebuildHoldsAllDataOnceHealthy) {
   options.storage_count = 3;

@@ -1,5 +1,6 @@
 #include "simulation/scenario.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -151,10 +152,11 @@ void Scenario::replace_unusable_devices() {
     simulator_.run_for(3s);
     const Result<admin::v1::ClusterStatus> status =
         simulator_.run_until_ready(cluster_.get_status());
-    const auto is_failed = [node](const admin::v1::Node& entry) {
-      return entry.name() == node->name && entry.state() == "failed";
+    const auto is_missing_checkpoint = [node](const std::string& problem) {
+      return absl::StrContains(problem, node->name) &&
+             absl::StrContains(problem, "no valid write log checkpoint");
     };
-    if (status.is_ok() && std::ranges::any_of(status->nodes(), is_failed)) {
+    if (status.is_ok() && std::ranges::any_of(status->problems(), is_missing_checkpoint)) {
       cluster_.wipe_node(*node);
       cluster_.start_node(*node);
     }
