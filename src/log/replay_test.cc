@@ -148,6 +148,59 @@ TEST_F(ReplayTest, AnySingleCorruptOrUnreadablePageLosesAtMostOneRecord) {
   }
 }
 
+// The parameter selects the first or the second of a checkpoint's two writes.
+class TornCheckpointTest : public ReplayTest, public testing::WithParamInterface<int> {
+ protected:
+  // The checkpoint spans two pages, and the trim point that changes is in the second.
+  static constexpr std::uint64_t kVolumeCount = 400;
+
+  // Reuses segments until a checkpoint is written, and crashes after one sector of that write.
+  // Returns the last acknowledged trim point of the last volume.
+  std::uint64_t tear_next_checkpoint() {
+    int write_count = 0;
+    std::uint64_t trim_sequence = 0;
+    std::optional<SimulatedDevice::Snapshot> torn_state;
+    interceptor.on_write = [&](std::uint64_t offset, const BufferList& data, Durability&) {
+      if (has_frame_type(data.front(), FrameType::kCheckpoint) && write_count++ == GetParam()) {
+        Buffer page = Buffer::copy_from(get_page(offset / kBlockSize).get_bytes());
+        std::memcpy(page.get_mutable_bytes().data(), data.front().get_bytes().data(), kSectorSize);
+        torn_state = device.take_snapshot();
+        (*torn_state)[offset / kBlockSize] = std::move(page);
+      }
+    };
+    while (!torn_state) {
+      trim_sequence = to_integer(log->get_trim_sequence(VolumeId{kVolumeCount}));
+      CHECK(append_record(make_key(kVolumeCount, trim_sequence + 1), 16).is_ok());
+      CHECK(trim_volume(kVolumeCount, trim_sequence + 1).is_ok());
+    }
+    interceptor.on_write = nullptr;
+    crash();
+    device.restore_snapshot(*std::move(torn_state));
+    return trim_sequence;
+  }
+};
+
+// The later crashes verify that the next checkpoint never overwrites the only valid copy first.
+TEST_P(TornCheckpointTest, OtherCopyKeepsAllRecordsAndTrimPoints) {
+  for (std::uint64_t volume = 1; volume <= kVolumeCount; ++volume) {
+    ASSERT_TRUE(is_ok(trim_volume(volume, 1)));
+  }
+  ASSERT_TRUE(is_ok(append_record(make_key(1, 2))));
+  for (int crash_count = 0; crash_count < 3; ++crash_count) {
+    const std::uint64_t trim_sequence = tear_next_checkpoint();
+    const std::uint64_t probe_count = get_probe_count("log.checkpoint_copy_invalid");
+    ASSERT_TRUE(is_ok(open_log()));
+    EXPECT_EQ(get_probe_count("log.checkpoint_copy_invalid"), probe_count + 1);
+    EXPECT_TRUE(is_ok(verify_record(make_key(1, 2))));
+    for (std::uint64_t volume = 1; volume < kVolumeCount; ++volume) {
+      ASSERT_EQ(log->get_trim_sequence(VolumeId{volume}), Sequence{1}) << volume;
+    }
+    EXPECT_GE(log->get_trim_sequence(VolumeId{kVolumeCount}), Sequence{trim_sequence});
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherWrite, TornCheckpointTest, testing::Values(0, 1));
+
 TEST_F(ReplayTest, LossOfBothCheckpointsIsAnErrorEvenIfTheyReadAsZero) {
   ASSERT_TRUE(is_ok(append_records(1, 1, 3)));
   stop_when_idle();

@@ -48,11 +48,11 @@ TEST_F(WriteLogModelTest, RandomOperationsAndFaultsMatchTheModel) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     ASSERT_TRUE(is_ok(LogModel(seed).run(kStepCount))) << "seed=" << seed;
   }
+  // A random crash rarely tears a checkpoint, so TornCheckpointTest requires that probe.
   for (const char* name :
-       {"log.torn_record_dropped", "log.segment_sealed_by_replay", "log.checkpoint_copy_invalid",
-        "log.duplicate_replayed", "log.segment_compacted", "log.segment_evacuated",
-        "log.out_of_space", "log.trim_in_checkpoint", "log.record_damaged",
-        "log.damaged_record_replaced"}) {
+       {"log.torn_record_dropped", "log.segment_sealed_by_replay", "log.duplicate_replayed",
+        "log.segment_compacted", "log.segment_evacuated", "log.out_of_space",
+        "log.trim_in_checkpoint", "log.record_damaged", "log.damaged_record_replaced"}) {
     EXPECT_GT(get_probe_count(name), 0U) << name;
   }
 }
