@@ -7,17 +7,16 @@
 
 #include <csignal>
 #include <random>
-#include <thread>
 
 #include "admin/admin_server.h"
 #include "backend/replicated_backend.h"
+#include "daemon/node_device.h"
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
 #include "daemon/threaded_backend.h"
 #include "etcd/etcd_store.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
-#include "log/device_label.h"
 #include "manager/manager.h"
 
 namespace twinblk {
@@ -38,58 +37,24 @@ Status create_private_directory(const std::filesystem::path& path) {
   return error ? make_file_error("create", path.native(), error.value()) : Status();
 }
 
-// A killed predecessor keeps the file locked until the kernel has completed its writes.
-Result<DeviceFile> open_device_file(const DeviceFileOptions& options) {
-  const auto deadline = get_current_time() + std::chrono::seconds(3);
-  while (true) {
-    Result<DeviceFile> file = DeviceFile::open(options);
-    if (file.get_status().get_code() != ErrorCode::kFailedPrecondition ||
-        get_current_time() > deadline) {
-      return file;
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-}
-
 // What the shards of one host or storage process share.
 class ShardedNode {
  public:
   static Result<ShardedNode> open(const ShardedNodeConfig& config, DeviceRole role) {
     prepare_process(config.name, config.log_level);
-    RETURN_IF_ERROR(create_private_directory(config.device.path.parent_path()));
-    Result<DeviceFile> file = open_device_file(config.device);
-    RETURN_IF_ERROR(file);
-    const auto loop = UringEventLoop::create();
-    RETURN_IF_ERROR(loop);
-    const std::unique_ptr<Device> device = file->create_device(**loop, 0, file->get_size_bytes());
-    Result<DeviceLayout> layout = (*loop)->run_until_ready(
-        open_device_layout(*device, {role, config.name, config.shard_count}));
-    if (!layout.is_ok()) {
-      return make_error(ErrorCode::kFailedPrecondition, "cannot use device {}: {}",
-                        config.device.path.string(), layout.get_status());
-    }
-    spdlog::info("opened device={} size_bytes={} shard_count={}", config.device.path.string(),
-                 file->get_size_bytes(), layout->shards.size());
-    if (layout->shards.size() != config.shard_count) {
-      spdlog::warn("shards={} has no effect on a labelled device", config.shard_count);
-    }
-    if (file->is_memory_backed()) {
-      spdlog::warn("the device is in memory and does not survive a power loss");
-    }
-    return ShardedNode(config, *std::move(file), *std::move(layout));
+    Result<NodeDevice> device = NodeDevice::open(config, role);
+    RETURN_IF_ERROR(device);
+    return ShardedNode(config, *std::move(device));
   }
 
-  std::uint32_t get_shard_count() const {
-    return static_cast<std::uint32_t>(layout_.shards.size());
-  }
+  std::uint32_t get_shard_count() const { return device_.get_shard_count(); }
 
   std::uint64_t divide_among_shards(std::uint64_t total) const {
     return divide_rounding_up(total, get_shard_count());
   }
 
   std::unique_ptr<Device> create_device(UringEventLoop& loop, std::uint32_t shard_index) const {
-    const ShardExtent& extent = layout_.shards[shard_index];
-    return file_.create_device(loop, extent.offset, extent.size_bytes);
+    return device_.create_shard_device(loop, shard_index);
   }
 
   ShardOptions make_shard_options(std::uint32_t shard_index) const {
@@ -104,15 +69,14 @@ class ShardedNode {
   }
 
  private:
-  ShardedNode(const ShardedNodeConfig& config, DeviceFile file, DeviceLayout layout)
-      : config_(config), file_(std::move(file)), layout_(std::move(layout)) {
+  ShardedNode(const ShardedNodeConfig& config, NodeDevice device)
+      : config_(config), device_(std::move(device)) {
     std::random_device random_source;
     incarnation_ = std::uniform_int_distribution<std::uint64_t>(1)(random_source);
   }
 
   const ShardedNodeConfig& config_;
-  DeviceFile file_;
-  DeviceLayout layout_;
+  NodeDevice device_;
   std::uint64_t incarnation_ = 0;
 };
 

@@ -50,6 +50,11 @@ inline Status make_file_error(std::string_view action, std::string_view path,
   switch (error_number) {
     case ENOENT:
       return make(ErrorCode::kNotFound);
+    case EISDIR:
+    case ELOOP:
+    case ENAMETOOLONG:
+    case ENOTDIR:
+      return make(ErrorCode::kInvalidArgument);
     case EEXIST:
       return make(ErrorCode::kAlreadyExists);
     case EACCES:

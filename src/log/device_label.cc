@@ -104,12 +104,24 @@ Status check_label_matches(const DeviceLabel& label, const DeviceLabelRequest& r
   return {};
 }
 
+// Tells a device whose labels are corrupt from one that holds another program's data.
+bool has_twinblk_magic(std::span<const std::byte> prefix) {
+  using log_internal::FrameType;
+  const auto has_magic = [prefix](std::uint64_t offset, FrameType type) {
+    return log_internal::peek_frame_page_count(prefix.subspan(offset), type) > 0;
+  };
+  return has_magic(kLabelOffsets[0], FrameType::kDeviceLabel) ||
+         has_magic(kLabelOffsets[1], FrameType::kDeviceLabel) ||
+         has_magic(kFirstShardOffset, FrameType::kCheckpoint);
+}
+
 Future<Result<DeviceLayout>> label_blank_device(Device& device, DeviceLabel label,
                                                 Status label_error) {
   const Result<Buffer> prefix = co_await device.read(0, log_internal::kBlankPrefixSize);
   CO_RETURN_IF_ERROR(prefix);
   if (!log_internal::is_all_zero(prefix->get_bytes())) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
+    const bool is_corrupt = has_twinblk_magic(prefix->get_bytes());
+    co_return make_error(is_corrupt ? ErrorCode::kCorruption : ErrorCode::kFailedPrecondition,
                          "the device has no valid twinblk label ({}) and its first MiB is not "
                          "zero; to use it and lose its contents, zero its first MiB",
                          label_error);

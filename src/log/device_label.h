@@ -42,7 +42,8 @@ struct DeviceLayout {
 // and size take precedence over the request and over a device that has grown. Labelling durably
 // zeroes the first MiB of each shard, so that each shard finds a blank device. Fails without
 // writing if the label has another node name, role or format version, if the device is smaller than
-// its label states, or if it is neither labelled nor blank.
+// its label states, or if it is neither labelled nor blank. The last is kCorruption if the device
+// has remains of a label or of a write log, and otherwise kFailedPrecondition.
 Future<Result<DeviceLayout>> open_device_layout(Device& whole_device, DeviceLabelRequest request);
 
 }  // namespace twinblk

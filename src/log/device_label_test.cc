@@ -80,6 +80,17 @@ TEST_F(DeviceLabelTest, EitherCopyRepairsTheOther) {
   corrupt_page(0);
   corrupt_page(15);
   expect_refusal(ErrorCode::kFailedPrecondition, "no valid twinblk label");
+  write_pages(16, encode_frame({FrameType::kCheckpoint}, {}));
+  expect_refusal(ErrorCode::kCorruption, "no valid twinblk label");
+}
+
+TEST_F(DeviceLabelTest, DamagedLabelsAreNotMistakenForForeignData) {
+  ASSERT_TRUE(open_layout().is_ok());
+  corrupt_page(0);
+  device.corrupt_bytes(60 * kKiB + kFrameHeaderSize);
+  expect_refusal(ErrorCode::kCorruption, "no valid twinblk label");
+  device.get_options().read_error_probability = 1;
+  expect_refusal(ErrorCode::kIoError, "read");
 }
 
 TEST_F(DeviceLabelTest, CrashWhileLabellingLeavesNoOlderDataAtAShardStart) {

@@ -60,6 +60,16 @@ TEST_F(ControlServiceTest, GenerationIncreasesForNewOrRolledBackDevice) {
   EXPECT_EQ(start_host(0, 2, 49), 3U);
 }
 
+TEST_F(ControlServiceTest, StartWithoutDeviceKeepsGenerationAndMark) {
+  EXPECT_EQ(start_host(0, 1, 50), 1U);
+  EXPECT_EQ(start_host(0, 0, 0), 0U);
+  EXPECT_EQ(start_host(0, 1, 50), 1U);
+  EXPECT_EQ(start_host(0, 0, 0), 0U);
+  EXPECT_EQ(start_host(0, 1, 49), 2U);
+  EXPECT_EQ(start_host(0, 0, 0), 0U);
+  EXPECT_EQ(start_host(0, 2, 49), 3U);
+}
+
 TEST_F(ControlServiceTest, MarksAreBatchedAndWrittenOnlyWhenChanged) {
   const Revision revision = server.get_revision();
   for (int second = 0; second < 30; ++second) {

@@ -98,11 +98,20 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
   CO_RETURN_IF_ERROR(apply_layout(*node, request));
   proto::ShardRecord& shard = *node->mutable_shards(static_cast<int>(request.shard_index()));
   const bool is_same_process = shard.incarnation() == request.shard().incarnation();
+  // A device that cannot be read now may return intact, so the record keeps describing it. The
+  // process gets generation zero, which no copy has: its empty reports prove nothing (I9).
+  const bool lacks_device =
+      request.role() == proto::NODE_ROLE_HOST && request.shard().format_id() == 0;
+  if (lacks_device) {
+    COUNT_PROBE("manager.registered_without_device");
+    request.mutable_shard()->set_format_id(shard.format_id());
+    request.mutable_shard()->set_high_water_mark(mark->high_water_mark());
+  }
   const bool is_same_format =
       shard.incarnation() != 0 && shard.format_id() == request.shard().format_id();
   proto::RegisterShardResponse response;
   if (is_same_process && is_same_format) {
-    response.set_device_generation(shard.device_generation());
+    response.set_device_generation(lacks_device ? 0 : shard.device_generation());
     co_return std::move(response);
   }
   if (!is_same_process && request.replaced_incarnation() != replaced_incarnation) {
@@ -127,7 +136,7 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
     spdlog::warn("node={} shard={} registered with a {} device; its earlier data no longer counts",
                  request.name(), request.shard_index(), is_same_format ? "rolled-back" : "new");
   }
-  response.set_device_generation(shard.device_generation());
+  response.set_device_generation(lacks_device ? 0 : shard.device_generation());
   co_return std::move(response);
 }
 

@@ -1,0 +1,83 @@
+#include "daemon/node_device.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/file_descriptor.h"
+
+namespace twinblk {
+namespace {
+
+class FailedDevice final : public Device {
+ public:
+  explicit FailedDevice(Status error) : error_(std::move(error)) {}
+
+  std::uint64_t get_size_bytes() const override { return kMinDeviceBytesPerShard; }
+  Future<Result<Buffer>> read(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) override {
+    return Future<Result<Buffer>>::make_ready(error_);
+  }
+  Future<Status> write(std::uint64_t /*offset*/, BufferList /*data*/, Durability) override {
+    return sync();
+  }
+  Future<Status> sync() override { return Future<Status>::make_ready(error_); }
+
+ private:
+  Status error_;
+};
+
+Result<DeviceFile> open_device_file(DeviceFileOptions options) {
+  const std::filesystem::path directory = options.path.parent_path();
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) {
+    return make_file_error("create", directory.native(), error.value());
+  }
+  options.lock_timeout = std::chrono::seconds(4);
+  return DeviceFile::open(options);
+}
+
+Result<DeviceLayout> read_layout(UringEventLoop& loop, const Result<DeviceFile>& file,
+                                 const DeviceLabelRequest& request) {
+  RETURN_IF_ERROR(file);
+  const std::unique_ptr<Device> device = file->create_device(loop, 0, file->get_size_bytes());
+  return loop.run_until_ready(open_device_layout(*device, request));
+}
+
+}  // namespace
+
+Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole role) {
+  const std::string path = config.device.path.string();
+  const auto loop = UringEventLoop::create();
+  RETURN_IF_ERROR(loop);
+  Result<DeviceFile> file = open_device_file(config.device);
+  Result<DeviceLayout> layout = read_layout(**loop, file, {role, config.name, config.shard_count});
+  if (!layout.is_ok()) {
+    const ErrorCode code = layout.get_status().get_code();
+    const std::string message = fmt::format("cannot use device {}: {}", path, layout.get_status());
+    if (role == DeviceRole::kCache &&
+        (code == ErrorCode::kIoError || code == ErrorCode::kCorruption)) {
+      return NodeDevice(Status(ErrorCode::kIoError, message),
+                        {std::vector<ShardExtent>(config.shard_count)});
+    }
+    return Status(ErrorCode::kFailedPrecondition, message);
+  }
+  spdlog::info("opened device={} size_bytes={} shard_count={}", path, file->get_size_bytes(),
+               layout->shards.size());
+  if (layout->shards.size() != config.shard_count) {
+    spdlog::warn("shards={} has no effect on a labelled device", config.shard_count);
+  }
+  if (file->is_memory_backed()) {
+    spdlog::warn("the device is in memory and does not survive a power loss");
+  }
+  return NodeDevice(std::move(file), *std::move(layout));
+}
+
+std::unique_ptr<Device> NodeDevice::create_shard_device(UringEventLoop& loop,
+                                                        std::uint32_t shard_index) const {
+  if (!file_.is_ok()) {
+    return std::make_unique<FailedDevice>(file_.get_status());
+  }
+  const ShardExtent& extent = layout_.shards[shard_index];
+  return file_->create_device(loop, extent.offset, extent.size_bytes);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "daemon/config.h"
+#include "io/file_device.h"
+#include "log/device_label.h"
+
+namespace twinblk {
+
+// The labelled device of a host or storage process, divided among its shards. Thread-safe.
+class NodeDevice {
+ public:
+  // After an I/O error or corruption, a cache device opens with the configured shard count and
+  // fails every operation, because a host can serve without one. Any other error is returned.
+  static Result<NodeDevice> open(const ShardedNodeConfig& config, DeviceRole role);
+
+  std::uint32_t get_shard_count() const {
+    return static_cast<std::uint32_t>(layout_.shards.size());
+  }
+  std::unique_ptr<Device> create_shard_device(UringEventLoop& loop,
+                                              std::uint32_t shard_index) const;
+
+ private:
+  NodeDevice(Result<DeviceFile> file, DeviceLayout layout)
+      : file_(std::move(file)), layout_(std::move(layout)) {}
+
+  Result<DeviceFile> file_;
+  DeviceLayout layout_;
+};
+
+}  // namespace twinblk
