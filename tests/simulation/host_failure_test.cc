@@ -15,6 +15,9 @@ using HostRestartTest = NodeFaultFixture;
 using DetachTest = ScenarioFixture;
 using CacheDeviceTest = ScenarioFixture;
 using BothCopiesLostTest = ScenarioFixture;
+class CorruptionAndCrashTest : public ScenarioFixture,
+                               public testing::WithParamInterface<std::tuple<bool, std::uint64_t>> {
+};
 
 TEST_P(MirrorFailureTest, WritesResumeWithin300MsAndBacklogRegainsTwoCopies) {
   options.cluster.destage_delay = 30s;
@@ -47,6 +50,7 @@ TEST_P(OwnerFailureTest, ForcedAttachServesWithin2Seconds) {
 TEST_P(OwnerFailureTest, MirrorTakesLeaseWithin3SecondsAndDestages) {
   options.cluster.destage_delay = 30s;
   start_scenario();
+  ASSERT_GT(show_volume().dirty_bytes(), 0);
   inject_fault(*owner, GetParam());
   simulator->run_for(3s);
   // The mirror releases the lease as soon as it has destaged everything.
@@ -153,6 +157,32 @@ TEST_F(CacheDeviceTest, CorruptDataIsReadFromOtherCopy) {
   expect_latencies_below(2s, 2s);
   cluster->wipe_node(*owner);
 }
+
+// Random seeds crash no other host after a corruption. That second failure may cost availability
+// while it lasts, but the corrupt copy alone must never be served as the latest data.
+TEST_P(CorruptionAndCrashTest, CorruptCopyIsNotServedWhileTheOtherIsDown) {
+  options.cluster.destage_delay = 30s;
+  options.cluster.recent_data_bytes = 0;
+  start_scenario();
+  const auto [is_owner_corrupt, byte_offset] = GetParam();
+  SimulatedNode& corrupt_host = is_owner_corrupt ? *owner : *mirror;
+  inject_fault(corrupt_host, NodeFault::kPowerLoss);
+  inject_fault(is_owner_corrupt ? *mirror : *owner, NodeFault::kPowerLoss);
+  SimulatedDevice& device = *corrupt_host.devices.front();
+  // The first blocks are the checkpoints, whose loss would only disable the device.
+  for (const std::uint64_t block : device.get_written_blocks()) {
+    if (block > 32 && block % 2 == 0) {
+      device.corrupt_bytes(block * kBlockSize + byte_offset);
+    }
+  }
+  cluster->start_node(corrupt_host);
+  simulator->run_for(15s);
+  scenario->read_surviving_data();
+}
+
+// Offset 0 damages batch headers and data, and offset 2000 only data.
+INSTANTIATE_TEST_SUITE_P(Copies, CorruptionAndCrashTest,
+                         testing::Combine(testing::Bool(), testing::Values(0, 2000)));
 
 TEST_F(CacheDeviceTest, FullLogDelaysWritesUntilBackendReturns) {
   options.cluster.cache_size_bytes = 4 * kMiB;

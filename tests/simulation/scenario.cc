@@ -164,7 +164,6 @@ void Scenario::replace_unusable_devices() {
 }
 
 Status Scenario::verify_recovery() {
-  replace_unusable_devices();
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
     if (volume->get_attached_host().empty()) {
       // Attach fails at once for a host that is still starting, or while a refusal lasts.
@@ -173,6 +172,8 @@ Status Scenario::verify_recovery() {
     }
     RETURN_IF_ERROR(wait_for_requests(*volume));
   }
+  // Guests must not need the replacement; only health does.
+  replace_unusable_devices();
   RETURN_IF_ERROR(
       run_step("health after faults", cluster_.wait_for_health("ok", kProgressTimeout)));
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
