@@ -10,6 +10,10 @@ constexpr std::uint64_t kSequentialBlockCount = 512 * kKiB / kBlockSize;
 // A stream skips the blocks that are dirty, and parallel reads arrive out of order.
 constexpr std::uint64_t kMaxGapBlockCount = 8;
 constexpr std::uint64_t kMaxSequentialGapBlockCount = 256;
+constexpr std::uint64_t kMaxReadAheadBlockCount = 256;
+// Read-ahead beyond the end of a stream is wasted. This limits it to a quarter of the stream.
+constexpr std::uint64_t kStreamBlocksPerReadAheadBlock = 8;
+constexpr std::uint64_t kSlotsPerReadAheadBlock = 64;
 // A stream that has advanced outlives this many unrelated reads.
 constexpr std::uint64_t kStreamLifetimeReadCount = 256;
 
@@ -26,13 +30,17 @@ bool AccessTracker::is_continuation(const Stream& stream, BlockRange range) {
 }
 
 AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
-                                         std::uint64_t max_read_ahead_count) {
+                                         std::uint64_t cache_slot_count) {
   ++read_count_;
   auto* stream = std::ranges::find_if(
       streams_, [&](const Stream& candidate) { return is_continuation(candidate, range); });
-  if (stream == streams_.end()) {
-    *std::ranges::min_element(streams_, {}, &Stream::expiry) = {
-        .last_range = range, .last_time = time, .expiry = read_count_};
+  const bool is_new = stream == streams_.end();
+  if (is_new) {
+    stream = std::ranges::min_element(streams_, {}, &Stream::expiry);
+  }
+  last_stream_index_ = static_cast<std::size_t>(stream - streams_.begin());
+  if (is_new) {
+    *stream = {.last_range = range, .last_time = time, .expiry = read_count_};
     return {};
   }
   const BlockRange last = stream->last_range;
@@ -43,17 +51,20 @@ AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
       *stream = {.last_range = range, .last_time = time, .expiry = read_count_};
     }
     return {.is_sequential = stream->block_count >= kSequentialBlockCount,
-            .is_repeated = is_recent};
+            .first_counted_block = is_recent ? last.get_end() : 0};
   }
   stream->block_count += std::min(last.count, range.get_end() - last.get_end());
   stream->last_range = range;
   stream->last_time = time;
   stream->expiry = read_count_ + std::min(stream->block_count * 8, kStreamLifetimeReadCount);
-  if (stream->block_count < kSequentialBlockCount) {
-    return {};
+  AccessPattern pattern{.is_sequential = stream->block_count >= kSequentialBlockCount,
+                        .first_counted_block = last.get_end()};
+  if (!pattern.is_sequential || !stream->has_missed) {
+    return pattern;
   }
-  AccessPattern pattern{.is_sequential = true};
-  const std::uint64_t window_count = std::min(stream->block_count / 2, max_read_ahead_count);
+  const std::uint64_t window_count =
+      std::min({stream->block_count / kStreamBlocksPerReadAheadBlock, kMaxReadAheadBlockCount,
+                cache_slot_count / kSlotsPerReadAheadBlock});
   const std::uint64_t first = std::max(stream->read_ahead_end, range.get_end());
   if (first - range.get_end() < window_count) {
     pattern.read_ahead = {first, window_count};

@@ -8,18 +8,20 @@
 namespace twinblk {
 
 struct AccessPattern {
-  // Part of a sequential stream. Its blocks are never promoted.
   bool is_sequential = false;
-  // Within the blocks of a recent read, as 512-byte reads of one block are. It is not a new hit.
-  bool is_repeated = false;
+  // Earlier blocks were part of a recent read, as with unaligned or 512-byte reads of a stream.
+  // They are not new hits.
+  std::uint64_t first_counted_block = 0;
   BlockRange read_ahead;  // Usually empty. It may exceed the volume.
 };
 
 // Classifies the reads of one volume by comparing each with the most recent ones.
 class AccessTracker {
  public:
-  // Read-ahead extends at most twice `max_read_ahead_count` blocks beyond the stream.
-  AccessPattern record_read(BlockRange range, TimePoint time, std::uint64_t max_read_ahead_count);
+  // Read-ahead extends at most 2 MiB, and a 32nd of `cache_slot_count`, beyond the stream.
+  AccessPattern record_read(BlockRange range, TimePoint time, std::uint64_t cache_slot_count);
+  // The last recorded read had a miss. A stream without one gets no read-ahead.
+  void record_miss() { streams_[last_stream_index_].has_missed = true; }
 
  private:
   struct Stream {
@@ -28,11 +30,13 @@ class AccessTracker {
     std::uint64_t block_count = 0;  // Read before `last_range`.
     std::uint64_t read_ahead_end = 0;
     std::uint64_t expiry = 0;  // The stream with the lowest value is replaced.
+    bool has_missed = false;
   };
 
   static bool is_continuation(const Stream& stream, BlockRange range);
 
   std::array<Stream, 16> streams_;
+  std::size_t last_stream_index_ = 0;
   std::uint64_t read_count_ = 0;
 };
 

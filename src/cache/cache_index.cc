@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/check.h"
 
@@ -19,8 +20,24 @@ constexpr double kReservedFraction = 0.8;
 // An idle volume would otherwise keep its reservation full of unused data.
 constexpr Duration kReservationTimeout = std::chrono::minutes(10);
 
-constexpr double kMinProbationFraction = 0.1;
-constexpr double kMaxProbationFraction = 0.5;
+constexpr double kInitialProbationFraction = kUseArc ? 0 : 0.1;
+constexpr double kMinProbationFraction = kUseArc ? 0 : 0.05;
+constexpr double kMaxProbationFraction = kUseArc ? 1 : 0.9;
+
+// A scan replaces only its own blocks once it has two lines of a set. Other fills replace them
+// first.
+constexpr std::uint32_t kStreamTargetCount = 2 * kLineBlockCount - 1;
+// Other fills spare unread read-ahead, except in one eviction of this many, since it may be
+// abandoned.
+constexpr std::uint64_t kUnreadEvictionInterval = 16;
+// While the probation queue exceeds its target by this margin, one new line in kSamplingInterval
+// enters the main queue. A loop that is larger than the cache then has hits.
+constexpr std::uint32_t kSamplingMarginCount = 2 * kLineBlockCount;
+constexpr std::uint64_t kSamplingInterval = 8;
+
+// Bounds the device writes that admission adds. A volume that only writes causes none.
+constexpr std::uint32_t kWriteCreditPerMiss = 2;
+constexpr std::uint32_t kMaxWriteCredit = std::numeric_limits<std::uint16_t>::max();
 
 std::uint64_t compute_set_count(std::uint64_t device_size_bytes, std::uint64_t min_start_offset) {
   const std::uint64_t space_bytes =
@@ -33,12 +50,16 @@ std::uint64_t compute_set_count(std::uint64_t device_size_bytes, std::uint64_t m
                   budget_bytes / (sizeof(CacheSet) + CacheSet::kMaxHeapSizeBytes)));
 }
 
+std::uint64_t compute_hash(std::uint64_t value, std::uint64_t limit) {
+  std::uint64_t hash = value * 0x9E3779B97F4A7C15;
+  hash = (hash ^ (hash >> 32)) * 0xD6E8FEB86659FD93;
+  return ((hash >> 32) * limit) >> 32;
+}
+
 // The set of the first line with this tag. The following lines use the following sets, which
 // spreads a contiguous range evenly.
 std::uint64_t compute_first_set(std::uint32_t tag, std::uint64_t set_count) {
-  std::uint64_t hash = tag * 0x9E3779B97F4A7C15;
-  hash = (hash ^ (hash >> 32)) * 0xD6E8FEB86659FD93;
-  return ((hash >> 32) * set_count) >> 32;
+  return compute_hash(tag, set_count);
 }
 
 }  // namespace
@@ -47,7 +68,7 @@ CacheIndex::CacheIndex(std::uint64_t device_size_bytes, std::uint64_t min_start_
     : end_slot_(device_size_bytes / kBlockSize),
       sets_(compute_set_count(device_size_bytes, min_start_offset)),
       quotient_bit_count_(static_cast<std::uint32_t>(std::bit_width(kMaxLine / sets_.size()))),
-      probation_fraction_(kMinProbationFraction) {}
+      probation_fraction_(kInitialProbationFraction) {}
 
 std::optional<TenantId> CacheIndex::add_tenant() {
   const auto index = static_cast<std::uint32_t>(
@@ -107,12 +128,13 @@ void CacheIndex::visit_entries(TenantId tenant_id, BlockRange range, Visitor vis
   }
 }
 
-void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range, bool should_record_hits,
+void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
+                             std::uint64_t first_counted_block,
                              std::span<BlockLocation> locations) {
   visit_entries(tenant_id, range,
                 [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
                   locations[offset] = {get_slot(set_index, way), set.get_checksum(way)};
-                  if (should_record_hits) {
+                  if (range.first + offset >= first_counted_block) {
                     set.record_hit(way);
                   }
                 });
@@ -129,25 +151,25 @@ void CacheIndex::update_checksums(TenantId tenant_id, BlockRange range,
 }
 
 std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
-                                       std::uint32_t checksum, bool is_sequential) {
+                                       std::uint32_t checksum, FillCause cause) {
   BlockLocation location;
-  find_blocks(tenant_id, {block, 1}, false, {&location, 1});
+  find_blocks(tenant_id, {block, 1}, block + 1, {&location, 1});
   if (location.is_resident()) {
     return kNoSlot;
   }
   const LineAddress address = get_line_address(tenant_id, block / kLineBlockCount);
   const CacheSet::Key key{address.tag, static_cast<std::uint32_t>(block % kLineBlockCount)};
   CacheSet& set = sets_[address.set_index];
-  const std::optional<CacheSet::Queue> ghost_queue =
-      is_sequential ? std::nullopt : set.take_ghost(key);
-  if (ghost_queue) {
-    adapt_probation_fraction(*ghost_queue);
+  const std::optional<Insertion> insertion = choose_insertion(address, key, cause);
+  if (!insertion) {
+    return kNoSlot;
   }
   set_heap_size_bytes_ -= set.get_heap_size_bytes();
   std::uint64_t slot = kNoSlot;
-  if (set.get_entry_count() < get_way_count(address.set_index) || evict_entry(set, tenant_id)) {
-    const auto queue = ghost_queue ? CacheSet::Queue::kMain : CacheSet::Queue::kProbation;
-    slot = get_slot(address.set_index, set.insert_entry(key, checksum, queue, is_sequential));
+  if (set.get_entry_count() < get_way_count(address.set_index) ||
+      evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream)) {
+    slot = get_slot(address.set_index,
+                    set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced));
     ++get_tenant(tenant_id).entry_count;
   }
   set_heap_size_bytes_ += set.get_heap_size_bytes();
@@ -228,31 +250,80 @@ bool CacheIndex::is_within_reservation(const Tenant& tenant) const {
          last_activity_time_ - tenant.last_activity_time < kReservationTimeout;
 }
 
-bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id) {
-  const auto probation_target =
-      static_cast<std::uint32_t>(probation_fraction_ * set.get_entry_count());
-  const std::optional<std::uint32_t> way =
-      set.choose_victim(probation_target, [&](std::uint32_t tag) {
-        const TenantId tenant_id = get_tenant_id(tag);
-        return tenant_id != inserting_tenant_id && is_within_reservation(get_tenant(tenant_id));
-      });
+bool CacheIndex::can_admit_writes(TenantId tenant_id) const {
+  return tenants_[to_integer(tenant_id) - 1].write_credit > 0;
+}
+
+std::uint32_t CacheIndex::compute_probation_target(const CacheSet& set) const {
+  return static_cast<std::uint32_t>(probation_fraction_ * set.get_entry_count());
+}
+
+bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream) {
+  const bool should_keep_unread = is_stream || ++eviction_count_ % kUnreadEvictionInterval != 0;
+  const CacheSet::Targets targets{
+      .stream_count = is_stream ? kStreamTargetCount : 0,
+      .unread_stream_count = should_keep_unread ? kStreamTargetCount : 0,
+      .probation_count = compute_probation_target(set)};
+  const std::optional<std::uint32_t> way = set.choose_victim(targets, [&](std::uint32_t tag) {
+    const TenantId tenant_id = get_tenant_id(tag);
+    return tenant_id != inserting_tenant_id && is_within_reservation(get_tenant(tenant_id));
+  });
   if (!way) {
     return false;
   }
-  if (const std::optional<CacheSet::Queue> queue = set.record_ghost(*way)) {
-    main_ghost_fraction_ += ((queue == CacheSet::Queue::kMain ? 1 : 0) - main_ghost_fraction_) /
-                            static_cast<double>(get_slot_count());
-  }
+  set.record_ghost(*way);
   remove_entry(set, *way);
   return true;
 }
 
+std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress address,
+                                                                  CacheSet::Key key,
+                                                                  FillCause cause) {
+  using enum CacheSet::Queue;
+  CacheSet& set = sets_[address.set_index];
+  Tenant& tenant = get_tenant(get_tenant_id(key.tag));
+  const bool is_full = set.get_entry_count() >= get_way_count(address.set_index);
+  if (cause == FillCause::kWrite && tenant.write_credit == 0) {
+    return std::nullopt;
+  }
+  const std::optional<GhostLists::List> ghost = set.take_ghost(key);
+  if (cause == FillCause::kWrite) {
+    if (is_full && !ghost) {
+      return std::nullopt;
+    }
+    --tenant.write_credit;
+    return Insertion{ghost == GhostLists::List::kMain ? kMain : kProbation,
+                     ghost == GhostLists::List::kProbation};
+  }
+  tenant.write_credit = static_cast<std::uint16_t>(
+      std::min(tenant.write_credit + kWriteCreditPerMiss, kMaxWriteCredit));
+  // One lookup in 300 is a fingerprint collision, which over a long scan would add up to a large
+  // part of the cache. A stream therefore needs consecutive matches.
+  const bool is_sequential = cause != FillCause::kRandomRead;
+  const bool is_confirmed =
+      !is_sequential || std::exchange(tenant.was_ghost_hit, ghost.has_value());
+  if (ghost && is_confirmed) {
+    if (!is_sequential || ghost == GhostLists::List::kMain) {
+      adapt_probation_fraction(set, *ghost);
+    }
+    return Insertion{kMain, !kUseArc && ghost == GhostLists::List::kMain};
+  }
+  if (is_sequential) {
+    return Insertion{kStream, cause == FillCause::kSequentialRead};
+  }
+  const bool is_sampled =
+      !kUseArc && is_full &&
+      set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&
+      compute_hash(address.set_index << 32 | address.tag, kSamplingInterval) == 0;
+  return Insertion{is_sampled ? kMain : kProbation, !is_sampled};
+}
+
 // A ghost hit is a miss that a larger queue would have avoided. As in ARC, it weighs more if its
-// queue has fewer ghosts. Without that weight the probation queue always grows to its maximum.
-void CacheIndex::adapt_probation_fraction(CacheSet::Queue ghost_queue) {
-  const double main_fraction = std::clamp(main_ghost_fraction_, 0.01, 0.99);
-  const double main_ratio = main_fraction / (1 - main_fraction);
-  const double block_count = ghost_queue == CacheSet::Queue::kProbation
+// list is the shorter one. Without that weight the probation queue always grows to its maximum.
+void CacheIndex::adapt_probation_fraction(const CacheSet& set, GhostLists::List ghost_list) {
+  const double main_ratio = (set.get_ghost_count(GhostLists::List::kMain) + 1.0) /
+                            (set.get_ghost_count(GhostLists::List::kProbation) + 1.0);
+  const double block_count = ghost_list == GhostLists::List::kProbation
                                  ? std::max(1.0, main_ratio)
                                  : -std::max(1.0, 1 / main_ratio);
   probation_fraction_ =

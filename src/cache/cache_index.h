@@ -17,6 +17,9 @@ enum class TenantId : std::uint32_t {};
 // A slot is a block of the device, identified by its offset divided by kBlockSize.
 inline constexpr std::uint64_t kNoSlot = std::numeric_limits<std::uint64_t>::max();
 
+// Why a block is inserted.
+enum class FillCause : std::uint8_t { kRandomRead, kSequentialRead, kReadAhead, kWrite };
+
 struct BlockLocation {
   std::uint64_t slot = kNoSlot;
   std::uint32_t checksum = 0;
@@ -45,17 +48,21 @@ class CacheIndex {
   // Requires that the tenant has no entries.
   void remove_tenant(TenantId tenant_id);
 
-  // These set the element of `locations` for each resident block of `range`.
-  void find_blocks(TenantId tenant_id, BlockRange range, bool should_record_hits,
+  // These set the element of `locations` for each resident block of `range`. The first also
+  // records a read of those from `first_counted_block` on.
+  void find_blocks(TenantId tenant_id, BlockRange range, std::uint64_t first_counted_block,
                    std::span<BlockLocation> locations);
   void update_checksums(TenantId tenant_id, BlockRange range,
                         std::span<const std::uint32_t> checksums,
                         std::span<BlockLocation> locations);
 
   // Returns the slot that the caller must write, or kNoSlot if the block is already resident or
-  // nothing can be evicted.
+  // nothing can be evicted. A written block is admitted only if the tenant also has read misses,
+  // and there is free space or the block was evicted recently.
   std::uint64_t insert_block(TenantId tenant_id, std::uint64_t block, std::uint32_t checksum,
-                             bool is_sequential);
+                             FillCause cause);
+
+  bool can_admit_writes(TenantId tenant_id) const;
 
   // The first searches one set for each line of `range`. The second searches only the given set.
   void remove_blocks(TenantId tenant_id, BlockRange range);
@@ -71,6 +78,9 @@ class CacheIndex {
  private:
   struct Tenant {
     bool is_in_use = false;
+    bool was_ghost_hit = false;  // By its last sequential fill.
+    // Each missed block lets the tenant insert written blocks, up to a limit.
+    std::uint16_t write_credit = 0;
     float weight = 0;
     std::uint64_t entry_count = 0;
     TimePoint last_activity_time;
@@ -79,6 +89,11 @@ class CacheIndex {
   struct LineAddress {
     std::uint64_t set_index;
     std::uint32_t tag;
+  };
+
+  struct Insertion {
+    CacheSet::Queue queue;
+    bool is_referenced;
   };
 
   // Calls visit(set, set_index, way, offset in `range`) for each resident block.
@@ -92,8 +107,11 @@ class CacheIndex {
   std::uint64_t get_slot(std::uint64_t set_index, std::uint32_t way) const;
   std::uint32_t get_way_count(std::uint64_t set_index) const;
   bool is_within_reservation(const Tenant& tenant) const;
-  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id);
-  void adapt_probation_fraction(CacheSet::Queue ghost_queue);
+  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream);
+  std::optional<Insertion> choose_insertion(LineAddress address, CacheSet::Key key,
+                                            FillCause cause);
+  void adapt_probation_fraction(const CacheSet& set, GhostLists::List ghost_list);
+  std::uint32_t compute_probation_target(const CacheSet& set) const;
   void remove_entry(CacheSet& set, std::uint32_t way);
 
   std::uint64_t end_slot_;
@@ -106,7 +124,7 @@ class CacheIndex {
   double total_weight_ = 0;
   TimePoint last_activity_time_;
   double probation_fraction_;
-  double main_ghost_fraction_ = 0.5;  // A moving average over about one cache size of evictions.
+  std::uint64_t eviction_count_ = 0;
 };
 
 }  // namespace twinblk

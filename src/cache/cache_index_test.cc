@@ -13,7 +13,7 @@ constexpr std::uint64_t kMaxBlockCount = kMaxVolumeSizeBytes / kBlockSize;
 
 BlockLocation find_block(CacheIndex& index, TenantId tenant_id, std::uint64_t block) {
   BlockLocation location;
-  index.find_blocks(tenant_id, {block, 1}, false, {&location, 1});
+  index.find_blocks(tenant_id, {block, 1}, block + 1, {&location, 1});
   return location;
 }
 
@@ -25,7 +25,8 @@ TEST(CacheIndexTest, ScatteredBlocksFillSpaceWithinMemoryLimit) {
     const std::uint64_t space_block_count = device_size_bytes / 4 * 3 / kBlockSize;
     RandomSource random(1);
     for (std::uint64_t count = 0; count < 2 * space_block_count; ++count) {
-      index.insert_block(tenant_id, random.generate_below(kMaxBlockCount), 0, false);
+      index.insert_block(tenant_id, random.generate_below(kMaxBlockCount), 0,
+                         FillCause::kRandomRead);
     }
     EXPECT_LE(index.get_size_bytes(), device_size_bytes / 500);
     EXPECT_GE(index.get_entry_count(tenant_id),
@@ -51,7 +52,7 @@ TEST(CacheIndexTest, SlotsAreDistinctAndAboveStartOffset) {
     }
     std::set<std::uint64_t> slots;
     for (std::uint64_t block = 0; block < 30'000; ++block) {
-      index.insert_block(tenant_id, block, 0, false);
+      index.insert_block(tenant_id, block, 0, FillCause::kRandomRead);
     }
     for (std::uint64_t block = 0; block < 30'000; ++block) {
       const BlockLocation location = find_block(index, tenant_id, block);
@@ -65,6 +66,25 @@ TEST(CacheIndexTest, SlotsAreDistinctAndAboveStartOffset) {
   }
 }
 
+TEST(CacheIndexTest, FullCacheAdmitsOnlyWrittenBlocksThatHaveGhosts) {
+  CacheIndex index(64 * kMiB, 16 * kMiB);
+  ASSERT_TRUE(index.move_start_offset(16 * kMiB));
+  const TenantId tenant_id = *index.add_tenant();
+  const std::uint64_t block_count = index.get_slot_count() * 5 / 4;
+  for (std::uint64_t block = 0; block < block_count; ++block) {
+    index.insert_block(tenant_id, block, 0, FillCause::kRandomRead);
+  }
+  std::uint64_t new_count = 0;
+  for (std::uint64_t block = block_count; block < block_count + 1000; ++block) {
+    new_count += index.insert_block(tenant_id, block, 0, FillCause::kWrite) != kNoSlot ? 1 : 0;
+  }
+  EXPECT_LT(new_count, 10);
+  for (std::uint64_t block = 0; block < 1000; ++block) {
+    index.insert_block(tenant_id, block, 0, FillCause::kWrite);
+    ASSERT_TRUE(find_block(index, tenant_id, block).is_resident()) << "block=" << block;
+  }
+}
+
 TEST(CacheIndexTest, SweepRemovesOnlyGivenRangeOfGivenTenant) {
   CacheIndex index(64 * kMiB, 16 * kMiB);
   ASSERT_TRUE(index.move_start_offset(16 * kMiB));
@@ -73,8 +93,8 @@ TEST(CacheIndexTest, SweepRemovesOnlyGivenRangeOfGivenTenant) {
   constexpr BlockRange kInserted{kMaxBlockCount - 3000, 3000};
   constexpr BlockRange kRemoved{kInserted.first + 5, 2990};
   for (std::uint64_t block = kInserted.first; block < kInserted.get_end(); ++block) {
-    index.insert_block(swept_id, block, 0, false);
-    index.insert_block(other_id, block, 0, false);
+    index.insert_block(swept_id, block, 0, FillCause::kRandomRead);
+    index.insert_block(other_id, block, 0, FillCause::kRandomRead);
   }
   for (std::uint64_t set_index = 0; set_index < index.get_set_count(); ++set_index) {
     index.remove_blocks_in_set(swept_id, kRemoved, set_index);

@@ -4,24 +4,25 @@
 #include <cwchar>
 
 #include "base/check.h"
+#include "base/types.h"
 
 namespace twinblk {
 namespace {
 
-constexpr std::uint8_t kMaxFrequency = 3;
+constexpr std::uint32_t kMainGhostCount = 64;
+constexpr std::uint8_t kMaxReadCount = 3;
+constexpr std::uint8_t kPromotionReadCount = 2;
 
-// Even and nonzero. A collision affects only the replacement order.
 std::uint16_t compute_fingerprint(CacheSet::Key key) {
   const std::uint64_t product =
       (std::uint64_t{key.tag} * kLineBlockCount + key.line_offset) * 0x9E3779B97F4A7C15;
-  return std::max<std::uint16_t>(static_cast<std::uint16_t>(product >> 48) & 0xFFFE, 2);
+  return static_cast<std::uint16_t>(((product ^ (product >> 32)) * 0xD6E8FEB86659FD93) >> 48);
 }
 
 }  // namespace
 
 std::uint64_t CacheSet::get_heap_size_bytes() const {
-  return get_allocated_way_count() * kEntrySizeBytes +
-         (ghosts_ ? kGhostCount * sizeof(std::uint16_t) : 0);
+  return get_allocated_way_count() * kEntrySizeBytes + (ghosts_ ? sizeof(GhostLists) : 0);
 }
 
 std::uint32_t CacheSet::find_tag(std::uint32_t tag, std::uint32_t first_way) const {
@@ -39,15 +40,13 @@ std::uint32_t CacheSet::find_tag(std::uint32_t tag, std::uint32_t first_way) con
 
 void CacheSet::record_hit(std::uint32_t way) {
   State& state = states_[way];
-  if (state.is_sequential) {
-    state.is_sequential = false;
-  } else if (state.frequency < kMaxFrequency) {
-    ++state.frequency;
+  if (state.read_count < (kUseArc && state.queue == Queue::kMain ? 1 : kMaxReadCount)) {
+    ++state.read_count;
   }
 }
 
 std::uint32_t CacheSet::insert_entry(Key key, std::uint32_t checksum, Queue queue,
-                                     bool is_sequential) {
+                                     bool is_referenced) {
   CHECK(entry_count_ < kMaxWayCount);
   if (entry_count_ == get_allocated_way_count()) {
     double_capacity();
@@ -57,69 +56,91 @@ std::uint32_t CacheSet::insert_entry(Key key, std::uint32_t checksum, Queue queu
   set_checksum(way, checksum);
   State& state = states_[way];
   state.line_offset = key.line_offset % kLineBlockCount;
-  state.frequency = 0;
-  state.is_main = queue == Queue::kMain;
-  state.is_sequential = is_sequential;
+  state.read_count = is_referenced;
+  state.queue = Queue::kProbation;
   ++entry_count_;
-  main_count_ += state.is_main;
+  set_queue(way, queue);
   return way;
 }
 
 void CacheSet::remove_entry(std::uint32_t way) {
+  set_queue(way, Queue::kProbation);
   words_[way] = 0;
   --entry_count_;
-  main_count_ -= states_[way].is_main;
 }
 
-std::optional<std::uint32_t> CacheSet::choose_victim(
-    std::uint32_t probation_target, absl::FunctionRef<bool(std::uint32_t)> is_protected) {
-  // The number of consecutive protected entries that the main hand has passed.
-  std::uint32_t protected_count = 0;
-  while (true) {
-    const std::uint32_t probation_count = entry_count_ - main_count_;
-    const bool has_main_candidate = protected_count < main_count_;
-    if (probation_count == 0 && !has_main_candidate) {
-      return std::nullopt;
+std::optional<std::uint32_t> CacheSet::choose_stream_victim(Targets targets) {
+  while (stream_count_ > targets.stream_count) {
+    const State state = states_[find_oldest_way(Queue::kStream)];
+    if (state.read_count == 0 && stream_count_ <= targets.unread_stream_count) {
+      break;
     }
-    const bool use_probation = probation_count > probation_target || !has_main_candidate;
-    const std::uint32_t way = advance_hand(use_probation ? Queue::kProbation : Queue::kMain);
-    State& state = states_[way];
-    const bool is_retained = !state.is_sequential && is_protected(words_[way]);
-    if (state.frequency == 0 && !is_retained) {
+    const std::uint32_t way = advance_hand(Queue::kStream);
+    if (state.read_count < kPromotionReadCount) {
       return way;
     }
-    if (use_probation) {
-      state.is_main = true;
-      state.frequency = 0;
-      ++main_count_;
-      protected_count = is_retained && !has_main_candidate ? main_count_ : 0;
-    } else if (is_retained) {
-      ++protected_count;
-    } else {
-      --state.frequency;
-      protected_count = 0;
-    }
-  }
-}
-
-std::optional<CacheSet::Queue> CacheSet::take_ghost(Key key) {
-  if (!ghosts_) {
-    return std::nullopt;
-  }
-  const std::uint16_t fingerprint = compute_fingerprint(key);
-  for (std::uint32_t index = 0; index < kGhostCount; ++index) {
-    if ((ghosts_[index] & 0xFFFE) == fingerprint) {
-      const Queue queue = (ghosts_[index] & 1) != 0 ? Queue::kMain : Queue::kProbation;
-      ghosts_[index] = 0;
-      return queue;
-    }
+    promote_entry(way);
   }
   return std::nullopt;
 }
 
+std::optional<std::uint32_t> CacheSet::choose_victim(
+    Targets targets, absl::FunctionRef<bool(std::uint32_t)> is_protected) {
+  if (const std::optional<std::uint32_t> way = choose_stream_victim(targets)) {
+    return way;
+  }
+  // The number of consecutive protected entries that the main hand has passed.
+  std::uint32_t protected_count = 0;
+  while (get_probation_count() > 0 || protected_count < main_count_) {
+    const bool has_main_candidate = protected_count < main_count_;
+    const bool use_probation =
+        get_probation_count() > targets.probation_count || !has_main_candidate;
+    const std::uint32_t way = advance_hand(use_probation ? Queue::kProbation : Queue::kMain);
+    State& state = states_[way];
+    const bool is_retained = is_protected(words_[way]);
+    if (state.read_count < (use_probation ? kPromotionReadCount : 1) && !is_retained) {
+      return way;
+    }
+    if (use_probation) {
+      promote_entry(way);
+      protected_count = is_retained && !has_main_candidate ? main_count_ : 0;
+    } else if (is_retained) {
+      ++protected_count;
+    } else {
+      --state.read_count;
+      protected_count = 0;
+    }
+  }
+  return choose_stream_victim({});
+}
+
+std::optional<GhostLists::List> CacheSet::take_ghost(Key key) {
+  return ghosts_ ? ghosts_->take_ghost(compute_fingerprint(key)) : std::nullopt;
+}
+
+void CacheSet::promote_entry(std::uint32_t way) {
+  set_queue(way, Queue::kMain);
+  states_[way].read_count = !kUseArc && states_[way].read_count > kPromotionReadCount;
+}
+
+void CacheSet::set_queue(std::uint32_t way, Queue queue) {
+  State& state = states_[way];
+  if (state.queue == Queue::kStream) {
+    --stream_count_;
+  } else if (state.queue == Queue::kMain) {
+    --main_count_;
+  }
+  state.queue = queue;
+  if (queue == Queue::kStream) {
+    ++stream_count_;
+  } else if (queue == Queue::kMain) {
+    ++main_count_;
+  }
+}
+
 void CacheSet::double_capacity() {
   const std::size_t old_count = get_allocated_way_count();
-  line_capacity_ = static_cast<std::uint8_t>(std::max(1, 2 * line_capacity_));
+  line_capacity_ = std::max(1U, 2U * line_capacity_) % 32;
   const std::size_t new_count = get_allocated_way_count();
   auto words = std::make_unique<std::uint32_t[]>(2 * new_count);
   auto states = std::make_unique<State[]>(new_count);
@@ -130,28 +151,34 @@ void CacheSet::double_capacity() {
   states_ = std::move(states);
 }
 
-std::uint32_t CacheSet::advance_hand(Queue queue) {
-  const bool is_main = queue == Queue::kMain;
-  std::uint8_t& hand = is_main ? main_hand_ : probation_hand_;
+std::uint32_t CacheSet::find_oldest_way(Queue queue) {
   const std::uint32_t way_mask = get_allocated_way_count() - 1;
-  while (true) {
-    const std::uint32_t way = hand++ & way_mask;
-    if (static_cast<bool>(states_[way].is_main) == is_main && words_[way] != 0) {
-      return way;
-    }
+  std::uint32_t way = hands_[to_integer(queue)] & way_mask;
+  while (states_[way].queue != queue || words_[way] == 0) {
+    way = (way + 1) & way_mask;
   }
+  hands_[to_integer(queue)] = static_cast<std::uint8_t>(way);
+  return way;
 }
 
-std::optional<CacheSet::Queue> CacheSet::record_ghost(std::uint32_t way) {
-  if (states_[way].is_sequential) {
-    return std::nullopt;
+std::uint32_t CacheSet::advance_hand(Queue queue) {
+  const std::uint32_t way = find_oldest_way(queue);
+  ++hands_[to_integer(queue)];
+  return way;
+}
+
+void CacheSet::record_ghost(std::uint32_t way) {
+  // A block that was never read gives no evidence of reuse when it is read later.
+  const bool is_main = states_[way].queue == Queue::kMain;
+  if (!is_main && states_[way].read_count == 0) {
+    return;
   }
   if (!ghosts_) {
-    ghosts_ = std::make_unique<std::uint16_t[]>(kGhostCount);
+    ghosts_ = std::make_unique<GhostLists>();
   }
-  ghosts_[ghost_cursor_] = compute_fingerprint(get_key(way)) | states_[way].is_main;
-  ghost_cursor_ = static_cast<std::uint8_t>((ghost_cursor_ + 1) % kGhostCount);
-  return states_[way].is_main ? Queue::kMain : Queue::kProbation;
+  ghosts_->add_ghost(compute_fingerprint(get_key(way)),
+                     is_main ? GhostLists::List::kMain : GhostLists::List::kProbation,
+                     kUseArc ? entry_count_ - main_count_ : kMainGhostCount);
 }
 
 }  // namespace twinblk

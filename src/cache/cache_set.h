@@ -2,36 +2,58 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
 
+#include "cache/ghost_lists.h"
+
 namespace twinblk {
+
+// Selects ARC in its clock form: one reference bit, an unbounded split, and ARC's ghost lengths. It
+// has fewer misses on some loops and more on skewed traffic, so it is off. See
+// journal/read-cache.md.
+#ifdef TWINBLK_CACHE_USE_ARC
+inline constexpr bool kUseArc = true;
+#else
+inline constexpr bool kUseArc = false;
+#endif
 
 // A line is the aligned run of volume blocks that shares a tag and a set.
 inline constexpr std::uint32_t kLineBlockCount = 16;
 inline constexpr std::uint32_t kMaxWayCount = 256;
 
 // The entries of up to kMaxWayCount cached blocks and their replacement order: S3-FIFO, with a
-// clock hand in place of each queue. An entry's way determines its device offset, so entries hold
-// no address and no links. journal/read-cache.md has the alternatives.
+// third queue for streams and a clock hand in place of each queue. An entry's way determines its
+// device offset, so entries hold no address and no links. journal/read-cache.md has the
+// alternatives.
 class CacheSet {
  public:
-  enum class Queue : std::uint8_t { kProbation, kMain };
+  // New blocks enter the stream queue if they are sequential, and otherwise the probation queue.
+  // Blocks that are read twice move to the main queue.
+  enum class Queue : std::uint8_t { kStream, kProbation, kMain };
+
+  // A queue gives up entries while it has more than its target.
+  struct Targets {
+    std::uint32_t stream_count = 0;
+    std::uint32_t unread_stream_count = 0;  // Applies if its oldest entry was not read yet.
+    std::uint32_t probation_count = 0;
+  };
 
   struct Key {
     std::uint32_t tag = 0;  // Zero marks a free way.
     std::uint32_t line_offset = 0;
   };
 
-  static constexpr std::uint32_t kGhostCount = 224;
   static constexpr std::uint64_t kEntrySizeBytes = 9;
   static constexpr std::uint64_t kMaxHeapSizeBytes =
-      kMaxWayCount * kEntrySizeBytes + kGhostCount * sizeof(std::uint16_t);
+      kMaxWayCount * kEntrySizeBytes + sizeof(GhostLists);
 
   // Ways at or above this count are free.
   std::uint32_t get_allocated_way_count() const { return line_capacity_ * kLineBlockCount; }
   std::uint32_t get_entry_count() const { return entry_count_; }
+  std::uint32_t get_probation_count() const { return entry_count_ - stream_count_ - main_count_; }
   std::uint64_t get_heap_size_bytes() const;
 
   // Returns the first way at or above `first_way` that has `tag`, or get_allocated_way_count().
@@ -47,44 +69,47 @@ class CacheSet {
 
   void record_hit(std::uint32_t way);
 
-  // Uses the lowest free way and returns it. Requires get_entry_count() < kMaxWayCount.
-  std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_sequential);
+  // Uses the lowest free way and returns it. `is_referenced` counts as one read.
+  // Requires get_entry_count() < kMaxWayCount.
+  std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced);
   void remove_entry(std::uint32_t way);
 
   // Chooses the entry to evict; the caller removes it. Returns nothing if
   // `is_protected` holds for the tag of every candidate.
-  std::optional<std::uint32_t> choose_victim(std::uint32_t probation_target,
+  std::optional<std::uint32_t> choose_victim(Targets targets,
                                              absl::FunctionRef<bool(std::uint32_t)> is_protected);
 
-  // Returns the entry's queue, or nothing for a sequential entry: a scan must not displace the
-  // ghosts of other blocks.
-  std::optional<Queue> record_ghost(std::uint32_t way);
-  // If `key` was evicted recently, removes its ghost and returns the queue that it was in.
-  std::optional<Queue> take_ghost(Key key);
+  void record_ghost(std::uint32_t way);
+  // Removes the ghost of `key` if it was evicted recently.
+  std::optional<GhostLists::List> take_ghost(Key key);
+  std::uint32_t get_ghost_count(GhostLists::List list) const { return ghosts_->get_count(list); }
 
  private:
   struct State {
     std::uint8_t line_offset : 4;
-    std::uint8_t frequency : 2;
-    std::uint8_t is_main : 1;
-    std::uint8_t is_sequential : 1;  // Only a sequential stream has read the block.
+    // Saturates. In the main queue, each pass of the hand subtracts one.
+    std::uint8_t read_count : 2;
+    Queue queue : 2;
   };
   static_assert(sizeof(State) + 2 * sizeof(std::uint32_t) == kEntrySizeBytes);
 
   void double_capacity();
-  // Requires an entry in `queue`.
+  void promote_entry(std::uint32_t way);
+  void set_queue(std::uint32_t way, Queue queue);
+  std::optional<std::uint32_t> choose_stream_victim(Targets targets);
+  // Moves the hand of `queue` to its next entry, if it is not on one. Requires an entry in `queue`.
+  std::uint32_t find_oldest_way(Queue queue);
   std::uint32_t advance_hand(Queue queue);
 
   // The sizes of these arrays are size classes of the allocator, which therefore adds no padding.
   std::unique_ptr<std::uint32_t[]> words_;  // All tags, then all checksums.
   std::unique_ptr<State[]> states_;
-  std::unique_ptr<std::uint16_t[]> ghosts_;  // A ring of fingerprints; bit 0 is the queue.
-  std::uint16_t entry_count_ = 0;
-  std::uint16_t main_count_ = 0;
-  std::uint8_t line_capacity_ = 0;
-  std::uint8_t probation_hand_ = 0;
-  std::uint8_t main_hand_ = 0;
-  std::uint8_t ghost_cursor_ = 0;
+  std::unique_ptr<GhostLists> ghosts_;
+  std::uint32_t entry_count_ : 9 = 0;
+  std::uint32_t stream_count_ : 9 = 0;
+  std::uint32_t main_count_ : 9 = 0;
+  std::uint32_t line_capacity_ : 5 = 0;
+  std::array<std::uint8_t, 3> hands_{};  // By queue.
 };
 
 }  // namespace twinblk

@@ -5,6 +5,7 @@
 #include "base/task_set.h"
 #include "cache/cache_index.h"
 #include "cache/slot_store.h"
+#include "cache/work_limiter.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 
@@ -19,6 +20,8 @@ struct CacheState {
   EventLoop& loop;
   CacheIndex index;
   SlotStore store;
+  WorkLimiter limiter{loop};
+  std::uint64_t waiting_fill_block_count = 0;  // Fetched, and not yet given to `store`.
   TaskSet tenant_removals;
 };
 

@@ -1,5 +1,7 @@
 #include "cache/cached_volume.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -9,10 +11,17 @@
 namespace twinblk {
 namespace {
 
-// The work between two yields.
+using std::chrono::nanoseconds;
+
+// A read looks up this many blocks between two yields.
 constexpr std::uint64_t kLookupStepBlockCount = 256;
-constexpr std::uint64_t kCopyStepBlockCount = 32;
-constexpr std::uint64_t kRemovalStepSetCount = 16;
+// The steps of background work, and their costs as cache_cpu_benchmark measures them.
+constexpr std::uint64_t kUpdateStepBlockCount = 4;
+constexpr std::uint64_t kRemovalStepsPerPermit = 16;
+constexpr nanoseconds kLineLookupCost{1000};
+constexpr nanoseconds kBlockLookupCost{200};
+constexpr nanoseconds kBlockCopyCost{1000};
+constexpr nanoseconds kSetSweepCost{3000};
 
 // A longer read goes to the backend directly, since it would mostly be zeroes or a scan.
 constexpr std::uint64_t kMaxCachedReadBlockCount = 32 * kMiB / kBlockSize;
@@ -25,26 +34,32 @@ constexpr std::uint64_t kMinSeparatingHitCount = 8;
 constexpr std::uint64_t kMaxPendingFillCount = 16 * kMiB / kBlockSize;
 constexpr std::uint64_t kMaxPendingUpdateCount = 48 * kMiB / kBlockSize;
 
-constexpr std::uint64_t kMaxReadAheadBlockCount = 256;
-constexpr std::uint64_t kSlotsPerReadAheadBlock = 64;
 constexpr std::uint32_t kMaxConcurrentReadAheadCount = 8;
 
-using Locations = absl::InlinedVector<BlockLocation, kCopyStepBlockCount>;
+using Locations = absl::InlinedVector<BlockLocation, kLineBlockCount>;
 
 // Searches the sets of the range's lines, or every set once if that is less work.
 Future<> remove_range(CacheState& cache, TenantId tenant_id, BlockRange range) {
   CacheIndex& index = cache.index;
   const std::uint64_t line_count = divide_rounding_up(range.count, kLineBlockCount);
   const std::uint64_t step_count = std::min(line_count, index.get_set_count());
+  Semaphore::Permit permit;
   for (std::uint64_t step = 0; step < step_count && index.get_entry_count(tenant_id) > 0; ++step) {
+    if (step % kRemovalStepsPerPermit == 0) {
+      permit = {};
+      Future<Semaphore::Permit> request = cache.limiter.acquire_permit();
+      permit = co_await request;
+    }
+    if (cache.limiter.is_exhausted()) {
+      co_await cache.limiter.refill_budget();
+    }
     if (step_count == line_count) {
       index.remove_blocks(tenant_id,
                           range.intersect({range.first + step * kLineBlockCount, kLineBlockCount}));
+      cache.limiter.charge_cost(kLineLookupCost);
     } else {
       index.remove_blocks_in_set(tenant_id, range, step);
-    }
-    if ((step + 1) % kRemovalStepSetCount == 0) {
-      co_await cache.loop.yield();
+      cache.limiter.charge_cost(kSetSweepCost);
     }
   }
 }
@@ -103,8 +118,8 @@ std::span<const std::byte> get_block_bytes(const Extent& extent, std::uint64_t b
 
 }  // namespace
 
-CachedVolume::Fetch::Fetch(CachedVolume& owner, BlockRange fetch_range, bool is_sequential_fetch)
-    : volume(owner), range(fetch_range), is_sequential(is_sequential_fetch) {
+CachedVolume::Fetch::Fetch(CachedVolume& owner, BlockRange fetch_range, FillCause fill_cause)
+    : volume(owner), range(fetch_range), cause(fill_cause) {
   volume.current_fetches_.emplace(range.get_end(), this);
 }
 
@@ -142,9 +157,8 @@ Future<CachedVolume::ReadResult> CachedVolume::read(BlockRange range) {
   }
   const TimePoint time = cache_.loop.get_time();
   cache_.index.record_activity(*tenant_id_, time);
-  const AccessPattern pattern = access_tracker_.record_read(
-      range, time,
-      std::min(kMaxReadAheadBlockCount, cache_.index.get_slot_count() / kSlotsPerReadAheadBlock));
+  const AccessPattern pattern =
+      access_tracker_.record_read(range, time, cache_.index.get_slot_count());
   Future<ReadResult> result;
   if (range.count <= kLookupStepBlockCount) {
     ReadParts parts;
@@ -154,8 +168,7 @@ Future<CachedVolume::ReadResult> CachedVolume::read(BlockRange range) {
     result = read_in_steps(range, pattern);
   }
   if (pattern.read_ahead.overlaps(volume_range_) &&
-      read_ahead_count_ < kMaxConcurrentReadAheadCount &&
-      cache_.store.get_pending_count() < kMaxPendingFillCount) {
+      read_ahead_count_ < kMaxConcurrentReadAheadCount && can_fill()) {
     tasks_.add_task(read_ahead(pattern.read_ahead.intersect(volume_range_)));
   }
   return result;
@@ -187,10 +200,11 @@ Future<CachedVolume::ReadResult> CachedVolume::read_in_steps(BlockRange range,
 void CachedVolume::start_parts(BlockRange range, AccessPattern pattern, ReadParts& parts) {
   Locations locations(range.count);
   if (is_enabled()) {
-    cache_.index.find_blocks(*tenant_id_, range, !pattern.is_sequential && !pattern.is_repeated,
-                             locations);
+    cache_.index.find_blocks(*tenant_id_, range, pattern.first_counted_block, locations);
   }
   discard_separating_hits(locations);
+  const FillCause cause =
+      pattern.is_sequential ? FillCause::kSequentialRead : FillCause::kRandomRead;
   for (std::uint64_t offset = 0; offset < range.count;) {
     const auto remaining = std::span(locations).subspan(offset);
     const BlockRange run{range.first + offset, get_run_length(remaining)};
@@ -198,17 +212,17 @@ void CachedVolume::start_parts(BlockRange range, AccessPattern pattern, ReadPart
       BlockChecksums checksums(run.count);
       std::ranges::transform(remaining.first(run.count), checksums.begin(),
                              &BlockLocation::checksum);
-      parts.push_back(read_resident_run(run, remaining.front().slot, std::move(checksums),
-                                        pattern.is_sequential));
+      parts.push_back(read_resident_run(run, remaining.front().slot, std::move(checksums), cause));
     } else {
       statistics_.miss_bytes += run.get_size_bytes();
-      start_fetches(run, pattern.is_sequential, parts);
+      access_tracker_.record_miss();
+      start_fetches(run, cause, parts);
     }
     offset += run.count;
   }
 }
 
-void CachedVolume::start_fetches(BlockRange range, bool is_sequential, ReadParts& parts) {
+void CachedVolume::start_fetches(BlockRange range, FillCause cause, ReadParts& parts) {
   for (std::uint64_t first = range.first; first < range.get_end();) {
     const auto next = current_fetches_.upper_bound(first);
     const std::uint64_t end = next == current_fetches_.end()
@@ -218,10 +232,13 @@ void CachedVolume::start_fetches(BlockRange range, bool is_sequential, ReadParts
     if (end <= first) {
       fetch = next->second->shared_from_this();
     } else {
-      fetch = std::make_shared<Fetch>(*this, BlockRange{first, end - first}, is_sequential);
+      fetch = std::make_shared<Fetch>(*this, BlockRange{first, end - first}, cause);
       fetch->task = run_fetch(*fetch);
     }
     const BlockRange part = range.intersect(fetch->range);
+    if (cause != FillCause::kReadAhead) {
+      fetch->requested_end = std::max(fetch->requested_end, part.get_end());
+    }
     parts.push_back(wait_for_fetch(std::move(fetch), part));
     first = part.get_end();
   }
@@ -230,7 +247,7 @@ void CachedVolume::start_fetches(BlockRange range, bool is_sequential, ReadParts
 Future<CachedVolume::ReadResult> CachedVolume::read_resident_run(BlockRange range,
                                                                  std::uint64_t first_slot,
                                                                  BlockChecksums checksums,
-                                                                 bool is_sequential) {
+                                                                 FillCause cause) {
   const BlockRange slots{first_slot, range.count};
   Result<Buffer> bytes = co_await cache_.store.read_slots(slots);
   if (bytes.is_ok()) {
@@ -247,7 +264,7 @@ Future<CachedVolume::ReadResult> CachedVolume::read_resident_run(BlockRange rang
   }
   statistics_.miss_bytes += range.get_size_bytes();
   ReadParts parts;
-  start_fetches(range, is_sequential, parts);
+  start_fetches(range, cause, parts);
   Future<ReadResult> result = join_parts(std::move(parts));
   co_return co_await result;
 }
@@ -279,41 +296,58 @@ Future<> CachedVolume::run_fetch(Fetch& fetch) {
 
 // A fill may insert data that an unfinished write is replacing. That write updates the entry later.
 Future<> CachedVolume::fill_blocks(std::shared_ptr<Fetch> fetch) {
+  const std::uint64_t block_count = can_fill() ? fetch->range.count : 0;
+  cache_.waiting_fill_block_count += block_count;
+  const absl::Cleanup release_count = [this, block_count] {
+    cache_.waiting_fill_block_count -= block_count;
+  };
   // Readers reply first. This also keeps `fetch` alive until run_fetch() has returned.
   co_await cache_.loop.yield();
-  std::uint64_t block_count = 0;
+  if (block_count == 0) {
+    co_return;
+  }
+  const Semaphore::Permit permit = co_await cache_.limiter.acquire_permit();
   for (const Extent& extent : **fetch->result) {
     for (std::uint64_t offset = 0; offset < extent.data.checksums.size(); ++offset) {
+      if (cache_.limiter.is_exhausted()) {
+        co_await cache_.limiter.refill_budget();
+      }
       if (!fetch->is_current) {
         COUNT_PROBE("cache.raced_fill_discarded");  // I19.
-        co_return;
-      }
-      if (!is_enabled() || cache_.store.get_pending_count() >= kMaxPendingFillCount) {
         cache_.store.submit_writes();
         co_return;
       }
       const std::uint64_t block = extent.range.first + offset;
-      const std::uint64_t slot = cache_.index.insert_block(
-          *tenant_id_, block, extent.data.checksums[offset], fetch->is_sequential);
+      const bool was_requested =
+          fetch->cause == FillCause::kReadAhead && block < fetch->requested_end;
+      const std::uint64_t slot =
+          cache_.index.insert_block(*tenant_id_, block, extent.data.checksums[offset],
+                                    was_requested ? FillCause::kSequentialRead : fetch->cause);
       if (slot != kNoSlot) {
         cache_.store.write_slot(slot, get_block_bytes(extent, block));
       }
-      if (++block_count % kCopyStepBlockCount == 0) {
+      cache_.limiter.charge_cost(kBlockCopyCost + kBlockLookupCost);
+      if ((block + 1) % kLineBlockCount == 0 || block + 1 == extent.range.get_end()) {
         cache_.store.submit_writes();
-        co_await cache_.loop.yield();
+        cache_.limiter.charge_cost(2 * kLineLookupCost);
       }
     }
   }
-  cache_.store.submit_writes();
+}
+
+bool CachedVolume::can_fill() const {
+  return is_enabled() &&
+         cache_.store.get_pending_count() + cache_.waiting_fill_block_count < kMaxPendingFillCount;
 }
 
 Future<> CachedVolume::read_ahead(BlockRange range) {
   Locations locations(range.count);
-  cache_.index.find_blocks(*tenant_id_, range, false, locations);
+  cache_.index.find_blocks(*tenant_id_, range, range.get_end(), locations);
   const auto resident_count = static_cast<std::uint64_t>(
       std::ranges::find(locations, kNoSlot, &BlockLocation::slot) - locations.begin());
   ReadParts parts;
-  start_fetches({range.first + resident_count, range.count - resident_count}, true, parts);
+  start_fetches({range.first + resident_count, range.count - resident_count}, FillCause::kReadAhead,
+                parts);
   ++read_ahead_count_;
   for (Future<ReadResult>& part : parts) {
     co_await wait_for_any(part);
@@ -329,32 +363,42 @@ Future<Status> CachedVolume::write(std::vector<Extent> extents) {
   }
   // Every later fetch returns the new contents, so the entries can be updated in several steps.
   invalidate_fetches(extents);
-  std::uint64_t work_count = 0;
+  if (cache_.index.get_entry_count(*tenant_id_) == 0 &&
+      !cache_.index.can_admit_writes(*tenant_id_)) {
+    co_return status;
+  }
   for (const Extent& extent : extents) {
-    if (!extent.range.overlaps(volume_range_)) {
-      continue;
-    }
-    const BlockRange range = extent.range.intersect(volume_range_);
-    for (std::uint64_t first = range.first; first < range.get_end();) {
-      if (cache_.index.get_entry_count(*tenant_id_) == 0) {
-        co_return status;
-      }
-      const BlockRange step =
-          extent.is_zero() ? range : range.intersect({first, kCopyStepBlockCount});
-      if (extent.is_zero()) {
-        co_await remove_range(cache_, *tenant_id_, step);
-      } else {
-        update_blocks(extent, step);
-      }
-      first = step.get_end();
-      work_count += step.count;
-      if (work_count >= kCopyStepBlockCount) {
-        work_count = 0;
-        co_await cache_.loop.yield();
-      }
+    if (extent.is_zero() && extent.range.overlaps(volume_range_)) {
+      co_await remove_range(cache_, *tenant_id_, extent.range.intersect(volume_range_));
     }
   }
+  Future<> update = apply_data_extents(std::move(extents));
+  co_await update;
   co_return status;
+}
+
+Future<> CachedVolume::apply_data_extents(std::vector<Extent> extents) {
+  const Semaphore::Permit permit = co_await cache_.limiter.acquire_permit();
+  for (Extent& extent : extents) {
+    const std::uint64_t end = std::min(extent.range.get_end(), volume_range_.count);
+    for (std::uint64_t first = extent.range.first; first < end && !extent.is_zero();) {
+      if (cache_.limiter.is_exhausted()) {
+        co_await cache_.limiter.refill_budget();
+      }
+      const std::uint64_t step_end =
+          std::min(end, (first / kUpdateStepBlockCount + 1) * kUpdateStepBlockCount);
+      const std::uint32_t copy_count = update_blocks(extent, {first, step_end - first});
+      cache_.limiter.charge_cost(copy_count * kBlockCopyCost +
+                                 (step_end - first) * kBlockLookupCost);
+      first = step_end;
+      if (first % kLineBlockCount == 0 || first == end) {
+        cache_.store.submit_writes();
+        cache_.limiter.charge_cost(kLineLookupCost);
+      }
+    }
+    // Freeing the buffers of a whole round at once would be one long step.
+    extent.data = {};
+  }
 }
 
 void CachedVolume::invalidate_fetches(const std::vector<Extent>& extents) {
@@ -368,23 +412,35 @@ void CachedVolume::invalidate_fetches(const std::vector<Extent>& extents) {
   }
 }
 
-void CachedVolume::update_blocks(const Extent& extent, BlockRange range) {
+std::uint32_t CachedVolume::update_blocks(const Extent& extent, BlockRange range) {
   if (cache_.store.get_pending_count() >= kMaxPendingUpdateCount) {
     COUNT_PROBE("cache.update_replaced_by_eviction");
     cache_.index.remove_blocks(*tenant_id_, range);
-    return;
+    return 0;
   }
   Locations locations(range.count);
   cache_.index.update_checksums(
       *tenant_id_, range,
       std::span(extent.data.checksums).subspan(range.first - extent.range.first), locations);
-  for (std::uint64_t offset = 0; offset < range.count; ++offset) {
-    if (locations[offset].is_resident()) {
-      cache_.store.write_slot(locations[offset].slot,
-                              get_block_bytes(extent, range.first + offset));
+  std::uint32_t copy_count = 0;
+  const auto copy_block = [&](std::uint64_t block, std::uint64_t slot) {
+    if (slot != kNoSlot) {
+      cache_.store.write_slot(slot, get_block_bytes(extent, block));
+      ++copy_count;
+    }
+  };
+  for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
+    copy_block(block, locations[block - range.first].slot);
+  }
+  // Admission comes last, because it can evict a block of `range` and reuse its slot.
+  const bool should_admit = can_fill() && cache_.index.can_admit_writes(*tenant_id_);
+  for (std::uint64_t block = range.first; should_admit && block < range.get_end(); ++block) {
+    if (!locations[block - range.first].is_resident()) {
+      const std::uint32_t checksum = extent.data.checksums[block - extent.range.first];
+      copy_block(block, cache_.index.insert_block(*tenant_id_, block, checksum, FillCause::kWrite));
     }
   }
-  cache_.store.submit_writes();
+  return copy_count;
 }
 
 Future<Result<std::vector<BlockRange>>> CachedVolume::find_allocated_ranges(BlockRange range) {

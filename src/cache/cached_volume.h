@@ -36,13 +36,14 @@ class CachedVolume final : public BackendVolume {
 
   // One backend read, owned by its readers and then by its fill.
   struct Fetch : std::enable_shared_from_this<Fetch> {
-    Fetch(CachedVolume& owner, BlockRange fetch_range, bool is_sequential_fetch);
+    Fetch(CachedVolume& owner, BlockRange fetch_range, FillCause fill_cause);
     ~Fetch();
 
     CachedVolume& volume;
     BlockRange range;
-    bool is_sequential;
-    bool is_current = true;  // No overlapping write has completed since the read started.
+    FillCause cause;
+    std::uint64_t requested_end = 0;  // The blocks from here on are read-ahead.
+    bool is_current = true;           // No overlapping write has completed since the read started.
     std::optional<ReadResult> result;
     Condition completed;
     Future<> task;
@@ -54,16 +55,19 @@ class CachedVolume final : public BackendVolume {
   Future<ReadResult> read_in_steps(BlockRange range, AccessPattern pattern);
   // Each of these appends parts that cover `range` in order.
   void start_parts(BlockRange range, AccessPattern pattern, ReadParts& parts);
-  void start_fetches(BlockRange range, bool is_sequential, ReadParts& parts);
+  void start_fetches(BlockRange range, FillCause cause, ReadParts& parts);
   Future<ReadResult> read_resident_run(BlockRange range, std::uint64_t first_slot,
-                                       BlockChecksums checksums, bool is_sequential);
+                                       BlockChecksums checksums, FillCause cause);
   Future<ReadResult> wait_for_fetch(std::shared_ptr<Fetch> fetch, BlockRange range);
   Future<> run_fetch(Fetch& fetch);
   Future<> fill_blocks(std::shared_ptr<Fetch> fetch);
   Future<> read_ahead(BlockRange range);
 
+  Future<> apply_data_extents(std::vector<Extent> extents);
   void invalidate_fetches(const std::vector<Extent>& extents);
-  void update_blocks(const Extent& extent, BlockRange range);
+  bool can_fill() const;
+  // Returns the number of blocks that it copied.
+  std::uint32_t update_blocks(const Extent& extent, BlockRange range);
 
   CacheState& cache_;
   std::unique_ptr<BackendVolume> backend_;

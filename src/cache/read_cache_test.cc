@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 constexpr std::uint64_t kDeviceSizeBytes = 32 * kMiB;
 constexpr std::uint64_t kStartOffset = kDeviceSizeBytes / 4;
 constexpr std::uint64_t kVolumeSizeBytes = 500 * kGiB;
+constexpr std::uint64_t kScanBlockCount = 10 * (kDeviceSizeBytes - kStartOffset) / kBlockSize;
 
 class ReadCacheTest : public testing::Test {
  protected:
@@ -45,6 +46,17 @@ class ReadCacheTest : public testing::Test {
     return statistics.miss_bytes == previous_miss_bytes;
   }
 
+  std::unique_ptr<BackendVolume> open_neighbor() {
+    return cache->wrap_volume(std::make_unique<ModelBackend>(loop, neighbor_volume),
+                              kVolumeSizeBytes, neighbor_statistics);
+  }
+
+  void read_stream(BackendVolume& reader, BlockRange range, std::uint64_t request_block_count) {
+    for (std::uint64_t block = range.first; block < range.get_end(); block += request_block_count) {
+      ASSERT_TRUE(simulator.run_until_ready(reader.read({block, request_block_count})).is_ok());
+    }
+  }
+
   void cache_range(BlockRange range) {
     read_range(range);
     simulator.run_for(milliseconds(10));
@@ -68,6 +80,8 @@ class ReadCacheTest : public testing::Test {
   SimulatedDevice device{loop, kDeviceSizeBytes};
   ModelVolume volume{.id = 1};
   ReadStatistics statistics;
+  ModelVolume neighbor_volume{.id = 2};
+  ReadStatistics neighbor_statistics;
   std::unique_ptr<ReadCache> cache = create_read_cache(loop, device, kStartOffset);
   std::unique_ptr<BackendVolume> view;
 };
@@ -116,6 +130,28 @@ TEST_F(ReadCacheTest, WrittenBlockStaysCachedWithNewContents) {
   }
 }
 
+TEST_F(ReadCacheTest, WrittenBlocksAreAdmittedOnlyInProportionToReadMisses) {
+  write_extent(make_stamped_extent(volume.id, {0, 64}, 1));
+  EXPECT_EQ(device.get_counters().write_count, 0);
+  cache_range({1000, 4});
+  write_extent(make_stamped_extent(volume.id, {0, 64}, 2));
+  EXPECT_TRUE(read_range({0, 8}));
+  EXPECT_FALSE(read_range({8, 1}));
+}
+
+TEST_F(ReadCacheTest, DestageRoundAndLongFillAreDividedIntoShortSteps) {
+  ASSERT_TRUE(simulator.run_until_ready(view->read({0, 64})).is_ok());
+  Future<> iteration = loop.yield();
+  simulator.run_until_ready(iteration);
+  EXPECT_LE(device.get_counters().write_count, 1);
+  cache_range({0, 1024});
+  simulator.run_for(milliseconds(100));
+  const std::uint64_t previous_event_count = simulator.get_event_count();
+  write_extent(make_stamped_extent(volume.id, {0, 1024}, 1));
+  EXPECT_GE(simulator.get_event_count() - previous_event_count, 1024 / 8);
+  EXPECT_TRUE(read_range({0, 1024}));
+}
+
 TEST_F(ReadCacheTest, NewViewDoesNotUseDataOfEarlierLease) {  // I20.
   cache_range({0, 4});
   view.reset();
@@ -162,15 +198,38 @@ TEST_F(ReadCacheTest, SequentialStreamIsReadAhead) {
   EXPECT_LT(volume.read_count, 300);
 }
 
+TEST_F(ReadCacheTest, StreamThatHitsIsNotReadAhead) {
+  cache_range({0, 1024});
+  simulator.run_for(milliseconds(200));
+  const std::uint64_t previous_read_count = volume.read_count;
+  for (std::uint64_t block = 0; block < 1024; ++block) {
+    ASSERT_TRUE(read_range({block, 1}));
+  }
+  EXPECT_EQ(volume.read_count, previous_read_count);
+}
+
+TEST_F(ReadCacheTest, RereadStreamSurvivesScan) {
+  for (int pass = 0; pass < 3; ++pass) {
+    read_stream(*view, {0, 3008}, 16);
+    simulator.run_for(milliseconds(200));
+  }
+  read_stream(*view, {100'000'000, kScanBlockCount}, 16);
+  const std::uint64_t previous_miss_bytes = statistics.miss_bytes;
+  read_stream(*view, {0, 3008}, 16);
+  EXPECT_LT(statistics.miss_bytes - previous_miss_bytes, 60 * kBlockSize);
+}
+
 TEST_F(ReadCacheTest, ScansOfAnyRequestSizeKeepHotSet) {
+  const auto neighbor = open_neighbor();
   read_hot_set(3000);
   read_hot_set(3000);
-  std::uint64_t block = 100'000'000;
-  for (const std::uint64_t request_block_count : {1U, 16U, 256U}) {
-    for (const std::uint64_t end = block + 60'000; block < end; block += request_block_count) {
-      read_range({block, request_block_count});
+  BlockRange range{100'000'000, kScanBlockCount};
+  for (BackendVolume* scanner : {view.get(), neighbor.get()}) {
+    for (const std::uint64_t request_block_count : {1U, 16U, 256U}) {
+      read_stream(*scanner, range, request_block_count);
+      range.first += 2 * range.count;
+      EXPECT_GT(read_hot_set(3000), 0.98) << "request_block_count=" << request_block_count;
     }
-    EXPECT_GT(read_hot_set(3000), 0.98) << request_block_count;
   }
 }
 
@@ -186,10 +245,7 @@ TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {
 }
 
 TEST_F(ReadCacheTest, NeighborCannotEvictWorkingSet) {
-  ModelVolume neighbor_volume{.id = 2};
-  ReadStatistics neighbor_statistics;
-  const auto neighbor = cache->wrap_volume(std::make_unique<ModelBackend>(loop, neighbor_volume),
-                                           kVolumeSizeBytes, neighbor_statistics);
+  const auto neighbor = open_neighbor();
   read_hot_set(2000);
   for (int index = 0; index < 60'000; ++index) {
     const BlockRange range{simulator.get_random().generate_below(8000) * 101, 1};

@@ -1,7 +1,5 @@
-// Replays a block trace through the cache's index, LRU and ARC, and prints their miss ratios.
-// Writes only update resident blocks in all three, so only reads are replayed.
-//
-//   zstdcat P3.lis.zst | cache_trace_benchmark sectors /dev/stdin
+// Replays a block trace through LRU, ARC and the cache's index, and prints one line of ratios for
+// each cache size. bench/cache_traces.py runs it, and docs/read-cache.md explains the columns.
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -27,22 +25,29 @@ BlockRange cover_bytes(std::uint64_t offset, std::uint64_t size_bytes) {
   return {first, divide_rounding_up(offset + size_bytes, kBlockSize) - first};
 }
 
-std::vector<BlockRange> load_reads(std::string_view format, const char* path) {
-  std::vector<BlockRange> reads;
+struct Request {
+  BlockRange range;
+  bool is_write = false;
+};
+
+std::vector<Request> load_requests(std::string_view format, const char* path) {
+  constexpr unsigned kScsiWriteOpcode = 0x2A;
+  std::vector<Request> requests;
   std::ifstream input(path);
   for (std::string line; std::getline(input, line);) {
     std::uint64_t start = 0;
     std::uint64_t size = 0;
     if (format == "csv") {
-      if (std::sscanf(line.c_str(), "%*u,%*u,28,%lu,%lu", &size, &start) == 2) {
-        reads.push_back(cover_bytes(start * kSectorSize, size));
+      unsigned opcode = 0;
+      if (std::sscanf(line.c_str(), "%*u,%*u,%x,%lu,%lu", &opcode, &size, &start) == 3) {
+        requests.push_back({cover_bytes(start * kSectorSize, size), opcode == kScsiWriteOpcode});
       }
     } else if (std::sscanf(line.c_str(), "%lu %lu", &start, &size) == 2) {
       const std::uint64_t unit = format == "pages" ? kBlockSize : kSectorSize;
-      reads.push_back(cover_bytes(start * unit, size * unit));
+      requests.push_back({cover_bytes(start * unit, size * unit)});
     }
   }
-  return reads;
+  return requests;
 }
 
 // Disjoint lists of blocks, each with its most recent block at the front.
@@ -125,52 +130,107 @@ std::uint64_t count_arc_misses(const std::vector<std::uint64_t>& blocks, std::si
   return miss_count;
 }
 
-// Read-ahead is omitted, since LRU and ARC have none. Reads are one millisecond apart.
-std::uint64_t count_index_misses(const std::vector<BlockRange>& reads, CacheIndex& index) {
-  const TenantId tenant_id = *index.add_tenant();
-  AccessTracker tracker;
-  TimePoint time;
+struct BlockCounts {
   std::uint64_t miss_count = 0;
-  for (const BlockRange& range : reads) {
-    const AccessPattern pattern =
-        tracker.record_read(range, time += std::chrono::milliseconds(1), 0);
+  std::uint64_t backend_read_count = 0;
+  std::uint64_t device_write_count = 0;
+};
+
+// Requests are one millisecond apart. Fills, read-ahead and destage complete at once.
+class IndexReplay {
+ public:
+  // Without `is_complete`, there is no read-ahead and no admission of writes, as in LRU and ARC.
+  IndexReplay(std::uint64_t capacity, bool is_complete)
+      : index_(2 * capacity * kBlockSize + 4 * kMiB, capacity * kBlockSize + 4 * kMiB),
+        tenant_id_(*index_.add_tenant()),
+        is_complete_(is_complete) {
+    index_.move_start_offset(capacity * kBlockSize + 4 * kMiB);
+  }
+
+  BlockCounts replay_requests(const std::vector<Request>& requests) {
+    for (const Request& request : requests) {
+      time_ += std::chrono::milliseconds(1);
+      if (!request.is_write) {
+        replay_read(request.range);
+      } else if (is_complete_) {
+        replay_write(request.range);
+      }
+    }
+    return counts_;
+  }
+
+ private:
+  // Returns the number of blocks that were not resident.
+  std::uint64_t fill_range(BlockRange range, std::uint64_t first_counted_block, FillCause cause) {
     std::vector<BlockLocation> locations(range.count);
-    index.find_blocks(tenant_id, range, !pattern.is_sequential && !pattern.is_repeated, locations);
+    index_.find_blocks(tenant_id_, range, first_counted_block, locations);
+    std::uint64_t fill_count = 0;
     for (std::uint64_t offset = 0; offset < range.count; ++offset) {
       if (!locations[offset].is_resident()) {
-        ++miss_count;
-        index.insert_block(tenant_id, range.first + offset, 0, pattern.is_sequential);
+        ++fill_count;
+        index_.insert_block(tenant_id_, range.first + offset, 0, cause);
+      }
+    }
+    counts_.backend_read_count += fill_count;
+    counts_.device_write_count += fill_count;
+    return fill_count;
+  }
+
+  void replay_read(BlockRange range) {
+    const AccessPattern pattern =
+        tracker_.record_read(range, time_, is_complete_ ? index_.get_slot_count() : 0);
+    const auto miss_count =
+        fill_range(range, pattern.first_counted_block,
+                   pattern.is_sequential ? FillCause::kSequentialRead : FillCause::kRandomRead);
+    counts_.miss_count += miss_count;
+    if (miss_count > 0) {
+      tracker_.record_miss();
+    }
+    fill_range(pattern.read_ahead, pattern.read_ahead.get_end(), FillCause::kReadAhead);
+  }
+
+  void replay_write(BlockRange range) {
+    for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
+      BlockLocation location;
+      index_.find_blocks(tenant_id_, {block, 1}, block + 1, {&location, 1});
+      if (location.is_resident() ||
+          index_.insert_block(tenant_id_, block, 0, FillCause::kWrite) != kNoSlot) {
+        ++counts_.device_write_count;
       }
     }
   }
-  return miss_count;
-}
 
-void compare_policies(const std::vector<BlockRange>& reads) {
+  CacheIndex index_;
+  TenantId tenant_id_;
+  bool is_complete_;
+  AccessTracker tracker_;
+  TimePoint time_;
+  BlockCounts counts_;
+};
+
+void compare_policies(const std::vector<Request>& requests) {
   std::vector<std::uint64_t> blocks;
-  for (const BlockRange& range : reads) {
-    for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
+  for (const auto& [range, is_write] : requests) {
+    for (std::uint64_t block = range.first; !is_write && block < range.get_end(); ++block) {
       blocks.push_back(block);
     }
   }
   const std::size_t footprint =
       absl::flat_hash_set<std::uint64_t>(blocks.begin(), blocks.end()).size();
-  const auto get_ratio = [&](std::uint64_t miss_count) {
-    return static_cast<double>(miss_count) / static_cast<double>(blocks.size());
+  const auto get_ratio = [&](std::uint64_t block_count) {
+    return static_cast<double>(block_count) / static_cast<double>(blocks.size());
   };
-  fmt::print("{:>5} {:>8} {:>7} {:>7} {:>7}\n", "size", "blocks", "LRU", "ARC", "twinblk");
+  fmt::print("size blocks LRU ARC policy complete backend_reads device_writes\n");
   for (const std::uint64_t percent : {1U, 10U, 40U}) {
-    const std::uint64_t space_bytes =
-        divide_rounding_up(footprint * percent, 100UL * kLineBlockCount) * kLineBlockCount *
-        kBlockSize;
-    const std::uint64_t start_offset = space_bytes + 4 * kMiB;
-    CacheIndex index(start_offset + space_bytes, start_offset);
-    index.move_start_offset(start_offset);
-    const std::uint64_t capacity = index.get_slot_count();
-    fmt::print("{:>4}% {:>8} {:>7.4f} {:>7.4f} {:>7.4f}\n", percent, capacity,
+    const std::uint64_t capacity =
+        divide_rounding_up(footprint * percent, 100UL * kLineBlockCount) * kLineBlockCount;
+    const BlockCounts policy = IndexReplay(capacity, false).replay_requests(requests);
+    const BlockCounts complete = IndexReplay(capacity, true).replay_requests(requests);
+    fmt::print("{}% {} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f}\n", percent, capacity,
                get_ratio(count_lru_misses(blocks, capacity)),
-               get_ratio(count_arc_misses(blocks, capacity)),
-               get_ratio(count_index_misses(reads, index)));
+               get_ratio(count_arc_misses(blocks, capacity)), get_ratio(policy.miss_count),
+               get_ratio(complete.miss_count), get_ratio(complete.backend_read_count),
+               get_ratio(complete.device_write_count));
   }
 }
 
@@ -187,11 +247,11 @@ int main(int argument_count, char** arguments) {
                "  csv      lines of \"VERSION,TIME,SCSI_OPCODE,SIZE_BYTES,START_SECTOR\"\n");
     return 2;
   }
-  const std::vector<twinblk::BlockRange> reads = twinblk::load_reads(format, arguments[2]);
-  if (reads.empty()) {
+  const auto requests = twinblk::load_requests(format, arguments[2]);
+  if (std::ranges::all_of(requests, &twinblk::Request::is_write)) {
     fmt::print(stderr, "path={} has no reads in format={}\n", arguments[2], format);
     return 1;
   }
-  twinblk::compare_policies(reads);
+  twinblk::compare_policies(requests);
   return 0;
 }

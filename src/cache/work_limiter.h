@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/synchronization.h"
+#include "io/event_loop.h"
+
+namespace twinblk {
+
+// Limits the CPU time that all background tasks of a cache use between two polls for I/O. Costs are
+// estimates, so a simulation makes the same decisions. A task holds a permit while it works:
+//
+//   if (limiter.is_exhausted()) { co_await limiter.refill_budget(); }
+//   ...
+//   limiter.charge_cost(estimate);
+class WorkLimiter {
+ public:
+  explicit WorkLimiter(EventLoop& loop) : loop_(loop) {}
+
+  Future<Semaphore::Permit> acquire_permit() { return permit_.acquire(); }
+  bool is_exhausted() const { return budget_ <= Duration::zero(); }
+  void charge_cost(Duration cost) { budget_ -= cost; }
+
+  // A fixed budget would starve destage on a saturated thread, whose iterations are long. So the
+  // budget is at least half of the time that the other tasks took.
+  Future<> refill_budget() {
+    const TimePoint start_time = loop_.get_time();
+    co_await loop_.yield();
+    budget_ = std::clamp((loop_.get_time() - start_time) / 2, kMinBudget, kMaxBudget);
+  }
+
+ private:
+  static constexpr Duration kMinBudget = std::chrono::microseconds(7);
+  static constexpr Duration kMaxBudget = std::chrono::microseconds(250);
+
+  EventLoop& loop_;
+  Semaphore permit_{1};
+  Duration budget_ = kMinBudget;
+};
+
+}  // namespace twinblk
