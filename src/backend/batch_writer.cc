@@ -23,12 +23,6 @@ constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kMinSlowLatency = 1s;
 constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kWarningDelay = 5s;
-// Sends each piece once, along a chain of its replicas, which saves the host two of three
-// transfers. It is off because of its latency and failure handling, and only suits a host whose
-// network link is the limit (journal/destage-replication.md).
-constexpr bool kUsesChainReplication = false;
-// A chain cannot name its slow member, so after this time the host writes to each replica itself.
-constexpr Duration kChainTimeout = 1s;
 // A bit of Piece::pending_mask that no replica clears.
 constexpr std::uint32_t kTooFewReplicasBit = 1U << placement::kMaxReplicaCount;
 
@@ -53,9 +47,6 @@ struct OutgoingMessage {
   std::uint64_t data_block_count = 0;
 };
 
-// The same pieces for each shard of a chain, by shard id.
-using ChainMessage = std::map<std::uint32_t, OutgoingMessage>;
-
 class PieceWriter {
  public:
   PieceWriter(ClientContext context, BatchId batch_id, std::vector<Piece> pieces)
@@ -78,9 +69,7 @@ class PieceWriter {
   void send_outdated_pieces();
   Future<> deliver_message(std::uint32_t shard_id, std::vector<Delivery> deliveries);
   Future<Result<Message<proto::EmptyResponse>>> send_message(
-      std::uint32_t shard_id, const std::vector<Delivery>& deliveries,
-      const std::vector<std::uint32_t>& forward_shard_ids);
-  Future<> deliver_along_chain(ChainMessage chain);
+      std::uint32_t shard_id, const std::vector<Delivery>& deliveries);
   void record_acknowledgement(const std::vector<Delivery>& deliveries);
   void report_slow_shards();
 
@@ -101,17 +90,6 @@ Status verify_deliveries(const std::vector<Delivery>& deliveries) {
     }
   }
   return {};
-}
-
-std::vector<std::uint32_t> list_active_shards(const proto::PlacementGroup& group) {
-  std::vector<std::uint32_t> shard_ids;
-  for (const proto::Replica& replica : group.replicas()) {
-    if (placement::is_active(replica)) {
-      shard_ids.push_back(replica.shard_id());
-    }
-  }
-  std::ranges::sort(shard_ids);
-  return shard_ids;
 }
 
 Future<Status> PieceWriter::write_pieces() {
@@ -141,8 +119,7 @@ Future<Status> PieceWriter::write_pieces() {
 
 void PieceWriter::send_outdated_pieces() {
   const TimePoint now = context_.loop.get_time();
-  std::map<std::uint32_t, OutgoingMessage> direct_messages;
-  std::map<std::vector<std::uint32_t>, ChainMessage> chains;
+  std::map<std::uint32_t, OutgoingMessage> messages;
   for (Piece& piece : pieces_) {
     if (piece.pending_mask == 0 || !is_outdated(piece, piece.group_version)) {
       continue;
@@ -156,20 +133,12 @@ void PieceWriter::send_outdated_pieces() {
     const auto in_sync_count = std::ranges::count_if(group.replicas(), placement::is_in_sync);
     piece.pending_mask = in_sync_count < placement::kMinInSyncCount ? kTooFewReplicasBit : 0;
     const std::uint64_t data_block_count = piece.extent->is_zero() ? 0 : piece.range.count;
-    ChainMessage* messages = &direct_messages;
-    if (kUsesChainReplication) {
-      messages = &chains[list_active_shards(group)];
-      if (!messages->empty() && messages->begin()->second.data_block_count + data_block_count >
-                                    placement::kMaxMessageBlockCount) {
-        messages_.add_task(deliver_along_chain(std::exchange(*messages, {})));
-      }
-    }
     for (int position = 0; position < group.replicas_size(); ++position) {
       const proto::Replica& replica = group.replicas(position);
       if (!placement::is_active(replica)) {
         continue;
       }
-      OutgoingMessage& message = (*messages)[replica.shard_id()];
+      OutgoingMessage& message = messages[replica.shard_id()];
       if (message.data_block_count + data_block_count > placement::kMaxMessageBlockCount) {
         messages_.add_task(
             deliver_message(replica.shard_id(), std::exchange(message, {}).deliveries));
@@ -179,34 +148,8 @@ void PieceWriter::send_outdated_pieces() {
       message.data_block_count += data_block_count;
     }
   }
-  for (auto& [shard_id, message] : direct_messages) {
+  for (auto& [shard_id, message] : messages) {
     messages_.add_task(deliver_message(shard_id, std::move(message.deliveries)));
-  }
-  for (auto& [shard_ids, chain] : chains) {
-    if (!chain.empty()) {
-      messages_.add_task(deliver_along_chain(std::move(chain)));
-    }
-  }
-}
-
-Future<> PieceWriter::deliver_along_chain(ChainMessage chain) {
-  std::vector<std::uint32_t> shard_ids;
-  for (const auto& [shard_id, message] : chain) {
-    shard_ids.push_back(shard_id);
-  }
-  // The last member forwards nothing, so the positions rotate to spread the work.
-  std::ranges::rotate(shard_ids, shard_ids.begin() + static_cast<std::ptrdiff_t>(
-                                                         batch_id_.batch_number % chain.size()));
-  const std::uint32_t head_id = shard_ids.front();
-  shard_ids.erase(shard_ids.begin());
-  const auto response = co_await send_message(head_id, chain[head_id].deliveries, shard_ids);
-  for (auto& [shard_id, message] : chain) {
-    if (response.is_ok()) {
-      record_acknowledgement(message.deliveries);
-    } else {
-      COUNT_PROBE("backend.chain_failed");
-      messages_.add_task(deliver_message(shard_id, std::move(message.deliveries)));
-    }
   }
 }
 
@@ -214,11 +157,10 @@ Future<> PieceWriter::deliver_along_chain(ChainMessage chain) {
 Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delivery> deliveries) {
   ShardProgress& progress = progress_[shard_id];
   Duration backoff = kInitialBackoff;
-  const std::vector<std::uint32_t> no_shard_ids;
   while (!deliveries.empty()) {
     const TimePoint start_time = context_.loop.get_time();
     const Result<Message<proto::EmptyResponse>> response =
-        co_await send_message(shard_id, deliveries, no_shard_ids);
+        co_await send_message(shard_id, deliveries);
     progress.last_error = response.get_status();
     const ErrorCode code = progress.last_error.get_code();
     if (response.is_ok()) {
@@ -244,10 +186,8 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
 }
 
 Future<Result<Message<proto::EmptyResponse>>> PieceWriter::send_message(
-    std::uint32_t shard_id, const std::vector<Delivery>& deliveries,
-    const std::vector<std::uint32_t>& forward_shard_ids) {
+    std::uint32_t shard_id, const std::vector<Delivery>& deliveries) {
   proto::WriteBlocksRequest request;
-  request.mutable_forward_shard_ids()->Add(forward_shard_ids.begin(), forward_shard_ids.end());
   request.set_map_version(context_.placement.get_version());
   request.set_volume_id(to_integer(batch_id_.volume_id));
   request.set_epoch(to_integer(batch_id_.epoch));
@@ -270,9 +210,7 @@ Future<Result<Message<proto::EmptyResponse>>> PieceWriter::send_message(
   }
   return context_.rpc_client.call<proto::EmptyResponse>(
       context_.placement.get_endpoint(shard_id), request,
-      {.timeout = forward_shard_ids.empty() ? kWriteTimeout : kChainTimeout,
-       .channel = Channel::kBulk},
-      std::move(payload));
+      {.timeout = kWriteTimeout, .channel = Channel::kBulk}, std::move(payload));
 }
 
 void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries) {

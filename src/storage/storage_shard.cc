@@ -13,8 +13,6 @@ namespace {
 using storage::ChunkStore;
 using storage::ReplicaSet;
 
-constexpr Duration kForwardTimeout = std::chrono::seconds(1);
-
 template <typename Response>
 using ResponseFuture = Future<Result<Message<Response>>>;
 
@@ -39,8 +37,6 @@ class RunningShard final : public StorageShard {
                                                                 Message<Request>));
   template <typename Request, typename Response>
   void register_replica_method(ResponseFuture<Response> (ReplicaSet::*handler)(Request));
-  ResponseFuture<proto::EmptyResponse> write_and_forward(
-      Message<proto::WriteBlocksRequest> request);
   ResponseFuture<proto::ShardStatus> report_status(std::uint64_t map_version);
   ResponseFuture<proto::PlacementMap> report_placement(std::uint64_t known_version) const;
   Status get_device_error() const { return store_ ? store_->get_failure() : Status(); }
@@ -113,11 +109,7 @@ void RunningShard::register_replica_method(
 }
 
 void RunningShard::start_serving(std::unique_ptr<Listener> listener) {
-  rpc_server_.register_method<proto::WriteBlocksRequest, proto::EmptyResponse>(
-      {"host", "manager", "storage"},
-      [this](const PeerIdentity&, Message<proto::WriteBlocksRequest> request) {
-        return write_and_forward(std::move(request));
-      });
+  register_host_method(storage::write_blocks);
   register_host_method(storage::read_blocks);
   register_host_method(storage::find_allocated_blocks);
   register_replica_method(&ReplicaSet::list_chunks);
@@ -132,31 +124,6 @@ void RunningShard::start_serving(std::unique_ptr<Listener> listener) {
       });
   rpc_server_.start(std::move(listener));
   tasks_.add_task(join_cluster());
-}
-
-// Block versions make the order irrelevant, so the next replica writes concurrently with this one.
-ResponseFuture<proto::EmptyResponse> RunningShard::write_and_forward(
-    Message<proto::WriteBlocksRequest> request) {
-  observe_map_version(request.body.map_version());
-  CO_RETURN_IF_ERROR(check_serving());
-  auto& shard_ids = *request.body.mutable_forward_shard_ids();
-  if (shard_ids.empty()) {
-    auto write = storage::write_blocks(*store_, *replicas_, std::move(request));
-    co_return co_await write;
-  }
-  const std::uint32_t next_id = shard_ids[0];
-  shard_ids.erase(shard_ids.begin());
-  const auto& shards = placement_.get_map().shards();
-  if (std::ranges::find(shards, next_id, &proto::PlacementShard::id) == shards.end()) {
-    co_return make_error(ErrorCode::kUnavailable, "shard_id={} is not in the map", next_id);
-  }
-  auto forward = rpc_client_.call<proto::EmptyResponse>(
-      placement_.get_endpoint(next_id), request.body,
-      {.timeout = kForwardTimeout, .channel = Channel::kSmallWrites}, request.payload);
-  auto write = storage::write_blocks(*store_, *replicas_, std::move(request));
-  const auto response = co_await write;
-  CO_RETURN_IF_ERROR(response);
-  co_return co_await forward;
 }
 
 Status RunningShard::check_serving() const {
