@@ -19,9 +19,9 @@ constexpr std::uint64_t kMaxChunkCostPages = 256;
 
 }  // namespace
 
-Relocator::Relocator(LogState& state, const std::vector<CommitStream*>& append_streams)
+Relocator::Relocator(LogState& state, CommitStream& small_stream, CommitStream& bulk_stream)
     : state_(state),
-      append_streams_(append_streams),
+      append_streams_{&small_stream, &bulk_stream},
       stream_(
           state, kRelocationStreamOptions,
           [this](const LogEntry& entry, const Status& status) { complete_entry(entry, status); }),
@@ -104,9 +104,7 @@ Relocator::Survey Relocator::survey_segments() const {
 
 bool Relocator::close_segments_above_limit() {
   bool has_closed_segment = false;
-  std::vector<CommitStream*> streams = append_streams_;
-  streams.push_back(&stream_);
-  for (CommitStream* stream : streams) {
+  for (CommitStream* stream : {append_streams_[0], append_streams_[1], &stream_}) {
     const std::optional<std::uint32_t> index = stream->get_segment_index();
     if (index && *index >= state_.segments.get_limit()) {
       stream->close_segment();
@@ -117,9 +115,7 @@ bool Relocator::close_segments_above_limit() {
 }
 
 bool Relocator::close_compactable_segments() {
-  std::vector<CommitStream*> streams{&stream_};
-  streams.insert(streams.end(), append_streams_.rbegin(), append_streams_.rend());
-  for (CommitStream* stream : streams) {
+  for (CommitStream* stream : {&stream_, append_streams_[1], append_streams_[0]}) {
     // Compacting the relocation target into another target would gain nothing.
     const std::uint64_t max_cost_pages =
         stream == &stream_ ? 0 : state_.geometry.get_compaction_threshold_pages();
@@ -133,8 +129,7 @@ bool Relocator::close_compactable_segments() {
 }
 
 void Relocator::fail_waiting_appends() {
-  // A completion handler may add a stream.
-  for (CommitStream* stream : std::vector(append_streams_)) {
+  for (CommitStream* stream : append_streams_) {
     if (stream->is_out_of_space()) {
       COUNT_PROBE("log.out_of_space");
       stream->fail_queued_entries(

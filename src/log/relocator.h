@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -14,8 +15,7 @@ namespace twinblk::log_internal {
 // fails the waiting appends with kNoSpace.
 class Relocator {
  public:
-  // `append_streams` may grow, and outlives the relocator.
-  Relocator(LogState& state, const std::vector<CommitStream*>& append_streams);
+  Relocator(LogState& state, CommitStream& small_stream, CommitStream& bulk_stream);
 
  private:
   // The result of one pass over the segment table.
@@ -40,7 +40,7 @@ class Relocator {
   void complete_entry(const LogEntry& entry, const Status& status);
 
   LogState& state_;
-  const std::vector<CommitStream*>& append_streams_;
+  const std::array<CommitStream*, 2> append_streams_;
   SegmentIdentity source_;
   std::uint64_t pending_count_ = 0;
   bool has_failed_entry_ = false;

@@ -25,10 +25,6 @@ constexpr StreamOptions kBulkStreamOptions{.max_commits_in_flight = 2, .max_batc
 constexpr std::uint64_t kMaxSmallRecordBlocks = 16;
 // Under a lower limit a second open segment would take too much of the space.
 constexpr std::uint32_t kMinSegmentCountForBulkStream = 8;
-// Gives each volume its own segments, which a trim frees without relocation. It is off because it
-// needs one synced write per active volume, and only suits a device with free syncs on which
-// volumes stop trimming for long (journal/log-segment-sharing.md).
-constexpr bool kUsesPerVolumeSegments = false;
 constexpr std::size_t kMaxPendingTrimCount = 65536;
 
 Status validate_record(const Record& record) {
@@ -83,7 +79,7 @@ class SegmentedWriteLog final : public WriteLog {
     state_->segments.set_target_limit(std::min(limit + 1, state_->geometry.segment_count));
     state_->segments.set_target_limit(limit);
     co_await take_checkpoint();
-    relocator_.emplace(*state_, append_streams_);
+    relocator_.emplace(*state_, small_stream_, bulk_stream_);
     tasks_.add_task(run_checkpoints());
     co_return state_->device_status;
   }
@@ -135,10 +131,6 @@ class SegmentedWriteLog final : public WriteLog {
   void remove_volume(VolumeId volume_id) override {
     complete_trims({volume_id, kLastSequence}, Status());
     state_->index.remove_volume(volume_id);
-    if (const auto assignment = volume_streams_.extract(volume_id)) {
-      assignment.mapped()->close_segment();
-      idle_streams_.push_back(assignment.mapped());
-    }
     discard_pending_appends(pending_appends_.lower_bound({volume_id, Epoch{}, Sequence{}}),
                             pending_appends_.upper_bound({volume_id, kLastEpoch, kLastSequence}));
   }
@@ -216,28 +208,6 @@ class SegmentedWriteLog final : public WriteLog {
   };
   using PendingAppends = std::map<std::tuple<VolumeId, Epoch, Sequence>, PendingAppend>;
 
-  CommitStream& select_stream(const LogEntry& entry) {
-    if (state_->segments.get_limit() < kMinSegmentCountForBulkStream) {
-      return small_stream_;
-    }
-    if (!kUsesPerVolumeSegments) {
-      return entry.slot.get_data_page_count() > kMaxSmallRecordBlocks ? bulk_stream_
-                                                                      : small_stream_;
-    }
-    CommitStream*& stream = volume_streams_[entry.key.volume_id];
-    if (stream == nullptr) {
-      if (idle_streams_.empty()) {
-        append_streams_.push_back(
-            &stream_pool_.emplace_back(*state_, kSmallStreamOptions,
-                                       std::bind_front(&SegmentedWriteLog::complete_entry, this)));
-        idle_streams_.push_back(append_streams_.back());
-      }
-      stream = idle_streams_.back();
-      idle_streams_.pop_back();
-    }
-    return *stream;
-  }
-
   Future<Status> enqueue_record(const LogEntry& entry, BlockData data, bool is_new) {
     const RecordKey& key = entry.key;
     if (total_pending_cost_bytes_ > state_->geometry.device_size_bytes) {
@@ -248,7 +218,9 @@ class SegmentedWriteLog final : public WriteLog {
         pending_appends_.try_emplace({key.volume_id, key.epoch, key.sequence});
     if (is_first) {
       pending->second.slot = entry.slot;
-      select_stream(entry).enqueue_entry(entry, std::move(data));
+      const bool is_bulk = entry.slot.get_data_page_count() > kMaxSmallRecordBlocks &&
+                           state_->segments.get_limit() >= kMinSegmentCountForBulkStream;
+      (is_bulk ? bulk_stream_ : small_stream_).enqueue_entry(entry, std::move(data));
     } else if (const Status status = check_duplicate(entry, pending->second.slot);
                !status.is_ok()) {
       return Future<Status>::make_ready(status);
@@ -423,10 +395,6 @@ class SegmentedWriteLog final : public WriteLog {
   bool is_checkpoint_requested_ = false;
   CommitStream small_stream_;
   CommitStream bulk_stream_;
-  std::deque<CommitStream> stream_pool_;
-  std::map<VolumeId, CommitStream*> volume_streams_;
-  std::vector<CommitStream*> idle_streams_;
-  std::vector<CommitStream*> append_streams_{&small_stream_, &bulk_stream_};
   std::optional<Relocator> relocator_;
   TaskSet tasks_;
 };
