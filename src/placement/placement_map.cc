@@ -36,6 +36,10 @@ Status validate_entries(const proto::PlacementMap& map, const proto::PlacementMa
     if (shard.id() > shard_count) {
       return make_error(ErrorCode::kCorruption, "placement map lacks shard_id={}", shard_count);
     }
+    // make_delta() would omit an entry with version zero even from a complete map.
+    if (shard.version() == 0) {
+      return make_error(ErrorCode::kCorruption, "placement shard_id={} has version=0", shard.id());
+    }
     shard_count = std::max(shard_count, shard.id() + 1);
   }
   auto group_count = static_cast<std::uint32_t>(map.groups_size());
@@ -47,7 +51,7 @@ Status validate_entries(const proto::PlacementMap& map, const proto::PlacementMa
                  !proto::ReplicaState_IsValid(replica.state());
         });
     if (group.index() > group_count || group.replicas_size() > kMaxReplicaCount ||
-        has_invalid_replica) {
+        group.version() == 0 || has_invalid_replica) {
       return make_error(ErrorCode::kCorruption, "placement group_index={} is invalid",
                         group.index());
     }

@@ -51,6 +51,8 @@ bool ChunkIndex::is_valid(std::uint32_t record_index) const {
   const ChunkRecord& record = records_[record_index];
   return record.checksum.value() == record.compute_checksum(format_id_, record_index) &&
          record.group_index.value() < geometry_.group_count &&
+         record.has_slot() == (record.data_block_count.value() > 0) &&
+         (record.has_table() || !record.has_slot()) &&
          (!record.has_table() || record.table_index.value() < layout_.table_capacity) &&
          (!record.has_slot() || record.slot_index.value() < layout_.slot_capacity);
 }

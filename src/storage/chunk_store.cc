@@ -250,10 +250,12 @@ Future<> ChunkStore::wait_for_current_round() {
 void ChunkStore::verify_table(const ChunkRecord& record, BlockTable& table) {
   const ChunkKey key = record.get_key();
   std::uint64_t digest = hash_chunk(key, record.zero_version.decode());
+  std::uint32_t data_block_count = 0;
   for (std::uint32_t index = 0; index < table.entries.size(); ++index) {
     digest += hash_entry(key, index, table.entries[index]);
+    data_block_count += table.entries[index].has_data() ? 1U : 0U;
   }
-  if (digest == record.digest.value()) {
+  if (digest == record.digest.value() && data_block_count == record.data_block_count.value()) {
     table.state = BlockTable::State::kValid;
     return;
   }

@@ -1,4 +1,5 @@
-add_component(fuzz LIBRARIES twinblk_frontend twinblk_rpc twinblk_simulation)
+add_component(fuzz LIBRARIES
+  twinblk_frontend twinblk_mirror twinblk_rpc twinblk_simulation twinblk_storage)
 
 # Configure with clang and -fsanitize=fuzzer-no-link; journal/protocol-fuzzing.md has the commands.
 if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")

@@ -9,18 +9,25 @@ namespace twinblk {
 // A decoder under test. Both the seeded mutation test and libFuzzer drive it.
 struct FuzzTarget {
   std::string name;
-  // Accepts any input and aborts on a defect. Returns true if the input reached a request handler
-  // or completed a call, which shows that mutated inputs get past the framing.
+  // Accepts any input and aborts on a defect. Returns true if the input passed the target's
+  // validation, which shows that mutated inputs reach the code behind it.
   bool (*run_input)(std::string_view input);
   std::vector<std::string> seed_inputs;
+  int mutation_count = 10000;  // The inputs of the seeded mutation test.
 };
 
 FuzzTarget create_nbd_server_target();
 FuzzTarget create_rpc_server_target();
 FuzzTarget create_rpc_client_target();
+FuzzTarget create_mirror_target();
+FuzzTarget create_storage_target();
+FuzzTarget create_placement_map_target();
+FuzzTarget create_storage_device_target();
 
 inline std::vector<FuzzTarget> create_fuzz_targets() {
-  return {create_nbd_server_target(), create_rpc_server_target(), create_rpc_client_target()};
+  return {create_nbd_server_target(),    create_rpc_server_target(), create_rpc_client_target(),
+          create_mirror_target(),        create_storage_target(),    create_placement_map_target(),
+          create_storage_device_target()};
 }
 
 }  // namespace twinblk

@@ -9,8 +9,6 @@
 namespace twinblk {
 namespace {
 
-constexpr int kInputCount = 10000;
-
 void mutate_input(RandomSource& random, std::string& input) {
   constexpr std::array<char, 4> kBoundaryBytes = {'\x00', '\x01', '\x7f', '\xff'};
   const std::size_t offset = random.generate_below(input.size() + 1);
@@ -42,17 +40,20 @@ class MutationTest : public testing::TestWithParam<std::size_t> {
 TEST_P(MutationTest, MutatedInputsCauseNoCrashOrHang) {
   const FuzzTarget target = create_fuzz_targets()[GetParam()];
   ASSERT_TRUE(target.run_input(target.seed_inputs.front()));
+  for (const std::string& input : target.seed_inputs) {
+    target.run_input(input);
+  }
   RandomSource random(1);
   int accepted_count = 0;
-  for (int input_index = 0; input_index < kInputCount; ++input_index) {
+  for (int input_index = 0; input_index < target.mutation_count; ++input_index) {
     std::string input = random.choose_element(target.seed_inputs);
     for (std::uint64_t count = random.generate_between(1, 4); count > 0; --count) {
       mutate_input(random, input);
     }
     accepted_count += target.run_input(input) ? 1 : 0;
   }
-  EXPECT_GT(accepted_count, kInputCount / 10);
-  EXPECT_LT(accepted_count, kInputCount * 9 / 10);
+  EXPECT_GT(accepted_count, target.mutation_count / 10);
+  EXPECT_LT(accepted_count, target.mutation_count * 9 / 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Decoders, MutationTest,

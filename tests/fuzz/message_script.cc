@@ -1,0 +1,96 @@
+#include "message_script.h"
+
+#include <google/protobuf/reflection.h>
+
+namespace twinblk {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Reflection;
+
+// For a repeated field, an `index` equal to its size appends the value.
+template <typename Value, typename Setter>
+void store_value(google::protobuf::Message& message, const FieldDescriptor& field, int index,
+                 std::uint64_t integer, Setter set_singular) {
+  const Reflection& reflection = *message.GetReflection();
+  const auto value = static_cast<Value>(integer);
+  if (!field.is_repeated()) {
+    (reflection.*set_singular)(&message, &field, value);
+    return;
+  }
+  const auto values = reflection.GetMutableRepeatedFieldRef<Value>(&message, &field);
+  if (index == values.size()) {
+    values.Add(value);
+  } else {
+    values.Set(index, value);
+  }
+}
+
+}  // namespace
+
+std::string MessageScript::encode_steps(std::initializer_list<std::uint8_t> steps) {
+  std::string input;
+  for (const std::uint8_t step : steps) {
+    input += {static_cast<char>(step), '\0'};
+  }
+  return input;
+}
+
+std::uint8_t MessageScript::read_byte() {
+  if (input_.empty()) {
+    return 0;
+  }
+  const auto byte = static_cast<std::uint8_t>(input_.front());
+  input_.remove_prefix(1);
+  return byte;
+}
+
+// Returns 0 to 63, or a value within 1 of a power of two up to 2^64.
+std::uint64_t MessageScript::read_integer() {
+  const std::uint64_t byte = read_byte();
+  return byte < 64 ? byte : (std::uint64_t{2} << byte % 64) + byte / 64 - 2;
+}
+
+void MessageScript::edit_field(google::protobuf::Message& message) {
+  const google::protobuf::Descriptor& descriptor = *message.GetDescriptor();
+  const Reflection& reflection = *message.GetReflection();
+  const FieldDescriptor& field = *descriptor.field(read_byte() % descriptor.field_count());
+  const int size = field.is_repeated() ? reflection.FieldSize(message, &field) : 0;
+  const int index = field.is_repeated() ? read_byte() % (size + 2) : 0;
+  if (index > size) {
+    if (size > 0) {
+      reflection.RemoveLast(&message, &field);
+    }
+  } else if (field.cpp_type() != FieldDescriptor::CPPTYPE_MESSAGE) {
+    set_scalar(message, field, index);
+  } else {
+    CHECK(field.is_repeated(), "field={} is a singular message", field.full_name());
+    // A copy of a valid element gets further than an empty one.
+    if (index == size) {
+      google::protobuf::Message& element = *reflection.AddMessage(&message, &field);
+      if (size > 0) {
+        element.CopyFrom(reflection.GetRepeatedMessage(message, &field, size - 1));
+      }
+    }
+    edit_field(*reflection.MutableRepeatedMessage(&message, &field, index));
+  }
+}
+
+void MessageScript::set_scalar(google::protobuf::Message& message, const FieldDescriptor& field,
+                               int index) {
+  const std::uint64_t integer = read_integer();
+  switch (field.cpp_type()) {
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return store_value<std::uint64_t>(message, field, index, integer, &Reflection::SetUInt64);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return store_value<std::uint32_t>(message, field, index, integer, &Reflection::SetUInt32);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return store_value<bool>(message, field, index, integer % 2, &Reflection::SetBool);
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return store_value<std::int32_t>(message, field, index, integer, &Reflection::SetEnumValue);
+    default:
+      message.GetReflection()->SetString(&message, &field, std::string(integer % 300, 'a'));
+  }
+}
+
+}  // namespace twinblk

@@ -1,0 +1,101 @@
+#include "fuzz_targets.h"
+#include "message_script.h"
+#include "mirror/copy_service.h"
+#include "simulation/simulated_device.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kDeviceSizeBytes = 4 * kMiB;
+
+class MirrorRun {
+ public:
+  explicit MirrorRun(std::string_view input) : script_(input) { restart_service(); }
+
+  // Returns true if every request succeeded.
+  bool run_steps() {
+    bool is_accepted = true;
+    while (script_.has_steps()) {
+      is_accepted &= run_step(script_.read_byte()).is_ok();
+    }
+    restart_service();
+    return is_accepted;
+  }
+
+ private:
+  // No request may fail the device, or store something that prevents the next start.
+  void restart_service() {
+    CHECK(!service_ || service_->get_device_status().is_ok());
+    service_.reset();
+    log_.reset();
+    device_.crash(CrashMode::kPowerLoss);
+    log_ = *simulator_.run_until_ready(
+        open_write_log(loop_, device_, {.initial_limit_bytes = kDeviceSizeBytes}));
+    service_.emplace(
+        loop_, log_.get(),
+        CopyServiceOptions{.incarnation = 1,
+                           .pool_bytes = kMiB,
+                           .total_limit_bytes = kMiB,
+                           .reserve_space = [](std::uint64_t) { return Future<>::make_ready(); },
+                           .release_lease = [](VolumeId, Epoch) {}});
+  }
+
+  template <typename Request>
+  Status send_request(const std::string& text, BufferList payload = {}) {
+    Message<Request> request{script_.read_message<Request>("volume_id: 1 " + text),
+                             std::move(payload)};
+    return simulator_.run_until_ready(service_->handle_request(std::move(request))).get_status();
+  }
+
+  Status append_data(const std::string& text) {
+    const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(2 * kBlockSize));
+    return send_request<proto::AppendRecordRequest>(
+        fmt::format("epoch: 2 block_count: 2 checksums: [{0}, {0}] {1}", data.checksums[0], text),
+        {data.bytes});
+  }
+
+  Status run_step(std::uint8_t step) {
+    switch (step % 9) {
+      case 0:
+        return append_data("sequence: 1 incarnation: 1");
+      case 1:
+        return append_data("sequence: 2 repair_lease_epoch: 2");
+      case 2:
+        return send_request<proto::AppendRecordRequest>(
+            "epoch: 2 sequence: 3 block_count: 9 is_zero: true incarnation: 1");
+      case 3:
+        return send_request<proto::RenewLeaseRequest>("epoch: 2 incarnation: 1 paid_iops: 100");
+      case 4:
+        return send_request<proto::InspectCopyRequest>("lease_epoch: 2");
+      case 5:
+        return send_request<proto::ListRecordsRequest>(
+            "epoch: 2 first_sequence: 2 record_count: 9");
+      case 6:
+        return send_request<proto::ReadRecordRequest>("epoch: 2 sequence: 2 block_count: 1");
+      case 7:
+        return send_request<proto::TrimLogRequest>("lease_epoch: 2 sequence: 1");
+      default:
+        script_.read_byte();
+        restart_service();
+        return {};
+    }
+  }
+
+  MessageScript script_;
+  Simulator simulator_;
+  SimulatedEventLoop loop_{simulator_};
+  SimulatedDevice device_{loop_, kDeviceSizeBytes};
+  std::unique_ptr<WriteLog> log_;
+  std::optional<CopyService> service_;
+};
+
+}  // namespace
+
+FuzzTarget create_mirror_target() {
+  return {.name = "mirror",
+          .run_input = [](std::string_view input) { return MirrorRun(input).run_steps(); },
+          .seed_inputs = {MessageScript::encode_steps({0, 1, 2, 3, 4, 5, 6, 7, 8, 4, 5, 6})},
+          .mutation_count = 500};
+}
+
+}  // namespace twinblk
