@@ -13,8 +13,9 @@ constexpr std::uint64_t kPreferredSegmentSize = 16 * kMiB;
 constexpr std::uint64_t kMaxSegmentCount = 32768;
 // RecordSlot::page has 32 bits.
 constexpr std::uint64_t kMaxUsedSize = (std::uint64_t{1} << 32) * kBlockSize - kBlockSize;
-// Keeps sequence arithmetic from overflowing.
+// These keep sequence and generation arithmetic from overflowing.
 constexpr Sequence kMaxSequence{std::uint64_t{1} << 63};
+constexpr std::uint64_t kMaxGeneration = std::uint64_t{1} << 63;
 
 constexpr std::uint64_t kCheckpointFixedSize = kFrameHeaderSize + 32;
 constexpr std::uint64_t kSegmentGenerationSize = 12;
@@ -243,6 +244,10 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes) {
           segment_count * kSegmentGenerationSize + trim_count * kTrimPointSize) {
     return make_error(ErrorCode::kCorruption, "segment_count={} trim_count={} do not match size={}",
                       segment_count, trim_count, frame->body.size());
+  }
+  if (checkpoint.last_generation > kMaxGeneration) {
+    return make_error(ErrorCode::kCorruption, "last_generation={} exceeds {}",
+                      checkpoint.last_generation, kMaxGeneration);
   }
   for (std::uint64_t position = 0; position < segment_count; ++position) {
     const SegmentGeneration segment{reader.read_uint32(), reader.read_uint64()};

@@ -220,6 +220,16 @@ TEST_F(ReplayTest, OtherFormatVersionIsRefused) {
   expect_open_error(ErrorCode::kUnsupported, "format_version=2");
 }
 
+TEST_F(ReplayTest, CheckpointWhoseGenerationWouldOverflowIsRefused) {
+  stop_when_idle();
+  Checkpoint checkpoint = *decode_checkpoint(get_page(0).get_bytes());
+  checkpoint.last_generation = UINT64_MAX;
+  for (const std::uint64_t page : {std::uint64_t{0}, get_geometry().checkpoint_page_count}) {
+    write_pages(page, encode_checkpoint(checkpoint, page));
+  }
+  expect_open_error(ErrorCode::kCorruption, "last_generation=");
+}
+
 TEST_F(ReplayTest, UnreadableDeviceOrSegmentIsAnError) {
   ASSERT_TRUE(is_ok(append_records(1, 1, 20)));
   stop_when_idle();
