@@ -20,9 +20,9 @@ constexpr double kReservedFraction = 0.8;
 // An idle volume would otherwise keep its reservation full of unused data.
 constexpr Duration kReservationTimeout = std::chrono::minutes(10);
 
-constexpr double kInitialProbationFraction = kUseArc ? 0 : 0.1;
-constexpr double kMinProbationFraction = kUseArc ? 0 : 0.05;
-constexpr double kMaxProbationFraction = kUseArc ? 1 : 0.9;
+constexpr double kInitialProbationFraction = 0.1;
+constexpr double kMinProbationFraction = 0.05;
+constexpr double kMaxProbationFraction = 0.9;
 
 // A scan replaces only its own blocks once it has two lines of a set. Other fills replace them
 // first.
@@ -306,14 +306,14 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
     if (!is_sequential || ghost == GhostLists::List::kMain) {
       adapt_probation_fraction(set, *ghost);
     }
-    return Insertion{kMain, !kUseArc && ghost == GhostLists::List::kMain};
+    // A block that was in the main queue before survives one more pass of its hand.
+    return Insertion{kMain, ghost == GhostLists::List::kMain};
   }
   if (is_sequential) {
     return Insertion{kStream, cause == FillCause::kSequentialRead};
   }
   const bool is_sampled =
-      !kUseArc && is_full &&
-      set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&
+      is_full && set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&
       compute_hash(address.set_index << 32 | address.tag, kSamplingInterval) == 0;
   return Insertion{is_sampled ? kMain : kProbation, !is_sampled};
 }

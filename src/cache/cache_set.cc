@@ -9,7 +9,6 @@
 namespace twinblk {
 namespace {
 
-constexpr std::uint32_t kMainGhostCount = 64;
 constexpr std::uint8_t kMaxReadCount = 3;
 constexpr std::uint8_t kPromotionReadCount = 2;
 
@@ -40,7 +39,7 @@ std::uint32_t CacheSet::find_tag(std::uint32_t tag, std::uint32_t first_way) con
 
 void CacheSet::record_hit(std::uint32_t way) {
   State& state = states_[way];
-  if (state.read_count < (kUseArc && state.queue == Queue::kMain ? 1 : kMaxReadCount)) {
+  if (state.read_count < kMaxReadCount) {
     ++state.read_count;
   }
 }
@@ -120,7 +119,7 @@ std::optional<GhostLists::List> CacheSet::take_ghost(Key key) {
 
 void CacheSet::promote_entry(std::uint32_t way) {
   set_queue(way, Queue::kMain);
-  states_[way].read_count = !kUseArc && states_[way].read_count > kPromotionReadCount;
+  states_[way].read_count = states_[way].read_count > kPromotionReadCount;
 }
 
 void CacheSet::set_queue(std::uint32_t way, Queue queue) {
@@ -177,8 +176,7 @@ void CacheSet::record_ghost(std::uint32_t way) {
     ghosts_ = std::make_unique<GhostLists>();
   }
   ghosts_->add_ghost(compute_fingerprint(get_key(way)),
-                     is_main ? GhostLists::List::kMain : GhostLists::List::kProbation,
-                     kUseArc ? entry_count_ - main_count_ : kMainGhostCount);
+                     is_main ? GhostLists::List::kMain : GhostLists::List::kProbation);
 }
 
 }  // namespace twinblk

@@ -11,15 +11,6 @@
 
 namespace twinblk {
 
-// Selects ARC in its clock form: one reference bit, an unbounded split, and ARC's ghost lengths. It
-// has fewer misses on some loops and more on skewed traffic, so it is off. See
-// journal/read-cache.md.
-#ifdef TWINBLK_CACHE_USE_ARC
-inline constexpr bool kUseArc = true;
-#else
-inline constexpr bool kUseArc = false;
-#endif
-
 // A line is the aligned run of volume blocks that shares a tag and a set.
 inline constexpr std::uint32_t kLineBlockCount = 16;
 inline constexpr std::uint32_t kMaxWayCount = 256;

@@ -4,10 +4,10 @@
 
 namespace twinblk {
 
-void GhostLists::add_ghost(std::uint16_t fingerprint, List list, std::uint32_t main_target) {
+void GhostLists::add_ghost(std::uint16_t fingerprint, List list) {
   auto* const first = fingerprints_.begin();
   if (probation_count_ + main_count_ == kCapacity) {
-    if (main_count_ >= std::clamp(main_target, 1U, kCapacity)) {
+    if (main_count_ >= kMainTargetCount) {
       --main_count_;
     } else {
       std::shift_left(first + --probation_count_, fingerprints_.end(), 1);

@@ -13,14 +13,15 @@ class GhostLists {
   enum class List : std::uint8_t { kProbation, kMain };
 
   static constexpr std::uint32_t kCapacity = 223;
+  static constexpr std::uint32_t kMainTargetCount = 64;
 
   std::uint32_t get_count(List list) const {
     return list == List::kMain ? main_count_ : probation_count_;
   }
 
   // If the lists are full, drops the oldest ghost of the main list while that list has at least
-  // `main_target` ghosts, and otherwise the oldest of the probation list.
-  void add_ghost(std::uint16_t fingerprint, List list, std::uint32_t main_target);
+  // kMainTargetCount ghosts, and otherwise the oldest of the probation list.
+  void add_ghost(std::uint16_t fingerprint, List list);
   // Removes the ghost and returns the list that it was in.
   std::optional<List> take_ghost(std::uint16_t fingerprint);
 
