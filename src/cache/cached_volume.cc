@@ -11,17 +11,8 @@
 namespace twinblk {
 namespace {
 
-using std::chrono::nanoseconds;
-
 // A read looks up this many blocks between two yields.
 constexpr std::uint64_t kLookupStepBlockCount = 256;
-// The steps of background work, and their costs as cache_cpu_benchmark measures them.
-constexpr std::uint64_t kUpdateStepBlockCount = 4;
-constexpr std::uint64_t kRemovalStepsPerPermit = 16;
-constexpr nanoseconds kLineLookupCost{1000};
-constexpr nanoseconds kBlockLookupCost{200};
-constexpr nanoseconds kBlockCopyCost{1000};
-constexpr nanoseconds kSetSweepCost{3000};
 
 // A longer read goes to the backend directly, since it would mostly be zeroes or a scan.
 constexpr std::uint64_t kMaxCachedReadBlockCount = 32 * kMiB / kBlockSize;
@@ -29,46 +20,12 @@ constexpr std::uint64_t kMaxResidentRunBlockCount = 64;
 // A shorter run of hits between two misses is fetched with them, which saves a backend request.
 constexpr std::uint64_t kMinSeparatingHitCount = 8;
 
-// Limits on the blocks that wait for the device. Above the first, fills are skipped. Above the
-// second, writes evict the blocks that they would update.
+// Fills are skipped while this many blocks wait for the CPU or the device.
 constexpr std::uint64_t kMaxPendingFillCount = 16 * kMiB / kBlockSize;
-constexpr std::uint64_t kMaxPendingUpdateCount = 48 * kMiB / kBlockSize;
 
 constexpr std::uint32_t kMaxConcurrentReadAheadCount = 8;
 
 using Locations = absl::InlinedVector<BlockLocation, kLineBlockCount>;
-
-// Searches the sets of the range's lines, or every set once if that is less work.
-Future<> remove_range(CacheState& cache, TenantId tenant_id, BlockRange range) {
-  CacheIndex& index = cache.index;
-  const std::uint64_t line_count = divide_rounding_up(range.count, kLineBlockCount);
-  const std::uint64_t step_count = std::min(line_count, index.get_set_count());
-  Semaphore::Permit permit;
-  for (std::uint64_t step = 0; step < step_count && index.get_entry_count(tenant_id) > 0; ++step) {
-    if (step % kRemovalStepsPerPermit == 0) {
-      permit = {};
-      Future<Semaphore::Permit> request = cache.limiter.acquire_permit();
-      permit = co_await request;
-    }
-    if (cache.limiter.is_exhausted()) {
-      co_await cache.limiter.refill_budget();
-    }
-    if (step_count == line_count) {
-      index.remove_blocks(tenant_id,
-                          range.intersect({range.first + step * kLineBlockCount, kLineBlockCount}));
-      cache.limiter.charge_cost(kLineLookupCost);
-    } else {
-      index.remove_blocks_in_set(tenant_id, range, step);
-      cache.limiter.charge_cost(kSetSweepCost);
-    }
-  }
-}
-
-Future<> remove_tenant(CacheState& cache, TenantId tenant_id, BlockRange volume_range) {
-  cache.index.set_weight(tenant_id, 0);
-  co_await remove_range(cache, tenant_id, volume_range);
-  cache.index.remove_tenant(tenant_id);
-}
 
 void discard_separating_hits(std::span<BlockLocation> locations) {
   std::optional<std::size_t> previous_miss;
@@ -111,11 +68,6 @@ std::vector<Extent> slice_extents(const std::vector<Extent>& extents, BlockRange
   return slices;
 }
 
-std::span<const std::byte> get_block_bytes(const Extent& extent, std::uint64_t block) {
-  return extent.data.bytes.get_bytes().subspan((block - extent.range.first) * kBlockSize,
-                                               kBlockSize);
-}
-
 }  // namespace
 
 CachedVolume::Fetch::Fetch(CachedVolume& owner, BlockRange fetch_range, FillCause fill_cause)
@@ -139,13 +91,6 @@ CachedVolume::CachedVolume(CacheState& cache, std::unique_ptr<BackendVolume> bac
       tenant_id_(cache.index.add_tenant()) {
   if (tenant_id_) {
     cache_.index.set_weight(*tenant_id_, 1);
-  }
-}
-
-CachedVolume::~CachedVolume() {
-  tasks_.cancel_all();
-  if (tenant_id_) {
-    cache_.tenant_removals.add_task(remove_tenant(cache_, *tenant_id_, volume_range_));
   }
 }
 
@@ -335,6 +280,12 @@ Future<> CachedVolume::fill_blocks(std::shared_ptr<Fetch> fetch) {
   }
 }
 
+std::span<const std::byte> CachedVolume::get_block_bytes(const Extent& extent,
+                                                         std::uint64_t block) {
+  return extent.data.bytes.get_bytes().subspan((block - extent.range.first) * kBlockSize,
+                                               kBlockSize);
+}
+
 bool CachedVolume::can_fill() const {
   return is_enabled() &&
          cache_.store.get_pending_count() + cache_.waiting_fill_block_count < kMaxPendingFillCount;
@@ -353,94 +304,6 @@ Future<> CachedVolume::read_ahead(BlockRange range) {
     co_await wait_for_any(part);
   }
   --read_ahead_count_;
-}
-
-Future<Status> CachedVolume::write(std::vector<Extent> extents) {
-  Future<Status> backend_write = backend_->write(extents);
-  Status status = co_await backend_write;
-  if (!status.is_ok() || !tenant_id_) {
-    co_return status;
-  }
-  // Every later fetch returns the new contents, so the entries can be updated in several steps.
-  invalidate_fetches(extents);
-  if (cache_.index.get_entry_count(*tenant_id_) == 0 &&
-      !cache_.index.can_admit_writes(*tenant_id_)) {
-    co_return status;
-  }
-  for (const Extent& extent : extents) {
-    if (extent.is_zero() && extent.range.overlaps(volume_range_)) {
-      co_await remove_range(cache_, *tenant_id_, extent.range.intersect(volume_range_));
-    }
-  }
-  Future<> update = apply_data_extents(std::move(extents));
-  co_await update;
-  co_return status;
-}
-
-Future<> CachedVolume::apply_data_extents(std::vector<Extent> extents) {
-  const Semaphore::Permit permit = co_await cache_.limiter.acquire_permit();
-  for (Extent& extent : extents) {
-    const std::uint64_t end = std::min(extent.range.get_end(), volume_range_.count);
-    for (std::uint64_t first = extent.range.first; first < end && !extent.is_zero();) {
-      if (cache_.limiter.is_exhausted()) {
-        co_await cache_.limiter.refill_budget();
-      }
-      const std::uint64_t step_end =
-          std::min(end, (first / kUpdateStepBlockCount + 1) * kUpdateStepBlockCount);
-      const std::uint32_t copy_count = update_blocks(extent, {first, step_end - first});
-      cache_.limiter.charge_cost(copy_count * kBlockCopyCost +
-                                 (step_end - first) * kBlockLookupCost);
-      first = step_end;
-      if (first % kLineBlockCount == 0 || first == end) {
-        cache_.store.submit_writes();
-        cache_.limiter.charge_cost(kLineLookupCost);
-      }
-    }
-    // Freeing the buffers of a whole round at once would be one long step.
-    extent.data = {};
-  }
-}
-
-void CachedVolume::invalidate_fetches(const std::vector<Extent>& extents) {
-  for (auto entry = current_fetches_.begin(); entry != current_fetches_.end();) {
-    Fetch& fetch = *entry->second;
-    const auto extent = std::ranges::partition_point(extents, [&](const Extent& candidate) {
-      return candidate.range.get_end() <= fetch.range.first;
-    });
-    fetch.is_current = extent == extents.end() || extent->range.first >= fetch.range.get_end();
-    entry = fetch.is_current ? std::next(entry) : current_fetches_.erase(entry);
-  }
-}
-
-std::uint32_t CachedVolume::update_blocks(const Extent& extent, BlockRange range) {
-  if (cache_.store.get_pending_count() >= kMaxPendingUpdateCount) {
-    COUNT_PROBE("cache.update_replaced_by_eviction");
-    cache_.index.remove_blocks(*tenant_id_, range);
-    return 0;
-  }
-  Locations locations(range.count);
-  cache_.index.update_checksums(
-      *tenant_id_, range,
-      std::span(extent.data.checksums).subspan(range.first - extent.range.first), locations);
-  std::uint32_t copy_count = 0;
-  const auto copy_block = [&](std::uint64_t block, std::uint64_t slot) {
-    if (slot != kNoSlot) {
-      cache_.store.write_slot(slot, get_block_bytes(extent, block));
-      ++copy_count;
-    }
-  };
-  for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
-    copy_block(block, locations[block - range.first].slot);
-  }
-  // Admission comes last, because it can evict a block of `range` and reuse its slot.
-  const bool should_admit = can_fill() && cache_.index.can_admit_writes(*tenant_id_);
-  for (std::uint64_t block = range.first; should_admit && block < range.get_end(); ++block) {
-    if (!locations[block - range.first].is_resident()) {
-      const std::uint32_t checksum = extent.data.checksums[block - extent.range.first];
-      copy_block(block, cache_.index.insert_block(*tenant_id_, block, checksum, FillCause::kWrite));
-    }
-  }
-  return copy_count;
 }
 
 Future<Result<std::vector<BlockRange>>> CachedVolume::find_allocated_ranges(BlockRange range) {

@@ -49,6 +49,7 @@ class CachedVolume final : public BackendVolume {
     Future<> task;
   };
 
+  static std::span<const std::byte> get_block_bytes(const Extent& extent, std::uint64_t block);
   static Future<ReadResult> join_parts(ReadParts parts);
 
   bool is_enabled() const { return tenant_id_.has_value() && !cache_.store.is_failed(); }
@@ -66,7 +67,7 @@ class CachedVolume final : public BackendVolume {
   Future<> apply_data_extents(std::vector<Extent> extents);
   void invalidate_fetches(const std::vector<Extent>& extents);
   bool can_fill() const;
-  // Returns the number of blocks that it copied.
+  // Takes at most kUpdateStepBlockCount blocks, and returns the number that it copied.
   std::uint32_t update_blocks(const Extent& extent, BlockRange range);
 
   CacheState& cache_;

@@ -7,6 +7,12 @@
 
 namespace twinblk {
 
+// As cache_cpu_benchmark measures them. The first search of a set waits for main memory.
+inline constexpr Duration kLineLookupCost = std::chrono::nanoseconds(1000);
+inline constexpr Duration kBlockLookupCost = std::chrono::nanoseconds(200);
+inline constexpr Duration kBlockCopyCost = std::chrono::nanoseconds(1000);
+inline constexpr Duration kSetSweepCost = std::chrono::nanoseconds(3000);
+
 // Limits the CPU time that all background tasks of a cache use between two polls for I/O. Costs are
 // estimates, so a simulation makes the same decisions. A task holds a permit while it works:
 //
