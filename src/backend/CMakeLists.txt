@@ -1,1 +1,1 @@
-add_component(backend LIBRARIES twinblk_placement)
+add_component(backend LIBRARIES twinblk_placement twinblk_qos)

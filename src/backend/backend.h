@@ -24,12 +24,21 @@ struct VolumeRate {
   std::uint64_t paid_iops = 0;
   std::uint64_t weight = 0;
   std::uint64_t limit_iops = 0;  // Zero is unlimited.
+  // The dirty budget is filling, so destage takes precedence over read misses.
+  bool is_destage_urgent = false;
 
   bool operator==(const VolumeRate&) const = default;
 };
 
+// The state of a volume whose requests wait because the storage nodes are saturated.
+struct BackendThrottling {
+  double iops = 0;                 // Its recent read misses and destage, in paid I/Os.
+  bool is_oversubscribed = false;  // It gets less than its paid rate.
+};
+
 // One lease holder's access to a volume's destaged data, used by one thread. Operations retry
 // through node failures for as long as it takes; destroying a Future abandons the operation.
+// The volume outlives its Futures.
 class BackendVolume {
  public:
   virtual ~BackendVolume() = default;
@@ -49,6 +58,8 @@ class BackendVolume {
   virtual Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) = 0;
 
   virtual void set_rate(const VolumeRate& rate) = 0;
+  // Completes when the rate controller next delays a request.
+  virtual Future<BackendThrottling> wait_for_throttling() = 0;
 };
 
 // A host's only view of the storage nodes.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <span>
 
 #include "base/probe.h"
 #include "base/task_set.h"
@@ -23,6 +24,8 @@ constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kMinSlowLatency = 1s;
 constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kWarningDelay = 5s;
+// In paid I/Os. Zeroing only adds to a journal entry that many extents share.
+constexpr double kZeroPieceCost = 1.0 / 16;
 // A bit of Piece::pending_mask that no replica clears.
 constexpr std::uint32_t kTooFewReplicasBit = 1U << placement::kMaxReplicaCount;
 
@@ -49,8 +52,10 @@ struct OutgoingMessage {
 
 class PieceWriter {
  public:
-  PieceWriter(ClientContext context, BatchId batch_id, std::vector<Piece> pieces)
+  PieceWriter(ClientContext context, qos::VolumePacer& pacer, BatchId batch_id,
+              std::vector<Piece> pieces)
       : context_(context),
+        pacer_(pacer),
         batch_id_(batch_id),
         pieces_(std::move(pieces)),
         pending_piece_count_(pieces_.size()) {}
@@ -66,17 +71,22 @@ class PieceWriter {
   bool is_outdated(const Piece& piece, std::uint64_t group_version) const {
     return context_.placement.get_group(piece.group_index).version() != group_version;
   }
-  void send_outdated_pieces();
+  void charge_piece(const Piece& piece, TimePoint now);
+  Future<> release_pieces();
+  void send_outdated_pieces(std::size_t first_index);
   Future<> deliver_message(std::uint32_t shard_id, std::vector<Delivery> deliveries);
-  Future<Result<Message<proto::EmptyResponse>>> send_message(
+  Future<Result<Message<proto::WriteBlocksResponse>>> send_message(
       std::uint32_t shard_id, const std::vector<Delivery>& deliveries);
   void record_acknowledgement(const std::vector<Delivery>& deliveries);
   void report_slow_shards();
 
   ClientContext context_;
+  qos::VolumePacer& pacer_;
   BatchId batch_id_;
   std::vector<Piece> pieces_;
   std::size_t pending_piece_count_;
+  std::size_t released_count_ = 0;  // The pacer has let this many pieces pass.
+  qos::RequestTag tag_;
   std::map<std::uint32_t, ShardProgress> progress_;
   Promise<Status> result_;
   Future<Result<proto::EmptyResponse>> report_;
@@ -96,8 +106,9 @@ Future<Status> PieceWriter::write_pieces() {
   Future<Status> result = result_.get_future();
   TimePoint warning_time = context_.loop.get_time() + kWarningDelay;
   Future<> timer = context_.loop.sleep_for(kProgressCheckInterval);
+  const Future<> release = release_pieces();
   while (!result.is_ready()) {
-    send_outdated_pieces();
+    send_outdated_pieces(0);
     Future<> map_change = context_.placement.wait_for_change();
     co_await wait_for_any(result, map_change, timer);
     if (!timer.is_ready() || result.is_ready()) {
@@ -117,10 +128,38 @@ Future<Status> PieceWriter::write_pieces() {
   co_return result.take_value();
 }
 
-void PieceWriter::send_outdated_pieces() {
+void PieceWriter::charge_piece(const Piece& piece, TimePoint now) {
+  qos::Congestion total;
+  for (const proto::Replica& replica : context_.placement.get_group(piece.group_index).replicas()) {
+    if (placement::is_active(replica)) {
+      const qos::Congestion congestion =
+          context_.congestion.get_congestion(replica.shard_id(), now);
+      total.price += congestion.price;
+      total.floor_divisor += (congestion.floor_divisor - 1) / placement::kReplicaCount;
+    }
+  }
+  const double cost = piece.extent->is_zero()
+                          ? kZeroPieceCost
+                          : static_cast<double>(count_paid_ios(piece.range.get_size_bytes()));
+  tag_ = pacer_.charge_request(qos::Traffic::kWrite, cost, total, now);
+}
+
+Future<> PieceWriter::release_pieces() {
+  while (released_count_ < pieces_.size()) {
+    const qos::VolumePacer::Turn turn = co_await pacer_.acquire_turn(qos::Traffic::kWrite);
+    const TimePoint now = context_.loop.get_time();
+    const std::size_t first_index = released_count_;
+    do {
+      charge_piece(pieces_[released_count_++], now);
+    } while (released_count_ < pieces_.size() && pacer_.has_credit(now));
+    send_outdated_pieces(first_index);
+  }
+}
+
+void PieceWriter::send_outdated_pieces(std::size_t first_index) {
   const TimePoint now = context_.loop.get_time();
   std::map<std::uint32_t, OutgoingMessage> messages;
-  for (Piece& piece : pieces_) {
+  for (Piece& piece : std::span(pieces_).first(released_count_).subspan(first_index)) {
     if (piece.pending_mask == 0 || !is_outdated(piece, piece.group_version)) {
       continue;
     }
@@ -159,12 +198,14 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
   Duration backoff = kInitialBackoff;
   while (!deliveries.empty()) {
     const TimePoint start_time = context_.loop.get_time();
-    const Result<Message<proto::EmptyResponse>> response =
+    const Result<Message<proto::WriteBlocksResponse>> response =
         co_await send_message(shard_id, deliveries);
     progress.last_error = response.get_status();
     const ErrorCode code = progress.last_error.get_code();
     if (response.is_ok()) {
-      progress.max_latency = std::max(progress.max_latency, context_.loop.get_time() - start_time);
+      const TimePoint now = context_.loop.get_time();
+      progress.max_latency = std::max(progress.max_latency, now - start_time);
+      context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body), now);
       record_acknowledgement(deliveries);
       co_return;
     }
@@ -185,13 +226,14 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
   }
 }
 
-Future<Result<Message<proto::EmptyResponse>>> PieceWriter::send_message(
+Future<Result<Message<proto::WriteBlocksResponse>>> PieceWriter::send_message(
     std::uint32_t shard_id, const std::vector<Delivery>& deliveries) {
   proto::WriteBlocksRequest request;
   request.set_map_version(context_.placement.get_version());
   request.set_volume_id(to_integer(batch_id_.volume_id));
   request.set_epoch(to_integer(batch_id_.epoch));
   request.set_batch_number(batch_id_.batch_number);
+  tag_.encode(request);
   BufferList payload;
   payload.reserve(std::min<std::size_t>(deliveries.size(), placement::kMaxMessageBlockCount));
   for (const Delivery& delivery : deliveries) {
@@ -208,7 +250,7 @@ Future<Result<Message<proto::EmptyResponse>>> PieceWriter::send_message(
           extent.data.bytes.get_slice(skipped_count * kBlockSize, range.get_size_bytes()));
     }
   }
-  return context_.rpc_client.call<proto::EmptyResponse>(
+  return context_.rpc_client.call<proto::WriteBlocksResponse>(
       context_.placement.get_endpoint(shard_id), request,
       {.timeout = kWriteTimeout, .channel = Channel::kBulk}, std::move(payload));
 }
@@ -276,14 +318,16 @@ Status validate_extents(const std::vector<Extent>& extents) {
   return {};
 }
 
-Future<Status> write_pieces(ClientContext context, BatchId batch_id, std::vector<Piece> pieces) {
-  PieceWriter writer(context, batch_id, std::move(pieces));
+Future<Status> write_pieces(ClientContext context, qos::VolumePacer& pacer, BatchId batch_id,
+                            std::vector<Piece> pieces) {
+  PieceWriter writer(context, pacer, batch_id, std::move(pieces));
   co_return co_await writer.write_pieces();
 }
 
 }  // namespace
 
-Future<Status> write_batch(ClientContext context, BatchId batch_id, std::vector<Extent> extents) {
+Future<Status> write_batch(ClientContext context, qos::VolumePacer& pacer, BatchId batch_id,
+                           std::vector<Extent> extents) {
   CO_RETURN_IF_ERROR(validate_extents(extents));
   const placement::Geometry geometry = context.placement.get_geometry();
   std::vector<Piece> pieces;
@@ -293,7 +337,7 @@ Future<Status> write_batch(ClientContext context, BatchId batch_id, std::vector<
         extent.is_zero() ? geometry.chunk_block_count : placement::kMaxMessageBlockCount;
     for (BlockRange rest = extent.range; rest.count > 0;) {
       if (pieces.size() == kMaxPieceCount) {
-        Future<Status> write = write_pieces(context, batch_id, std::exchange(pieces, {}));
+        Future<Status> write = write_pieces(context, pacer, batch_id, std::exchange(pieces, {}));
         const Status status = co_await write;
         CO_RETURN_IF_ERROR(status);
       }
@@ -306,7 +350,7 @@ Future<Status> write_batch(ClientContext context, BatchId batch_id, std::vector<
   if (pieces.empty()) {
     co_return Status();
   }
-  Future<Status> write = write_pieces(context, batch_id, std::move(pieces));
+  Future<Status> write = write_pieces(context, pacer, batch_id, std::move(pieces));
   co_return co_await write;
 }
 

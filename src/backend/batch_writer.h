@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "backend/backend.h"
+#include "backend/congestion_table.h"
 #include "placement/placement_cache.h"
+#include "qos/volume_pacer.h"
 
 namespace twinblk::backend {
 
@@ -14,6 +16,7 @@ struct ClientContext {
   RpcClient& rpc_client;
   ManagerClient& manager_client;
   placement::PlacementCache& placement;
+  CongestionTable& congestion;
 };
 
 struct BatchId {
@@ -24,6 +27,7 @@ struct BatchId {
 
 // Implements BackendVolume::write. A part of the batch is complete when every active replica of its
 // group has acknowledged it under one version of the group, and two of them are in sync (I13).
-Future<Status> write_batch(ClientContext context, BatchId batch_id, std::vector<Extent> extents);
+Future<Status> write_batch(ClientContext context, qos::VolumePacer& pacer, BatchId batch_id,
+                           std::vector<Extent> extents);
 
 }  // namespace twinblk::backend

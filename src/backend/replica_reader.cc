@@ -30,6 +30,15 @@ constexpr Duration kInitialFindTimeout = 200ms;
 constexpr std::size_t kMaxConcurrentPieceCount = 32;
 constexpr std::uint32_t kMaxFindChunkCount = 8192;
 
+// Falls with the share of the volume's rate that the shard offers above the floor, and steeply once
+// the shard cannot serve the floors. The constant bounds the loop gain at high prices.
+double compute_replica_weight(qos::Congestion congestion, double neutral_price) {
+  constexpr double kMinWeight = 0.1;
+  const double divisor = congestion.floor_divisor;
+  return (kMinWeight + neutral_price / (neutral_price + congestion.price)) /
+         (divisor * divisor * divisor);
+}
+
 Status validate_range(BlockRange range) {
   constexpr std::uint64_t kMaxBlockCount = kMaxVolumeSizeBytes / kBlockSize;
   if (range.first > kMaxBlockCount || range.count > kMaxBlockCount - range.first) {
@@ -90,8 +99,8 @@ std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges, BlockRange 
 // first valid response.
 class ReplicaReader::HedgedRead {
  public:
-  HedgedRead(ReplicaReader& reader, VolumeId volume_id, BlockRange range)
-      : reader_(reader), context_(reader.context_), volume_id_(volume_id), range_(range) {}
+  HedgedRead(ReplicaReader& reader, PacedVolume volume, BlockRange range)
+      : reader_(reader), context_(reader.context_), volume_(volume), range_(range) {}
 
   // Returns kCorruption if no replica can serve the piece, or if it has several blocks and two
   // replicas cannot.
@@ -100,7 +109,8 @@ class ReplicaReader::HedgedRead {
         context_.placement.get_geometry().get_chunk_index(range_.first);
     while (true) {
       const TimePoint now = context_.loop.get_time();
-      const ShardList shard_ids = reader_.rank_replicas(volume_id_, chunk_index, now);
+      const ShardList shard_ids =
+          reader_.rank_replicas(volume_.id, chunk_index, volume_.pacer.get_neutral_price(now), now);
       const auto corrupt_count = std::ranges::count_if(
           shard_ids, [this](std::uint32_t id) { return std::ranges::count(corrupt_ids_, id) > 0; });
       if (corrupt_count > 0 &&
@@ -162,7 +172,12 @@ class ReplicaReader::HedgedRead {
         const bool is_hedge = excluded_ids.size() > failed_ids_.size();
         reader_.hedge_budget_ = std::clamp(
             reader_.hedge_budget_ + (is_hedge ? -1 : kHedgeBudgetPerRead), 0.0, kMaxHedgeBudget);
-        *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_id_, range_)};
+        if (!tag_) {
+          tag_ = volume_.pacer.charge_request(
+              qos::Traffic::kRead, static_cast<double>(count_paid_ios(range_.get_size_bytes())),
+              context_.congestion.get_congestion(shard_id, now), now);
+        }
+        *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_.id, range_, *tag_)};
         return true;
       }
     }
@@ -199,7 +214,8 @@ class ReplicaReader::HedgedRead {
 
   ReplicaReader& reader_;
   const ClientContext& context_;
-  VolumeId volume_id_;
+  PacedVolume volume_;
+  std::optional<qos::RequestTag> tag_;  // Only the first call is charged.
   BlockRange range_;
   ShardList failed_ids_;
   ShardList corrupt_ids_;
@@ -207,22 +223,32 @@ class ReplicaReader::HedgedRead {
   std::array<Call, placement::kReplicaCount> calls_;
 };
 
-// Among equally loaded replicas a hash decides, so that a chunk's table stays cached on one.
+// Among equally loaded replicas a hash decides, so that a chunk's table stays cached on one. Under
+// congestion the hash is weighted, and a replica's share of the chunks falls with its price.
 ReplicaReader::ShardList ReplicaReader::rank_replicas(VolumeId volume_id, std::uint32_t chunk_index,
-                                                      TimePoint now) const {
+                                                      double neutral_price, TimePoint now) const {
   const placement::PlacementCache& cache = context_.placement;
   ShardList shard_ids;
+  bool is_congested = false;
   for (const proto::Replica& replica :
        cache.get_group(cache.get_geometry().get_group_index(volume_id, chunk_index)).replicas()) {
     if (placement::is_in_sync(replica)) {
       shard_ids.push_back(replica.shard_id());
+      is_congested |= context_.congestion.get_congestion(replica.shard_id(), now).price > 0;
     }
   }
   std::ranges::sort(shard_ids, {}, [&](std::uint32_t shard_id) {
     const ShardHistory history = get_history(shard_id);
-    return std::tuple(std::max(history.avoidance_deadline, now),
-                      history.outstanding_count / kOutstandingCountStep,
-                      placement::combine_hash(to_integer(volume_id) + chunk_index, shard_id));
+    const std::uint64_t hash = placement::combine_hash(
+        placement::combine_hash(to_integer(volume_id), chunk_index), shard_id);
+    double load = history.outstanding_count / kOutstandingCountStep;  // NOLINT(*-integer-division)
+    if (is_congested) {
+      const double exponential = -std::log(static_cast<double>(hash | 1) * 0x1p-64);
+      load =
+          exponential * (history.outstanding_count + kOutstandingCountStep) /
+          compute_replica_weight(context_.congestion.get_congestion(shard_id, now), neutral_price);
+    }
+    return std::tuple(std::max(history.avoidance_deadline, now), load, hash);
   });
   return shard_ids;
 }
@@ -255,18 +281,18 @@ TimePoint ReplicaReader::get_hedge_time(std::uint32_t shard_id, TimePoint start_
                   silence_time);
 }
 
-Future<ReplicaReader::ReadResult> ReplicaReader::read(VolumeId volume_id, BlockRange range) {
+Future<ReplicaReader::ReadResult> ReplicaReader::read(PacedVolume volume, BlockRange range) {
   if (Status status = validate_range(range); !status.is_ok()) {
     return Future<ReadResult>::make_ready(std::move(status));
   }
   const placement::Geometry& geometry = context_.placement.get_geometry();
   if (range.count > 0 && geometry.clip_to_chunk(range, placement::kMaxMessageBlockCount) == range) {
-    return read_piece(volume_id, range);
+    return read_piece(volume, range);
   }
-  return read_pieces(volume_id, range, placement::kMaxMessageBlockCount);
+  return read_pieces(volume, range, placement::kMaxMessageBlockCount);
 }
 
-Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(VolumeId volume_id, BlockRange range,
+Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(PacedVolume volume, BlockRange range,
                                                              std::uint64_t max_block_count) {
   std::vector<Extent> extents;
   std::deque<Future<ReadResult>> reads;
@@ -274,7 +300,7 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(VolumeId volume_id,
     while (range.count > 0 && reads.size() < kMaxConcurrentPieceCount) {
       const BlockRange piece =
           context_.placement.get_geometry().clip_to_chunk(range, max_block_count);
-      reads.push_back(read_piece(volume_id, piece));
+      reads.push_back(read_piece(volume, piece));
       range = {piece.get_end(), range.count - piece.count};
     }
     ReadResult result = co_await reads.front();
@@ -285,9 +311,14 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(VolumeId volume_id,
   co_return extents;
 }
 
-Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(VolumeId volume_id, BlockRange range) {
-  HedgedRead hedged_read(*this, volume_id, range);
-  ReadResult result = co_await hedged_read.read_any_replica();
+Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(PacedVolume volume, BlockRange range) {
+  HedgedRead hedged_read(*this, volume, range);
+  Future<ReadResult> read;
+  {
+    const qos::VolumePacer::Turn turn = co_await volume.pacer.acquire_turn(qos::Traffic::kRead);
+    read = hedged_read.read_any_replica();
+  }
+  ReadResult result = co_await read;
   if (result.is_ok()) {
     co_return result;
   }
@@ -295,17 +326,19 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(VolumeId volume_id, 
     COUNT_PROBE("backend.no_intact_replica");
     co_return make_error(ErrorCode::kCorruption,
                          "no storage node has an intact copy of volume_id={} block={}: {}",
-                         volume_id, range.first, result.get_status());
+                         volume.id, range.first, result.get_status());
   }
   // The replicas may have different bad blocks.
   COUNT_PROBE("backend.read_split");
-  co_return co_await read_pieces(volume_id, range, divide_rounding_up(range.count, 4));
+  co_return co_await read_pieces(volume, range, divide_rounding_up(range.count, 4));
 }
 
 Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t shard_id,
                                                                  VolumeId volume_id,
-                                                                 BlockRange range) {
+                                                                 BlockRange range,
+                                                                 qos::RequestTag tag) {
   proto::ReadBlocksRequest request;
+  tag.encode(request);
   request.set_map_version(context_.placement.get_version());
   request.set_volume_id(to_integer(volume_id));
   request.set_first_block(range.first);
@@ -317,6 +350,8 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
       co_await context_.rpc_client.call<proto::ReadBlocksResponse>(
           context_.placement.get_endpoint(shard_id), request, options);
   CO_RETURN_IF_ERROR(response);
+  context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body),
+                                        context_.loop.get_time());
   co_return decode_extents(range, *response);
 }
 
@@ -347,7 +382,7 @@ Future<> ReplicaReader::find_in_chunks(VolumeId volume_id, std::vector<std::uint
     std::map<std::uint32_t, proto::FindAllocatedRequest> requests;
     const TimePoint now = context_.loop.get_time();
     for (const std::uint32_t chunk_index : std::exchange(chunk_indexes, {})) {
-      const ShardList shard_ids = rank_replicas(volume_id, chunk_index, now);
+      const ShardList shard_ids = rank_replicas(volume_id, chunk_index, 1, now);
       if (shard_ids.empty()) {
         chunk_indexes.push_back(chunk_index);
       } else {

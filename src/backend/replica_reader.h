@@ -10,13 +10,18 @@
 
 namespace twinblk::backend {
 
-// Reads from in-sync replicas, avoiding shards that recently failed or were late. The methods
-// implement those of BackendVolume.
+struct PacedVolume {
+  VolumeId id;
+  qos::VolumePacer& pacer;
+};
+
+// Reads from in-sync replicas, avoiding shards that recently failed, were late or are congested.
+// The methods implement those of BackendVolume.
 class ReplicaReader {
  public:
   explicit ReplicaReader(ClientContext context) : context_(context) {}
 
-  Future<Result<std::vector<Extent>>> read(VolumeId volume_id, BlockRange range);
+  Future<Result<std::vector<Extent>>> read(PacedVolume volume, BlockRange range);
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(VolumeId volume_id,
                                                                 BlockRange range);
 
@@ -33,16 +38,18 @@ class ReplicaReader {
   };
 
   // Returns the in-sync replicas of the chunk, best first.
-  ShardList rank_replicas(VolumeId volume_id, std::uint32_t chunk_index, TimePoint now) const;
+  ShardList rank_replicas(VolumeId volume_id, std::uint32_t chunk_index, double neutral_price,
+                          TimePoint now) const;
   void avoid_shard(std::uint32_t shard_id, Duration duration);
   ShardHistory get_history(std::uint32_t shard_id) const;
   TimePoint get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
                            const ShardList& replica_ids) const;
 
-  Future<ReadResult> read_pieces(VolumeId volume_id, BlockRange range,
+  Future<ReadResult> read_pieces(PacedVolume volume, BlockRange range,
                                  std::uint64_t max_block_count);
-  Future<ReadResult> read_piece(VolumeId volume_id, BlockRange range);
-  Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range);
+  Future<ReadResult> read_piece(PacedVolume volume, BlockRange range);
+  Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range,
+                                     qos::RequestTag tag);
   Future<> find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
                           std::vector<BlockRange>& ranges);
 

@@ -6,39 +6,58 @@
 namespace twinblk {
 namespace {
 
+// Destage's share of a volume's rate while read misses also wait.
+constexpr double kDestageShare = 0.1;
+constexpr double kUrgentDestageShare = 0.9;
+constexpr double kOversubscribedFloorDivisor = 1.05;
+
 class ReplicatedVolume final : public BackendVolume {
  public:
   ReplicatedVolume(backend::ClientContext context, backend::ReplicaReader& reader,
                    VolumeId volume_id, Epoch epoch)
-      : context_(context), reader_(reader), last_batch_id_{volume_id, epoch, 0} {}
+      : context_(context),
+        reader_(reader),
+        last_batch_id_{volume_id, epoch, 0},
+        pacer_(context.loop) {}
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return reader_.read(last_batch_id_.volume_id, range);
+    return reader_.read({last_batch_id_.volume_id, pacer_}, range);
   }
 
   Future<Status> write(std::vector<Extent> extents) override {
     ++last_batch_id_.batch_number;
-    return backend::write_batch(context_, last_batch_id_, std::move(extents));
+    return backend::write_batch(context_, pacer_, last_batch_id_, std::move(extents));
   }
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
     return reader_.find_allocated_ranges(last_batch_id_.volume_id, range);
   }
 
-  // Storage shards serve requests in arrival order, so the rate has no effect.
-  void set_rate(const VolumeRate& /*rate*/) override {}
+  void set_rate(const VolumeRate& rate) override {
+    pacer_.set_options(
+        {.paid_iops = std::max(static_cast<double>(rate.paid_iops), 1.0),
+         .weight = std::max(static_cast<double>(rate.weight), 1.0),
+         .write_share = rate.is_destage_urgent ? kUrgentDestageShare : kDestageShare});
+  }
+
+  Future<BackendThrottling> wait_for_throttling() override {
+    co_await pacer_.wait_for_delay();
+    co_return BackendThrottling{pacer_.get_iops(context_.loop.get_time()),
+                                pacer_.get_floor_divisor() > kOversubscribedFloorDivisor};
+  }
 
  private:
   backend::ClientContext context_;
   backend::ReplicaReader& reader_;
   backend::BatchId last_batch_id_;
+  qos::VolumePacer pacer_;
 };
 
 class ReplicatedBackend final : public Backend {
  public:
   ReplicatedBackend(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client)
       : placement_(loop, rpc_client, manager_client),
-        context_{loop, rpc_client, manager_client, placement_},
+        context_{loop, rpc_client, manager_client, placement_, congestion_},
         reader_(context_) {}
 
   Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
@@ -49,6 +68,7 @@ class ReplicatedBackend final : public Backend {
 
  private:
   placement::PlacementCache placement_;
+  backend::CongestionTable congestion_;
   backend::ClientContext context_;
   backend::ReplicaReader reader_;
 };

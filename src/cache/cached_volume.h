@@ -29,6 +29,9 @@ class CachedVolume final : public BackendVolume {
   Future<Status> write(std::vector<Extent> extents) override;
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   void set_rate(const VolumeRate& rate) override;
+  Future<BackendThrottling> wait_for_throttling() override {
+    return backend_->wait_for_throttling();
+  }
 
  private:
   using ReadResult = Result<std::vector<Extent>>;

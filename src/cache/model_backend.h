@@ -94,6 +94,7 @@ class ModelBackend final : public BackendVolume {
   }
 
   void set_rate(const VolumeRate& /*rate*/) override {}
+  Future<BackendThrottling> wait_for_throttling() override { return {}; }
 
  private:
   Duration draw_delay(Duration minimum, Duration maximum) {

@@ -63,6 +63,11 @@ class ThreadedVolume final : public BackendVolume {
     }
   }
 
+  Future<BackendThrottling> wait_for_throttling() override {
+    return worker_.call<BackendThrottling>(
+        [slot = volume_.get_slot()] { return (*slot)->wait_for_throttling(); });
+  }
+
  private:
   WorkerThread& worker_;
   WorkerObject<std::unique_ptr<BackendVolume>> volume_;

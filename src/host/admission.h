@@ -4,14 +4,9 @@
 #include <optional>
 
 #include "base/types.h"
+#include "qos/rate_meter.h"
 
 namespace twinblk {
-
-inline constexpr std::uint64_t kPaidIoBytes = 16 * kKiB;
-
-constexpr std::uint64_t count_paid_ios(std::uint64_t size_bytes) {
-  return std::max<std::uint64_t>(1, divide_rounding_up(size_bytes, kPaidIoBytes));
-}
 
 // A volume's untrimmed and uncommitted records against its limits.
 struct DirtyUsage {
@@ -20,27 +15,50 @@ struct DirtyUsage {
   std::uint64_t record_count = 0;
 };
 
-// Slows a volume's writes as its dirty budget fills. They are not delayed below half of it, get the
-// paid rate at three quarters, and stop when it is full. It performs no I/O.
+// Slows a volume's writes as its dirty budget fills. They are not delayed below half of it. From
+// there the rate falls steadily from the writer's own to the destage rate, and reaches zero when
+// the budget is full. It stays at the paid rate or above while destage delivers that. It performs
+// no I/O.
 class WritePacer {
  public:
-  // The time at which a write of `paid_io_count` may start, or nothing until usage falls.
+  struct Write {
+    std::uint64_t paid_io_count = 0;
+    std::uint64_t cost_bytes = 0;
+  };
+
+  // The time at which the write may start, or nothing until usage falls.
   std::optional<TimePoint> get_admission_time(const DirtyUsage& usage, std::uint64_t paid_iops,
-                                              std::uint64_t paid_io_count) const;
-  void record_admission(TimePoint admission_time, TimePoint now);
+                                              Write write, TimePoint now);
+  void record_admission(Write write, TimePoint admission_time, TimePoint now);
 
  private:
+  static constexpr Duration kTimeConstant = std::chrono::milliseconds(400);
+
   TimePoint clock_;
+  // These count the cost bytes of records.
+  qos::RateMeter admission_meter_{kTimeConstant};
+  qos::RateMeter destage_meter_{kTimeConstant};
+  std::uint64_t expected_cost_bytes_ = 0;  // The usage if nothing was freed since the last call.
+  std::optional<double> entry_rate_;       // The admission rate when pacing began.
 };
 
-// Enforces a volume's limit_iops over reads and writes together.
+// Enforces a volume's limit_iops over reads and writes together. Each request takes a position in
+// the sequence of the volume's paid I/Os, so a new limit also applies to those that wait.
 class RateLimiter {
  public:
-  // Returns the time at which the request may start. `limit_iops` is not zero.
-  TimePoint reserve_time(std::uint64_t limit_iops, std::uint64_t paid_io_count, TimePoint now);
+  // Zero is unlimited.
+  void set_limit(std::uint64_t limit_iops, TimePoint now);
+  std::uint64_t get_limit() const { return limit_iops_; }
+
+  std::uint64_t reserve_position(std::uint64_t paid_io_count, TimePoint now);
+  TimePoint get_start_time(std::uint64_t position) const;
 
  private:
-  TimePoint clock_;
+  std::uint64_t limit_iops_ = 0;
+  std::uint64_t next_position_ = 0;
+  // A position and its start time. Earlier positions are due.
+  std::uint64_t base_position_ = 0;
+  TimePoint base_time_;
 };
 
 }  // namespace twinblk

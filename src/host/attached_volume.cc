@@ -16,14 +16,15 @@ AttachedVolume::AttachedVolume(EventLoop& loop, VolumeMetadata& metadata)
       metadata_(metadata),
       generation_(metadata.get_local_generation()),
       size_bytes_(metadata.get_record().size_bytes()),
-      scheduler_(loop, commit_queue_,
+      throttle_(loop),
+      scheduler_(loop, commit_queue_, throttle_,
                  {.get_usage =
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
-                  .get_paid_iops = [this] { return metadata_.get_record().paid_iops(); },
                   .read_blocks =
                       [this](BlockRange range) {
                         return query_under_lease(&VolumeContents::read_blocks, range);
-                      }}) {}
+                      }}),
+      rate_updates_(follow_rate()) {}
 
 void AttachedVolume::cancel_queries() {
   while (!active_queries_.empty()) {
@@ -85,20 +86,21 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, BlockRange r
   }
 }
 
-TimePoint AttachedVolume::reserve_start_time(std::uint64_t size_bytes) {
-  const std::uint64_t limit_iops = metadata_.get_record().limit_iops();
-  return limit_iops == 0
-             ? TimePoint::min()
-             : limiter_.reserve_time(limit_iops, count_paid_ios(size_bytes), loop_.get_time());
+Future<> AttachedVolume::follow_rate() {
+  while (true) {
+    const VolumeRate rate = metadata_.get_rate();
+    if (throttle_.set_rate(rate.paid_iops, rate.limit_iops)) {
+      commit_queue_.notify_progress();
+    }
+    co_await metadata_.wait_for_change();
+  }
 }
 
 Future<Result<BufferList>> AttachedVolume::read(ByteRange range) {
-  if (const TimePoint start_time = reserve_start_time(range.size_bytes);
-      start_time != TimePoint::min()) {
-    co_await loop_.sleep_until(start_time);
-  }
+  co_await throttle_.admit_read(range.size_bytes);
   const BlockRange blocks = get_covering_blocks(range);
   Result<BufferList> buffers = co_await query_under_lease(&VolumeContents::read_blocks, blocks);
+  throttle_.record_read(range.size_bytes);
   if (!buffers.is_ok() || blocks.get_size_bytes() == range.size_bytes) {
     co_return buffers;
   }
@@ -109,8 +111,7 @@ Future<Status> AttachedVolume::modify_range(ByteRange range, Buffer data) {
   if (!error_.is_ok()) {
     return Future<Status>::make_ready(error_);
   }
-  const TimePoint start_time = reserve_start_time(data.get_size());
-  return scheduler_.modify_range(range, std::move(data), start_time);
+  return scheduler_.modify_range(range, std::move(data));
 }
 
 Future<Status> AttachedVolume::write(std::uint64_t offset, Buffer data) {

@@ -21,6 +21,7 @@ class AttachedVolume final : public BlockVolume {
   void set_session(LeaseSession* session);
   // Fails waiting and new requests, until it is called with success.
   void set_error(const Status& error);
+  void fill_report(proto::VolumeReport& report) const { throttle_.fill_report(report); }
 
   std::uint64_t get_size_bytes() const override { return size_bytes_; }
   Future<Result<BufferList>> read(ByteRange range) override;
@@ -41,7 +42,7 @@ class AttachedVolume final : public BlockVolume {
   Future<Result<T>> query_under_lease(Query<T> query, BlockRange range);
   void cancel_queries();
   Future<Status> modify_range(ByteRange range, Buffer data);
-  TimePoint reserve_start_time(std::uint64_t size_bytes);
+  Future<> follow_rate();
 
   EventLoop& loop_;
   VolumeMetadata& metadata_;
@@ -49,10 +50,11 @@ class AttachedVolume final : public BlockVolume {
   std::uint64_t size_bytes_;
   LeaseSession* session_ = nullptr;
   Status error_;
-  RateLimiter limiter_;
+  VolumeThrottle throttle_;
   internal::IntrusiveList<ActiveQuery> active_queries_;
   CommitQueue commit_queue_;
   WriteScheduler scheduler_;
+  Future<> rate_updates_;
 };
 
 }  // namespace twinblk

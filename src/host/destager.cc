@@ -5,13 +5,20 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "host/volume_throttle.h"
 
 namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kMaxRoundBytes = 4 * kMiB;
+// A throttled round must outlast the latency of a saturated shard, even at a high paid rate.
+constexpr std::uint64_t kMaxThrottledRoundBytes = 16 * kMiB;
 constexpr std::uint64_t kMaxRoundZeroBlocks = 16 * kMaxRecordZeroBlocks;
 constexpr std::uint64_t kMaxRoundRecords = 8192;
+// A round frees its space only at its end, so admission is smooth only if rounds are short.
+constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
+constexpr std::uint64_t kMinRoundCostBytes = 256 * kKiB;
+constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
 constexpr std::uint64_t kItemsPerSlice = 64;
 constexpr std::uint64_t kPressureDivisor = 4;
@@ -42,6 +49,7 @@ Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics
       statistics_(statistics),
       callbacks_(std::move(callbacks)),
       due_sequence_(index_.get_committed_sequence()),
+      throttling_updates_(follow_throttling()),
       task_(destage_continuously()) {}
 
 Status Destager::get_status() const {
@@ -57,10 +65,38 @@ bool Destager::is_under_pressure() const {
          callbacks_.get_budget_bytes() / kPressureDivisor;
 }
 
+Future<> Destager::follow_throttling() {
+  while (true) {
+    throttling_ = co_await contents_.get_backend().wait_for_throttling();
+    throttling_expiry_ = loop_.get_time() + kThrottlingReportPeriod;
+    co_await loop_.sleep_for(kThrottledRoundDuration);
+  }
+}
+
+std::optional<BackendThrottling> Destager::get_throttling() const {
+  return loop_.get_time() < throttling_expiry_ ? std::optional(throttling_) : std::nullopt;
+}
+
+std::uint64_t Destager::get_max_round_io_count() const {
+  const std::optional<BackendThrottling> throttling = get_throttling();
+  if (!throttling) {
+    return UINT64_MAX;
+  }
+  const auto paid_iops = static_cast<double>(scope_.metadata.get_rate().paid_iops);
+  const double iops = std::max(throttling->iops, throttling->is_oversubscribed ? 0 : paid_iops);
+  return std::max(kMinRoundIoCount,
+                  static_cast<std::uint64_t>(iops * qos::to_seconds(kThrottledRoundDuration)));
+}
+
 void Destager::handle_new_work() {
   became_dirty_.notify_all();
-  if (is_under_pressure()) {
+  VolumeRate rate = scope_.metadata.get_rate();
+  rate.is_destage_urgent = is_under_pressure();
+  if (rate.is_destage_urgent) {
     became_urgent_.notify_all();
+  }
+  if (std::exchange(rate_, rate) != rate) {
+    contents_.get_backend().set_rate(rate);
   }
 }
 
@@ -115,8 +151,15 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
   Round round{.last_sequence = start};
   std::uint64_t data_bytes = 0;
   std::uint64_t zero_blocks = 0;
-  while (round.last_sequence < target && data_bytes < kMaxRoundBytes &&
-         zero_blocks < kMaxRoundZeroBlocks) {
+  std::uint64_t io_count = 0;
+  const std::uint64_t max_io_count = get_max_round_io_count();
+  const std::uint64_t max_data_bytes = get_throttling() ? kMaxThrottledRoundBytes : kMaxRoundBytes;
+  const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
+  const std::uint64_t max_cost_bytes =
+      budget_bytes == 0 ? UINT64_MAX
+                        : std::max(kMinRoundCostBytes, budget_bytes / kPressureDivisor);
+  while (round.last_sequence < target && data_bytes < max_data_bytes && io_count < max_io_count &&
+         data_bytes + io_count * kBlockSize < max_cost_bytes && zero_blocks < kMaxRoundZeroBlocks) {
     const Sequence sequence = ++round.last_sequence;
     const auto next_cut = cuts_.lower_bound(sequence);
     for (const DirtyExtent& extent : index_.find_extents(index_.get_header(sequence).range)) {
@@ -132,6 +175,7 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
         zero_blocks += extent.range.count;
       } else {
         data_bytes += extent.range.get_size_bytes();
+        io_count += count_paid_ios(extent.range.get_size_bytes());
       }
     }
     if ((sequence - start) % kItemsPerSlice == 0) {

@@ -29,11 +29,13 @@ class Destager {
   Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
            Callbacks callbacks);
 
-  // Call after a record was added or the budget changed.
+  // Call after a record was added or destaged, or the budget or the rate changed.
   void handle_new_work();
   // Destages through `cut` without delay, and lets no later record stand in for one of those (I18).
   void request_cut(Sequence cut);
 
+  // Nothing unless the rate controller has recently delayed the volume.
+  std::optional<BackendThrottling> get_throttling() const;
   // An error if the last round failed, or if the present one has long waited for the backend.
   Status get_status() const;
 
@@ -45,6 +47,8 @@ class Destager {
 
   Future<> destage_continuously();
   bool is_under_pressure() const;
+  Future<> follow_throttling();
+  std::uint64_t get_max_round_io_count() const;
   Sequence find_due_sequence();
   Future<Round> plan_round(Sequence target);
   Future<Result<std::vector<Extent>>> read_latest_contents(std::vector<BlockRange> ranges);
@@ -64,6 +68,10 @@ class Destager {
   std::optional<TimePoint> write_start_time_;
   Condition became_dirty_;
   Condition became_urgent_;
+  VolumeRate rate_;  // As last given to the backend.
+  BackendThrottling throttling_;
+  TimePoint throttling_expiry_;
+  Future<> throttling_updates_;
   Future<> task_;
 };
 

@@ -63,6 +63,7 @@ Future<> LeaseSession::run_session() {
                     scope_.context.read_cache.wrap_volume(std::move(recovered.backend),
                                                           record.size_bytes(), statistics_.reads),
                     statistics_.reads);
+  contents_->get_backend().set_rate(scope_.metadata.get_rate());
   if (commit_queue_ != nullptr) {
     std::function<void()> on_commit = [this] { handle_commit(); };
     supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
@@ -118,7 +119,6 @@ void LeaseSession::start_background_work() {
 
 Future<> LeaseSession::follow_rate() {
   while (true) {
-    contents_->get_backend().set_rate(scope_.metadata.get_rate());
     destager_->handle_new_work();
     co_await scope_.metadata.wait_for_change();
   }
@@ -206,6 +206,10 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   report.set_is_serving(is_serving());
   report.set_problem(describe_problem());
   report.set_dirty_budget_bytes(get_usage().value_or(DirtyUsage()).budget_bytes);
+  if (const auto throttling = destager_ ? destager_->get_throttling() : std::nullopt) {
+    report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
+                                                              : "backend_saturated");
+  }
   if (!contents_) {
     return;
   }

@@ -4,8 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/probe.h"
-
 namespace twinblk {
 namespace {
 
@@ -37,29 +35,34 @@ Future<Status> wait_for_all(std::vector<Future<Status>> completions) {
 
 BlockRange WriteScheduler::Piece::get_blocks() const { return get_covering_blocks(range); }
 
-WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Callbacks callbacks)
-    : loop_(loop), commit_queue_(commit_queue), callbacks_(std::move(callbacks)) {
+WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, VolumeThrottle& throttle,
+                               Callbacks callbacks)
+    : loop_(loop),
+      commit_queue_(commit_queue),
+      throttle_(throttle),
+      callbacks_(std::move(callbacks)) {
   tasks_.add_task(admit_waiting_pieces());
 }
 
-Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data, TimePoint start_time) {
+Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
   const bool is_zero = data.is_empty();
   if (get_first_piece_size(range, is_zero) == range.size_bytes) {
-    return enqueue_piece(range, std::move(data), start_time);
+    return enqueue_piece(range, std::move(data));
   }
   std::vector<Future<Status>> completions;
   for (std::uint64_t position = 0; position < range.size_bytes;) {
     ByteRange piece{range.offset + position, range.size_bytes - position};
     piece.size_bytes = get_first_piece_size(piece, is_zero);
-    completions.push_back(enqueue_piece(
-        piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), start_time));
+    completions.push_back(
+        enqueue_piece(piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes)));
     position += piece.size_bytes;
   }
   return wait_for_all(std::move(completions));
 }
 
-Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, TimePoint start_time) {
-  Piece piece{range, std::move(data), start_time};
+Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data) {
+  const std::uint64_t limit_position = throttle_.reserve_position(data.get_size());
+  Piece piece{range, std::move(data), limit_position};
   if (piece.data.is_empty() && piece.is_partial()) {
     piece.data = Buffer::allocate_zeroed(range.size_bytes);
   }
@@ -89,17 +92,12 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
     return TimePoint::max();
   }
   usage->cost_bytes += uncommitted_bytes;
-  const std::optional<TimePoint> admission_time = pacer_.get_admission_time(
-      *usage, callbacks_.get_paid_iops(), count_paid_ios(piece.data.get_size()));
-  if (!admission_time) {
-    COUNT_PROBE("host.dirty_budget_full");
-    return TimePoint::max();
+  const WritePacer::Write write{
+      count_paid_ios(piece.data.get_size()),
+      RecordHeader{piece.get_blocks(), piece.data.is_empty()}.get_cost_bytes()};
+  if (const auto retry_time = throttle_.try_admit_write(*usage, write, piece.limit_position)) {
+    return retry_time;
   }
-  const TimePoint now = loop_.get_time();
-  if (const TimePoint due_time = std::max(*admission_time, piece.start_time); due_time > now) {
-    return due_time;
-  }
-  pacer_.record_admission(*admission_time, now);
   if (piece.is_partial() || overlaps_blocked_range(piece.get_blocks(), blocked_ranges_.end())) {
     tasks_.add_task(merge_and_submit(std::move(piece)));
   } else {

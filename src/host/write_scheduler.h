@@ -7,8 +7,8 @@
 
 #include "base/task_set.h"
 #include "frontend/block_volume.h"
-#include "host/admission.h"
 #include "host/commit_queue.h"
+#include "host/volume_throttle.h"
 #include "io/event_loop.h"
 
 namespace twinblk {
@@ -20,15 +20,15 @@ class WriteScheduler {
   struct Callbacks {
     // Nothing while no fragment is open. Excludes the CommitQueue's records.
     std::function<std::optional<DirtyUsage>()> get_usage;
-    std::function<std::uint64_t()> get_paid_iops;
     // Reads committed contents, waiting through faults.
     std::function<Future<Result<BufferList>>(BlockRange)> read_blocks;
   };
 
-  WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Callbacks callbacks);
+  WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, VolumeThrottle& throttle,
+                 Callbacks callbacks);
 
   // Empty `data` writes zeroes. Destroying the Future does not cancel the modification.
-  Future<Status> modify_range(ByteRange range, Buffer data, TimePoint start_time);
+  Future<Status> modify_range(ByteRange range, Buffer data);
   // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
 
@@ -37,7 +37,7 @@ class WriteScheduler {
   struct Piece {
     ByteRange range;
     Buffer data;  // Empty for zeroes, which cover whole blocks.
-    TimePoint start_time;
+    std::uint64_t limit_position = 0;
     Promise<Status> completion;
 
     BlockRange get_blocks() const;
@@ -45,7 +45,7 @@ class WriteScheduler {
   };
   using BlockedRanges = std::list<BlockRange>;
 
-  Future<Status> enqueue_piece(ByteRange range, Buffer data, TimePoint start_time);
+  Future<Status> enqueue_piece(ByteRange range, Buffer data);
   // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece);
   Future<> admit_waiting_pieces();
@@ -57,8 +57,8 @@ class WriteScheduler {
 
   EventLoop& loop_;
   CommitQueue& commit_queue_;
+  VolumeThrottle& throttle_;
   Callbacks callbacks_;
-  WritePacer pacer_;
   std::deque<Piece> waiting_;
   Condition piece_enqueued_;
   // Admitted pieces that wait for a read, or for an earlier one that does, in call order.

@@ -21,6 +21,7 @@ constexpr int kSuspensionResetFactor = 30;
 constexpr std::uint64_t kBacklogDelayUs = 250'000;
 constexpr std::uint64_t kAcceptableOperationTimeUs = 2000;
 constexpr std::uint64_t kSlowOperationFactor = 4;
+constexpr float kSlowFloorDivisor = 2;
 
 std::vector<ShardObservation> list_shards(const proto::PlacementMap& map,
                                           const std::vector<proto::NodeRecord>& nodes) {
@@ -80,11 +81,20 @@ std::uint64_t get_median_operation_time_us(const std::vector<ShardObservation>& 
   return times_us.empty() ? 0 : times_us[(times_us.size() - 1) / 2];
 }
 
+bool has_normal_speed(const proto::ShardStatus& status, std::uint64_t typical_time_us) {
+  return status.operation_time_us() <=
+         std::max(kAcceptableOperationTimeUs, kSlowOperationFactor * typical_time_us);
+}
+
+// The rate controller keeps a slow device's queue short by slowing every volume, so no host
+// notices.
+bool is_limiting_floors(const proto::ShardStatus& status, std::uint64_t typical_time_us) {
+  return status.floor_divisor() > kSlowFloorDivisor && !has_normal_speed(status, typical_time_us);
+}
+
 // Under overload the whole backlog collects at the busiest shard. Evicting it would only add work.
 bool is_busy_at_normal_speed(const proto::ShardStatus& status, std::uint64_t typical_time_us) {
-  return status.queue_delay_us() >= kBacklogDelayUs &&
-         status.operation_time_us() <=
-             std::max(kAcceptableOperationTimeUs, kSlowOperationFactor * typical_time_us);
+  return status.queue_delay_us() >= kBacklogDelayUs && has_normal_speed(status, typical_time_us);
 }
 
 void add_new_shards(proto::PlacementMap& map, std::vector<ShardObservation>& observations) {
@@ -189,9 +199,10 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
   const bool is_down =
       history.failed_poll_count >= kMinFailedPollCount &&
       (!observation.has_timed_out || now - history.first_failure_time >= options_.eviction_delay);
-  const bool is_slow = std::exchange(history.is_reported_slow, false) &&
-                       !(observation.status &&
-                         is_busy_at_normal_speed(*observation.status, typical_operation_time_us));
+  const auto& status = observation.status;
+  const bool is_slow = (std::exchange(history.is_reported_slow, false) &&
+                        !(status && is_busy_at_normal_speed(*status, typical_operation_time_us))) ||
+                       (status && is_limiting_floors(*status, typical_operation_time_us));
   const Duration state_duration = now - history.transition_time;
 
   if (shard.is_suspended()) {
@@ -206,7 +217,7 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
       COUNT_PROBE("placement.slow_shard_suspended");
     }
     spdlog::warn("suspending storage node={} shard={}: {}", shard.node_name(), shard.shard_index(),
-                 observation.status ? "a host reports it as slow" : observation.error);
+                 observation.status ? "it is slow" : observation.error);
     shard.set_is_suspended(true);
     shard.set_suspension_count(std::min(shard.suspension_count() + 1, kMaxSuspensionCount));
   } else if (state_duration >= kSuspensionResetFactor * options_.eviction_delay) {

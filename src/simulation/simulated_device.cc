@@ -41,9 +41,15 @@ void SimulatedDevice::validate_range(std::uint64_t offset, std::uint64_t size_by
         size_bytes_);
 }
 
-void SimulatedDevice::schedule_completion(SimulatedCallback callback) {
+void SimulatedDevice::schedule_completion(std::uint64_t size_bytes, SimulatedCallback callback) {
+  const Duration now = simulator_.get_elapsed_time();
+  const Duration service_time =
+      options_.service_time * std::max<std::uint64_t>(divide_rounding_up(size_bytes, 16 * kKiB), 1);
+  counters_.service_time += service_time;
+  busy_until_ = std::max(busy_until_, now) + service_time;
   simulator_.schedule_event(
-      simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency),
+      busy_until_ - now +
+          simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency),
       [token = std::weak_ptr(lifetime_token_), callback = std::move(callback)]() mutable {
         if (!token.expired()) {
           callback();
@@ -57,10 +63,10 @@ Future<Result<Buffer>> SimulatedDevice::read(std::uint64_t offset, std::uint64_t
   counters_.read_bytes += size_bytes;
   Promise<Result<Buffer>> promise;
   Future<Result<Buffer>> future = promise.get_future();
-  schedule_completion(
-      [this, process = process_, offset, size_bytes, promise = std::move(promise)]() mutable {
-        deliver_result(*process, std::move(promise), complete_read(offset, size_bytes));
-      });
+  schedule_completion(size_bytes, [this, process = process_, offset, size_bytes,
+                                   promise = std::move(promise)]() mutable {
+    deliver_result(*process, std::move(promise), complete_read(offset, size_bytes));
+  });
   return future;
 }
 
@@ -73,15 +79,16 @@ Future<Status> SimulatedDevice::write(std::uint64_t offset, BufferList data,
         make_error(ErrorCode::kIoError, "write at offset={} follows a device failure", offset));
   }
   const std::uint64_t write_id = ++counters_.write_count;
-  counters_.written_bytes += bytes.get_size();
+  const std::uint64_t size_bytes = bytes.get_size();
+  counters_.written_bytes += size_bytes;
   counters_.synced_write_count += durability == Durability::kSynced ? 1 : 0;
   pending_writes_.emplace(write_id, PendingWrite{offset / kBlockSize, std::move(bytes)});
   Promise<Status> promise;
   Future<Status> future = promise.get_future();
-  schedule_completion(
-      [this, process = process_, write_id, durability, promise = std::move(promise)]() mutable {
-        deliver_result(*process, std::move(promise), complete_write(write_id, durability));
-      });
+  schedule_completion(size_bytes, [this, process = process_, write_id, durability,
+                                   promise = std::move(promise)]() mutable {
+    deliver_result(*process, std::move(promise), complete_write(write_id, durability));
+  });
   return future;
 }
 
@@ -89,8 +96,8 @@ Future<Status> SimulatedDevice::sync() {
   ++counters_.sync_count;
   Promise<Status> promise;
   Future<Status> future = promise.get_future();
-  schedule_completion([this, process = process_, last_write_number = last_write_number_,
-                       promise = std::move(promise)]() mutable {
+  schedule_completion(0, [this, process = process_, last_write_number = last_write_number_,
+                          promise = std::move(promise)]() mutable {
     deliver_result(*process, std::move(promise), complete_sync(last_write_number));
   });
   return future;

@@ -29,6 +29,8 @@ enum class CrashMode : std::uint8_t {
 struct SimulatedDeviceOptions {
   Duration min_latency = std::chrono::microseconds(20);
   Duration max_latency = std::chrono::microseconds(200);
+  // Before that latency, operations queue for one server that takes this long for each 16 KiB.
+  Duration service_time{};
   double read_error_probability = 0;
   double write_error_probability = 0;  // Each sector of a failed write may still land.
   double sync_error_probability = 0;
@@ -41,6 +43,7 @@ struct DeviceCounters {
   std::uint64_t written_bytes = 0;
   std::uint64_t synced_write_count = 0;  // Included in write_count.
   std::uint64_t sync_count = 0;
+  Duration service_time{};
 };
 
 // A sparse in-memory Device whose contents outlive the components and processes that use it. To
@@ -96,7 +99,7 @@ class SimulatedDevice final : public Device {
   };
 
   void validate_range(std::uint64_t offset, std::uint64_t size_bytes) const;
-  void schedule_completion(SimulatedCallback callback);
+  void schedule_completion(std::uint64_t size_bytes, SimulatedCallback callback);
   Buffer get_durable_block(std::uint64_t block_index) const;
   Buffer get_current_block(std::uint64_t block_index) const;
   Buffer mix_sectors(const Buffer& old_bytes, const Buffer& new_bytes, double new_probability);
@@ -111,6 +114,7 @@ class SimulatedDevice final : public Device {
   std::uint64_t size_bytes_;
   SimulatedDeviceOptions options_;
   DeviceCounters counters_;
+  Duration busy_until_{};
   bool has_failed_ = false;
   Snapshot durable_blocks_;
   absl::btree_map<std::uint64_t, std::vector<UnsyncedVersion>> unsynced_blocks_;  // Oldest first.

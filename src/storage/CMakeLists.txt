@@ -1,1 +1,1 @@
-add_component(storage LIBRARIES twinblk_placement TEST_LIBRARIES twinblk_simulation)
+add_component(storage LIBRARIES twinblk_placement twinblk_qos TEST_LIBRARIES twinblk_simulation)

@@ -93,7 +93,15 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
   const bool is_repair = source.group_version == 0;
   const std::uint32_t chunk_block_count = store.get_geometry().chunk_block_count;
   const CallOptions options{.timeout = kCopyTimeout, .channel = Channel::kBulk};
+  qos::BackgroundPacer& pacer = store.get_background_pacer();
   while (request.first_block() < chunk_block_count) {
+    // A repair is small and has a timeout, so it only delays the other background traffic.
+    qos::RequestTag tag{.slack = Duration::zero()};
+    if (!is_repair) {
+      tag = co_await pacer.admit_transfer();
+    }
+    request.set_slack_us(tag.encode_slack());
+    request.set_is_congested(pacer.get_local_congestion().is_congested());
     const Result<Message<proto::CopyChunkResponse>> response =
         co_await rpc_client.call<proto::CopyChunkResponse>(source.endpoint, request, options);
     CO_RETURN_IF_ERROR(response);
@@ -102,11 +110,15 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
       co_return make_error(ErrorCode::kUnavailable, "node={} restarted or made no progress",
                            source.endpoint.name);
     }
+    pacer.charge_transfer(
+        count_paid_ios(get_total_size(response->payload)),
+        {1 - qos::clamp_signal(response->body.floor_fraction(), 0, 1),
+         qos::clamp_signal(response->body.floor_divisor(), 1, qos::kMaxFloorDivisor)});
     Result<ChunkContents> contents = decode_contents(*response, chunk_block_count, is_repair);
     CO_RETURN_IF_ERROR(contents);
     if (!contents->runs.empty() || contents->zero_version != BlockVersion()) {
       Future<Status> commit =
-          store.commit_update({ChunkUpdate::Kind::kMerge, key, *std::move(contents)});
+          store.commit_update({ChunkUpdate::Kind::kMerge, key, *std::move(contents)}, tag);
       const Status status = co_await commit;
       CO_RETURN_IF_ERROR(status);
     }
@@ -130,7 +142,14 @@ Future<Result<Message<proto::CopyChunkResponse>>> serve_chunk_copy(
     std::fill_n(known_versions.begin() + run.first_block(), run.block_count(),
                 BlockVersion{run.epoch(), run.batch_number()});
   }
-  const ChunkSelection selection{key, request.first_block(), chunk_block_count, known_versions};
+  const qos::BackgroundCongestion congestion = store.get_background_pacer().get_local_congestion();
+  const ChunkSelection selection{
+      key,
+      request.first_block(),
+      chunk_block_count,
+      known_versions,
+      get_transfer_block_count(request.is_congested() || congestion.is_congested()),
+      store.get_scheduler().admit_request(0, {qos::RequestTag::decode_slack(request.slack_us())})};
   Result<ChunkReadResult> result = co_await read_chunk(store, selection);
   CO_RETURN_IF_ERROR(result);
 
@@ -138,6 +157,8 @@ Future<Result<Message<proto::CopyChunkResponse>>> serve_chunk_copy(
   response.body.set_zero_epoch(result->contents.zero_version.epoch);
   response.body.set_zero_batch_number(result->contents.zero_version.batch_number);
   response.body.set_end_block(result->end_block);
+  response.body.set_floor_fraction(static_cast<float>(1 - congestion.spare_fraction));
+  response.body.set_floor_divisor(static_cast<float>(congestion.floor_divisor));
   for (BlockRun& run : result->contents.runs) {
     proto::VersionRun& encoded = *response.body.add_runs();
     set_run(encoded, run.first_block, run.block_count, run.version);

@@ -11,6 +11,13 @@
 
 namespace twinblk::storage {
 
+// The most data blocks in one background transfer. A device cannot interrupt a large one for a
+// floor read, so they are smaller under congestion.
+inline std::uint32_t get_transfer_block_count(bool is_congested) {
+  return is_congested ? qos::BackgroundPacer::kPrepaidCost * kPaidIoBytes / kBlockSize
+                      : placement::kMaxMessageBlockCount;
+}
+
 struct CopySource {
   Endpoint endpoint;
   // Catch-up requires the source to keep both. A repair leaves them zero.

@@ -35,7 +35,7 @@ struct ReadAttempt {
 void select_blocks(const ChunkSelection& selection, ReadAttempt& attempt) {
   std::uint32_t data_block_count = 0;
   std::uint32_t index = attempt.table ? selection.first_block : selection.end_block;
-  for (; index < selection.end_block && data_block_count < placement::kMaxMessageBlockCount;
+  for (; index < selection.end_block && data_block_count < selection.max_data_block_count;
        ++index) {
     const BlockEntry& entry = attempt.table->entries[index];
     if (entry.get_version() <=
@@ -55,11 +55,11 @@ void select_blocks(const ChunkSelection& selection, ReadAttempt& attempt) {
   attempt.end_block = index;
 }
 
-Future<> read_selected_data(ChunkStore& store, ReadAttempt& attempt) {
+Future<> read_selected_data(ChunkStore& store, ReadAttempt& attempt, TimePoint deadline) {
   absl::InlinedVector<Future<Result<Buffer>>, 1> results;
   for (const SlotRead& read : attempt.reads) {
     results.push_back(store.read_slot(attempt.record.slot_index.value(), read.first_block,
-                                      read.end_block - read.first_block));
+                                      read.end_block - read.first_block, deadline));
   }
   for (std::size_t position = 0; position < results.size(); ++position) {
     Result<Buffer> bytes = co_await results[position];
@@ -162,7 +162,7 @@ Future<Result<ChunkReadResult>> read_chunk(ChunkStore& store, ChunkSelection sel
     if (attempt.reads.empty()) {
       co_return make_result(attempt);
     }
-    co_await read_selected_data(store, attempt);
+    co_await read_selected_data(store, attempt, selection.deadline);
     const bool is_intact = verify_blocks(attempt);
     if (!is_intact) {
       co_await store.wait_for_current_round();

@@ -14,12 +14,14 @@ struct ChunkSelection {
   std::uint32_t end_block = 0;
   // Empty, or one element for each block of the chunk: only newer blocks are returned.
   std::span<const BlockVersion> known_versions;
+  std::uint32_t max_data_block_count = placement::kMaxMessageBlockCount;
+  TimePoint deadline;  // From DeviceScheduler::admit_request().
 };
 
 struct ChunkReadResult {
   // Sorted runs. A selected block that no run covers is zero at contents.zero_version.
   ChunkContents contents;
-  // Below the selection's end if that has more than kMaxMessageBlockCount data blocks.
+  // Below the selection's end if that has more than max_data_block_count data blocks.
   std::uint32_t end_block = 0;
 
   bool has_bad_blocks() const;

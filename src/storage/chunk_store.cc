@@ -17,22 +17,32 @@ constexpr std::size_t kMaxRoundUpdateCount = 1024;
 constexpr std::uint64_t kMaxRoundDataBytes = 16 * kMiB;
 // With the one update that exceeds it, a round still fits in the smallest journal half.
 constexpr std::uint64_t kMaxRoundJournalBytes = 64 * kKiB;
-// Writes never queue behind more reads than this.
-constexpr std::uint64_t kMaxDeviceReadCount = 64;
 constexpr int kMaxConsecutiveReadErrorCount = 32;
 constexpr Duration kStatusWindow = 2s;
 // For operation_time_us, a round costs its writes, its two syncs and one operation for this size.
 constexpr std::uint64_t kOperationBytes = 64 * kKiB;
+
+std::uint64_t compute_cost(const std::vector<ChunkUpdate>& updates) {
+  std::uint64_t cost = 0;
+  for (const ChunkUpdate& update : updates) {
+    for (const BlockRun& run : update.contents.runs) {
+      cost += run.kind == BlockRun::Kind::kZero ? 0 : count_paid_ios(run.block_count * kBlockSize);
+    }
+  }
+  return cost;
+}
 
 }  // namespace
 
 ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,
                        std::function<void(std::uint32_t)> on_loss)
     : loop_(loop),
-      device_(device),
+      device_(loop, device),
+      background_pacer_(loop, device_),
       metadata_(std::move(metadata)),
-      on_loss_(std::move(on_loss)),
-      read_permits_(kMaxDeviceReadCount) {
+      on_loss_(std::move(on_loss)) {
+  metadata_->tables.set_device(device_);
+  metadata_->journal.set_device(device_);
   if (metadata_->journal.get_half_start().half_index !=
       metadata_->superblock.replay_position.half_index) {
     checkpoint_ = write_checkpoint(device_, *metadata_);
@@ -76,18 +86,22 @@ void ChunkStore::request_full_checkpoint() {
   start_commit_loop();
 }
 
-Future<Status> ChunkStore::commit_update(ChunkUpdate update) {
+Future<Status> ChunkStore::commit_update(ChunkUpdate update, qos::RequestTag tag) {
   std::vector<ChunkUpdate> updates;
   updates.push_back(std::move(update));
-  return commit_updates(std::move(updates));
+  return commit_updates(std::move(updates), tag);
 }
 
 // The RPC server bounds the memory of queued writes, and each background task queues one at a time.
-Future<Status> ChunkStore::commit_updates(std::vector<ChunkUpdate> updates) {
+Future<Status> ChunkStore::commit_updates(std::vector<ChunkUpdate> updates, qos::RequestTag tag) {
   if (!failure_.is_ok() || (updates.empty() && queue_.empty())) {
     return Future<Status>::make_ready(failure_);
   }
-  queue_.push_back({std::move(updates), loop_.get_time()});
+  const std::uint64_t cost = compute_cost(updates);
+  // A whole round takes its earliest deadline, which therefore must not overtake the floor reads.
+  tag.slack = std::max<Duration>(tag.slack, 0s) + qos::DeviceScheduler::kWriteDelay;
+  queue_.push_back({std::move(updates), loop_.get_time(), device_.admit_request(cost, tag), cost});
+  device_.set_uncommitted_cost(uncommitted_cost_ += cost);
   Future<Status> result = queue_.back().promise.get_future();
   start_commit_loop();
   return result;
@@ -203,10 +217,12 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   round_start_time_ = loop_.get_time();
   round_operation_count_ = writes.size() + 2 + round.get_data_bytes() / kOperationBytes;
   if (!writes.empty()) {
+    const TimePoint deadline =
+        std::ranges::min_element(queue_, {}, &Submission::deadline)->deadline;
     WritePipeline pipeline;
     for (DataWrite& write : writes) {
-      Future<> turn = pipeline.add_write(
-          device_.write(write.offset, std::move(write.data), Durability::kVolatile));
+      Future<> turn =
+          pipeline.add_write(device_.write_by(deadline, write.offset, std::move(write.data)));
       co_await turn;
     }
     status = co_await pipeline.wait_for_all();
@@ -239,8 +255,10 @@ void ChunkStore::complete_submissions() {
     last_completion_time_ = loop_.get_time();
     last_queue_delay_ = last_completion_time_ - submission.submit_time;
     submission.promise.set_value(failure_.is_ok() ? submission.error : failure_);
+    uncommitted_cost_ -= submission.cost;
     queue_.pop_front();
   }
+  device_.set_uncommitted_cost(uncommitted_cost_);
 }
 
 Future<> ChunkStore::wait_for_current_round() {
@@ -302,11 +320,10 @@ Future<TableReference> ChunkStore::load_table(ChunkKey key) {
 }
 
 Future<Result<Buffer>> ChunkStore::read_slot(std::uint32_t slot_index, std::uint32_t first_block,
-                                             std::uint32_t block_count) {
+                                             std::uint32_t block_count, TimePoint deadline) {
   const DeviceLayout& layout = get_index().get_layout();
-  const Semaphore::Permit permit = co_await read_permits_.acquire();
-  Result<Buffer> bytes = co_await device_.read(
-      layout.slots_offset + slot_index * layout.slot_bytes + first_block * kBlockSize,
+  Result<Buffer> bytes = co_await device_.read_by(
+      deadline, layout.slots_offset + slot_index * layout.slot_bytes + first_block * kBlockSize,
       block_count * kBlockSize);
   // A round that shares the device with many reads is not a sign of a slow device.
   round_operation_count_ +=
@@ -318,7 +335,7 @@ Future<Result<Buffer>> ChunkStore::read_slot(std::uint32_t slot_index, std::uint
   co_return bytes;
 }
 
-void ChunkStore::fill_status(proto::ShardStatus& status) const {
+void ChunkStore::fill_status(proto::ShardStatus& status) {
   const TimePoint now = loop_.get_time();
   const DeviceLayout& layout = get_index().get_layout();
   const std::uint32_t free_count = get_index().get_allocators().slots.get_free_count();
@@ -341,6 +358,12 @@ void ChunkStore::fill_status(proto::ShardStatus& status) const {
   }
   status.set_queue_delay_us(static_cast<std::uint64_t>(queue_delay / 1us));
   status.set_operation_time_us(static_cast<std::uint64_t>(operation_time / 1us));
+
+  const qos::PriceController& price = device_.update_price();
+  status.set_completed_io_count(device_.get_completed_cost());
+  status.set_capacity_iops(static_cast<std::uint64_t>(price.get_capacity_iops()));
+  status.set_is_saturated(price.get_congestion().price > 0);
+  status.set_floor_divisor(static_cast<float>(price.get_congestion().floor_divisor));
 }
 
 }  // namespace twinblk::storage

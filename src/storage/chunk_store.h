@@ -6,6 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "qos/background_pacer.h"
+#include "qos/device_scheduler.h"
 #include "storage/chunk_update.h"
 #include "storage/store_loader.h"
 
@@ -25,8 +27,8 @@ class ChunkStore {
 
   // Completes when the updates, and all earlier ones, are durable and visible. Each update succeeds
   // or fails by itself; the result is one of the errors. Destroying the Future cancels nothing.
-  Future<Status> commit_updates(std::vector<ChunkUpdate> updates);
-  Future<Status> commit_update(ChunkUpdate update);
+  Future<Status> commit_updates(std::vector<ChunkUpdate> updates, qos::RequestTag tag = {});
+  Future<Status> commit_update(ChunkUpdate update, qos::RequestTag tag = {});
   Future<Status> wait_for_earlier_updates() { return commit_updates({}); }
 
   // Erases all markers, and makes the next sequence exceed `lost_sequence`.
@@ -40,23 +42,27 @@ class ChunkStore {
   // Waits until get_table() would not return a loading table, while the result is kept.
   Future<TableReference> load_table(ChunkKey key);
   Future<Result<Buffer>> read_slot(std::uint32_t slot_index, std::uint32_t first_block,
-                                   std::uint32_t block_count);
+                                   std::uint32_t block_count, TimePoint deadline);
   // Completes when the data writes that are in progress have become visible.
   Future<> wait_for_current_round();
 
   const ChunkIndex& get_index() const { return metadata_->index; }
+  qos::DeviceScheduler& get_scheduler() { return device_; }
+  qos::BackgroundPacer& get_background_pacer() { return background_pacer_; }
   TableCache& get_tables() { return metadata_->tables; }
   const Geometry& get_geometry() const { return metadata_->superblock.geometry; }
   std::uint64_t get_sequence() const { return metadata_->journal.get_sequence(); }
   // After a device failure every update fails with this error.
   const Status& get_failure() const { return failure_; }
   // Sets the fields that describe space and speed.
-  void fill_status(proto::ShardStatus& status) const;
+  void fill_status(proto::ShardStatus& status);
 
  private:
   struct Submission {
     std::vector<ChunkUpdate> updates;
     TimePoint submit_time;
+    TimePoint deadline;
+    std::uint64_t cost = 0;  // In paid I/Os.
     Promise<Status> promise;
     std::size_t staged_count = 0;
     Status error;
@@ -75,12 +81,13 @@ class ChunkStore {
   void complete_submissions();
 
   EventLoop& loop_;
-  Device& device_;
+  qos::DeviceScheduler device_;
+  qos::BackgroundPacer background_pacer_;
   std::unique_ptr<StoreMetadata> metadata_;
   std::function<void(std::uint32_t)> on_loss_;
   std::deque<Submission> queue_;
   Status failure_;
-  Semaphore read_permits_;
+  std::uint64_t uncommitted_cost_ = 0;
   int consecutive_read_error_count_ = 0;
   bool is_checkpoint_requested_ = false;
   std::optional<TimePoint> last_refusal_time_;

@@ -89,7 +89,7 @@ void append_range(proto::FindAllocatedResponse& response, BlockRange range) {
 
 }  // namespace
 
-Future<Result<Message<proto::EmptyResponse>>> write_blocks(
+Future<Result<Message<proto::WriteBlocksResponse>>> write_blocks(
     ChunkStore& store, ReplicaSet& replicas, Message<proto::WriteBlocksRequest> request) {
   const auto& checksums = request.body.checksums();
   const BlockData data{concatenate_buffers(request.payload), {checksums.begin(), checksums.end()}};
@@ -100,10 +100,13 @@ Future<Result<Message<proto::EmptyResponse>>> write_blocks(
   for (const ChunkUpdate& update : *updates) {
     CO_RETURN_IF_ERROR(replicas.admit_write(update.key.group_index, request.body.map_version()));
   }
-  Future<Status> commit = store.commit_updates(*std::move(updates));
+  Future<Status> commit =
+      store.commit_updates(*std::move(updates), qos::RequestTag::decode(request.body));
   const Status status = co_await commit;
   CO_RETURN_IF_ERROR(status);
-  co_return Message<proto::EmptyResponse>();
+  Message<proto::WriteBlocksResponse> response;
+  store.get_scheduler().update_price().get_congestion().encode(response.body);
+  co_return response;
 }
 
 Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
@@ -118,7 +121,9 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
   CO_RETURN_IF_ERROR(replicas.admit_read(key->group_index, request.body.map_version()));
   auto next_block =
       static_cast<std::uint32_t>(range.first % store.get_geometry().chunk_block_count);
-  const ChunkSelection selection{*key, next_block, next_block + request.body.block_count()};
+  ChunkSelection selection{*key, next_block, next_block + request.body.block_count()};
+  selection.deadline = store.get_scheduler().admit_request(count_paid_ios(range.get_size_bytes()),
+                                                           qos::RequestTag::decode(request.body));
   const std::uint64_t catch_up_id = replicas.get_catch_up_id(key->group_index);
   Result<ChunkReadResult> result = co_await read_chunk(store, selection);
   CO_RETURN_IF_ERROR(result);
@@ -139,6 +144,7 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
     }
   }
   append_run(response.body, false, selection.end_block - next_block);
+  store.get_scheduler().update_price().get_congestion().encode(response.body);
   co_return response;
 }
 

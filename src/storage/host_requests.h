@@ -7,7 +7,7 @@
 
 namespace twinblk::storage {
 
-Future<Result<Message<proto::EmptyResponse>>> write_blocks(
+Future<Result<Message<proto::WriteBlocksResponse>>> write_blocks(
     ChunkStore& store, ReplicaSet& replicas, Message<proto::WriteBlocksRequest> request);
 
 Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(

@@ -23,18 +23,30 @@ constexpr Duration kManagerTimeout = 2s;
 constexpr std::size_t kEraseBatchSize = 1024;
 constexpr int kMaxQueriedVolumeCount = 1024;
 
-Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key) {
+Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key,
+                                                           bool is_scrub = false) {
+  qos::BackgroundPacer& pacer = store.get_background_pacer();
   std::vector<std::uint32_t> bad_blocks;
   ChunkSelection selection{key, 0, store.get_geometry().chunk_block_count};
   while (selection.first_block < selection.end_block) {
+    qos::RequestTag tag{.slack = Duration::zero()};
+    if (is_scrub) {
+      tag = co_await pacer.admit_transfer();
+    }
+    selection.max_data_block_count =
+        get_transfer_block_count(pacer.get_local_congestion().is_congested());
+    selection.deadline = store.get_scheduler().admit_request(0, tag);
     const Result<ChunkReadResult> result = co_await read_chunk(store, selection);
     CO_RETURN_IF_ERROR(result);
+    std::uint64_t block_count = 0;
     for (const BlockRun& run : result->contents.runs) {
+      block_count += run.data.checksums.size();
       for (std::uint32_t index = run.first_block;
            run.kind == BlockRun::Kind::kBad && index < run.get_end_block(); ++index) {
         bad_blocks.push_back(index);
       }
     }
+    pacer.charge_transfer(count_paid_ios(block_count * kBlockSize), {});
     selection.first_block = result->end_block;
   }
   co_return bad_blocks;
@@ -55,7 +67,7 @@ Future<> scrub_group(ShardContext context, std::uint32_t group_index, Duration i
     const TimePoint start_time = context.loop.get_time();
     if (record.has_table()) {
       context.store.get_tables().evict_table(record.table_index.value());
-      static_cast<void>(co_await find_bad_blocks(context.store, key));
+      static_cast<void>(co_await find_bad_blocks(context.store, key, /*is_scrub=*/true));
     }
     const Duration idle_time = kScrubIdleFactor * (context.loop.get_time() - start_time);
     co_await context.loop.sleep_until(start_time + std::min(std::max(delay, idle_time), max_delay));

@@ -52,7 +52,7 @@ Future<Status> MetadataJournal::replay_half(std::vector<Buffer>& payloads) {
     if (unparsed.get_size() < entry_bytes) {
       const std::uint64_t size_bytes =
           std::min(std::max(entry_bytes, kReplayReadBytes), half_bytes_ - used_bytes_);
-      Result<Buffer> bytes = co_await device_.read(get_device_offset(), size_bytes);
+      Result<Buffer> bytes = co_await device_->read(get_device_offset(), size_bytes);
       CO_RETURN_IF_ERROR(bytes);
       unparsed = *std::move(bytes);
     }
@@ -95,7 +95,7 @@ Future<Status> MetadataJournal::append_entry(std::span<const std::byte> payload)
   std::ranges::copy(
       payload, std::ranges::copy(get_object_bytes(header), entry.get_mutable_bytes().begin()).out);
 
-  Future<Status> write = device_.write(get_device_offset(), {entry}, Durability::kSynced);
+  Future<Status> write = device_->write(get_device_offset(), {entry}, Durability::kSynced);
   const Status status = co_await write;
   CO_RETURN_IF_ERROR(status);
   end_.previous_checksum = header.checksum.value();

@@ -14,7 +14,9 @@ namespace twinblk::storage {
 class MetadataJournal {
  public:
   MetadataJournal(Device& device, std::uint64_t half_bytes, JournalPosition position)
-      : device_(device), half_bytes_(half_bytes), half_start_(position), end_(position) {}
+      : device_(&device), half_bytes_(half_bytes), half_start_(position), end_(position) {}
+
+  void set_device(Device& device) { device_ = &device; }
 
   // Returns the payloads after the constructor's position, and continues after the last one.
   Future<Result<std::vector<Buffer>>> replay_entries();
@@ -38,7 +40,7 @@ class MetadataJournal {
   }
   Future<Status> replay_half(std::vector<Buffer>& payloads);
 
-  Device& device_;
+  Device* device_;
   std::uint64_t half_bytes_;
   JournalPosition half_start_;
   JournalPosition end_;

@@ -10,7 +10,7 @@ constexpr int kMaxClockSteps = 32;
 
 TableCache::TableCache(Device& device, const Geometry& geometry, const DeviceLayout& layout,
                        std::uint64_t capacity_bytes)
-    : device_(device),
+    : device_(&device),
       entry_count_(geometry.chunk_block_count),
       layout_(layout),
       capacity_(std::max<std::size_t>(capacity_bytes / layout.table_bytes, 1)) {}
@@ -45,7 +45,7 @@ TableReference TableCache::get_table(std::uint32_t table_index) {
 }
 
 Future<> TableCache::load_table(std::uint32_t table_index, TableReference table) {
-  const Result<Buffer> bytes = co_await device_.read(
+  const Result<Buffer> bytes = co_await device_->read(
       layout_.tables_offset + table_index * layout_.table_bytes, layout_.table_bytes);
   table->entries.resize(entry_count_);
   if (bytes.is_ok()) {
@@ -107,8 +107,8 @@ Future<Status> TableCache::write_table(std::uint32_t table_index, BlockTable& ta
   Buffer pages = Buffer::allocate_zeroed(end - begin);
   std::ranges::copy(bytes.subspan(begin, std::min(end, bytes.size()) - begin),
                     pages.get_mutable_bytes().begin());
-  return device_.write(layout_.tables_offset + table_index * layout_.table_bytes + begin,
-                       {std::move(pages)}, Durability::kVolatile);
+  return device_->write(layout_.tables_offset + table_index * layout_.table_bytes + begin,
+                        {std::move(pages)}, Durability::kVolatile);
 }
 
 }  // namespace twinblk::storage

@@ -44,6 +44,7 @@ class TableCache {
   TableReference create_table(std::uint32_t table_index);
   // Forgets a table that was released, with its changes.
   void erase_table(std::uint32_t table_index);
+  void set_device(Device& device) { device_ = &device; }
   // Makes the next use read the device, unless the table is dirty or in use.
   void evict_table(std::uint32_t table_index);
   bool is_current(std::uint32_t table_index, const TableReference& table) const;
@@ -61,7 +62,7 @@ class TableCache {
   TableReference insert_table(std::uint32_t table_index);
   Future<> load_table(std::uint32_t table_index, TableReference table);
 
-  Device& device_;
+  Device* device_;
   std::uint32_t entry_count_;
   DeviceLayout layout_;
   std::size_t capacity_;  // In tables.

@@ -1,0 +1,1 @@
+add_component(qos LIBRARIES twinblk_io TEST_LIBRARIES twinblk_simulation)

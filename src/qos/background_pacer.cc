@@ -1,0 +1,46 @@
+#include "qos/background_pacer.h"
+
+namespace twinblk::qos {
+namespace {
+
+// A rebuild uses as much again at its sources.
+constexpr double kFloorFraction = 0.1;
+constexpr double kMinFloorIops = 64;
+// In multiples of a volume's weight with the same floor.
+constexpr double kWeightFactor = 2;
+
+}  // namespace
+
+BackgroundCongestion BackgroundPacer::get_local_congestion() {
+  const PriceController& price = scheduler_.update_price();
+  return {price.get_spare_fraction(), price.get_congestion().floor_divisor};
+}
+
+Future<RequestTag> BackgroundPacer::admit_transfer() {
+  const VolumePacer::Turn turn = co_await pacer_.acquire_turn(Traffic::kRead);
+  co_return charge_cost(kPrepaidCost);
+}
+
+void BackgroundPacer::charge_transfer(std::uint64_t cost, BackgroundCongestion source) {
+  source_ = source;
+  if (cost > kPrepaidCost) {
+    charge_cost(cost - kPrepaidCost);
+  }
+}
+
+RequestTag BackgroundPacer::charge_cost(std::uint64_t cost) {
+  const BackgroundCongestion local = get_local_congestion();
+  const double floor_iops =
+      std::max(kMinFloorIops, kFloorFraction * scheduler_.update_price().get_capacity_iops());
+  pacer_.set_options({.paid_iops = floor_iops, .weight = kWeightFactor * floor_iops});
+  // The price that gives this spare fraction to a volume whose weight is its paid rate.
+  const double price =
+      1 / std::max(std::min(local.spare_fraction, source_.spare_fraction), 1e-3) - 1;
+  const Congestion congestion{price, std::max(local.floor_divisor, source_.floor_divisor)};
+  return {.slack = pacer_
+                       .charge_request(Traffic::kRead, static_cast<double>(cost), congestion,
+                                       loop_.get_time())
+                       .slack};
+}
+
+}  // namespace twinblk::qos

@@ -1,0 +1,63 @@
+#include "qos/depth_controller.h"
+
+#include <bit>
+
+#include "qos/signals.h"
+
+namespace twinblk::qos {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kUnloadedDepth = 1;
+constexpr double kMinDepth = 2;
+constexpr double kMaxDepth = 256;
+// The target latency is the baseline times this factor, plus the allowance.
+constexpr double kLatencyFactor = 1.5;
+constexpr double kLatencyAllowanceSeconds = 100e-6;
+// The change of the depth's logarithm in one round trip, at most.
+constexpr double kGain = 0.1;
+// A probe idles the device for about one latency.
+constexpr Duration kMinProbeInterval = 50ms;
+constexpr int kProbeIntervalLatencyCount = 100;
+
+}  // namespace
+
+std::size_t DepthController::get_class_index(Operation operation) {
+  return (operation.is_write ? kSizeClassCount : 0) +
+         std::min<std::size_t>(std::bit_width(operation.cost - 1), kSizeClassCount - 1);
+}
+
+bool DepthController::may_start(Operation operation, TimePoint now) const {
+  const bool is_probe = baselines_[get_class_index(operation)].next_probe_time <= now;
+  return active_count_ < (is_probe ? kUnloadedDepth : static_cast<int>(depth_));
+}
+
+bool DepthController::record_start(Operation operation, TimePoint now) {
+  if (++active_count_ > kUnloadedDepth) {
+    return false;
+  }
+  Baseline& baseline = baselines_[get_class_index(operation)];
+  baseline.next_probe_time =
+      now +
+      std::clamp<Duration>(kProbeIntervalLatencyCount * baseline.latency, kMinProbeInterval, 2s);
+  return true;
+}
+
+void DepthController::record_completion(Operation operation, bool was_unloaded, Duration latency,
+                                        bool has_waiter) {
+  --active_count_;
+  Duration& baseline = baselines_[get_class_index(operation)].latency;
+  if (was_unloaded) {
+    // The cap keeps one stall from deepening the queue for long.
+    baseline =
+        baseline == 0s ? latency : baseline + (std::min(latency, 4 * baseline) - baseline) / 8;
+  }
+  if (has_waiter) {
+    const double target_seconds = kLatencyFactor * to_seconds(baseline) + kLatencyAllowanceSeconds;
+    const double error = std::max(1 - to_seconds(latency) / target_seconds, -1.0);
+    depth_ = std::clamp(depth_ + kGain * error, kMinDepth, kMaxDepth);
+  }
+}
+
+}  // namespace twinblk::qos

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace twinblk::qos {
+
+// Finds the number of concurrent operations that keeps a device busy without a queue inside it,
+// where deadlines have no effect. The depth grows while the latency stays near that of an operation
+// that has the device almost to itself. It performs no I/O.
+class DepthController {
+ public:
+  struct Operation {
+    bool is_write = false;
+    std::uint64_t cost = 1;
+  };
+
+  // Now and then this lets the device drain, to measure its unloaded latency again.
+  bool may_start(Operation operation, TimePoint now) const;
+  // Returns the argument for record_completion().
+  bool record_start(Operation operation, TimePoint now);
+  void record_completion(Operation operation, bool was_unloaded, Duration latency, bool has_waiter);
+
+ private:
+  struct Baseline {
+    Duration latency{};
+    TimePoint next_probe_time;
+  };
+  // Sizes within a factor of two share a baseline.
+  static constexpr std::size_t kSizeClassCount = 8;
+  static std::size_t get_class_index(Operation operation);
+
+  std::array<Baseline, 2 * kSizeClassCount> baselines_;
+  double depth_ = 16;
+  int active_count_ = 0;
+};
+
+}  // namespace twinblk::qos

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/task_set.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "qos/depth_controller.h"
+#include "qos/price_controller.h"
+
+namespace twinblk::qos {
+
+// Starts a device's operations in deadline order, keeps the queue inside the device short, and
+// derives the shard's congestion signal from the backlog. All of the device's traffic must pass
+// through it. Its callers bound the queue. Destruction drops the operations that have not started.
+//
+// The methods of Device are for metadata. Syncs and synced writes, which end a commit, never wait.
+class DeviceScheduler final : public Device {
+ public:
+  // A write may wait this much longer than a read with the same tag, since no guest waits for it.
+  static constexpr Duration kWriteDelay = kMaxSlack;
+
+  DeviceScheduler(EventLoop& loop, Device& device) : loop_(loop), device_(device) {}
+
+  std::uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
+  Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override;
+  Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override;
+  Future<Status> sync() override;
+
+  Future<Result<Buffer>> read_by(TimePoint deadline, std::uint64_t offset,
+                                 std::uint64_t size_bytes);
+  Future<Status> write_by(TimePoint deadline, std::uint64_t offset, BufferList data);
+
+  // Accounts for a request of `cost` paid I/Os, and returns the deadline of its operations.
+  TimePoint admit_request(std::uint64_t cost, RequestTag tag);
+  // The paid I/Os that were admitted for writing and are not yet durable.
+  void set_uncommitted_cost(std::uint64_t cost);
+
+  // The price is current as of this call.
+  const PriceController& update_price();
+  // The paid I/Os that the device has completed, metadata included. A sync counts as one.
+  std::uint64_t get_completed_cost() const { return completed_cost_; }
+
+ private:
+  using Operation = DepthController::Operation;
+  struct Waiter {
+    TimePoint deadline;
+    std::uint64_t arrival_number;
+    Operation operation;
+    Promise<bool> start;  // With the result of DepthController::record_start().
+
+    bool operator>(const Waiter& other) const {
+      return std::pair(deadline, arrival_number) > std::pair(other.deadline, other.arrival_number);
+    }
+  };
+
+  TimePoint advance_time();
+  template <typename T, typename Function>
+  Future<T> schedule_operation(TimePoint deadline, Operation operation, Function start_operation);
+  template <typename T, typename Function>
+  Future<> run_operation(TimePoint deadline, Operation operation, Function start_operation,
+                         Promise<T> result);
+  Future<bool> wait_for_start(TimePoint deadline, Operation operation);
+  void start_waiters(TimePoint now);
+  Future<> await_sync(Future<Status> sync, std::uint64_t cost, Promise<Status> result);
+  Future<Status> track_sync(Future<Status> sync, std::uint64_t cost);
+  void record_completion(std::uint64_t cost);
+
+  EventLoop& loop_;
+  Device& device_;
+  DepthController depth_;
+  PriceController price_;
+  std::vector<Waiter> waiters_;  // A min-heap.
+  std::uint64_t arrival_count_ = 0;
+  std::uint64_t active_count_ = 0;
+  std::uint64_t waiting_read_cost_ = 0;
+  std::uint64_t uncommitted_cost_ = 0;
+  std::uint64_t completed_cost_ = 0;
+  TaskSet operations_;
+};
+
+}  // namespace twinblk::qos

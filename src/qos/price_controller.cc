@@ -1,0 +1,130 @@
+#include "qos/price_controller.h"
+
+#include <utility>
+
+namespace twinblk::qos {
+namespace {
+
+// An interval lasts until it has enough completions for a sample.
+constexpr double kMinIntervalSeconds = 0.01;
+constexpr double kMaxIntervalSeconds = 0.25;
+constexpr std::uint64_t kMinSampleCount = 32;
+
+// The target backlog is this much work, but at least a few operations.
+constexpr double kTargetReadSeconds = 0.001;
+constexpr double kMinTargetOperationCount = 8;
+// Writes need a longer one, so that a commit round amortizes its syncs.
+constexpr double kTargetWriteSeconds = 0.015;
+constexpr double kTargetWriteSyncCount = 16;
+
+constexpr double kProportionalGain = 0.35;
+constexpr double kIntegralGain = 0.06;
+constexpr double kIdleGain = 0.15;
+constexpr double kMaxStep = 0.7;
+constexpr double kMaxFloorStep = 0.1;
+
+// Floors shrink once the spare share is below this fraction of the traffic.
+constexpr double kMinSpareFraction = 0.03;
+constexpr double kMinSensitivity = 0.3;
+// A price this far below every volume's neutral price slows none, even on three replicas.
+constexpr double kIneffectivePriceRatio = 1.0 / 8;
+
+}  // namespace
+
+void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
+  const double seconds = to_seconds(now - time_);
+  time_ = now;
+  interval_.seconds += seconds;
+  interval_.busy_seconds += load.has_operation ? seconds : 0;
+  interval_.unsaturated_seconds += load.is_saturated ? 0 : seconds;
+  interval_.backlog_integral +=
+      seconds * (load.waiting_read_cost + write_discount_ * load.uncommitted_write_cost);
+  if (interval_.seconds >=
+      (interval_.completed_count < kMinSampleCount ? kMaxIntervalSeconds : kMinIntervalSeconds)) {
+    finish_interval();
+  }
+}
+
+void PriceController::record_request(double cost, RequestTag tag) {
+  if (tag.neutral_price > 0) {
+    interval_.tagged_cost += cost;
+    interval_.spare_cost += cost * tag.spare_fraction;
+    interval_.paced_spare_cost += tag.is_paced ? cost * tag.spare_fraction : 0;
+    interval_.min_neutral_price = std::min(interval_.min_neutral_price, tag.neutral_price);
+  }
+}
+
+void PriceController::record_completion(double cost) {
+  interval_.completed_cost += cost;
+  ++interval_.completed_count;
+}
+
+void PriceController::record_sync_latency(Duration latency) {
+  sync_seconds_ += (to_seconds(latency) - sync_seconds_) / 16;
+}
+
+void PriceController::finish_interval() {
+  if (interval_.unsaturated_seconds >= kMaxIntervalSeconds) {
+    congestion_ = {};
+  }
+  // A device that completes nothing is stalled, and no price would help it.
+  if (interval_.completed_count > 0 && interval_.busy_seconds > 0) {
+    const double iops = interval_.completed_cost / interval_.busy_seconds;
+    const double weight =
+        capacity_iops_ == 0 ? 1 : 0.3 * interval_.busy_seconds / interval_.seconds;
+    capacity_iops_ += weight * (iops - capacity_iops_);
+    if (interval_.tagged_cost > 0) {
+      spare_fraction_ = interval_.spare_cost / interval_.tagged_cost;
+    }
+    apply_step(compute_step());
+  }
+  interval_ = {};
+}
+
+// A proportional-integral law on the backlog, for the logarithm of the price.
+double PriceController::compute_step() {
+  const double operation_cost =
+      interval_.completed_cost / static_cast<double>(interval_.completed_count);
+  const double target =
+      std::max(kTargetReadSeconds * capacity_iops_, kMinTargetOperationCount * operation_cost);
+  const double write_target =
+      (kTargetWriteSeconds + kTargetWriteSyncCount * sync_seconds_) * capacity_iops_;
+  write_discount_ = target / std::max(target, write_target);
+
+  const double backlog = interval_.backlog_integral / interval_.seconds;
+  const double growth = backlog - std::exchange(previous_backlog_, backlog);
+  return (kProportionalGain * growth + kIntegralGain * (backlog - target)) /
+             (capacity_iops_ * interval_.seconds) -
+         kIdleGain * interval_.unsaturated_seconds / interval_.seconds;
+}
+
+// Lowers the volumes' rates by about the fraction `step`.
+void PriceController::apply_step(double step) {
+  if (step > 0 && interval_.tagged_cost == 0) {
+    return;
+  }
+  double& price = congestion_.price;
+  double& floor_divisor = congestion_.floor_divisor;
+  const double min_price = kIneffectivePriceRatio * interval_.min_neutral_price;
+  // Only paced spare traffic responds to the price, so a small share needs a larger change.
+  const double sensitivity =
+      std::max(interval_.paced_spare_cost / std::max(interval_.tagged_cost, 1.0), kMinSensitivity);
+  double price_step = std::clamp(step / sensitivity, -kMaxStep, kMaxStep);
+  const bool has_spare_traffic = spare_fraction_ >= 2 * kMinSpareFraction;
+  if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
+    // Spare traffic gives way first, for example after a volume with a far higher weight starts.
+    const double floor_step = std::clamp(step, -kMaxStep, has_spare_traffic ? 0 : kMaxFloorStep);
+    floor_divisor = std::clamp(floor_divisor * std::exp(floor_step), 1.0, kMaxFloorDivisor);
+  }
+  // These hold the price where it just removes the spare traffic, so that it can fall quickly.
+  if (floor_divisor > 1 || spare_fraction_ < kMinSpareFraction / 4) {
+    price_step = std::clamp(std::log(spare_fraction_ / (kMinSpareFraction / 2)) / 3, -4 * kMaxStep,
+                            kMaxStep);
+  }
+  price = std::min(std::max(price, step > 0 ? min_price : 0) * std::exp(price_step), kMaxPrice);
+  if (step < 0 && price < min_price && floor_divisor == 1) {
+    price = 0;
+  }
+}
+
+}  // namespace twinblk::qos

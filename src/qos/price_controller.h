@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+
+#include "qos/signals.h"
+
+namespace twinblk::qos {
+
+// The state of a device's queues, in paid I/Os.
+struct DeviceLoad {
+  double waiting_read_cost = 0;
+  double uncommitted_write_cost = 0;
+  bool has_operation = false;  // The device is working.
+  bool is_saturated = false;   // More requests would only wait.
+};
+
+// The storage shard's half of the rate controller. It adjusts the congestion signal so that the
+// device stays busy with a short queue, and needs to know neither its speed nor the scale of the
+// weights. It performs no I/O and needs no timer.
+class PriceController {
+ public:
+  // Call it before each change of the load, with the load since the previous call.
+  void advance_time(TimePoint now, const DeviceLoad& load);
+  void record_request(double cost, RequestTag tag);
+  void record_completion(double cost);
+  void record_sync_latency(Duration latency);
+
+  Congestion get_congestion() const { return congestion_; }
+  // The share of the volumes' rates that is above their floors; one at a zero price.
+  double get_spare_fraction() const { return congestion_.price > 0 ? spare_fraction_ : 1; }
+  // Paid I/Os per second of work. It understates a parallel device that is lightly loaded.
+  double get_capacity_iops() const { return capacity_iops_; }
+
+ private:
+  // Sums over one control interval.
+  struct Interval {
+    double seconds = 0;
+    double busy_seconds = 0;
+    double unsaturated_seconds = 0;
+    double backlog_integral = 0;
+    double completed_cost = 0;
+    std::uint64_t completed_count = 0;
+    double tagged_cost = 0;
+    double spare_cost = 0;
+    double paced_spare_cost = 0;
+    double min_neutral_price = kMaxPrice;
+  };
+
+  void finish_interval();
+  double compute_step();
+  void apply_step(double step);
+
+  Congestion congestion_;
+  TimePoint time_;
+  Interval interval_;
+  double capacity_iops_ = 0;
+  double sync_seconds_ = 0;
+  double write_discount_ = 0;
+  double spare_fraction_ = 1;
+  double previous_backlog_ = 0;
+};
+
+}  // namespace twinblk::qos

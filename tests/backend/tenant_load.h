@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "backend_cluster.h"
+
+namespace twinblk::testing {
+
+struct TenantOptions {
+  std::uint64_t paid_iops = 500;
+  std::uint64_t weight = 0;  // Zero selects paid_iops.
+  std::size_t host_index = 0;
+  std::size_t read_depth = 0;
+  bool is_writing = false;
+  bool is_destage_urgent = false;
+};
+
+// A volume that always has scattered 4 KiB read misses or destage rounds outstanding.
+class Tenant {
+ public:
+  Tenant(TestHost& host, VolumeId volume_id, TenantOptions options)
+      : host_(host), volume_id_(volume_id), options_(options) {}
+
+  // Opens the volume and writes the blocks that it will read.
+  Future<> prepare_volume();
+  void start_load();
+  void stop_load() { is_stopped_ = true; }
+  void set_rate(std::uint64_t paid_iops, std::uint64_t weight);
+
+  const TenantOptions& get_options() const { return options_; }
+  // Times are those of Simulator::get_elapsed_time().
+  double get_iops(Duration start_time, Duration end_time) const;
+  // The lowest rate in a sliding one-second window, divided by the paid rate.
+  double get_worst_window(Duration start_time, Duration end_time) const;
+  std::uint64_t get_write_count() const { return write_count_; }
+
+ private:
+  Duration get_time() const { return host_.loop.get_simulator().get_elapsed_time(); }
+  void record_ios(std::uint64_t count, Duration start_time);
+  Future<> read_continuously();
+  Future<> write_continuously();
+
+  TestHost& host_;
+  VolumeId volume_id_;
+  TenantOptions options_;
+  bool is_stopped_ = false;
+  std::vector<double> io_counts_;  // For each step of virtual time.
+  std::uint64_t write_count_ = 0;
+  std::unique_ptr<BackendVolume> volume_;
+  TaskSet tasks_;
+};
+
+// Tenants on storage nodes of a limited speed.
+class TenantLoad {
+ public:
+  static constexpr std::size_t kNodeCount = 6;
+
+  TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed);
+
+  BackendCluster& get_cluster() { return cluster_; }
+  std::deque<Tenant>& get_tenants() { return tenants_; }
+  SimulatedDevice& get_device(std::size_t index) { return *cluster_.get_nodes()[index].devices[0]; }
+  void set_node_iops(std::size_t index, double iops);
+  void set_total_iops(double iops);
+
+  // Runs the simulation, and makes that time the measured interval.
+  void measure_for(Duration duration);
+  double get_iops(std::size_t index) const;
+  double get_worst_window() const;  // Over all tenants.
+  double get_utilization() const { return utilization_; }
+
+ private:
+  Duration sum_service_times();
+
+  BackendCluster cluster_;
+  std::vector<std::unique_ptr<TestHost>> hosts_;
+  std::deque<Tenant> tenants_;
+  Duration start_time_{};
+  Duration end_time_{};
+  double utilization_ = 0;
+};
+
+}  // namespace twinblk::testing
