@@ -9,7 +9,6 @@ namespace {
 // Destage's share of a volume's rate while read misses also wait.
 constexpr double kDestageShare = 0.1;
 constexpr double kUrgentDestageShare = 0.9;
-constexpr double kOversubscribedFloorDivisor = 1.05;
 
 class ReplicatedVolume final : public BackendVolume {
  public:
@@ -43,7 +42,7 @@ class ReplicatedVolume final : public BackendVolume {
   Future<BackendThrottling> wait_for_throttling() override {
     co_await pacer_.wait_for_delay();
     co_return BackendThrottling{pacer_.get_iops(context_.loop.get_time()),
-                                pacer_.get_floor_divisor() > kOversubscribedFloorDivisor};
+                                pacer_.get_floor_divisor() > qos::kOversubscribedFloorDivisor};
   }
 
  private:

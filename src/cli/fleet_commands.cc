@@ -16,6 +16,15 @@ Json convert_to_json(const Node& node) {
           {"metrics_url", make_nullable(node.metrics_url())}};
 }
 
+std::string format_backend_load(const ClusterStatus& status) {
+  std::string text = fmt::format("Backend: measured capacity of {} device IOPS (a write takes 3)",
+                                 status.backend_capacity_iops());
+  if (status.is_oversubscribed()) {
+    return text + "; OVERSUBSCRIBED, so busy volumes get less than their paid rates\n";
+  }
+  return text + (status.saturated_shard_count() > 0 ? "; saturated\n" : "\n");
+}
+
 Status print_status(const Invocation& invocation) {
   const auto status =
       call_cluster<ClusterStatus>(invocation, GetStatusRequest{}, "querying the nodes");
@@ -23,6 +32,9 @@ Status print_status(const Invocation& invocation) {
   Json nodes = Json::array();
   for (const Node& node : status->nodes()) {
     nodes.push_back(convert_to_json(node));
+    nodes.back()["attached_paid_iops"] =
+        node.role() == "host" ? Json(node.attached_paid_iops()) : Json();
+    nodes.back()["max_paid_iops"] = node.max_paid_iops() != 0 ? Json(node.max_paid_iops()) : Json();
   }
   return print_result(
       invocation,
@@ -32,14 +44,19 @@ Status print_status(const Invocation& invocation) {
        {"volume_count", status->volume_count()},
        {"attached_volume_count", status->attached_volume_count()},
        {"attached_paid_iops", status->attached_paid_iops()},
+       {"backend_capacity_iops", status->backend_capacity_iops()},
+       {"backend_io_count", status->backend_io_count()},
+       {"saturated_shard_count", status->saturated_shard_count()},
+       {"is_oversubscribed", status->is_oversubscribed()},
        {"dirty_bytes", status->dirty_bytes()},
        {"single_copy_bytes", status->single_copy_bytes()}},
-      fmt::format("{}Volumes: {}, of which {} attached with {} paid IOPS\n"
+      fmt::format("{}Volumes: {}, of which {} attached with {} paid IOPS\n{}"
                   "Dirty data: {}, of which {} with a single copy\n\n{}",
                   format_health(*status), status->volume_count(), status->attached_volume_count(),
-                  status->attached_paid_iops(), format_size(status->dirty_bytes()),
-                  format_size(status->single_copy_bytes()),
-                  format_table(nodes, {"name", "role", "rack", "state"})));
+                  status->attached_paid_iops(), format_backend_load(*status),
+                  format_size(status->dirty_bytes()), format_size(status->single_copy_bytes()),
+                  format_table(nodes, {"name", "role", "rack", "state", "attached_paid_iops",
+                                       "max_paid_iops"})));
 }
 
 template <typename Request>

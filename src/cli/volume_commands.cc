@@ -38,6 +38,9 @@ Json convert_to_json(const Volume& volume) {
           {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
           {"write_bytes", make_statistic(volume.write_bytes())},
           {"destaged_bytes", make_statistic(volume.destaged_bytes())},
+          {"delivered_iops", make_statistic(volume.delivered_iops())},
+          {"throttle_reason",
+           make_nullable(fmt::format("{}", fmt::join(volume.throttle_reasons(), ",")))},
           {"nbd_uri", make_nullable(volume.nbd_uri())},
           {"salvaged_from", make_nullable(volume.salvaged_from())},
           {"problem", make_nullable(volume.problem())}};

@@ -151,6 +151,7 @@ HostConfig read_host(const ConfigTable& root) {
   options.recent_data_bytes *= config.node.shard_count;
   read_override(root, "dirty_fraction", options.dirty_fraction,
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
+  read_override(root, "max_paid_iops", config.max_paid_iops, make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);
   read_override(root, "recent_data_size", options.recent_data_bytes, parse_size);
   return config;
@@ -227,7 +228,11 @@ Result<HostConfig> load_host_config(const std::filesystem::path& path) {
 }
 
 Result<StorageConfig> load_storage_config(const std::filesystem::path& path) {
-  return load_config(path, read_storage);
+  Result<StorageConfig> config = load_config(path, read_storage);
+  if (config.is_ok()) {
+    config->path = path;
+  }
+  return config;
 }
 
 Result<ManagerConfig> load_manager_config(const std::filesystem::path& path) {

@@ -52,12 +52,14 @@ struct HostConfig {
   ShardedNodeConfig node;
   std::filesystem::path socket_directory;
   HostOptions options;
+  std::uint64_t max_paid_iops = 200'000;
 };
 
 struct StorageConfig {
   ShardedNodeConfig node;
   ThrottleLimits throttle;
   StorageOptions options;
+  std::filesystem::path path;  // Of the configuration file.
 };
 
 struct ManagerConfig {

@@ -101,6 +101,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   SocketExportFactory export_factory(loop, config.socket_directory);
   HostOptions options = config.options;
   options.shard = node.make_shard_options(shard_index);
+  options.shard.max_paid_iops = config.max_paid_iops;
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
   BackendFactory factory = std::bind_front(connect_host_to_backend, std::cref(config.node));
   const auto backend = co_await create_threaded_backend(loop, std::move(factory));
@@ -111,15 +112,36 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   co_return co_await serve_until_cancelled(options.shard.listen_address);
 }
 
+// Lets a test change the speed of a modelled device by replacing the configuration file.
+Future<> follow_throttle_limits(StorageConfig config, const ShardedNode& node, EventLoop& loop,
+                                ThrottledDevice& device) {
+  std::error_code error;
+  auto write_time = std::filesystem::last_write_time(config.path, error);
+  while (true) {
+    device.set_limits({node.divide_among_shards(config.throttle.operations_per_second),
+                       node.divide_among_shards(config.throttle.bytes_per_second)});
+    co_await loop.sleep_for(std::chrono::milliseconds(100));
+    const auto latest_time = std::filesystem::last_write_time(config.path, error);
+    if (std::exchange(write_time, latest_time) != latest_time) {
+      if (const Result<StorageConfig> latest = load_storage_config(config.path); latest.is_ok()) {
+        config.throttle = latest->throttle;
+      } else {
+        spdlog::warn("keeping the device's limits: {}", latest.get_status());
+      }
+    }
+  }
+}
+
 Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
                                    UringEventLoop& loop, std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   std::unique_ptr<Device> device = node.create_device(loop, shard_index);
-  const ThrottleLimits limits{node.divide_among_shards(config.throttle.operations_per_second),
-                              node.divide_among_shards(config.throttle.bytes_per_second)};
-  if (limits.operations_per_second != 0 || limits.bytes_per_second != 0) {
-    device = std::make_unique<ThrottledDevice>(loop, std::move(device), limits);
+  Future<> limit_updates;
+  if (config.throttle.operations_per_second != 0 || config.throttle.bytes_per_second != 0) {
+    auto throttled = std::make_unique<ThrottledDevice>(loop, std::move(device), ThrottleLimits());
+    limit_updates = follow_throttle_limits(config, node, loop, *throttled);
+    device = std::move(throttled);
   }
   StorageOptions options = config.options;
   options.shard = node.make_shard_options(shard_index);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "manager/host_capacity.h"
 #include "manager/volume_catalog.h"
 #include "metadata/lease_transitions.h"
 
@@ -13,25 +14,11 @@ namespace {
 
 constexpr std::uint64_t kShardKeyMultipleCount = 1024;
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
-constexpr Duration kNotificationTimeout = std::chrono::seconds(1);
 // Longer than a host takes to answer with kRefused or kTimeout.
 constexpr Duration kHostCallTimeout = std::chrono::seconds(20);
 constexpr Duration kCachePollInterval = std::chrono::milliseconds(100);
 // Longer than a restart of a host, or a takeover by its mirror.
 constexpr Duration kRefusalDelay = std::chrono::seconds(4);
-
-Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host) {
-  const proto::NodeRecord* node = context.cache.find_node(host);
-  if (node == nullptr) {
-    co_return;
-  }
-  const Endpoint endpoint = get_volume_endpoint(*node, view.volume());
-  proto::AdoptVolumeRequest request;
-  *request.mutable_view() = std::move(view);
-  // A host that misses this learns of the change from its next SyncHostRequest.
-  std::ignore = co_await context.call_shard<proto::AdoptVolumeResponse>(endpoint, request,
-                                                                        kNotificationTimeout);
-}
 
 // Completes when the cache shows that a call about `volume` to `endpoint` is pointless.
 Future<> wait_until_superseded(ManagerContext& context, proto::VolumeRecord volume,
@@ -181,6 +168,7 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
   const Result<proto::NodeRecord> host =
       co_await read_usable_host(operation.context, request.host(), *volume.view.mutable_volume());
   CO_RETURN_IF_ERROR(host);
+  CO_RETURN_IF_ERROR(check_host_capacity(operation.context.cache, *host, record));
   if (find_view_node(volume.view, host->name()) == nullptr) {
     *volume.view.add_nodes() = *host;
   }

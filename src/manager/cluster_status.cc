@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "manager/fleet_survey.h"
+#include "manager/host_capacity.h"
 #include "manager/node_commands.h"
 #include "manager/volume_health.h"
 
@@ -69,6 +70,8 @@ void add_nodes(const MetadataCache& cache, const FleetSurvey& survey,
       continue;
     }
     admin::v1::Node& node = *status.add_nodes() = describe_node(record);
+    node.set_attached_paid_iops(sum_attached_paid_iops(cache, name));
+    node.set_max_paid_iops(get_max_paid_iops(record));
     if (const std::optional<NodeDefect> defect = find_node_defect(survey, record)) {
       node.set_state(defect->state);
       problems.push_back(
@@ -146,6 +149,10 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   add_nodes(cache, survey, status, problems);
   status.set_is_backend_ready(services.placement.is_ready() &&
                               backend.level != RedundancyLevel::kCritical);
+  status.set_is_oversubscribed(backend.load.is_oversubscribed);
+  status.set_backend_capacity_iops(backend.load.capacity_iops);
+  status.set_backend_io_count(backend.load.completed_io_count);
+  status.set_saturated_shard_count(backend.load.saturated_shard_count);
   for (const std::string& problem : backend.problems) {
     problems.push_back({backend.level, problem});
   }

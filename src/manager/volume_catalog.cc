@@ -5,9 +5,13 @@
 #include <utility>
 #include <vector>
 
+#include "manager/host_capacity.h"
+#include "metadata/lease_transitions.h"
+
 namespace twinblk {
 namespace {
 
+constexpr Duration kNotificationTimeout = std::chrono::seconds(1);
 constexpr std::uint64_t kSectorSize = 512;
 constexpr std::uint64_t kMaxIops = 10'000'000;
 constexpr std::uint64_t kMaxWeight = 1'000'000'000;
@@ -197,6 +201,8 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   volume.set_write_bytes(report.write_bytes());
   volume.set_destaged_bytes(report.destaged_bytes());
   volume.set_dirty_budget_bytes(report.dirty_budget_bytes());
+  volume.set_delivered_iops(report.delivered_iops());
+  *volume.mutable_throttle_reasons() = report.throttle_reasons();
   if (record.attachment().host() == record.lease().host() && !report.nbd_socket_path().empty()) {
     volume.set_nbd_uri(make_nbd_uri(record.name(), report.nbd_socket_path()));
   }
@@ -276,16 +282,37 @@ Future<Result<admin::v1::ListVolumesResponse>> try_list_volumes(
 }
 
 // The hosts learn the new rates from their next SyncHostRequest.
+Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host) {
+  const proto::NodeRecord* node = context.cache.find_node(host);
+  if (node == nullptr) {
+    co_return;
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, view.volume());
+  proto::AdoptVolumeRequest request;
+  *request.mutable_view() = std::move(view);
+  // A host that misses this learns of the change from its next SyncHostRequest.
+  std::ignore = co_await context.call_shard<proto::AdoptVolumeResponse>(endpoint, request,
+                                                                        kNotificationTimeout);
+}
+
 Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
                                                     const admin::v1::UpdateVolumeRequest& request) {
   const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   proto::VolumeRecord record = volume->get_record();
   CO_RETURN_IF_ERROR(apply_update(record, request));
+  const std::string host = record.attachment().host();
+  if (const proto::NodeRecord* node = find_view_node(volume->view, host);
+      node != nullptr && record.paid_iops() > volume->get_record().paid_iops()) {
+    CO_RETURN_IF_ERROR(check_host_capacity(operation.context.cache, *node, record));
+  }
   if (!has_same_parameters(record, volume->get_record())) {
     const Result<proto::VolumeRecord> stored =
         co_await operation.context.records.write_record(make_volume_key(record.id()), record);
     CO_RETURN_IF_ERROR(stored);
+    proto::VolumeView view = volume->view;
+    *view.mutable_volume() = *stored;
+    co_await notify_host(operation.context, std::move(view), host);
   }
   co_return describe_volume(volume->name, record);
 }

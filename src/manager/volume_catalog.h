@@ -18,6 +18,9 @@ struct NamedVolume {
   const proto::VolumeRecord& get_record() const { return view.volume(); }
 };
 
+// Tells `host`, if it is registered, of a new record. Waits at most a second for its answer.
+Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host);
+
 // A linearizable read. Fails with kNotFound if the name does not exist, or denotes another volume
 // than in an earlier attempt of `operation`.
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name);

@@ -19,6 +19,8 @@ struct ShardOptions {
   std::string advertised_address;
   std::string metrics_url;
   std::vector<Endpoint> managers;
+  // Limits the sum of the paid rates that are attached to the whole host. Zero is unlimited.
+  std::uint64_t max_paid_iops = 0;
 };
 
 }  // namespace twinblk

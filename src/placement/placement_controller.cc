@@ -8,6 +8,7 @@
 #include "placement/replica_planner.h"
 #include "placement/shard_monitor.h"
 #include "proto/control.pb.h"
+#include "qos/signals.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -276,6 +277,14 @@ Future<RedundancyReport> PlacementController::Implementation::check_redundancy()
       placement::poll_shards(rpc_client_, *map, list_storage_nodes_(), kReportTimeout);
   const std::vector<ShardObservation> observations = co_await poll;
   RedundancyReport report = placement::assess_redundancy(*map, observations);
+  for (const ShardObservation& observation : observations) {
+    if (const std::optional<proto::ShardStatus>& shard = observation.status) {
+      report.load.capacity_iops += shard->capacity_iops();
+      report.load.completed_io_count += shard->completed_io_count();
+      report.load.saturated_shard_count += shard->is_saturated() ? 1 : 0;
+      report.load.is_oversubscribed |= shard->floor_divisor() > qos::kOversubscribedFloorDivisor;
+    }
+  }
   if (!status.is_ok()) {
     report.level = std::max(report.level, RedundancyLevel::kDegraded);
     report.problems.push_back(fmt::format("cannot read the placement map: {}", status));

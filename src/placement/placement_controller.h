@@ -38,9 +38,18 @@ enum class RedundancyLevel : std::uint8_t {
   kCritical,  // There is no map, or some group cannot be read or written.
 };
 
+// Sums of the fields of proto::ShardStatus, over the shards that answered.
+struct BackendLoad {
+  std::uint64_t capacity_iops = 0;
+  std::uint64_t completed_io_count = 0;
+  std::uint64_t saturated_shard_count = 0;
+  bool is_oversubscribed = false;
+};
+
 struct RedundancyReport {
   RedundancyLevel level = RedundancyLevel::kCritical;
   std::vector<std::string> problems;  // A few lines for an operator; empty if level is kOk.
+  BackendLoad load;
 };
 
 // Maintains the placement map under the key prefix "placement/", and serves it to hosts and storage

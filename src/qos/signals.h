@@ -23,6 +23,8 @@ namespace qos {
 inline constexpr Duration kMinSlack = std::chrono::milliseconds(-100);
 inline constexpr Duration kMaxSlack = std::chrono::milliseconds(25);
 inline constexpr double kMaxFloorDivisor = 256;
+// Lower divisors are transient.
+inline constexpr double kOversubscribedFloorDivisor = 1.1;
 inline constexpr double kMaxPrice = 1e30;
 
 inline double to_seconds(Duration duration) {

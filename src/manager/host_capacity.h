@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "manager/metadata_cache.h"
+
+namespace twinblk {
+
+// The most that the paid rates attached to the node may add up to. Zero is unlimited.
+std::uint64_t get_max_paid_iops(const proto::NodeRecord& node);
+
+// Omits the volume with `excluded_id`.
+std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::string& host,
+                                     std::uint64_t excluded_id = 0);
+
+// Fails with kFailedPrecondition if the host cannot serve the volume's paid rate besides those of
+// its other volumes. It uses the cache, so concurrent commands may both pass.
+Status check_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
+                           const proto::VolumeRecord& volume);
+
+}  // namespace twinblk

@@ -1,0 +1,78 @@
+"""Tests what operators see of rate control, and online changes of a volume's rate."""
+
+from __future__ import annotations
+
+import contextlib
+import subprocess
+from collections.abc import Iterator
+
+from local_cluster import LocalCluster, Volume, run_program, wait_until
+
+
+def make_fio_command(volume: Volume, *options: str) -> list[str]:
+    return ["fio", "--name=job", "--ioengine=nbd", f"--uri={volume.nbd_uri}", *options]
+
+
+@contextlib.contextmanager
+def run_load(volume: Volume, pattern: str) -> Iterator[None]:
+    command = make_fio_command(
+        volume, f"--rw={pattern}", "--bs=4k", "--iodepth=256", "--time_based", "--runtime=300",
+        "--thread")
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def wait_for_reason(volume: Volume, reason: str, is_expected: bool = True) -> None:
+    wait_until(lambda: (reason in (volume.get_report()["throttle_reason"] or "")) == is_expected,
+               f"throttle_reason has {reason}: {is_expected}")
+
+
+def test_limit_is_reported_and_changes_online(cluster: LocalCluster) -> None:
+    volume = cluster.create_volume("16MiB", paid_iops=100).attach()
+    assert volume.get_report()["throttle_reason"] is None
+    cluster.run("volume", "update", volume.name, "--limit-iops", 100)
+    with run_load(volume, "randrw"):
+        wait_for_reason(volume, "limit")
+        wait_until(lambda: 80 <= volume.get_report()["delivered_iops"] <= 120, "the limit holds")
+        cluster.run("volume", "update", volume.name, "--limit-iops", 0)
+        assert "limit" not in (volume.get_report()["throttle_reason"] or "")
+        wait_until(lambda: volume.get_report()["delivered_iops"] > 200, "the limit is gone")
+    volume.detach()
+
+
+def test_host_refuses_more_paid_iops_than_its_capacity(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start()
+    cluster.create_volume("16MiB", paid_iops=150_000).attach("host0")
+    volume = cluster.create_volume("16MiB", paid_iops=60_000)
+    hosts = {node["name"]: node for node in cluster.run_json("status")["nodes"]}
+    assert (hosts["host0"]["attached_paid_iops"], hosts["host0"]["max_paid_iops"]) == (
+        150_000, 200_000)
+
+    result = cluster.run("volume", "attach", volume.name, "--host", "host0", expected_exit_code=1)
+    assert "max_paid_iops=200000" in result.stderr
+    volume.attach("host1")
+    result = cluster.run("volume", "update", volume.name, "--iops", 200_001, expected_exit_code=1)
+    assert "max_paid_iops=200000" in result.stderr
+    cluster.run("volume", "update", volume.name, "--iops", 200_000)
+
+
+def test_oversubscription_is_reported_until_paid_rate_fits(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-nodes", 3, "--storage-iops", 1000)
+    volume = cluster.create_volume("256MiB", paid_iops=3000).attach()
+    run_program(*make_fio_command(volume, "--rw=write", "--bs=1M", "--size=4M"))
+    with run_load(volume, "randwrite"):
+        wait_for_reason(volume, "dirty_budget")
+        wait_for_reason(volume, "backend_oversubscribed")
+        wait_until(lambda: cluster.run_json("status")["is_oversubscribed"], "status reports it")
+        status = cluster.run_json("status")
+        assert status["health"] == "ok"
+        assert 1000 <= status["backend_capacity_iops"] <= 6000
+
+        cluster.run("volume", "update", volume.name, "--iops", 200)
+        wait_for_reason(volume, "backend_saturated")
+        wait_until(lambda: not cluster.run_json("status")["is_oversubscribed"], "the rate fits")
