@@ -1,0 +1,199 @@
+"""Tenants, their load and its evaluation, for the rate control scenarios."""
+
+from __future__ import annotations
+
+import bisect
+import json
+import re
+import subprocess
+import tempfile
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from measurement import Figures
+from local_cluster import BINARY, KIB, MIB, LocalCluster
+
+PAID_IO_BYTES = 16 * KIB
+REPLICA_COUNT = 3
+UNLIMITED_IOPS = 10_000_000
+# Seconds after the start of the measured interval, and what to do then.
+Event = tuple[float, Callable[[], object]]
+
+
+@dataclass
+class Tenant:
+    paid_iops: int
+    host: str
+    write_fraction: float = 0
+    queue_depth: int = 32
+    working_set_bytes: int = 64 * MIB
+    weight: int = 0  # Zero selects the paid rate.
+    requests_per_second: float = 0  # Zero selects a closed loop.
+    name: str = field(default_factory=lambda: f"rate-{uuid.uuid4().hex[:8]}")
+    nbd_uri: str = ""
+
+    def get_device_floor(self) -> float:
+        return self.paid_iops * (1 + (REPLICA_COUNT - 1) * self.write_fraction)
+
+    def make_workload(self) -> Figures:
+        return {key: getattr(self, key) for key in (
+            "name", "nbd_uri", "paid_iops", "write_fraction", "queue_depth", "working_set_bytes",
+            "requests_per_second")}
+
+
+@dataclass
+class LoadResult:
+    tenants: Sequence[Tenant]
+    volumes: list[Figures]  # From the report of `twinblk bench`.
+    # The share of each tenant's requests that were not read hits.
+    backend_fractions: list[float]
+    device_iops: float
+    statuses: list[Figures]  # Sampled during the measured interval.
+
+    def get_windows(self, index: int) -> list[float]:
+        """Omits read hits, which would make a floor easier to reach."""
+        windows = self.volumes[index]["window_paid_iops"]
+        return [iops * self.backend_fractions[index] for iops in windows]
+
+    def get_iops(self, index: int) -> float:
+        return float(self.volumes[index]["achieved_paid_iops"]) * self.backend_fractions[index]
+
+    def get_worst_window(self, index: int) -> float:
+        return float(self.volumes[index]["worst_window_of_paid"]) * self.backend_fractions[index]
+
+
+class Testbed:
+    """A cluster whose hosts run on this machine. Only a local one has modelled devices."""
+
+    def __init__(self, cluster: LocalCluster, warm_up_seconds: int, duration_seconds: int) -> None:
+        self.cluster = cluster
+        self.warm_up_seconds = warm_up_seconds
+        self.duration_seconds = duration_seconds
+        self.storage_names = [
+            node["name"] for node in cluster.run_json("status")["nodes"]
+            if node["role"] == "storage"]
+        self.is_modelled = (cluster.directory / "cluster.json").exists()
+
+    def set_node_iops(self, name: str, iops: float) -> None:
+        path = self.cluster.directory / name / "node.toml"
+        text = re.sub(r"(?m)^(\s*iops = )\d+", rf"\g<1>{round(iops)}", path.read_text())
+        text = re.sub(r"(?m)^(\s*bandwidth = )\d+", rf"\g<1>{round(iops) * PAID_IO_BYTES}", text)
+        path.with_suffix(".new").write_text(text)
+        path.with_suffix(".new").replace(path)
+
+    def set_capacity(self, iops: float | None) -> None:
+        for name in self.storage_names if self.is_modelled else []:
+            self.set_node_iops(name, iops / len(self.storage_names) if iops else UNLIMITED_IOPS)
+
+    def create_volumes(self, tenants: Sequence[Tenant], should_fill: bool = True) -> None:
+        def create_volume(tenant: Tenant) -> None:
+            self.cluster.run("volume", "create", tenant.name, "--size", tenant.working_set_bytes,
+                             "--iops", tenant.paid_iops, "--weight",
+                             tenant.weight or tenant.paid_iops)
+            tenant.nbd_uri = self.cluster.run_json(
+                "volume", "attach", tenant.name, "--host", tenant.host)["nbd_uri"]
+
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(create_volume, tenants))
+            if should_fill:
+                self._run_bench(tenants, "--warm-up", 0, "--duration", "0.01")
+                list(executor.map(
+                    lambda tenant: self.cluster.run("volume", "destage", tenant.name), tenants))
+
+    def _run_bench(self, tenants: Sequence[Tenant], *options: object) -> Any:
+        with tempfile.NamedTemporaryFile("w") as file:
+            json.dump([tenant.make_workload() for tenant in tenants], file)
+            file.flush()
+            command = [BINARY, "bench", "--json", "--require-atomic-blocks", "--workloads",
+                       file.name, *options]
+            output = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True)
+        return json.loads(output.stdout)
+
+    def _read_counters(self) -> dict[str, Figures]:
+        return {volume["name"]: volume
+                for volume in self.cluster.run_json("volume", "list")}
+
+    def run_load(self, tenants: Sequence[Tenant], capacity_iops: float | None,
+                 events: Sequence[Event] = (), duration_seconds: int = 0) -> LoadResult:
+        """Fails on any error or wrong read."""
+        duration_seconds = duration_seconds or self.duration_seconds
+        counters: list[dict[str, Figures]] = []
+        pending = sorted([
+            *events,
+            (0, lambda: counters.append(self._read_counters())),
+            (duration_seconds - 0.5, lambda: counters.append(self._read_counters())),
+            (duration_seconds + 1, lambda: self.set_capacity(None)),  # For the verification pass.
+        ], key=lambda event: event[0])
+        self.set_capacity(capacity_iops)
+        samples: list[tuple[float, Figures]] = []
+        start_time = time.time() + self.warm_up_seconds
+        with ThreadPoolExecutor(8) as executor:
+            bench = executor.submit(
+                self._run_bench, tenants, "--no-prefill", "--warm-up", self.warm_up_seconds,
+                "--duration", duration_seconds, "--threads", 4)
+            calls = [executor.submit(self._sample_status, samples, lambda: bench.done())]
+            for offset_seconds, action in pending:
+                time.sleep(max(0, start_time + offset_seconds - time.time()))
+                calls.append(executor.submit(action))
+            for call in calls:
+                call.result()
+        report = bench.result()
+        first_time, last_time = report["interval_unix_seconds"][0], start_time + duration_seconds
+        samples = [sample for sample in samples if first_time <= sample[0] <= last_time]
+        return LoadResult(
+            tenants, report["groups"][0]["volumes"],
+            [compute_backend_fraction(counters[0][tenant.name], counters[1][tenant.name])
+             for tenant in tenants],
+            compute_device_iops(samples), [status for _, status in samples])
+
+    def _sample_status(self, samples: list[tuple[float, Figures]],
+                       is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            status = self.cluster.run_json("status")
+            bisect.insort(samples, (time.time(), status), key=lambda sample: sample[0])
+            time.sleep(0.5)
+
+
+def compute_backend_fraction(first: Figures, last: Figures) -> float:
+    hit_bytes, miss_bytes, write_bytes = (
+        last[key] - first[key] for key in ("read_hit_bytes", "read_miss_bytes", "write_bytes"))
+    return 1 - float(hit_bytes) / max(1, int(hit_bytes + miss_bytes + write_bytes))
+
+
+def compute_device_iops(samples: list[tuple[float, Figures]]) -> float:
+    """Skips the intervals in which a storage node restarted or did not answer."""
+    count = seconds = 0.0
+    for (first_time, first), (last_time, last) in zip(samples, samples[1:]):
+        if all(node["state"] == "up" for node in first["nodes"] + last["nodes"]):
+            difference = last.get("backend_io_count", 0) - first.get("backend_io_count", 0)
+            if difference >= 0:
+                count += difference
+                seconds += last_time - first_time
+    return count / seconds if seconds else 0
+
+
+def write_plot(path: Path, title: str, result: LoadResult) -> None:
+    import matplotlib.figure  # type: ignore
+
+    figure = matplotlib.figure.Figure(figsize=(8, 4), layout="tight")
+    axes = figure.subplots()
+    styles = {"depth 1": "tab:red", "reads": "tab:blue", "mixed": "tab:green",
+              "writes": "tab:orange"}
+    for index, tenant in enumerate(result.tenants):
+        kind = "depth 1" if tenant.queue_depth == 1 else {0: "reads", 1: "writes"}.get(
+            tenant.write_fraction, "mixed")  # type: ignore[call-overload]
+        is_labelled = kind in axes.get_legend_handles_labels()[1]
+        rates = [iops / tenant.paid_iops for iops in result.get_windows(index)]
+        axes.plot([1 + step / 10 for step in range(len(rates))], rates, color=styles[kind],
+                  linewidth=0.6, label=None if is_labelled else kind)
+    axes.axhline(1, color="black", linestyle="--", linewidth=0.8)
+    axes.set(title=title, xlabel="end of the one-second window (s)", ylabel="rate / paid rate")
+    axes.set_ylim(bottom=0)
+    axes.legend()
+    with matplotlib.rc_context({"svg.fonttype": "none"}):
+        figure.savefig(path, metadata={"Date": None})
