@@ -203,7 +203,8 @@ Future<CachedVolume::ReadResult> CachedVolume::read_resident_run(BlockRange rang
       co_return extents;
     }
   }
-  if (bytes.get_status().get_code() != ErrorCode::kConflict) {
+  if (const ErrorCode code = bytes.get_status().get_code();
+      code != ErrorCode::kConflict && code != ErrorCode::kTimeout) {
     COUNT_PROBE("cache.unreadable_block_evicted");
     cache_.index.remove_blocks(*tenant_id_, range);
   }

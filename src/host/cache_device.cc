@@ -43,7 +43,8 @@ CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr
     : loop_(loop),
       size_bytes_(device.get_size_bytes()),
       log_(std::move(log)),
-      read_cache_(create_read_cache(loop, device, get_min_limit(size_bytes_))) {
+      read_cache_device_(loop, device),
+      read_cache_(create_read_cache(loop, read_cache_device_, get_min_limit(size_bytes_))) {
   if (log_.is_ok()) {
     set_limit(std::max(get_min_limit(size_bytes_), (*log_)->get_used_end()));
     peak_cost_bytes_ = (*log_)->get_total_cost_bytes();

@@ -5,6 +5,7 @@
 
 #include "base/synchronization.h"
 #include "cache/read_cache.h"
+#include "host/read_timeout_device.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "log/write_log.h"
@@ -38,6 +39,7 @@ class CacheDevice {
   EventLoop& loop_;
   std::uint64_t size_bytes_;
   Result<std::unique_ptr<WriteLog>> log_;
+  ReadTimeoutDevice read_cache_device_;
   std::unique_ptr<ReadCache> read_cache_;
   std::uint64_t limit_bytes_ = 0;
   std::uint64_t guaranteed_cost_bytes_ = 0;  // Under limit_bytes_.

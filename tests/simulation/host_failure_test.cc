@@ -144,6 +144,15 @@ TEST_F(CacheDeviceTest, GuestKeepsRunningWhenOwnerDeviceFails) {
   cluster->wipe_node(*owner);
 }
 
+TEST_F(CacheDeviceTest, SlowOwnerDeviceStopsDelayingGuest) {
+  start_scenario();
+  inject_fault(*owner, NodeFault::kSlowDevice);
+  simulator->run_for(3s);
+  volume->reset_statistics();
+  simulator->run_for(10s);
+  expect_latencies_below(300ms, 300ms);
+}
+
 TEST_F(CacheDeviceTest, CorruptDataIsReadFromOtherCopy) {
   options.cluster.destage_delay = 30s;
   options.cluster.recent_data_bytes = 0;
