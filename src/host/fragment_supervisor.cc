@@ -22,6 +22,15 @@ constexpr Duration kFailureMemory = seconds(10);
 // How long a fragment stays on two other hosts before this host's device is tried again.
 constexpr Duration kLocalRetryInterval = seconds(30);
 
+bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::Copy>& copies) {
+  const auto is_same = [](const proto::Copy& first, const proto::Copy& second) {
+    return first.host() == second.host() && first.incarnation() == second.incarnation();
+  };
+  return fragment != nullptr &&
+         std::is_permutation(copies.begin(), copies.end(), fragment->copies().begin(),
+                             fragment->copies().end(), is_same);
+}
+
 }  // namespace
 
 Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
@@ -110,6 +119,12 @@ Future<Status> FragmentSupervisor::replace_fragment() {
   if (!needs_new_fragment()) {
     COUNT_PROBE("host.suspect_copy_recovered");
     co_return Status();
+  }
+  // Sending every record again to the same processes would only add to their load.
+  if (writer_ && writer_->is_only_delayed() &&
+      has_same_copies(find_open_fragment(scope_.metadata.get_record()), copies)) {
+    COUNT_PROBE("host.slow_copy_kept");
+    co_return make_error(ErrorCode::kUnavailable, "no other host can store a copy");
   }
   if (writer_) {
     record_failure(selection.avoided_hosts);

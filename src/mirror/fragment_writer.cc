@@ -81,7 +81,6 @@ void FragmentWriter::commit_synced_records() {
         lag_start_time.reset();
       } else {
         lag_start_time = lag_start_time.value_or(sync_time);
-        options_.on_change();
       }
     }
     pending_.pop_front();
@@ -169,6 +168,14 @@ std::set<std::string> FragmentWriter::find_suspect_hosts() const {
 
 bool FragmentWriter::has_suspect_copy() const {
   return !get_copy_status(0).is_ok() || !get_copy_status(1).is_ok();
+}
+
+bool FragmentWriter::is_only_delayed() const {
+  const auto is_working = [this](std::size_t copy_index) {
+    const ErrorCode code = get_copy_status(copy_index).get_code();
+    return code == ErrorCode::kOk || code == ErrorCode::kTimeout;
+  };
+  return is_working(0) && is_working(1);
 }
 
 std::string FragmentWriter::describe_problem() const {

@@ -42,6 +42,8 @@ class FragmentWriter {
   // The copies that are failing, silent or slow now. A copy stops being suspect if it recovers.
   std::set<std::string> find_suspect_hosts() const;
   bool has_suspect_copy() const;
+  // True if no copy has answered with an error.
+  bool is_only_delayed() const;
   // Names the suspects and the causes; empty if there are none.
   std::string describe_problem() const;
 

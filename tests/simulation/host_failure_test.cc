@@ -144,6 +144,16 @@ TEST_F(CacheDeviceTest, GuestKeepsRunningWhenOwnerDeviceFails) {
   cluster->wipe_node(*owner);
 }
 
+TEST_F(CacheDeviceTest, SlowMirrorIsKeptIfThereIsNoOther) {
+  options.cluster.host_count = 2;
+  start_scenario();
+  const std::uint64_t epoch = show_volume().epoch();
+  inject_fault(*mirror, NodeFault::kSlowDevice);
+  simulator->run_for(10s);
+  EXPECT_EQ(show_volume().epoch(), epoch);
+  EXPECT_GT(volume->get_statistics().writes.success_count, 0);
+}
+
 TEST_F(CacheDeviceTest, SlowOwnerDeviceStopsDelayingGuest) {
   start_scenario();
   inject_fault(*owner, NodeFault::kSlowDevice);
