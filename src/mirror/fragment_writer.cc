@@ -148,7 +148,8 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
     return make_error(ErrorCode::kTimeout, "sequence={} is not synced after timeout_ms={}",
                       first_pending_sequence_, options_.get_stall_timeout() / milliseconds(1));
   }
-  if (state.lag_start_time && last_commit_time_ - *state.lag_start_time >= kMaxLagDuration) {
+  if (state.lag_start_time && last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
+      loop_.get_time() - last_commit_time_ < kMaxLagDuration) {
     COUNT_PROBE("mirror.slow_copy_detected");
     return make_error(ErrorCode::kTimeout, "it trails the other copy by more than lag_ms={}",
                       kMaxLag / milliseconds(1));
