@@ -49,6 +49,7 @@ class NullBackend final : public BackendVolume {
     co_return std::vector<BlockRange>(1, range);
   }
   void set_rate(const VolumeRate& /*rate*/) override {}
+  Future<BackendThrottling> wait_for_throttling() override { return {}; }
 };
 
 class CpuBenchmark {
