@@ -11,8 +11,9 @@
 namespace twinblk {
 namespace {
 
-// These limit the cache writes that can be ahead of a log write in the device's queue.
-constexpr std::uint32_t kMaxWriterCount = 16;
+// These limit the cache writes that can be ahead of a log write in the device's queue, and that its
+// flush must drain (journal/commit-pipeline.md).
+constexpr std::uint32_t kMaxWriterCount = 2;
 constexpr std::size_t kMaxRunSlotCount = 32;
 
 }  // namespace
