@@ -98,7 +98,8 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
   if (const auto retry_time = throttle_.try_admit_write(*usage, write, piece.limit_position)) {
     return retry_time;
   }
-  if (piece.is_partial() || overlaps_blocked_range(piece.get_blocks(), blocked_ranges_.end())) {
+  if (piece.is_partial() ||
+      find_blocked_range(piece.get_blocks(), blocked_ranges_.end()) != nullptr) {
     tasks_.add_task(merge_and_submit(std::move(piece)));
   } else {
     submit_piece(std::move(piece));
@@ -124,24 +125,35 @@ Future<> WriteScheduler::admit_waiting_pieces() {
   }
 }
 
-bool WriteScheduler::overlaps_blocked_range(BlockRange range,
-                                            BlockedRanges::const_iterator end) const {
-  return std::any_of(blocked_ranges_.cbegin(), end,
-                     [&](const BlockRange& blocked) { return blocked.overlaps(range); });
+WriteScheduler::BlockedRange* WriteScheduler::find_blocked_range(BlockRange range,
+                                                                 BlockedRanges::iterator end) {
+  const auto blocked =
+      std::find_if(std::reverse_iterator(end), blocked_ranges_.rend(),
+                   [&](const BlockedRange& candidate) { return candidate.range.overlaps(range); });
+  return blocked == blocked_ranges_.rend() ? nullptr : &*blocked;
+}
+
+Future<> WriteScheduler::wait_for_earlier_pieces(BlockRange range,
+                                                 BlockedRanges::iterator position) {
+  while (BlockedRange* blocked = find_blocked_range(range, position)) {
+    co_await blocked->unblocked.wait();
+  }
 }
 
 Future<> WriteScheduler::merge_and_submit(Piece piece) {
   const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
-  const auto position = blocked_ranges_.insert(blocked_ranges_.end(), header.range);
+  const auto position = blocked_ranges_.insert(blocked_ranges_.end(), {.range = header.range});
   blocked_cost_bytes_ += header.get_cost_bytes();
   const std::uint64_t initial_failure_count = failure_count_;
-  while (overlaps_blocked_range(header.range, position)) {
-    co_await range_unblocked_.wait();
+  Status status;
+  if (piece.is_partial()) {
+    status = co_await merge_partial_blocks(piece, position);
   }
-  Status status = failure_count_ == initial_failure_count ? Status() : last_failure_;
-  if (status.is_ok() && piece.is_partial()) {
-    status = co_await merge_partial_blocks(piece);
+  co_await wait_for_earlier_pieces(header.range, position);
+  if (failure_count_ != initial_failure_count) {
+    status = last_failure_;
   }
+  position->unblocked.notify_all();
   blocked_ranges_.erase(position);
   blocked_cost_bytes_ -= header.get_cost_bytes();
   if (status.is_ok()) {
@@ -149,29 +161,33 @@ Future<> WriteScheduler::merge_and_submit(Piece piece) {
   } else {
     piece.completion.set_value(status);
   }
-  range_unblocked_.notify_all();
   commit_queue_.notify_progress();
 }
 
-Future<Result<BufferList>> WriteScheduler::read_edge_block(std::uint64_t block, bool is_required) {
-  BufferList contents;
-  if (is_required) {
-    std::optional<Buffer> uncommitted = commit_queue_.find_block(block);
-    if (!uncommitted) {
-      return callbacks_.read_blocks({block, 1});
-    }
-    contents.push_back(std::move(*uncommitted));
+// Only earlier pieces that cover this block delay the read. Later ones wait for the caller, so the
+// contents cannot change afterwards.
+Future<Result<BufferList>> WriteScheduler::read_edge_block(std::uint64_t block,
+                                                           BlockedRanges::iterator position) {
+  const BlockRange range{block, 1};
+  co_await wait_for_earlier_pieces(range, position);
+  if (std::optional<Buffer> uncommitted = commit_queue_.find_block(block)) {
+    co_return BufferList{std::move(*uncommitted)};
   }
-  return Future<Result<BufferList>>::make_ready(std::move(contents));
+  co_return co_await callbacks_.read_blocks(range);
 }
 
-Future<Status> WriteScheduler::merge_partial_blocks(Piece& piece) {
+Future<Status> WriteScheduler::merge_partial_blocks(Piece& piece,
+                                                    BlockedRanges::iterator position) {
+  using EdgeRead = Future<Result<BufferList>>;
   const BlockRange blocks = piece.get_blocks();
   const std::uint64_t head_bytes = piece.range.offset % kBlockSize;
   const std::uint64_t tail_bytes = blocks.get_size_bytes() - head_bytes - piece.range.size_bytes;
   const bool is_one_block = blocks.count == 1;
-  auto head_read = read_edge_block(blocks.first, head_bytes > 0 || is_one_block);
-  auto tail_read = read_edge_block(blocks.get_end() - 1, tail_bytes > 0 && !is_one_block);
+  EdgeRead head_read = head_bytes > 0 || is_one_block ? read_edge_block(blocks.first, position)
+                                                      : EdgeRead::make_ready(BufferList());
+  EdgeRead tail_read = tail_bytes > 0 && !is_one_block
+                           ? read_edge_block(blocks.get_end() - 1, position)
+                           : EdgeRead::make_ready(BufferList());
   const Result<BufferList> head = co_await head_read;
   CO_RETURN_IF_ERROR(head);
   const Result<BufferList> tail = co_await tail_read;

@@ -43,16 +43,22 @@ class WriteScheduler {
     BlockRange get_blocks() const;
     bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
   };
-  using BlockedRanges = std::list<BlockRange>;
+  struct BlockedRange {
+    BlockRange range;
+    Condition unblocked;
+  };
+  using BlockedRanges = std::list<BlockedRange>;
 
   Future<Status> enqueue_piece(ByteRange range, Buffer data);
   // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece);
   Future<> admit_waiting_pieces();
-  bool overlaps_blocked_range(BlockRange range, BlockedRanges::const_iterator end) const;
+  // Returns the last element before `end` that overlaps `range`, or null.
+  BlockedRange* find_blocked_range(BlockRange range, BlockedRanges::iterator end);
+  Future<> wait_for_earlier_pieces(BlockRange range, BlockedRanges::iterator position);
   Future<> merge_and_submit(Piece piece);
-  Future<Result<BufferList>> read_edge_block(std::uint64_t block, bool is_required);
-  Future<Status> merge_partial_blocks(Piece& piece);
+  Future<Result<BufferList>> read_edge_block(std::uint64_t block, BlockedRanges::iterator position);
+  Future<Status> merge_partial_blocks(Piece& piece, BlockedRanges::iterator position);
   void submit_piece(Piece piece);
 
   EventLoop& loop_;
@@ -64,7 +70,6 @@ class WriteScheduler {
   // Admitted pieces that wait for a read, or for an earlier one that does, in call order.
   BlockedRanges blocked_ranges_;
   std::uint64_t blocked_cost_bytes_ = 0;
-  Condition range_unblocked_;
   std::uint64_t failure_count_ = 0;  // Calls of fail_waiting_writes().
   Status last_failure_;
   TaskSet tasks_;
