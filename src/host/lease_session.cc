@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "host/hole_cache.h"
 #include "host/log_recovery.h"
 #include "metadata/lease_transitions.h"
 #include "mirror/recovery_plan.h"
@@ -60,8 +61,10 @@ Future<> LeaseSession::run_session() {
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
                recovered.index.get_committed_sequence());
   contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index),
-                    scope_.context.read_cache.wrap_volume(std::move(recovered.backend),
-                                                          record.size_bytes(), statistics_.reads),
+                    std::make_unique<HoleCache>(
+                        scope_.context.read_cache.wrap_volume(
+                            std::move(recovered.backend), record.size_bytes(), statistics_.reads),
+                        statistics_.reads.hit_bytes),
                     statistics_.reads);
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
   if (commit_queue_ != nullptr) {
