@@ -1,6 +1,7 @@
 #include "host/attached_volume.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/probe.h"
 
@@ -89,6 +90,7 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, BlockRange r
 Future<> AttachedVolume::follow_rate() {
   while (true) {
     const VolumeRate rate = metadata_.get_rate();
+    commit_queue_.get_share().set_paid_iops(rate.paid_iops);
     if (throttle_.set_rate(rate.paid_iops, rate.limit_iops)) {
       commit_queue_.notify_progress();
     }
@@ -96,10 +98,40 @@ Future<> AttachedVolume::follow_rate() {
   }
 }
 
+Future<Result<BufferList>> AttachedVolume::read_within_share(BlockRange range,
+                                                             std::uint64_t size_bytes) {
+  FairShare& share = commit_queue_.get_share();
+  const TimePoint now = loop_.get_time();
+  share.record_request(size_bytes, /*is_write=*/false, now);
+  const std::optional<FairShare::ReadSchedule> schedule = share.schedule_read(size_bytes, now);
+  return schedule ? read_in_slices(range, *schedule)
+                  : query_under_lease(&VolumeContents::read_blocks, range);
+}
+
+Future<Result<BufferList>> AttachedVolume::read_in_slices(BlockRange range,
+                                                          FairShare::ReadSchedule schedule) {
+  constexpr std::uint64_t kSliceBlockCount = FairShare::kReadSliceBytes / kBlockSize;
+  COUNT_PROBE("host.read_sliced");
+  std::vector<Future<Result<BufferList>>> reads;
+  for (std::uint64_t first = range.first; first < range.get_end(); first += kSliceBlockCount) {
+    co_await loop_.sleep_until(schedule.start_time);
+    schedule.start_time += schedule.slice_interval;
+    reads.push_back(query_under_lease(&VolumeContents::read_blocks,
+                                      range.intersect({first, kSliceBlockCount})));
+  }
+  BufferList buffers;
+  for (Future<Result<BufferList>>& read : reads) {
+    Result<BufferList> slice = co_await read;
+    CO_RETURN_IF_ERROR(slice);
+    std::ranges::move(*slice, std::back_inserter(buffers));
+  }
+  co_return std::move(buffers);
+}
+
 Future<Result<BufferList>> AttachedVolume::read(ByteRange range) {
   co_await throttle_.admit_read(range.size_bytes);
   const BlockRange blocks = get_covering_blocks(range);
-  Result<BufferList> buffers = co_await query_under_lease(&VolumeContents::read_blocks, blocks);
+  Result<BufferList> buffers = co_await read_within_share(blocks, range.size_bytes);
   throttle_.record_read(range.size_bytes);
   if (!buffers.is_ok() || blocks.get_size_bytes() == range.size_bytes) {
     co_return buffers;

@@ -40,6 +40,9 @@ class AttachedVolume final : public BlockVolume {
 
   template <typename T>
   Future<Result<T>> query_under_lease(Query<T> query, BlockRange range);
+  // `size_bytes` is what the guest asked for.
+  Future<Result<BufferList>> read_within_share(BlockRange range, std::uint64_t size_bytes);
+  Future<Result<BufferList>> read_in_slices(BlockRange range, FairShare::ReadSchedule schedule);
   void cancel_queries();
   Future<Status> modify_range(ByteRange range, Buffer data);
   Future<> follow_rate();

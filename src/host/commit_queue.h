@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/synchronization.h"
+#include "host/fair_share.h"
 #include "log/record.h"
 #include "mirror/fragment_writer.h"
 
@@ -34,6 +35,9 @@ class CommitQueue {
   std::optional<Buffer> find_block(std::uint64_t block) const;
   std::size_t get_record_count() const { return entries_.size(); }
   std::uint64_t get_cost_bytes() const { return cost_bytes_; }
+  std::uint64_t get_data_bytes() const { return cost_bytes_ - entries_.size() * kBlockSize; }
+  // The attachment's share of the shards that its records go to.
+  FairShare& get_share() { return share_; }
 
   // Signals that more writes may be admitted.
   void notify_progress() { progress_.notify_all(); }
@@ -44,6 +48,7 @@ class CommitQueue {
   std::uint64_t cost_bytes_ = 0;
   std::size_t resent_count_ = 0;
   FragmentWriter* writer_ = nullptr;
+  FairShare share_;
   Condition progress_;
 };
 

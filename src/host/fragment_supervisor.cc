@@ -176,7 +176,14 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                        ? kStallTimeout * (1U << (short_fragment_count_ - 1))
                        : kStallTimeout;
           },
-      .get_paid_iops = [this] { return scope_.metadata.get_record().paid_iops(); },
+      .describe_demand =
+          [this](proto::RenewLeaseRequest& request) {
+            request.set_paid_iops(scope_.metadata.get_record().paid_iops());
+            request.set_weight(scope_.metadata.get_record().weight());
+            request.set_activity(
+                commit_queue_.get_share().get_activity(request.is_local(), loop_.get_time()));
+          },
+      .on_window = std::bind_front(&FairShare::set_window, &commit_queue_.get_share()),
       .on_commit = on_commit_,
       .on_change =
           [this] {

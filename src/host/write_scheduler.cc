@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/probe.h"
+
 namespace twinblk {
 namespace {
 
@@ -12,10 +14,10 @@ constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
 constexpr std::size_t kMaxBlockedPieces = 128;
 
 // The size of the first record's share of `range`.
-std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
+std::uint64_t get_first_piece_size(ByteRange range, bool is_zero, std::uint64_t max_data_blocks) {
   const std::uint64_t head_offset = range.offset % kBlockSize;
   if (!is_zero) {
-    return std::min(range.size_bytes, kMaxRecordDataBlocks * kBlockSize - head_offset);
+    return std::min(range.size_bytes, max_data_blocks * kBlockSize - head_offset);
   }
   if (head_offset != 0 || range.size_bytes < kBlockSize) {
     return std::min(range.size_bytes, kBlockSize - head_offset);
@@ -46,13 +48,16 @@ WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Volum
 
 Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
   const bool is_zero = data.is_empty();
-  if (get_first_piece_size(range, is_zero) == range.size_bytes) {
+  const TimePoint now = loop_.get_time();
+  commit_queue_.get_share().record_request(data.get_size(), /*is_write=*/true, now);
+  const std::uint64_t max_data_blocks = commit_queue_.get_share().get_record_block_count(now);
+  if (get_first_piece_size(range, is_zero, max_data_blocks) == range.size_bytes) {
     return enqueue_piece(range, std::move(data));
   }
   std::vector<Future<Status>> completions;
   for (std::uint64_t position = 0; position < range.size_bytes;) {
     ByteRange piece{range.offset + position, range.size_bytes - position};
-    piece.size_bytes = get_first_piece_size(piece, is_zero);
+    piece.size_bytes = get_first_piece_size(piece, is_zero, max_data_blocks);
     completions.push_back(
         enqueue_piece(piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes)));
     position += piece.size_bytes;
@@ -91,13 +96,22 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
       blocked_ranges_.size() >= kMaxBlockedPieces) {
     return TimePoint::max();
   }
+  FairShare& share = commit_queue_.get_share();
+  const TimePoint now = loop_.get_time();
+  if (const auto retry_time =
+          share.find_write_delay(piece.data.get_size(), commit_queue_.get_data_bytes(), now)) {
+    COUNT_PROBE("host.write_window_full");
+    return retry_time;
+  }
   usage->cost_bytes += uncommitted_bytes;
   const WritePacer::Write write{
       count_paid_ios(piece.data.get_size()),
       RecordHeader{piece.get_blocks(), piece.data.is_empty()}.get_cost_bytes()};
   if (const auto retry_time = throttle_.try_admit_write(*usage, write, piece.limit_position)) {
+    share.record_backlog(now);
     return retry_time;
   }
+  share.record_write_admission(piece.data.get_size(), now);
   if (piece.is_partial() ||
       find_blocked_range(piece.get_blocks(), blocked_ranges_.end()) != nullptr) {
     tasks_.add_task(merge_and_submit(std::move(piece)));

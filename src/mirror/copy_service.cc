@@ -114,7 +114,14 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   Message<proto::RenewLeaseResponse> response;
   response.body.set_dirty_budget_bytes(budgets_.grant_budget(
       volume_id, claim, (*log_)->get_cost_bytes(volume_id), (*log_)->get_total_cost_bytes()));
+  response.body.set_window_bytes(windows_.grant_window(
+      volume_id, {request.body.activity(), request.body.weight(), state.lease_expiry}));
   co_return response;
+}
+
+void CopyService::remove_expired_claims() {
+  budgets_.remove_expired_claims(loop_.get_time());
+  windows_.remove_expired_claims(loop_.get_time());
 }
 
 CopyService::Reply<proto::CopyReport> CopyService::handle_request(

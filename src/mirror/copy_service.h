@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "log/write_log.h"
 #include "mirror/budget_allocator.h"
+#include "mirror/window_allocator.h"
 #include "proto/control.pb.h"
 #include "proto/mirror.pb.h"
 #include "rpc/message.h"
@@ -56,7 +57,7 @@ class CopyService {
   // safe to pass: it frees less.
   void free_obsolete_records(const proto::VolumeRecord& record);
   void remove_deleted_volume(VolumeId volume_id);
-  void remove_expired_claims() { budgets_.remove_expired_claims(loop_.get_time()); }
+  void remove_expired_claims();
 
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
@@ -82,6 +83,7 @@ class CopyService {
   CopyServiceOptions options_;
   TimePoint start_time_;
   BudgetAllocator budgets_;
+  WindowAllocator windows_;
   absl::flat_hash_map<VolumeId, VolumeState> volumes_;
 };
 

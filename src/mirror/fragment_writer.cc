@@ -98,7 +98,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
   request.body.set_is_local(state.copy.host() == client_.get_local_host());
   while (true) {
     const CallOptions options{.timeout = options_.get_stall_timeout() + kRenewalInterval};
-    request.body.set_paid_iops(options_.get_paid_iops());
+    options_.describe_demand(request.body);
     const TimePoint send_time = loop_.get_time();
     const auto response =
         co_await client_.call<proto::RenewLeaseResponse>(state.copy.host(), request, options);
@@ -106,6 +106,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     if (response.is_ok()) {
       state.lease_expiry = send_time + kUsableLeasePeriod;
       state.budget_bytes = response->body.dirty_budget_bytes();
+      options_.on_window(request.body.is_local(), response->body.window_bytes());
     }
     options_.on_change();
     // All volumes renew at the same instants, so each pair of shards exchanges one packet.

@@ -18,7 +18,9 @@ namespace twinblk {
 struct FragmentWriterOptions {
   // A copy is suspect if the oldest record makes no progress on it for this long.
   std::function<Duration()> get_stall_timeout;
-  std::function<std::uint64_t()> get_paid_iops;
+  // Sets the paid rate, weight and activity of a request whose is_local is set.
+  std::function<void(proto::RenewLeaseRequest&)> describe_demand;
+  std::function<void(bool is_local_copy, std::uint64_t window_bytes)> on_window;
   // Called once per record, in order, when it is durable on both copies (I2).
   std::function<void()> on_commit;
   // Called when the lease, the budget or the suspects may have changed.
