@@ -13,6 +13,15 @@ constexpr std::uint32_t kSkipCountAfterWastedFetch = 256;
 
 std::uint32_t narrow_block(std::uint64_t block) { return static_cast<std::uint32_t>(block); }
 
+std::vector<BlockRange> clip_ranges(const std::vector<BlockRange>& ranges, BlockRange limit) {
+  std::vector<BlockRange> clipped;
+  for (auto range = std::ranges::upper_bound(ranges, limit.first, {}, &BlockRange::get_end);
+       range != ranges.end() && range->first < limit.get_end(); ++range) {
+    clipped.push_back(range->intersect(limit));
+  }
+  return clipped;
+}
+
 }  // namespace
 
 void HoleCache::remove_range(RangeMap& ranges, BlockRange range) {
@@ -76,6 +85,24 @@ Future<> HoleCache::fetch_holes(std::uint64_t block) {
   }
 }
 
+Future<Result<std::vector<BlockRange>>> HoleCache::find_allocated_ranges(BlockRange range) {
+  if (last_map_.range.first <= range.first && range.get_end() <= last_map_.range.get_end()) {
+    co_return clip_ranges(last_map_.allocated, range);
+  }
+  if (range.count > kRegionBlockCount) {
+    co_return co_await backend_->find_allocated_ranges(range);
+  }
+  const BlockRange extended{
+      range.first, std::min(kRegionBlockCount, kMaxVolumeSizeBytes / kBlockSize - range.first)};
+  const std::uint64_t initial_write_count = write_count_;
+  const auto allocated = co_await backend_->find_allocated_ranges(extended);
+  CO_RETURN_IF_ERROR(allocated);
+  if (write_count_ == initial_write_count) {
+    last_map_ = {extended, *allocated};
+  }
+  co_return clip_ranges(*allocated, range);
+}
+
 // Until the write completes, its blocks may read with their old contents.
 Future<Status> HoleCache::write(std::vector<Extent> extents) {
   std::vector<BlockRange> data_ranges;
@@ -85,6 +112,8 @@ Future<Status> HoleCache::write(std::vector<Extent> extents) {
     }
   }
   const Status status = co_await backend_->write(std::move(extents));
+  ++write_count_;
+  last_map_ = {};
   for (const BlockRange& range : data_ranges) {
     remove_range(holes_, range);
     remove_range(unchanged_ranges_, range);

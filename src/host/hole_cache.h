@@ -26,9 +26,8 @@ class HoleCache final : public BackendVolume {
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override;
   Future<Status> write(std::vector<Extent> extents) override;
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    return backend_->find_allocated_ranges(range);
-  }
+  // QEMU asks once for each extent, so a short query is answered from the map of the last one.
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   void set_rate(const VolumeRate& rate) override { backend_->set_rate(rate); }
   Future<BackendThrottling> wait_for_throttling() override {
     return backend_->wait_for_throttling();
@@ -39,6 +38,11 @@ class HoleCache final : public BackendVolume {
  private:
   // Disjoint ranges, as the first block by the last block.
   using RangeMap = absl::btree_map<std::uint32_t, std::uint32_t>;
+
+  struct AllocationMap {
+    BlockRange range;
+    std::vector<BlockRange> allocated;
+  };
 
   static void remove_range(RangeMap& ranges, BlockRange range);
   bool is_hole(BlockRange range) const;
@@ -53,6 +57,8 @@ class HoleCache final : public BackendVolume {
   RangeMap unchanged_ranges_;
   // Reads of zeroes to ignore before the next fetch, because the last one gained nothing.
   std::uint32_t skip_count_ = 0;
+  AllocationMap last_map_;  // Empty if a write has completed since it was requested.
+  std::uint64_t write_count_ = 0;
   Future<> fetch_;
 };
 

@@ -77,6 +77,12 @@ class HoleCacheTest : public testing::Test {
     run_ready_coroutines();
   }
 
+  std::vector<BlockRange> find_allocated_ranges(BlockRange range) {
+    auto query = cache.find_allocated_ranges(range);
+    complete_fetch();
+    return *query.take_value();
+  }
+
   Simulator simulator;
   std::uint64_t hit_bytes = 0;
   SparseBackend* backend = new SparseBackend;
@@ -98,6 +104,18 @@ TEST_F(HoleCacheTest, WriteDuringFetchIsNotReportedAsHole) {
   write_block(5, true);
   complete_fetch();
   EXPECT_TRUE(has_data({5, 1}));
+}
+
+TEST_F(HoleCacheTest, AllocationQueriesShareOneMapUntilNextWrite) {
+  backend->data_blocks = {1, 9};
+  EXPECT_EQ(find_allocated_ranges({0, 4}), std::vector<BlockRange>({{1, 1}}));
+  EXPECT_EQ(find_allocated_ranges({2, 8}), std::vector<BlockRange>({{9, 1}}));
+  EXPECT_EQ(backend->map_count, 1);
+  write_block(2, true);
+  const auto outdated_query = cache.find_allocated_ranges({2, 4});
+  write_block(4, true);
+  complete_fetch();
+  EXPECT_EQ(find_allocated_ranges({2, 4}), std::vector<BlockRange>({{2, 1}, {4, 1}}));
 }
 
 TEST_F(HoleCacheTest, FragmentedRegionIsNotFetchedForEveryRead) {

@@ -17,7 +17,7 @@ constexpr std::size_t kMaxUnaccountedReplyBytes = 256 * kKiB;
 constexpr std::size_t kMaxExtentCount = 65536;
 // QEMU asks for the first extent of up to 2 GiB, once per extent. Searching the whole range each
 // time would be quadratic, so the search starts small and grows until it contains the extent's end.
-constexpr std::uint64_t kFirstExtentSearchBytes = 4 * kMiB;
+constexpr std::uint64_t kFirstExtentSearchBytes = 128 * kKiB;
 constexpr std::uint64_t kExtentSearchGrowthFactor = 32;
 
 // Returns the flags other than FUA that a command accepts, or nothing for an unknown command.
