@@ -3,8 +3,6 @@
 #include <boost/icl/interval_set.hpp>
 #include <utility>
 
-#include "host/clean_reader.h"
-
 namespace twinblk {
 namespace {
 
@@ -80,29 +78,40 @@ Future<Result<Extent>> VolumeContents::read_from_log(DirtyExtent extent) {
 }
 
 Future<Result<BufferList>> VolumeContents::read_blocks(BlockRange range) {
-  const DirtyExtents dirty_extents = index_.find_extents(range);
-  absl::InlinedVector<Future<Result<Extent>>, 1> dirty_reads;
-  for (const DirtyExtent& extent : dirty_extents) {
-    dirty_reads.push_back(read_dirty_extent(extent));
+  // Clean blocks, if any, followed by dirty ones, if any.
+  struct Part {
+    Future<Result<std::vector<Extent>>> clean;
+    Future<Result<Extent>> dirty;
+  };
+  absl::InlinedVector<Part, 1> parts;
+  std::uint64_t next_block = range.first;
+  for (const DirtyExtent& extent : index_.find_extents(range)) {
+    Part& part = parts.emplace_back();
+    if (next_block < extent.range.first) {
+      part.clean = backend_->read({next_block, extent.range.first - next_block});
+    }
+    part.dirty = read_dirty_extent(extent);
     statistics_.hit_bytes += extent.range.get_size_bytes();
+    next_block = extent.range.get_end();
   }
-  Future<Result<std::vector<Extent>>> clean_read =
-      read_clean_blocks(*backend_, range, dirty_extents);
-  Result<std::vector<Extent>> clean_extents = co_await clean_read;
-  CO_RETURN_IF_ERROR(clean_extents);
+  if (next_block < range.get_end()) {
+    parts.emplace_back().clean = backend_->read({next_block, range.get_end() - next_block});
+  }
 
   BufferList buffers;
-  auto clean = clean_extents->begin();
-  for (Future<Result<Extent>>& read : dirty_reads) {
-    Result<Extent> dirty = co_await read;
-    CO_RETURN_IF_ERROR(dirty);
-    for (; clean != clean_extents->end() && clean->range.first < dirty->range.first; ++clean) {
-      append_extent(buffers, *clean);
+  for (Part& part : parts) {
+    if (part.clean.is_pending() || part.clean.is_ready()) {
+      Result<std::vector<Extent>> extents = co_await part.clean;
+      CO_RETURN_IF_ERROR(extents);
+      for (Extent& extent : *extents) {
+        append_extent(buffers, extent);
+      }
     }
-    append_extent(buffers, *dirty);
-  }
-  for (; clean != clean_extents->end(); ++clean) {
-    append_extent(buffers, *clean);
+    if (part.dirty.is_pending() || part.dirty.is_ready()) {
+      Result<Extent> extent = co_await part.dirty;
+      CO_RETURN_IF_ERROR(extent);
+      append_extent(buffers, *extent);
+    }
   }
   co_return std::move(buffers);
 }

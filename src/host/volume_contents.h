@@ -12,7 +12,7 @@ namespace twinblk {
 
 // The committed contents of a volume (I3): its dirty records over its backend data. It does not
 // check the lease. A read fails with kUnavailable if it should be repeated, because its record was
-// trimmed meanwhile or no copy answered; no dirty block is served from the backend (I10).
+// trimmed meanwhile or no copy answered; dirty blocks are never read from the backend (I10).
 class VolumeContents {
  public:
   VolumeContents(ShardContext& context, LogReader& log_reader, DirtyIndex index,
