@@ -21,6 +21,10 @@ constexpr std::uint64_t kMinRoundCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
 constexpr std::uint64_t kItemsPerSlice = 64;
+// A read of the log costs a copy and a checksum, so a slice also has a limit in bytes. It grows
+// with the time that other tasks took, so that they cannot starve destage on a saturated thread.
+constexpr std::uint64_t kMinSliceLogBytes = 32 * kKiB;
+constexpr std::uint64_t kLogBytesPerMicrosecond = 2 * kKiB;
 constexpr std::uint64_t kPressureDivisor = 4;
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
@@ -188,6 +192,11 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
 Future<Result<std::vector<Extent>>> Destager::read_latest_contents(std::vector<BlockRange> ranges) {
   std::vector<Future<Result<Extent>>> reads;
   reads.reserve(ranges.size());
+  std::uint64_t log_bytes = 0;
+  std::uint64_t max_log_bytes = kMinSliceLogBytes;
+  const auto is_slice_full = [&] {
+    return reads.size() % kItemsPerSlice == 0 || log_bytes >= max_log_bytes;
+  };
   for (const BlockRange& range : ranges) {
     for (std::uint64_t next_block = range.first; next_block < range.get_end();) {
       // The index changes at each yield, so the rest of the range is looked up again.
@@ -196,12 +205,18 @@ Future<Result<std::vector<Extent>>> Destager::read_latest_contents(std::vector<B
         CHECK(extent.range.first == next_block, "block={} is no longer dirty", next_block);
         reads.push_back(contents_.read_dirty_extent(extent));
         next_block = extent.range.get_end();
-        if (reads.size() % kItemsPerSlice == 0) {
+        log_bytes += contents_.is_in_memory(extent.sequence) ? 0 : extent.range.get_size_bytes();
+        if (is_slice_full()) {
           break;
         }
       }
-      if (reads.size() % kItemsPerSlice == 0) {
+      if (is_slice_full()) {
+        const TimePoint yield_time = loop_.get_time();
         co_await loop_.yield();
+        const auto elapsed_us = static_cast<std::uint64_t>((loop_.get_time() - yield_time) /
+                                                           std::chrono::microseconds(1));
+        log_bytes = 0;
+        max_log_bytes = std::max(kMinSliceLogBytes, elapsed_us * kLogBytesPerMicrosecond);
       }
     }
   }

@@ -57,12 +57,17 @@ void VolumeContents::mark_next_destaged() {
   }
 }
 
+bool VolumeContents::is_in_memory(Sequence sequence) const {
+  return index_.get_committed_sequence() - sequence < recent_data_.size() ||
+         index_.get_header(sequence).is_zero;
+}
+
 Future<Result<Extent>> VolumeContents::read_dirty_extent(const DirtyExtent& extent) {
-  const RecordHeader header = index_.get_header(extent.sequence);
-  const std::uint64_t age = index_.get_committed_sequence() - extent.sequence;
-  if (!header.is_zero && age >= recent_data_.size()) {
+  if (!is_in_memory(extent.sequence)) {
     return read_from_log(extent);
   }
+  const RecordHeader header = index_.get_header(extent.sequence);
+  const std::uint64_t age = index_.get_committed_sequence() - extent.sequence;
   Extent result{.range = extent.range};
   if (!header.is_zero) {
     result.data = recent_data_[recent_data_.size() - 1 - age].get_slice(

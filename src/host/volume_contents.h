@@ -30,6 +30,8 @@ class VolumeContents {
   void trim_records(Sequence sequence) { index_.trim_records(sequence); }
 
   Future<Result<BufferList>> read_blocks(BlockRange range);
+  // True if reading from the committed record `sequence` needs no copy of the log.
+  bool is_in_memory(Sequence sequence) const;
   // `extent` was just returned by the index.
   Future<Result<Extent>> read_dirty_extent(const DirtyExtent& extent);
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range);
