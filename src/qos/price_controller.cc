@@ -8,6 +8,7 @@ namespace {
 // An interval lasts until it has enough completions for a sample.
 constexpr double kMinIntervalSeconds = 0.01;
 constexpr double kMaxIntervalSeconds = 0.25;
+constexpr Duration kMaxRequestGap = std::chrono::seconds(1);
 constexpr std::uint64_t kMinSampleCount = 32;
 
 // The target backlog is this much work, but at least a few operations.
@@ -19,6 +20,9 @@ constexpr double kTargetWriteSyncCount = 16;
 
 constexpr double kProportionalGain = 0.35;
 constexpr double kIntegralGain = 0.06;
+// The write backlog counts less, because it moves in steps of whole commit rounds.
+constexpr double kProportionalWriteFactor = 0.3;
+constexpr double kIntegralWriteFactor = 0.12;
 constexpr double kIdleGain = 0.15;
 constexpr double kMaxStep = 0.7;
 constexpr double kMaxFloorStep = 0.1;
@@ -37,8 +41,8 @@ void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
   interval_.seconds += seconds;
   interval_.busy_seconds += load.has_operation ? seconds : 0;
   interval_.unsaturated_seconds += load.is_saturated ? 0 : seconds;
-  interval_.backlog_integral +=
-      seconds * (load.waiting_read_cost + write_discount_ * load.uncommitted_write_cost);
+  interval_.read_backlog_integral += seconds * load.waiting_read_cost;
+  interval_.write_backlog_integral += seconds * load.uncommitted_write_cost;
   if (interval_.seconds >=
       (interval_.completed_count < kMinSampleCount ? kMaxIntervalSeconds : kMinIntervalSeconds)) {
     finish_interval();
@@ -75,8 +79,15 @@ void PriceController::finish_interval() {
     capacity_iops_ += weight * (iops - capacity_iops_);
     if (interval_.tagged_cost > 0) {
       spare_fraction_ = interval_.spare_cost / interval_.tagged_cost;
+      sensitivity_ = interval_.paced_spare_cost / interval_.tagged_cost;
+      min_neutral_price_ = interval_.min_neutral_price;
+      request_time_ = time_;
     }
     apply_step(compute_step());
+  }
+  // Background traffic alone has nobody to give way to.
+  if (time_ - request_time_ > kMaxRequestGap) {
+    congestion_ = {};
   }
   interval_ = {};
 }
@@ -89,27 +100,28 @@ double PriceController::compute_step() {
       std::max(kTargetReadSeconds * capacity_iops_, kMinTargetOperationCount * operation_cost);
   const double write_target =
       (kTargetWriteSeconds + kTargetWriteSyncCount * sync_seconds_) * capacity_iops_;
-  write_discount_ = target / std::max(target, write_target);
+  const double reads = interval_.read_backlog_integral / interval_.seconds;
+  const double writes = interval_.write_backlog_integral / interval_.seconds;
+  relative_backlog_ = reads / target + writes / std::max(target, write_target);
 
-  const double backlog = interval_.backlog_integral / interval_.seconds;
+  const double backlog = reads + kProportionalWriteFactor * writes;
   const double growth = backlog - std::exchange(previous_backlog_, backlog);
-  return (kProportionalGain * growth + kIntegralGain * (backlog - target)) /
+  const double excess =
+      (relative_backlog_ - 1) *
+      std::max(target, (reads + kIntegralWriteFactor * writes) / std::max(relative_backlog_, 1e-9));
+  return (kProportionalGain * growth + kIntegralGain * excess) /
              (capacity_iops_ * interval_.seconds) -
          kIdleGain * interval_.unsaturated_seconds / interval_.seconds;
 }
 
 // Lowers the volumes' rates by about the fraction `step`.
 void PriceController::apply_step(double step) {
-  if (step > 0 && interval_.tagged_cost == 0) {
-    return;
-  }
   double& price = congestion_.price;
   double& floor_divisor = congestion_.floor_divisor;
-  const double min_price = kIneffectivePriceRatio * interval_.min_neutral_price;
+  const double min_price = kIneffectivePriceRatio * min_neutral_price_;
   // Only paced spare traffic responds to the price, so a small share needs a larger change.
-  const double sensitivity =
-      std::max(interval_.paced_spare_cost / std::max(interval_.tagged_cost, 1.0), kMinSensitivity);
-  double price_step = std::clamp(step / sensitivity, -kMaxStep, kMaxStep);
+  double price_step =
+      std::clamp(step / std::max(sensitivity_, kMinSensitivity), -kMaxStep, kMaxStep);
   const bool has_spare_traffic = spare_fraction_ >= 2 * kMinSpareFraction;
   if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
@@ -121,8 +133,8 @@ void PriceController::apply_step(double step) {
     price_step = std::clamp(std::log(spare_fraction_ / (kMinSpareFraction / 2)) / 3, -4 * kMaxStep,
                             kMaxStep);
   }
-  price = std::min(std::max(price, step > 0 ? min_price : 0) * std::exp(price_step), kMaxPrice);
-  if (step < 0 && price < min_price && floor_divisor == 1) {
+  price = std::clamp(price * std::exp(price_step), min_price, kMaxPrice);
+  if (price == min_price && relative_backlog_ < 1 && floor_divisor == 1) {
     price = 0;
   }
 }

@@ -37,7 +37,8 @@ class PriceController {
     double seconds = 0;
     double busy_seconds = 0;
     double unsaturated_seconds = 0;
-    double backlog_integral = 0;
+    double read_backlog_integral = 0;
+    double write_backlog_integral = 0;
     double completed_cost = 0;
     std::uint64_t completed_count = 0;
     double tagged_cost = 0;
@@ -55,9 +56,12 @@ class PriceController {
   Interval interval_;
   double capacity_iops_ = 0;
   double sync_seconds_ = 0;
-  double write_discount_ = 0;
   double spare_fraction_ = 1;
+  double sensitivity_ = 0;  // The share of the traffic that responds to the price.
+  double min_neutral_price_ = 0;
+  TimePoint request_time_;  // The end of the latest interval with a volume's request.
   double previous_backlog_ = 0;
+  double relative_backlog_ = 0;  // One at the target.
 };
 
 }  // namespace twinblk::qos

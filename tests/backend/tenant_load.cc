@@ -108,10 +108,9 @@ double Tenant::get_worst_window(Duration start_time, Duration end_time) const {
   return iops / static_cast<double>(options_.paid_iops);
 }
 
-TenantLoad::TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed)
+TenantLoad::TenantLoad(const std::vector<TenantOptions>& tenants)
     : cluster_(
-          {.seed = seed,
-           .node_count = kNodeCount,
+          {.node_count = kNodeCount,
            .device_size_bytes = 4 * kGiB,
            .placement = {.chunk_size_bytes = kChunkBlockCount * kBlockSize, .group_count = 64}}) {
   CHECK(cluster_.wait_until_healthy());

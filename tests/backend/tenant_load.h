@@ -57,7 +57,7 @@ class TenantLoad {
  public:
   static constexpr std::size_t kNodeCount = 6;
 
-  TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed);
+  explicit TenantLoad(const std::vector<TenantOptions>& tenants);
 
   BackendCluster& get_cluster() { return cluster_; }
   std::deque<Tenant>& get_tenants() { return tenants_; }

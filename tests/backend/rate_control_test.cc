@@ -1,0 +1,217 @@
+// Runs the rate controller with the production clients and storage shards, in virtual time.
+
+#include <gtest/gtest.h>
+
+#include "tenant_load.h"
+
+namespace twinblk::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class Workload : std::uint8_t { kReads, kWrites, kMixed };
+
+// The expensive plans share a host. The last two tenants read at depth 1.
+std::vector<TenantOptions> make_fleet(Workload workload) {
+  std::vector<std::uint64_t> rates{4000, 2000, 1000, 500, 500, 500, 500, 500, 500};
+  std::vector<TenantOptions> tenants;
+  for (const std::uint64_t paid_iops : rates) {
+    const std::size_t index = tenants.size();
+    const bool is_reading =
+        workload == Workload::kReads || (workload == Workload::kMixed && index % 3 != 1);
+    tenants.push_back(
+        {.paid_iops = paid_iops,
+         .host_index = paid_iops > 500 ? 0 : 1 + index % 2,
+         .read_depth = is_reading ? std::clamp<std::size_t>(paid_iops / 64, 32, 256) : 0,
+         .is_writing =
+             workload == Workload::kWrites || (workload == Workload::kMixed && index % 3 != 0)});
+  }
+  tenants.push_back({.paid_iops = 500, .read_depth = 1});
+  tenants.push_back({.paid_iops = 500, .host_index = 1, .read_depth = 1});
+  return tenants;
+}
+
+// In device operations. A tenant that reads and writes destages a tenth of its rate.
+double sum_floors(const std::vector<TenantOptions>& tenants) {
+  double total = 0;
+  for (const TenantOptions& tenant : tenants) {
+    const double write_fraction = tenant.is_writing ? (tenant.read_depth > 0 ? 0.1 : 1) : 0;
+    total += static_cast<double>(tenant.paid_iops) * (1 + 2 * write_fraction);
+  }
+  return total;
+}
+
+class FleetTest : public ::testing::TestWithParam<Workload> {
+ protected:
+  void start_load(double floor_fraction) {
+    capacity_iops_ = sum_floors(tenants_) / floor_fraction;
+    load_.set_total_iops(capacity_iops_);
+    map_version_ = load_.get_cluster().get_map().version();
+    load_.measure_for(700ms);
+  }
+
+  void verify_load(double min_window, double min_utilization) {
+    RecordProperty("worst_window", fmt::format("{:.3f}", load_.get_worst_window()));
+    RecordProperty("utilization", fmt::format("{:.3f}", load_.get_utilization()));
+    EXPECT_GE(load_.get_worst_window(), min_window);
+    EXPECT_GE(load_.get_utilization(), min_utilization);
+  }
+
+  void verify_no_eviction() { EXPECT_EQ(load_.get_cluster().get_map().version(), map_version_); }
+
+  std::vector<TenantOptions> tenants_ = make_fleet(GetParam());
+  TenantLoad load_{tenants_};
+  double capacity_iops_ = 0;
+  std::uint64_t map_version_ = 0;
+};
+
+TEST_P(FleetTest, SaturatedBackendServesEveryFloor) {
+  start_load(0.7);
+  load_.measure_for(2s);
+  verify_load(0.95, 0.9);
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, FloorsHoldWhileCapacityHalves) {
+  start_load(0.42);
+  load_.set_total_iops(capacity_iops_ / 2);
+  load_.measure_for(2s);
+  verify_load(0.9, 0.9);
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
+  start_load(0.42);
+  load_.set_node_iops(0, capacity_iops_ / TenantLoad::kNodeCount / 2);
+  load_.measure_for(2s);
+  verify_load(0.9, 0.45);
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
+  start_load(1.4);
+  load_.measure_for(700ms);
+  load_.measure_for(2s);
+  verify_load(0.45, 0.85);
+  // Readers at depth 1 may do better, by avoiding the shards that limit the writers.
+  const double first_fraction = load_.get_iops(0) / static_cast<double>(tenants_[0].paid_iops);
+  for (std::size_t index = 0; tenants_[index].read_depth != 1; ++index) {
+    EXPECT_NEAR(load_.get_iops(index) / static_cast<double>(tenants_[index].paid_iops),
+                first_fraction, 0.15)
+        << "index=" << index;
+  }
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
+  start_load(0.6);
+  BackendCluster& cluster = load_.get_cluster();
+  cluster.stop_node(cluster.get_nodes()[0]);
+  load_.get_device(0).wipe_contents();
+  cluster.start_node(cluster.get_nodes()[0]);
+  load_.measure_for(3s);
+  verify_load(0.9, 0.8);
+  EXPECT_GT(load_.get_device(0).get_written_blocks().size(), 300);
+  for (Tenant& tenant : load_.get_tenants()) {
+    tenant.stop_load();
+  }
+  EXPECT_TRUE(cluster.wait_until_healthy(20s));
+}
+
+std::string get_workload_name(const ::testing::TestParamInfo<Workload>& test) {
+  return std::array{"Reads", "Writes", "Mixed"}.at(to_integer(test.param));
+}
+
+INSTANTIATE_TEST_SUITE_P(RateControl, FleetTest,
+                         ::testing::Values(Workload::kReads, Workload::kWrites, Workload::kMixed),
+                         get_workload_name);
+
+class WeightTest : public ::testing::TestWithParam<std::tuple<std::uint64_t, bool>> {};
+
+TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
+  const auto [scale, is_writing] = GetParam();
+  std::vector<TenantOptions> tenants;
+  for (const std::uint64_t weight : {1, 2, 4}) {
+    tenants.push_back({.paid_iops = 1000,
+                       .weight = weight * scale,
+                       .host_index = weight / 4,
+                       .read_depth = is_writing ? 0U : 256U,
+                       .is_writing = is_writing});
+  }
+  TenantLoad load(tenants);
+  load.set_total_iops(is_writing ? 45'000 : 15'000);
+  load.measure_for(1s);
+  load.measure_for(2s);
+  const double unit_iops = (load.get_iops(0) + load.get_iops(1) + load.get_iops(2) - 3000) / 7;
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    EXPECT_NEAR((load.get_iops(index) - 1000) / unit_iops / (1 << index), 1, 0.1);
+  }
+  EXPECT_GE(load.get_utilization(), 0.85);
+}
+
+INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
+                         ::testing::Combine(::testing::Values(1, 1'000'000'000),
+                                            ::testing::Bool()));
+
+TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {
+  TenantLoad load(std::vector{TenantOptions{.paid_iops = 1, .weight = 1, .read_depth = 512}});
+  load.set_total_iops(20'000);
+  load.measure_for(2s);
+  EXPECT_GE(load.get_iops(0), 0.9 * 20'000);
+}
+
+TEST(RateControlTest, QueueDepthGrowsForParallelDeviceWithHighLatency) {
+  TenantLoad load(std::vector{TenantOptions{.read_depth = 256}});
+  for (std::size_t index = 0; index < TenantLoad::kNodeCount; ++index) {
+    load.get_device(index).get_options() = {.min_latency = 1ms, .max_latency = 9ms};
+  }
+  load.measure_for(1s);
+  load.measure_for(1s);
+  EXPECT_GE(load.get_iops(0), 0.9 * 256 / 0.0052);
+}
+
+TEST(RateControlTest, UrgentDestageTakesMostOfFloorFromReads) {
+  TenantLoad load(
+      {{.paid_iops = 2000, .read_depth = 64, .is_writing = true, .is_destage_urgent = true},
+       {.paid_iops = 2000, .read_depth = 64, .is_writing = true},
+       {.weight = 1'000'000, .read_depth = 256}});
+  load.set_total_iops(15'000);
+  load.measure_for(2700ms);
+  // Reads also use the gaps between rounds.
+  EXPECT_GE(load.get_tenants()[0].get_write_count(), 0.6 * 3 * 2000);
+  EXPECT_LE(load.get_tenants()[1].get_write_count(), 0.3 * 3 * 2000);
+  EXPECT_NEAR(load.get_iops(0), 2000, 300);
+  EXPECT_NEAR(load.get_iops(1), 2000, 300);
+}
+
+TEST(RateControlTest, FloorsHoldWhenFarHeavierVolumeStopsAndRateChanges) {
+  TenantLoad load({{.paid_iops = 2000, .weight = 1, .read_depth = 256},
+                   {.weight = 1'000'000'000, .read_depth = 256}});
+  load.set_total_iops(15'000);
+  load.measure_for(1s);
+  load.get_tenants()[0].set_rate(8000, 1);
+  load.measure_for(1s);
+  EXPECT_NEAR(load.get_iops(0), 8000, 800);
+  load.get_tenants()[1].stop_load();
+  load.measure_for(1s);
+  EXPECT_GE(load.get_iops(0), 7600);
+  load.measure_for(1s);
+  EXPECT_GE(load.get_utilization(), 0.9);
+}
+
+TEST(RateControlTest, VerySlowNodeIsEvictedInsteadOfLimitingEveryVolume) {
+  TenantLoad load(std::vector{TenantOptions{.paid_iops = 2000, .is_writing = true}});
+  load.set_total_iops(15'000);
+  load.measure_for(1s);
+  load.set_node_iops(0, 100);
+  const bool is_suspended = load.get_cluster().get_simulator().run_until(
+      [&] {
+        return load.get_cluster().get_simulator().get_event_count() % 1024 == 0 &&
+               load.get_cluster().get_map().shards(0).is_suspended();
+      },
+      6s);
+  EXPECT_TRUE(is_suspended);
+}
+
+}  // namespace
+}  // namespace twinblk::testing
