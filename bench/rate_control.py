@@ -15,6 +15,7 @@ import contextlib
 import json
 import signal
 import statistics
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -238,6 +239,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_scenarios() -> None:
     arguments = parse_arguments()
+    output = sys.stdout  # The temporary cluster redirects it.
     with open_cluster(arguments) as cluster:
         testbed = Testbed(cluster, arguments.warm_up, arguments.duration)
         scenarios = Scenarios(testbed, arguments.workload, arguments.output_directory)
@@ -245,7 +247,7 @@ def run_scenarios() -> None:
         for name in arguments.scenarios:
             scenarios.name = name
             labels = {"scenario": name, "workload": arguments.workload}
-            print(json.dumps(labels | SCENARIOS[name](scenarios)), flush=True)
+            print(json.dumps(labels | SCENARIOS[name](scenarios)), file=output, flush=True)
 
 
 if __name__ == "__main__":

@@ -30,13 +30,12 @@ constexpr Duration kInitialFindTimeout = 200ms;
 constexpr std::size_t kMaxConcurrentPieceCount = 32;
 constexpr std::uint32_t kMaxFindChunkCount = 8192;
 
-// Falls with the share of the volume's rate that the shard offers above the floor, and steeply once
+// Falls with the share of the volume's rate that the shard offers above the floor, and further once
 // the shard cannot serve the floors. The constant bounds the loop gain at high prices.
 double compute_replica_weight(qos::Congestion congestion, double neutral_price) {
   constexpr double kMinWeight = 0.1;
-  const double divisor = congestion.floor_divisor;
   return (kMinWeight + neutral_price / (neutral_price + congestion.price)) /
-         (divisor * divisor * divisor);
+         congestion.floor_divisor;
 }
 
 Status validate_range(BlockRange range) {

@@ -29,6 +29,8 @@ constexpr double kMaxFloorStep = 0.1;
 
 // Floors shrink once the spare share is below this fraction of the traffic.
 constexpr double kMinSpareFraction = 0.03;
+// Lower than one, because the divisor also moves reads between replicas.
+constexpr double kFloorGain = 0.5;
 constexpr double kMinSensitivity = 0.3;
 // A price this far below every volume's neutral price slows none, even on three replicas.
 constexpr double kIneffectivePriceRatio = 1.0 / 8;
@@ -125,7 +127,8 @@ void PriceController::apply_step(double step) {
   const bool has_spare_traffic = spare_fraction_ >= 2 * kMinSpareFraction;
   if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
-    const double floor_step = std::clamp(step, -kMaxStep, has_spare_traffic ? 0 : kMaxFloorStep);
+    const double floor_step =
+        std::clamp(kFloorGain * step, -kMaxStep, has_spare_traffic ? 0 : kMaxFloorStep);
     floor_divisor = std::clamp(floor_divisor * std::exp(floor_step), 1.0, kMaxFloorDivisor);
   }
   // These hold the price where it just removes the spare traffic, so that it can fall quickly.
