@@ -28,7 +28,7 @@ DEPTH_1_RATES = [500, 500, 1000, 1500]
 WRITE_FRACTIONS = {"reads": [0.0], "writes": [1.0], "mixed": [0.5, 1.0, 0.0]}
 # The cache of each host, and the working set of all volumes. Writers need a dirty budget, and
 # readers a working set far beyond the cache.
-SIZES = {"reads": (64 * MIB, 2 * GIB), "writes": (GIB, 3 * GIB), "mixed": (512 * MIB, 6 * GIB)}
+SIZES = {"reads": (128 * MIB, 3 * GIB), "writes": (GIB, 3 * GIB), "mixed": (512 * MIB, 6 * GIB)}
 EVENT_SECONDS = 2
 
 
@@ -105,6 +105,7 @@ class Scenarios:
             "mean_over_paid": [
                 round(function(shares), 2) for function in (min, statistics.median, max)],
             "depth_1_read_p99_us": round(result.volumes[len(deep)]["read"]["p99_us"]),
+            "first_means_over_paid": [round(share, 2) for share in shares[:8]],
             "hit_percent": round(100 - 100 * statistics.mean(result.backend_fractions)),
             "status_samples": {
                 "all": len(result.statuses),
@@ -218,7 +219,7 @@ def open_cluster(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
     settings = Settings("tmpfs", directory, directory, arguments.duration, [], [])
     with start_cluster(settings, "--storage-nodes", 6, "--storage-iops", UNLIMITED_IOPS,
                        "--cache-size", SIZES[arguments.workload][0], "--dirty-fraction", 0.35,
-                       ) as cluster:
+                       "--host-shards", 4) as cluster:
         yield cluster
 
 
