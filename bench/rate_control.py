@@ -23,8 +23,8 @@ from measurement import Figures, Settings, start_cluster
 from local_cluster import GIB, MIB, LocalCluster
 from rate_load import UNLIMITED_IOPS, Event, LoadResult, Tenant, Testbed, write_plot
 
-BUSY_RATES = [20000, 8000, 5000, 4000, 3000, 2000, 2000, 1500, 1500, 1000, 1000, 1000] + [500] * 44
-DEPTH_1_RATES = [500, 500, 1000, 1500]
+BUSY_RATES = [20000, 4000, 2000, 1000, 1000] + [500] * 51
+DEPTH_1_RATES = [500, 500, 500, 1000]
 WRITE_FRACTIONS = {"reads": [0.0], "writes": [1.0], "mixed": [0.5, 1.0, 0.0]}
 # The cache of each host, and the working set of all volumes. Writers need a dirty budget, and
 # readers a working set far beyond the cache.
@@ -33,7 +33,7 @@ EVENT_SECONDS = 2
 
 
 def make_fleet(workload: str) -> list[Tenant]:
-    """host0 has two thirds of the paid rates, and host2 a tenth."""
+    """host0 has 60% of the paid rates, and host2 12%."""
     fractions = WRITE_FRACTIONS[workload]
     tenants = [
         Tenant(rate, "host0" if index < 16 else "host1" if index < 44 else "host2",
@@ -85,6 +85,7 @@ class Scenarios:
 
     def _measure_fleet(self, capacity_iops: float, event: Callable[[], object] = lambda: None,
                        final_capacity_iops: float = 0) -> Figures:
+        idle_latency_us = self._testbed.measure_idle_latency(self._fleet[-1], capacity_iops)
         result = self._run_load(self._fleet, capacity_iops, [(EVENT_SECONDS, event)])
         indexes = range(len(self._fleet))
         worst_index = min(indexes, key=result.get_worst_window)
@@ -104,8 +105,11 @@ class Scenarios:
                 round(result.get_worst_window(index), 3) for index in indexes if index not in deep],
             "mean_over_paid": [
                 round(function(shares), 2) for function in (min, statistics.median, max)],
-            "depth_1_read_p99_us": round(result.volumes[len(deep)]["read"]["p99_us"]),
-            "first_means_over_paid": [round(share, 2) for share in shares[:8]],
+            "depth_1_idle_latency_us": round(idle_latency_us),
+            "depth_1_mean_latency_us": [
+                round(1e6 / result.volumes[index]["achieved_paid_iops"])
+                for index in indexes if index not in deep],
+            "largest_mean_over_paid": round(shares[0], 2),
             "hit_percent": round(100 - 100 * statistics.mean(result.backend_fractions)),
             "status_samples": {
                 "all": len(result.statuses),
@@ -219,7 +223,7 @@ def open_cluster(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
     settings = Settings("tmpfs", directory, directory, arguments.duration, [], [])
     with start_cluster(settings, "--storage-nodes", 6, "--storage-iops", UNLIMITED_IOPS,
                        "--cache-size", SIZES[arguments.workload][0], "--dirty-fraction", 0.35,
-                       "--host-shards", 4) as cluster:
+                       "--host-shards", 3) as cluster:
         yield cluster
 
 

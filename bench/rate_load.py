@@ -114,6 +114,12 @@ class Testbed:
             output = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True)
         return json.loads(output.stdout)
 
+    def measure_idle_latency(self, tenant: Tenant, capacity_iops: float) -> float:
+        """Returns the mean latency of a tenant of depth 1, in microseconds."""
+        self.set_capacity(capacity_iops)
+        report = self._run_bench([tenant], "--no-prefill", "--warm-up", "0.2", "--duration", "0.3")
+        return 1e6 / float(report["groups"][0]["achieved_paid_iops"])
+
     def _read_counters(self) -> dict[str, Figures]:
         return {volume["name"]: volume
                 for volume in self.cluster.run_json("volume", "list")}
@@ -135,7 +141,7 @@ class Testbed:
         with ThreadPoolExecutor(8) as executor:
             bench = executor.submit(
                 self._run_bench, tenants, "--no-prefill", "--warm-up", self.warm_up_seconds,
-                "--duration", duration_seconds, "--threads", 4)
+                "--duration", duration_seconds, "--threads", 3)
             calls = [executor.submit(self._sample_status, samples, lambda: bench.done())]
             for offset_seconds, action in pending:
                 time.sleep(max(0, start_time + offset_seconds - time.time()))
