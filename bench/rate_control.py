@@ -32,7 +32,7 @@ SIZES = {"reads": (128 * MIB, 3 * GIB), "writes": (GIB, 3 * GIB), "mixed": (512 
 EVENT_SECONDS = 2
 
 
-def make_fleet(workload: str) -> list[Tenant]:
+def make_fleet(workload: str, working_set_bytes: int) -> list[Tenant]:
     """host0 has 60% of the paid rates, and host2 12%."""
     fractions = WRITE_FRACTIONS[workload]
     tenants = [
@@ -45,15 +45,17 @@ def make_fleet(workload: str) -> list[Tenant]:
     total_iops = sum(tenant.paid_iops + 1000 for tenant in tenants)
     for tenant in tenants:
         share = (tenant.paid_iops + 1000) / total_iops
-        tenant.working_set_bytes = round(share * SIZES[workload][1] / MIB) * MIB
+        tenant.working_set_bytes = round(share * working_set_bytes / MIB) * MIB
     return tenants
 
 
 class Scenarios:
-    def __init__(self, testbed: Testbed, workload: str, output_directory: Path | None) -> None:
+    def __init__(self, testbed: Testbed, arguments: argparse.Namespace) -> None:
         self._testbed = testbed
-        self._workload = workload
-        self._output_directory = output_directory
+        self._workload = arguments.workload
+        self._output_directory = arguments.output_directory
+        self._single_capacity_iops = arguments.single_capacity
+        self._working_set_bytes = arguments.working_set_mib * MIB or SIZES[self._workload][1]
         self._fleet: list[Tenant] = []
         self._real_capacity_iops = 0.0
         self.name = ""
@@ -70,7 +72,7 @@ class Scenarios:
     def _prepare_fleet(self, floor_fraction: float) -> float:
         """Returns the capacity, of which the floors are `floor_fraction`."""
         if not self._fleet:
-            self._fleet = make_fleet(self._workload)
+            self._fleet = make_fleet(self._workload, self._working_set_bytes)
             self._testbed.create_volumes(self._fleet)
         floor_iops = sum(tenant.get_device_floor() for tenant in self._fleet)
         if self._testbed.is_modelled:
@@ -154,10 +156,11 @@ class Scenarios:
         """The first three volumes share a host, and the others have one each."""
         write_fraction = WRITE_FRACTIONS[self._workload][0]
         hosts = ["host0"] * 3 + ["host0", "host1", "host2"]
-        tenants = [Tenant(1000, host, write_fraction, 256, GIB, 1 << index % 3)
+        size_bytes = self._working_set_bytes // len(hosts) // MIB * MIB
+        tenants = [Tenant(500, host, write_fraction, 256, size_bytes, 1 << index % 3)
                    for index, host in enumerate(hosts)]
         self._testbed.create_volumes(tenants, should_fill=write_fraction < 1)
-        capacity_iops = 5 * sum(tenant.get_device_floor() for tenant in tenants)
+        capacity_iops = 8 * sum(tenant.get_device_floor() for tenant in tenants)
         result = self._run_load(tenants, capacity_iops, [])
         spare = [(result.get_iops(index) - tenant.paid_iops) / tenant.weight
                  for index, tenant in enumerate(tenants)]
@@ -171,11 +174,9 @@ class Scenarios:
         self._testbed.create_volumes([tenant])
         for weight in (1, 1_000_000):
             self._testbed.cluster.run("volume", "update", tenant.name, "--weight", weight)
-            result = self._run_load([tenant], self.single_capacity_iops, [], suffix=f"-{weight}")
+            result = self._run_load([tenant], self._single_capacity_iops, [], suffix=f"-{weight}")
             figures[f"iops_at_weight_{weight}"] = round(result.get_iops(0))
         return figures
-
-    single_capacity_iops: float | None = None
 
     def measure_outage(self) -> Figures:
         """The storage nodes are paused for 60 s. One writer offers its paid rate, one far more."""
@@ -235,6 +236,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--config", type=Path, help="the client.toml of a running cluster")
     parser.add_argument("--duration", type=int, default=8, help="measured seconds")
     parser.add_argument("--warm-up", type=int, default=3, help="seconds")
+    parser.add_argument("--working-set-mib", type=int, default=0, help="of all volumes")
     parser.add_argument("--single-capacity", type=int,
                         help="the modelled capacity for `single` (default: unlimited)")
     parser.add_argument("--output-directory", type=Path, help="for the plots (default: no plots)")
@@ -247,8 +249,7 @@ def run_scenarios() -> None:
     output = sys.stdout  # The temporary cluster redirects it.
     with open_cluster(arguments) as cluster:
         testbed = Testbed(cluster, arguments.warm_up, arguments.duration)
-        scenarios = Scenarios(testbed, arguments.workload, arguments.output_directory)
-        scenarios.single_capacity_iops = arguments.single_capacity
+        scenarios = Scenarios(testbed, arguments)
         for name in arguments.scenarios:
             scenarios.name = name
             labels = {"scenario": name, "workload": arguments.workload}
