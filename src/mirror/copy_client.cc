@@ -2,11 +2,14 @@
 
 #include "base/synchronization.h"
 #include "base/task_set.h"
+#include "mirror/record_messages.h"
 
 namespace twinblk {
 namespace {
 
 constexpr CallOptions kControlCall{.timeout = std::chrono::seconds(1)};
+constexpr Duration kAppendTimeout = std::chrono::seconds(2);
+constexpr std::uint64_t kMaxSmallRecordBlocks = 4;
 
 }  // namespace
 
@@ -16,6 +19,18 @@ struct CopyClient::Query {
   std::size_t pending_count = 0;
   Condition changed;
 };
+
+Future<Result<Message<proto::EmptyResponse>>> CopyClient::append_record(
+    const proto::Copy& copy, const Record& record) const {
+  if (copy.host() == transport_.local_host) {
+    return transport_.local_service.append_record(record, {.incarnation = copy.incarnation()});
+  }
+  Message<proto::AppendRecordRequest> request = encode_record(record);
+  request.body.set_incarnation(copy.incarnation());
+  const bool is_small = record.data.checksums.size() <= kMaxSmallRecordBlocks;
+  return call<proto::EmptyResponse>(
+      copy.host(), request, {kAppendTimeout, is_small ? Channel::kSmallWrites : Channel::kBulk});
+}
 
 Future<CopyReports> CopyClient::inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,
                                                Duration grace_period) const {

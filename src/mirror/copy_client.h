@@ -57,6 +57,10 @@ class CopyClient {
     return transport_.rpc_client.call<Response>(*endpoint, request.body, options, request.payload);
   }
 
+  // Appends a new record to a copy of the open fragment. The local copy has no timeout.
+  Future<Result<Message<proto::EmptyResponse>>> append_record(const proto::Copy& copy,
+                                                              const Record& record) const;
+
   // Fences earlier leases on `hosts` and returns the reports of those that answered. Once
   // `is_sufficient` holds, it waits only `grace_period` for the rest.
   Future<CopyReports> inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,

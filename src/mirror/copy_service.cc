@@ -69,34 +69,45 @@ Status CopyService::validate_open_fragment(VolumeId volume_id, Epoch epoch,
   return validate_epoch(volume_id, epoch);
 }
 
-Status CopyService::validate_append(const proto::AppendRecordRequest& request) const {
+Status CopyService::validate_append(const RecordKey& key, const AppendAuthority& authority) const {
   RETURN_IF_ERROR(get_device_status());
-  const VolumeId volume_id{request.volume_id()};
-  if (request.has_repair_lease_epoch()) {
-    return validate_epoch(volume_id, Epoch{request.repair_lease_epoch()});
+  if (authority.repair_lease_epoch) {
+    return validate_epoch(key.volume_id, *authority.repair_lease_epoch);
   }
   // The log ignores such a record, so success would claim a copy that does not exist.
-  if (Sequence{request.sequence()} <= (*log_)->get_trim_sequence(volume_id)) {
+  if (key.sequence <= (*log_)->get_trim_sequence(key.volume_id)) {
     return make_error(ErrorCode::kFailedPrecondition, "volume_id={}: sequence={} is trimmed",
-                      volume_id, request.sequence());
+                      key.volume_id, key.sequence);
   }
-  return validate_open_fragment(volume_id, Epoch{request.epoch()}, request.incarnation());
+  return validate_open_fragment(key.volume_id, key.epoch, authority.incarnation);
 }
 
 CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
     Message<proto::AppendRecordRequest> request) {
-  CO_RETURN_IF_ERROR(validate_append(request.body));
   Result<Record> record = decode_record(request);
-  CO_RETURN_IF_ERROR(record);
-  if (request.body.has_repair_lease_epoch() && is_full() && !(*log_)->find_header(record->key)) {
+  if (!record.is_ok()) {
+    return Reply<proto::EmptyResponse>::make_ready(record.get_status());
+  }
+  AppendAuthority authority{.incarnation = request.body.incarnation()};
+  if (request.body.has_repair_lease_epoch()) {
+    authority.repair_lease_epoch = Epoch{request.body.repair_lease_epoch()};
+  }
+  return append_record(std::move(*record), authority);
+}
+
+CopyService::Reply<proto::EmptyResponse> CopyService::append_record(Record record,
+                                                                    AppendAuthority authority) {
+  const RecordKey key = record.key;
+  CO_RETURN_IF_ERROR(validate_append(key, authority));
+  if (authority.repair_lease_epoch && is_full() && !(*log_)->find_header(key)) {
     co_return make_error(ErrorCode::kNoSpace, "the log has reached limit_bytes={}",
                          options_.total_limit_bytes);
   }
-  co_await options_.reserve_space(record->header.get_cost_bytes());
-  const Status status = co_await (*log_)->append(std::move(*record));
+  co_await options_.reserve_space(record.header.get_cost_bytes());
+  const Status status = co_await (*log_)->append(std::move(record));
   CO_RETURN_IF_ERROR(status);
   // A fence that arrived meanwhile reported the log without this record.
-  CO_RETURN_IF_ERROR(validate_append(request.body));
+  CO_RETURN_IF_ERROR(validate_append(key, authority));
   co_return Message<proto::EmptyResponse>();
 }
 

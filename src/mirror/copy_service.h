@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "io/event_loop.h"
 #include "log/write_log.h"
@@ -31,6 +32,12 @@ struct CopyServiceOptions {
   std::function<void(VolumeId volume_id, Epoch epoch)> release_lease;
 };
 
+// See AppendRecordRequest.
+struct AppendAuthority {
+  std::uint64_t incarnation = 0;
+  std::optional<Epoch> repair_lease_epoch;
+};
+
 // One shard's copies of volume logs: it stores records, grants leases and enforces fences. A lease
 // holder uses the same methods for its own copy and, through RPC, for remote ones.
 //
@@ -53,6 +60,9 @@ class CopyService {
   Reply<proto::ReadRecordResponse> handle_request(Message<proto::ReadRecordRequest> request);
   Reply<proto::EmptyResponse> handle_request(Message<proto::TrimLogRequest> request);
 
+  // An AppendRecordRequest whose record is already validated.
+  Reply<proto::EmptyResponse> append_record(Record record, AppendAuthority authority);
+
   // Frees the records that `record` shows to be trimmed or outside a seal. An outdated record is
   // safe to pass: it frees less.
   void free_obsolete_records(const proto::VolumeRecord& record);
@@ -74,7 +84,7 @@ class CopyService {
 
   Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
   Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;
-  Status validate_append(const proto::AppendRecordRequest& request) const;
+  Status validate_append(const RecordKey& key, const AppendAuthority& authority) const;
   bool is_full() const;
   void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "mirror/record_messages.h"
 
 namespace twinblk {
 namespace {
@@ -15,11 +14,9 @@ using std::chrono::milliseconds;
 constexpr Duration kUsableLeasePeriod = kLeasePeriod * 9 / 10;
 constexpr Duration kRenewalInterval = kLeasePeriod / 4;
 constexpr Duration kRetryInterval = milliseconds(25);
-constexpr Duration kAppendTimeout = std::chrono::seconds(2);
 // A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration.
 constexpr Duration kMaxLag = milliseconds(25);
 constexpr Duration kMaxLagDuration = std::chrono::seconds(1);
-constexpr std::uint64_t kMaxSmallRecordBlocks = 4;
 
 }  // namespace
 
@@ -40,23 +37,18 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
 
 void FragmentWriter::append_record(const RecordHeader& header, const BlockData& data) {
   const RecordKey key{client_.get_volume_id(), epoch_, first_pending_sequence_ + pending_.size()};
-  pending_.push_back({.send_time = loop_.get_time()});
-  Message<proto::AppendRecordRequest> request = encode_record({key, header, data});
-  tasks_.add_task(send_record(1, request));
-  tasks_.add_task(send_record(0, std::move(request)));
+  PendingRecord& pending =
+      pending_.emplace_back(PendingRecord{{key, header, data}, loop_.get_time()});
+  tasks_.add_task(send_record(1, pending));
+  tasks_.add_task(send_record(0, pending));
   record_appended_.notify_all();
 }
 
-Future<> FragmentWriter::send_record(std::size_t copy_index,
-                                     Message<proto::AppendRecordRequest> request) {
+// `pending` stays in the queue until both of its calls have set their sync time.
+Future<> FragmentWriter::send_record(std::size_t copy_index, PendingRecord& pending) {
   CopyState& state = copies_[copy_index];
-  request.body.set_incarnation(state.copy.incarnation());
-  const bool is_small =
-      request.body.is_zero() || request.body.block_count() <= kMaxSmallRecordBlocks;
-  const CallOptions options{kAppendTimeout, is_small ? Channel::kSmallWrites : Channel::kBulk};
   while (true) {
-    const auto response =
-        co_await client_.call<proto::EmptyResponse>(state.copy.host(), request, options);
+    const auto response = co_await client_.append_record(state.copy, pending.record);
     state.append_status = response.get_status();
     if (response.is_ok()) {
       break;
@@ -65,8 +57,7 @@ Future<> FragmentWriter::send_record(std::size_t copy_index,
     options_.on_change();
     co_await loop_.sleep_for(kRetryInterval);
   }
-  pending_[Sequence{request.body.sequence()} - first_pending_sequence_].sync_times[copy_index] =
-      loop_.get_time();
+  pending.sync_times[copy_index] = loop_.get_time();
   commit_synced_records();
 }
 

@@ -63,11 +63,12 @@ class FragmentWriter {
   };
 
   struct PendingRecord {
+    Record record;
     TimePoint send_time;
     std::array<std::optional<TimePoint>, kCopyCount> sync_times;
   };
 
-  Future<> send_record(std::size_t copy_index, Message<proto::AppendRecordRequest> request);
+  Future<> send_record(std::size_t copy_index, PendingRecord& pending);
   void commit_synced_records();
   Future<> renew_lease_periodically(std::size_t copy_index);
   Future<> detect_stalls();
