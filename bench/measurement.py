@@ -35,6 +35,18 @@ class Settings:
         return self.tmpfs_directory if self.medium == "tmpfs" else self.disk_directory
 
 
+def merge_options(options: tuple[object, ...], overrides: list[str]) -> list[object]:
+    """Omits each option that `overrides` repeats, together with its value."""
+    is_replaced = False
+    kept = []
+    for word in options:
+        if str(word).startswith("--"):
+            is_replaced = word in overrides
+        if not is_replaced:
+            kept.append(word)
+    return kept + list(overrides)
+
+
 @contextlib.contextmanager
 def start_cluster(settings: Settings, *options: object) -> Iterator[LocalCluster]:
     storage_parent = (
@@ -47,7 +59,8 @@ def start_cluster(settings: Settings, *options: object) -> Iterator[LocalCluster
         contextlib.redirect_stdout(log),
         LocalCluster(Path(directory) / "cluster") as cluster,
     ):
-        cluster.start("--storage-directory", storage_directory, *options, *settings.cluster_options)
+        cluster.start("--storage-directory", storage_directory,
+                      *merge_options(options, settings.cluster_options))
         yield cluster
 
 
@@ -103,7 +116,8 @@ def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Fi
     """Runs `twinblk bench`, which fails on a wrong read. Latencies are p50 / p99 / p99.9."""
     with CpuSampler(cluster) as sampler:
         report = cluster.run_json(
-            "bench", "--duration", settings.duration_seconds, *options, *settings.bench_options)
+            "bench", "--duration", settings.duration_seconds,
+            *merge_options(options, settings.bench_options))
     cores = sampler.compute_cores(*report["interval_unix_seconds"])
     group = report["groups"][0]
     counters = report["host_counters"] or {}
