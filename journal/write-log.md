@@ -33,7 +33,8 @@ above the goal of 24. An array per run of sequences would take 16, but needs run
 production sizes never run. With the 272 KiB segments of a simulated device the guarantee is 47%, so the log
 reports it through `get_guaranteed_cost_bytes()`. From 256 MiB on it exceeds 75%.
 
-**Shared segments.** Per-volume segments would need one synced write per active volume and batch (not built).
+**Shared segments.** Per-volume segments need one synced write per active volume and batch
+([log-segment-sharing.md](log-segment-sharing.md)).
 The cost of sharing is relocation. A simulated test with record lifetimes of 0.25 to 2 s shows none.
 
 ## Measurements
@@ -63,6 +64,7 @@ Commits in flight in the small stream, on disk, three alternating runs each, in 
 | 4 | 182, 117, 161 | 1,597, 2,648, 515 | 2 of 3 |
 
 One is worse whenever the device stalls. The noise does not separate 2 from 4.
+[commit-pipeline.md](commit-pipeline.md) repeats this on a whole cluster.
 
 ## Testing
 

@@ -19,7 +19,7 @@ namespace twinblk {
 namespace log_internal {
 namespace {
 
-// journal/write-log.md compares 1, 2 and 4 commits in flight.
+// journal/commit-pipeline.md compares 1, 2 and 4 commits in flight.
 constexpr StreamOptions kSmallStreamOptions{.max_commits_in_flight = 2, .max_batch_pages = 256};
 constexpr StreamOptions kBulkStreamOptions{.max_commits_in_flight = 2, .max_batch_pages = 256};
 constexpr std::uint64_t kMaxSmallRecordBlocks = 16;
