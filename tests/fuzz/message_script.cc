@@ -2,6 +2,9 @@
 
 #include <google/protobuf/reflection.h>
 
+#include <array>
+#include <limits>
+
 namespace twinblk {
 namespace {
 
@@ -11,9 +14,8 @@ using google::protobuf::Reflection;
 // For a repeated field, an `index` equal to its size appends the value.
 template <typename Value, typename Setter>
 void store_value(google::protobuf::Message& message, const FieldDescriptor& field, int index,
-                 std::uint64_t integer, Setter set_singular) {
+                 Value value, Setter set_singular) {
   const Reflection& reflection = *message.GetReflection();
-  const auto value = static_cast<Value>(integer);
   if (!field.is_repeated()) {
     (reflection.*set_singular)(&message, &field, value);
     return;
@@ -24,6 +26,20 @@ void store_value(google::protobuf::Message& message, const FieldDescriptor& fiel
   } else {
     values.Set(index, value);
   }
+}
+
+float select_float(std::uint64_t integer) {
+  using Limits = std::numeric_limits<float>;
+  constexpr std::array kValues{0.0F,
+                               0.5F,
+                               1.0F,
+                               -1.0F,
+                               Limits::denorm_min(),
+                               Limits::max(),
+                               Limits::infinity(),
+                               -Limits::infinity(),
+                               Limits::quiet_NaN()};
+  return kValues.at(integer % kValues.size());
 }
 
 }  // namespace
@@ -79,15 +95,26 @@ void MessageScript::edit_field(google::protobuf::Message& message) {
 void MessageScript::set_scalar(google::protobuf::Message& message, const FieldDescriptor& field,
                                int index) {
   const std::uint64_t integer = read_integer();
+  const auto store = [&](auto value, auto set_singular) {
+    store_value(message, field, index, value, set_singular);
+  };
   switch (field.cpp_type()) {
     case FieldDescriptor::CPPTYPE_UINT64:
-      return store_value<std::uint64_t>(message, field, index, integer, &Reflection::SetUInt64);
+      return store(integer, &Reflection::SetUInt64);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return store(static_cast<std::int64_t>(integer), &Reflection::SetInt64);
     case FieldDescriptor::CPPTYPE_UINT32:
-      return store_value<std::uint32_t>(message, field, index, integer, &Reflection::SetUInt32);
-    case FieldDescriptor::CPPTYPE_BOOL:
-      return store_value<bool>(message, field, index, integer % 2, &Reflection::SetBool);
+      return store(static_cast<std::uint32_t>(integer), &Reflection::SetUInt32);
+    case FieldDescriptor::CPPTYPE_INT32:
+      return store(static_cast<std::int32_t>(integer), &Reflection::SetInt32);
     case FieldDescriptor::CPPTYPE_ENUM:
-      return store_value<std::int32_t>(message, field, index, integer, &Reflection::SetEnumValue);
+      return store(static_cast<std::int32_t>(integer), &Reflection::SetEnumValue);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return store(integer % 2 == 1, &Reflection::SetBool);
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return store(select_float(integer), &Reflection::SetFloat);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return store(double{select_float(integer)}, &Reflection::SetDouble);
     default:
       message.GetReflection()->SetString(&message, &field, std::string(integer % 300, 'a'));
   }

@@ -112,7 +112,7 @@ class StorageRun {
   }
 
   Status write_blocks(const std::string& text) {
-    return send_request<proto::WriteBlocksRequest, proto::EmptyResponse>(
+    return send_request<proto::WriteBlocksRequest, proto::WriteBlocksResponse>(
         host_,
         fmt::format("map_version: 999 volume_id: 1 epoch: 2 checksums: {} {}", data_.checksums[0],
                     text),

@@ -23,7 +23,7 @@ def overwrite_start(path: Path, size_bytes: int) -> None:
 
 
 def make_unopenable(path: Path) -> None:
-    """open() fails with ENXIO on a socket's inode, as on the node of a disk that has dropped out."""
+    """open() fails with ENXIO on a socket's inode, as on the node of a detached disk."""
     path.rename(path.with_suffix(".saved"))
     os.mknod(path, stat.S_IFSOCK | 0o600)
 
