@@ -93,6 +93,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--disk-directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--tmpfs-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--duration", type=int, default=20, help="seconds beside the heavy tenant")
+    parser.add_argument("--warm-up", type=int, default=0,
+                        help="unmeasured seconds beside it; 5 leaves only the steady state")
     parser.add_argument("--cluster-options", type=shlex.split, default=[],
                         help="more options for `twinblk cluster up`")
     parser.add_argument("--plot", type=Path, help="an SVG file for the rates over time")
@@ -115,9 +117,9 @@ def run_benchmark() -> None:
             "working_set_bytes": (2048 if is_writer else 128) * MIB}
         quiet = run_workloads(cluster, neighbours, "--no-prefill", "--warm-up", 1,
                               "--duration", max(1, arguments.duration // 4))
-        options = ["--no-prefill", "--warm-up", 0] if is_writer else ["--warm-up", 3]
         noisy = run_workloads(
-            cluster, [*neighbours, heavy], "--duration", arguments.duration, *options)
+            cluster, [*neighbours, heavy], "--duration", arguments.duration,
+            "--warm-up", arguments.warm_up, *(["--no-prefill"] if is_writer else []))
     print(json.dumps(summarize_runs(quiet, noisy)))
     if arguments.plot:
         plot_rates(arguments.plot, noisy)

@@ -141,13 +141,10 @@ def measure_large_requests(target: Target, _arguments: argparse.Namespace) -> Re
     for state in ("first", "repeated"):
         yield f"read 4 KiB, unwritten, {state}", target.run_fio(
             "--rw=randread", "--bs=4k", "--offset=8G", "--size=16M")
-    for state in ("cold", "cached"):
-        if state == "cold":
-            target.drop_cache()
-        with connect_nbd(target.uri) as handle:
-            write_alternate_blocks(target, 8 * MIB)
-            yield f"read 8M over 1,024 dirty extents, {state}", time_call(handle.pread, 8 * MIB, 0)
-            handle.pread(8 * MIB, 0)
+    target.drop_cache()
+    write_alternate_blocks(target, 8 * MIB)
+    with connect_nbd(target.uri) as handle:
+        yield "read 8M over 1,024 dirty extents", time_call(handle.pread, 8 * MIB, 0)
 
 
 def write_alternate_blocks(target: Target, size_bytes: int) -> None:

@@ -49,8 +49,8 @@ class SparseBackend final : public BackendVolume {
   Future<BackendThrottling> wait_for_throttling() override { return {}; }
 
   static Extent create_extent(std::uint64_t block, bool has_data) {
-    static const BlockData kData = BlockData::from_bytes(Buffer::allocate_zeroed(kBlockSize));
-    return {{block, 1}, has_data ? kData : BlockData()};
+    static const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(kBlockSize));
+    return {{block, 1}, has_data ? data : BlockData()};
   }
 
   std::set<std::uint64_t> data_blocks;
