@@ -40,3 +40,11 @@ The cost was one backend round trip for each query.
 A partial write to a cold block that holds data still waits for one backend read. Removing that needs
 records with a sector mask, which reads and destage would merge later. It changes the log format, the
 dirty index and recovery.
+
+## Large requests
+
+Writes of 32 MiB were half as fast as writes of 1 MiB. jemalloc purges a freed buffer of 8 MiB or
+more at once, so the host took one page fault for every block. `oversize_threshold:0` cut the faults
+for 768 MiB from 197,000 to between 41,000 and 49,000, and raised the rate from 181 / 166 to
+262 / 210 MB/s (two runs on 12 overloaded cores, which also set `background_thread`; without that,
+220 MB/s). It costs memory until the pages decay: 231 MiB resident after the run instead of 60.

@@ -5,6 +5,10 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 
+// Read by jemalloc. By default it returns each buffer of 8 MiB or more to the kernel when it is
+// freed, so a large request faults in all of its pages (journal/partial-writes.md).
+const char* malloc_conf = "oversize_threshold:0";
+
 int main(int argument_count, char** arguments) {
   // gRPC's own resolver waits for DNS even if /etc/hosts has the name, and then exceeds every RPC
   // timeout while DNS is down. Only the environment selects getaddrinfo. No thread exists yet.
