@@ -54,7 +54,7 @@ inline Status make_file_error(std::string_view action, std::string_view path,
     case ELOOP:
     case ENAMETOOLONG:
     case ENOTDIR:
-      return make(ErrorCode::kInvalidArgument);
+      return make(ErrorCode::kFailedPrecondition);
     case EEXIST:
       return make(ErrorCode::kAlreadyExists);
     case EACCES:
