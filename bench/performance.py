@@ -7,15 +7,19 @@ Example: bench/performance.py full-host depth-1 --medium disk
 from __future__ import annotations
 
 import argparse
+import dataclasses
 import json
 import shlex
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from measurement import (CpuSampler, Figures, Settings, measure_floor, run_bench, run_fio,
                          start_cluster, sum_cores)
+from local_cluster import GIB, LocalCluster, wait_until
 
+WARM_UP_SECONDS = 5
 FIO_JOBS = {
     "depth-1": ["--rw=randwrite", "--bs=4k", "--iodepth=1"],
     "depth-32": ["--rw=randwrite", "--bs=4k", "--iodepth=32"],
@@ -29,7 +33,38 @@ def measure_full_host(settings: Settings) -> Figures:
     options = [] if settings.medium == "tmpfs" else ["--single-host"]
     # With two hosts, each mirrors all of the other's writes.
     with start_cluster(settings, "--hosts", 2, "--cache-size", "2GiB") as cluster:
-        return run_bench(cluster, settings, "--working-set", "4GiB", *options)
+        return run_bench(cluster, settings, "--working-set", "4GiB", "--warm-up", WARM_UP_SECONDS,
+                         *options)
+
+
+def kill_mirror_during_interval(cluster: LocalCluster, settings: Settings) -> None:
+    def is_prefilled() -> bool:
+        return sum(v["write_bytes"] or 0 for v in cluster.run_json("volume", "list")) > 4 * GIB
+
+    wait_until(is_prefilled, "the working set is written")
+    time.sleep(WARM_UP_SECONDS + settings.duration_seconds / 3)
+    cluster.kill_nodes(["host1"])
+
+
+def measure_mirror_failure(settings: Settings) -> Figures:
+    with (
+        start_cluster(settings, "--hosts", 3, "--cache-size", "2GiB") as cluster,
+        ThreadPoolExecutor() as executor,
+    ):
+        killed = executor.submit(kill_mirror_during_interval, cluster, settings)
+        figures = run_bench(cluster, settings, "--working-set", "4GiB", "--single-host",
+                            "--warm-up", WARM_UP_SECONDS)
+        killed.result()
+    return figures
+
+
+def measure_sequential_burst(settings: Settings) -> Figures:
+    """Writes for 2 s, which stays within the dirty budget."""
+    with start_cluster(settings, "--hosts", 2, "--host-shards", 1, "--cache-size", "24GiB",
+                       "--dirty-fraction", 0.35) as cluster:
+        return run_bench(cluster, dataclasses.replace(settings, duration_seconds=2), "--profile",
+                         "simple", "--request-size", "1MiB", "--queue-depth", 8, "--no-prefill",
+                         "--warm-up", 0)
 
 
 def measure_burst(settings: Settings) -> Figures:
@@ -69,6 +104,8 @@ def measure_with_fio(name: str, settings: Settings) -> Figures:
 SCENARIOS: dict[str, Callable[[Settings], Figures]] = {
     "floor": measure_floor,
     "full-host": measure_full_host,
+    "mirror-failure": measure_mirror_failure,
+    "sequential-burst": measure_sequential_burst,
     "burst": measure_burst,
     "efficiency": measure_efficiency,
     "idle": measure_idle,
