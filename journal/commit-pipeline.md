@@ -18,7 +18,8 @@ Consecutive runs could therefore not be compared. A temporary build switched bet
 are 4 KiB writes in µs, as p50 / p99. Compare them only within a column. Two equal variants in one run
 gave 5,890 / 27,245 and 3,901 / 31,554, so a difference below about 40% needs several columns to count.
 
-In runs A to D the hosts did not poll, because the cluster had been configured on fewer cores.
+In runs A to D the hosts did not poll, because the cluster had been configured on fewer cores. In the
+first table, the read cache had 16 writes in flight in A and C, and two in the others.
 
 ## Commits in flight, and `O_DSYNC` against write plus flush
 
@@ -35,15 +36,15 @@ In runs A to D the hosts did not poll, because the cluster had been configured o
 - Write plus flush has a 20 to 35% higher p50 in all four runs, and costs each host 0.4 more cores
   under load, because `fdatasync` always runs in an io_uring worker.
 - One commit in flight has a 12 to 26% higher p50 in two loaded runs of three. Four are no better than
-  two beyond the noise, and issue 17 to 58% more synced writes (B: 3,717, 5,926 and 8,529 a second).
+  two beyond the noise, and issue 23 to 58% more synced writes (B: 3,717, 5,926 and 8,529 a second).
 - One stream won run A, but not on a quiet disk (531 against 528). It would put small writes behind
   another volume's 1 MiB batches, so the two streams stay.
 - On tmpfs a small commit completes inside its system call. One, two and four in flight and write plus
   flush used 2.66 to 2.79 cores at rate 0.4, and the noise hid any difference in latency.
 
 **Wrong guess: too many syncs.** Even without any sync, two thirds of the p99 remained, and the variant
-with the fewest syncs was not the fastest. Trims are 300 of a host's entries a second and usually share
-a batch; summaries and checkpoints are 45 to 130 of 3,700 to 15,000 synced writes. The kernel already
+with the fewest syncs was not the fastest. Of a host's 3,700 to 15,000 synced writes a second, trims
+cause at most 300, and summaries and checkpoints 45 to 130. The kernel already
 merges concurrent flushes, so a flush shared between shards was not built.
 
 Fewer shards also mean fewer syncs. These are consecutive runs of 4 s on separate clusters:
@@ -96,12 +97,23 @@ The disk's queue sets the p99. Both copies and the read cache share it, so the f
 1 GB/s of writes, and fio reached 0.94 GB/s with synced 64 KiB writes when the disk was quiet. The floor
 measures the same disk while it is idle. A p99 of twice that floor was not reached at any rate tried.
 
+One run of each with the chosen settings, on the busy disk:
+
+| Load | Floor before and after | Result |
+|---|---|---|
+| fio at depth 1 (`bench/performance.py floor depth-1 floor --medium disk`) | 427 / 2,691; 520 / 3,412 | 489 / 3,949 |
+| Full host at rate 1, 4 GiB working set, 12 s | 782 / 7,197; 606 / 2,627 | 27,132 / 3,187,671 |
+
+At the full rate the disk was saturated. The host completed 99.5% of the offered load, with seconds of
+backlog at times, and the read cache, whose fills were mostly skipped, missed 56% of the reads.
+
 ## Write amplification
 
 Temporary counters in `FileDevice` gave the bytes written to a cache device for each guest byte:
 
 | Load | Log, for each copy | Read cache, owner only |
 |---|---|---|
+| Full host at rate 1, saturated disk | 1.03 | 0.16 |
 | Full host at rate 0.5, disk | 1.13 to 1.27 | 0.72 to 0.79 |
 | Full host at rate 0.5, tmpfs | 1.37 | 0.87 |
 | 4 KiB writes at depth 1 | 2.01 | 0 |

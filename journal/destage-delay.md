@@ -45,8 +45,8 @@ the trace's timestamps, absorbs 5.3% at 50 ms, 6.1% at 200 ms, 7.3% at 1 s and 1
 Data at risk at the full rate, computed as 300 MiB/s times the delay, is at most 15 MiB, 60 MiB, 300 MiB
 and 1.5 GiB.
 
-At depth 1, uniform 4 KiB writes absorb almost nothing, and each costs three data writes plus its share
-of ten rounds a second.
+At the full rate and 200 ms (one run, caches on disk), 23% was absorbed and a guest write cost 2.03
+operations. At depth 1, uniform 4 KiB writes absorb almost nothing, and each costs about 3.0.
 
 ## Choice
 
