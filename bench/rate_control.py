@@ -141,6 +141,7 @@ class Scenarios:
             capacity_iops - node_iops + node_iops / 1.7)
 
     def measure_rebuild(self) -> Figures:
+        """The rebuild may outlast the scenario, so run it last."""
         cluster = self._testbed.cluster
 
         def replace_disk() -> None:
@@ -148,9 +149,7 @@ class Scenarios:
             cluster.erase_data_directory("storage0")
             cluster.start_node("storage0")
 
-        figures = self._measure_fleet(self._prepare_fleet(0.6), replace_disk)
-        cluster.wait_until_healthy()
-        return figures
+        return self._measure_fleet(self._prepare_fleet(0.6), replace_disk)
 
     def measure_weights(self) -> Figures:
         """The first three volumes share a host, and the others have one each."""

@@ -17,6 +17,8 @@ constexpr double kLatencyFactor = 1.5;
 constexpr double kLatencyAllowanceSeconds = 100e-6;
 // The change of the depth's logarithm in one round trip, at most.
 constexpr double kGain = 0.1;
+// A busy thread sees completions late, so the latency alone would make the depth too small.
+constexpr double kIdleDeviceFactor = 1.3;
 // A probe idles the device for about one latency.
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr int kProbeIntervalLatencyCount = 100;
@@ -44,6 +46,10 @@ bool DepthController::record_start(Operation operation, TimePoint now) {
   return true;
 }
 
+void DepthController::start_completion_batch() {
+  batch_remainder_ = active_count_ >= static_cast<int>(depth_) ? active_count_ : 0;
+}
+
 void DepthController::record_completion(Operation operation, bool was_unloaded, Duration latency,
                                         bool has_waiter) {
   --active_count_;
@@ -54,6 +60,7 @@ void DepthController::record_completion(Operation operation, bool was_unloaded, 
         baseline == 0s ? latency : baseline + (std::min(latency, 4 * baseline) - baseline) / 8;
   }
   if (has_waiter) {
+    depth_ *= --batch_remainder_ == 0 ? kIdleDeviceFactor : 1;
     const double target_seconds = kLatencyFactor * to_seconds(baseline) + kLatencyAllowanceSeconds;
     const double error = std::max(1 - to_seconds(latency) / target_seconds, -1.0);
     depth_ = std::clamp(depth_ + kGain * error, kMinDepth, kMaxDepth);

@@ -9,7 +9,8 @@ namespace twinblk::qos {
 
 // Finds the number of concurrent operations that keeps a device busy without a queue inside it,
 // where deadlines have no effect. The depth grows while the latency stays near that of an operation
-// that has the device almost to itself. It performs no I/O.
+// that has the device to itself, and when the device becomes idle before the thread returns to it.
+// It performs no I/O.
 class DepthController {
  public:
   struct Operation {
@@ -21,6 +22,8 @@ class DepthController {
   bool may_start(Operation operation, TimePoint now) const;
   // Returns the argument for record_completion().
   bool record_start(Operation operation, TimePoint now);
+  // Call before the first completion that one poll of the device has found.
+  void start_completion_batch();
   void record_completion(Operation operation, bool was_unloaded, Duration latency, bool has_waiter);
 
  private:
@@ -35,6 +38,7 @@ class DepthController {
   std::array<Baseline, 2 * kSizeClassCount> baselines_;
   double depth_ = 16;
   int active_count_ = 0;
+  int batch_remainder_ = 0;  // The completions that would show that the device became idle.
 };
 
 }  // namespace twinblk::qos

@@ -65,6 +65,10 @@ Future<> DeviceScheduler::run_operation(TimePoint deadline, Operation operation,
   co_await wait_for_any(completion);
   const TimePoint now = advance_time();
   record_completion(operation.cost);
+  if (!waiters_.empty() && !next_poll_.is_pending()) {
+    next_poll_ = loop_.yield();
+    depth_.start_completion_batch();
+  }
   depth_.record_completion(operation, was_unloaded, now - start_time, !waiters_.empty());
   start_waiters(now);
   result.set_value(completion.take_value());

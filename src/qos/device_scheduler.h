@@ -77,6 +77,7 @@ class DeviceScheduler final : public Device {
   std::uint64_t waiting_read_cost_ = 0;
   std::uint64_t uncommitted_cost_ = 0;
   std::uint64_t completed_cost_ = 0;
+  Future<> next_poll_;
   TaskSet operations_;
 };
 
