@@ -206,7 +206,6 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
       const TimePoint now = context_.loop.get_time();
       progress.max_latency = std::max(progress.max_latency, now - start_time);
       context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body), now);
-      pacer_.record_response(shard_id, response->body);
       record_acknowledgement(deliveries);
       co_return;
     }
@@ -235,7 +234,6 @@ Future<Result<Message<proto::WriteBlocksResponse>>> PieceWriter::send_message(
   request.set_epoch(to_integer(batch_id_.epoch));
   request.set_batch_number(batch_id_.batch_number);
   tag_.encode(request);
-  pacer_.tag_request(shard_id, request);
   BufferList payload;
   payload.reserve(std::min<std::size_t>(deliveries.size(), placement::kMaxMessageBlockCount));
   for (const Delivery& delivery : deliveries) {

@@ -176,7 +176,7 @@ class ReplicaReader::HedgedRead {
               qos::Traffic::kRead, static_cast<double>(count_paid_ios(range_.get_size_bytes())),
               context_.congestion.get_congestion(shard_id, now), now);
         }
-        *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_, range_, *tag_)};
+        *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_.id, range_, *tag_)};
         return true;
       }
     }
@@ -333,14 +333,13 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(PacedVolume volume, 
 }
 
 Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t shard_id,
-                                                                 PacedVolume volume,
+                                                                 VolumeId volume_id,
                                                                  BlockRange range,
                                                                  qos::RequestTag tag) {
   proto::ReadBlocksRequest request;
   tag.encode(request);
-  volume.pacer.tag_request(shard_id, request);
   request.set_map_version(context_.placement.get_version());
-  request.set_volume_id(to_integer(volume.id));
+  request.set_volume_id(to_integer(volume_id));
   request.set_first_block(range.first);
   request.set_block_count(static_cast<std::uint32_t>(range.count));
   const CallOptions options{.timeout = kReadTimeout};
@@ -352,7 +351,6 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
   CO_RETURN_IF_ERROR(response);
   context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body),
                                         context_.loop.get_time());
-  volume.pacer.record_response(shard_id, response->body);
   co_return decode_extents(range, *response);
 }
 

@@ -48,7 +48,7 @@ class ReplicaReader {
   Future<ReadResult> read_pieces(PacedVolume volume, BlockRange range,
                                  std::uint64_t max_block_count);
   Future<ReadResult> read_piece(PacedVolume volume, BlockRange range);
-  Future<ReadResult> read_from_shard(std::uint32_t shard_id, PacedVolume volume, BlockRange range,
+  Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range,
                                      qos::RequestTag tag);
   Future<> find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
                           std::vector<BlockRange>& ranges);

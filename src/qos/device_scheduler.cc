@@ -18,12 +18,6 @@ const PriceController& DeviceScheduler::update_price() {
   return price_;
 }
 
-double DeviceScheduler::get_relative_backlog(bool is_write) const {
-  const double capacity_iops = std::max(price_.get_capacity_iops(), 4000.0);
-  return is_write ? static_cast<double>(uncommitted_cost_) / (0.03 * capacity_iops)
-                  : static_cast<double>(waiting_read_cost_) / (0.001 * capacity_iops);
-}
-
 TimePoint DeviceScheduler::admit_request(std::uint64_t cost, RequestTag tag) {
   const TimePoint now = advance_time();
   price_.record_request(static_cast<double>(cost), tag);

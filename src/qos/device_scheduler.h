@@ -37,8 +37,6 @@ class DeviceScheduler final : public Device {
   // The paid I/Os that were admitted for writing and are not yet durable.
   void set_uncommitted_cost(std::uint64_t cost);
 
-  // The backlog of reads or of writes, divided by its target.
-  double get_relative_backlog(bool is_write) const;
   // The price is current as of this call.
   const PriceController& update_price();
   // The paid I/Os that the device has completed, metadata included. A sync counts as one.

@@ -7,7 +7,6 @@
 
 #include "base/synchronization.h"
 #include "io/event_loop.h"
-#include "qos/dmclock.h"
 #include "qos/rate_meter.h"
 #include "qos/signals.h"
 
@@ -52,20 +51,6 @@ class VolumePacer {
   // True if the holder of a turn may send another write.
   bool has_credit(TimePoint now) const { return get_write_time() <= now; }
 
-  template <typename Request>
-  void tag_request(std::uint32_t shard_id, Request& request) {
-    if (kIsDmClockEnabled) {
-      tracker_.tag_request(shard_id, options_.paid_iops, options_.weight, request);
-    }
-  }
-  template <typename Response>
-  void record_response(std::uint32_t shard_id, const Response& response) {
-    if (kIsDmClockEnabled) {
-      tracker_.record_service(shard_id, response.dmclock().floor_cost(),
-                              response.dmclock().spare_cost());
-    }
-  }
-
   double get_iops(TimePoint now) const { return meter_.get_rate(now); }
   double get_neutral_price(TimePoint now) const;
   // The recent mean over the requests.
@@ -88,7 +73,6 @@ class VolumePacer {
 
   EventLoop& loop_;
   PacerOptions options_;
-  ServiceTracker tracker_;
   // The times at which the floor and the spare share are out of debt.
   TimePoint floor_clock_;
   TimePoint spare_clock_;

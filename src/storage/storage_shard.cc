@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "qos/dmclock.h"
 #include "rpc/rpc_server.h"
 #include "storage/host_requests.h"
 #include "storage/maintenance.h"
@@ -16,40 +15,6 @@ using storage::ReplicaSet;
 
 template <typename Response>
 using ResponseFuture = Future<Result<Message<Response>>>;
-
-template <typename Request, typename Response>
-ResponseFuture<Response> serve_with_dmclock(
-    qos::DmClockQueue& queue, ChunkStore& store, ReplicaSet& replicas,
-    ResponseFuture<Response> (*handler)(ChunkStore&, ReplicaSet&, Message<Request>),
-    Message<Request> request) {
-  constexpr bool kIsWrite = std::is_same_v<Request, proto::WriteBlocksRequest>;
-  double cost = 0;
-  if constexpr (kIsWrite) {
-    for (const std::uint32_t count : request.body.block_counts()) {
-      cost += static_cast<double>(count_paid_ios(std::min(count, 256U) * kBlockSize));
-    }
-  } else {
-    cost = static_cast<double>(count_paid_ios(request.body.block_count() * kBlockSize));
-  }
-  const proto::DmClockTag& tag = request.body.dmclock();
-  Future<qos::DmClockQueue::Grant> admission =
-      queue.admit_request({request.body.volume_id(),
-                           kIsWrite,
-                           cost,
-                           tag.paid_iops(),
-                           tag.weight(),
-                           {tag.floor_cost(), tag.spare_cost()}});
-  const qos::DmClockQueue::Grant grant = co_await admission;
-  grant.tag.encode(request.body);
-  ResponseFuture<Response> call = handler(store, replicas, std::move(request));
-  queue.notify_progress();
-  Result<Message<Response>> response = co_await call;
-  queue.notify_progress();
-  CO_RETURN_IF_ERROR(response);
-  response->body.mutable_dmclock()->set_floor_cost(grant.service.floor_cost);
-  response->body.mutable_dmclock()->set_spare_cost(grant.service.spare_cost);
-  co_return response;
-}
 
 class RunningShard final : public StorageShard {
  public:
@@ -96,7 +61,6 @@ class RunningShard final : public StorageShard {
   placement::PlacementCache placement_;
   std::unique_ptr<ChunkStore> store_;     // Null until the device has a geometry.
   std::unique_ptr<ReplicaSet> replicas_;  // Null until the shard has read a map that lists it.
-  std::optional<qos::DmClockQueue> dmclock_;
   TaskSet tasks_;
   RpcServer rpc_server_;
 };
@@ -128,11 +92,6 @@ void RunningShard::register_host_method(ResponseFuture<Response> (*handler)(Chun
       {"host", "manager"}, [this, handler](const PeerIdentity&, Message<Request> request) {
         observe_map_version(request.body.map_version());
         Status status = check_serving();
-        if constexpr (qos::kIsDmClockEnabled && requires { request.body.dmclock(); }) {
-          if (status.is_ok()) {
-            return serve_with_dmclock(*dmclock_, *store_, *replicas_, handler, std::move(request));
-          }
-        }
         return status.is_ok() ? handler(*store_, *replicas_, std::move(request))
                               : ResponseFuture<Response>::make_ready(std::move(status));
       });
@@ -238,7 +197,6 @@ Future<> RunningShard::join_cluster() {
   }
   const storage::ShardContext context{loop_,      rpc_client_, manager_client_,
                                       placement_, *store_,     find_own_entry()->id()};
-  dmclock_.emplace(loop_, store_->get_scheduler());
   replicas_ = std::make_unique<ReplicaSet>(context, session_id_);
   tasks_.add_task(storage::scrub_chunks(context, options_.scrub_interval));
   tasks_.add_task(storage::repair_bad_blocks(context));
