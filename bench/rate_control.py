@@ -106,7 +106,7 @@ class Scenarios:
             "depth_1_worst_windows": [
                 round(result.get_worst_window(index), 3) for index in indexes if index not in deep],
             "mean_over_paid": [
-                round(function(shares), 2) for function in (min, statistics.median, max)],
+                round(share, 2) for share in (min(shares), statistics.median(shares), max(shares))],
             "depth_1_idle_latency_us": round(idle_latency_us),
             "depth_1_mean_latency_us": [
                 round(1e6 / result.volumes[index]["achieved_paid_iops"])

@@ -10,7 +10,7 @@ import tempfile
 import time
 import uuid
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -142,7 +142,8 @@ class Testbed:
             bench = executor.submit(
                 self._run_bench, tenants, "--no-prefill", "--warm-up", self.warm_up_seconds,
                 "--duration", duration_seconds, "--threads", 3)
-            calls = [executor.submit(self._sample_status, samples, lambda: bench.done())]
+            calls: list[Future[Any]] = [
+                executor.submit(self._sample_status, samples, lambda: bench.done())]
             for offset_seconds, action in pending:
                 time.sleep(max(0, start_time + offset_seconds - time.time()))
                 calls.append(executor.submit(action))
@@ -184,15 +185,15 @@ def compute_device_iops(samples: list[tuple[float, Figures]]) -> float:
 
 
 def write_plot(path: Path, title: str, result: LoadResult) -> None:
-    import matplotlib.figure  # type: ignore
+    import matplotlib.figure
 
     figure = matplotlib.figure.Figure(figsize=(8, 4), layout="tight")
     axes = figure.subplots()
     styles = {"depth 1": "tab:red", "reads": "tab:blue", "mixed": "tab:green",
               "writes": "tab:orange"}
     for index, tenant in enumerate(result.tenants):
-        kind = "depth 1" if tenant.queue_depth == 1 else {0: "reads", 1: "writes"}.get(
-            tenant.write_fraction, "mixed")  # type: ignore[call-overload]
+        kind = "depth 1" if tenant.queue_depth == 1 else {0.0: "reads", 1.0: "writes"}.get(
+            tenant.write_fraction, "mixed")
         is_labelled = kind in axes.get_legend_handles_labels()[1]
         rates = [iops / tenant.paid_iops for iops in result.get_windows(index)]
         axes.plot([1 + step / 10 for step in range(len(rates))], rates, color=styles[kind],
