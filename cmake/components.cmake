@@ -4,7 +4,8 @@ target_include_directories(twinblk_options INTERFACE ${CMAKE_SOURCE_DIR}/src)
 # and restrict warnings inside std::optional and std::string; clang-tidy reads the same flags.
 target_compile_options(twinblk_options INTERFACE
   -Wall -Wextra -Wconversion -Wshadow -Werror -Wno-missing-field-initializers
-  -Wno-maybe-uninitialized -Wno-restrict -Wno-unknown-warning-option)
+  -Wno-maybe-uninitialized -Wno-restrict -Wno-unknown-warning-option -Wno-ignored-gch)
+include(cmake/precompiled_headers.cmake)
 
 # Defines the library twinblk_<name> from the sources below the current directory, and the test
 # program <name>_test from its *_test.cc files. Files named *_main.cc belong to neither.
@@ -16,6 +17,7 @@ function(add_component name)
   if(sources)
     add_library(twinblk_${name} STATIC ${sources})
     target_link_libraries(twinblk_${name} PUBLIC twinblk_options ${argument_LIBRARIES})
+    target_precompile_headers(twinblk_${name} REUSE_FROM library_pch)
   else()
     add_library(twinblk_${name} INTERFACE)
     target_link_libraries(twinblk_${name} INTERFACE twinblk_options ${argument_LIBRARIES})
@@ -24,6 +26,7 @@ function(add_component name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE
       twinblk_${name} ${argument_TEST_LIBRARIES} GTest::gmock_main)
+    target_precompile_headers(${name}_test REUSE_FROM test_pch)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
   endif()
 endfunction()

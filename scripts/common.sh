@@ -73,6 +73,6 @@ get_job_count() {
 build_targets() {
   local preset=$1
   shift
-  cmake --preset "$preset" --log-level=WARNING >/dev/null
-  ninja -C "build/$preset" -j "$(get_job_count 1 1200)" "$@"
+  cmake --preset "$preset" --log-level=WARNING >/dev/null &&
+    ninja -C "build/$preset" -j "$(get_job_count 1 1200)" "$@"
 }

@@ -14,7 +14,7 @@ namespace {
 
 namespace api = admin::v1;
 using Context = grpc::CallbackServerContext;
-using Reactor = grpc::ServerUnaryReactor;
+using UnaryReactor = grpc::ServerUnaryReactor;
 
 // Above the 3,000 attachments of a mass boot.
 constexpr std::size_t kMaxCallCount = 10'000;
@@ -39,7 +39,7 @@ class CallTable : public std::enable_shared_from_this<CallTable> {
   explicit CallTable(UringEventLoop& loop) : loop_(loop) {}
 
   // Runs `operation` on the loop and finishes the call with its status. Called from gRPC's threads.
-  Reactor* start_call(std::function<Future<Status>()> operation) {
+  UnaryReactor* start_call(std::function<Future<Status>()> operation) {
     const std::lock_guard lock(mutex_);
     const CallId id = ++last_call_id_;
     auto* reactor = new CallReactor(*this, id);
@@ -74,7 +74,7 @@ class CallTable : public std::enable_shared_from_this<CallTable> {
   }
 
  private:
-  class CallReactor final : public Reactor {
+  class CallReactor final : public UnaryReactor {
    public:
     CallReactor(CallTable& table, CallId id) : table_(table), id_(id) {}
 
@@ -120,7 +120,7 @@ class CallTable : public std::enable_shared_from_this<CallTable> {
   std::mutex mutex_;  // Guards the next three.
   bool is_closed_ = false;
   CallId last_call_id_ = 0;
-  std::map<CallId, Reactor*> reactors_;
+  std::map<CallId, UnaryReactor*> reactors_;
   std::map<CallId, Future<>> tasks_;  // Used only on the loop's thread.
 };
 
@@ -158,11 +158,11 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
 
  private:
   template <typename Request, typename Response>
-  Reactor* dispatch_call(Future<Result<Response>> (Manager::*method)(Request, Duration),
-                         Context* context, const Request* request, Response* response) {
+  UnaryReactor* dispatch_call(Future<Result<Response>> (Manager::*method)(Request, Duration),
+                              Context* context, const Request* request, Response* response) {
     const PeerIdentity peer = get_grpc_peer(*context);
     if (peer.role != "admin") {
-      Reactor* reactor = context->DefaultReactor();
+      UnaryReactor* reactor = context->DefaultReactor();
       reactor->Finish(encode_admin_status(
           make_error(ErrorCode::kPermissionDenied,
                      "the certificate of {} has role={}; the operator API needs role=admin",
@@ -175,10 +175,10 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     });
   }
 
-#define TWINBLK_ADMIN_METHOD(Name, Response, method)                                          \
-  Reactor* Name(Context* context, const api::Name##Request* request, api::Response* response) \
-      override {                                                                              \
-    return dispatch_call(&Manager::method, context, request, response);                       \
+#define TWINBLK_ADMIN_METHOD(Name, Response, method)                                               \
+  UnaryReactor* Name(Context* context, const api::Name##Request* request, api::Response* response) \
+      override {                                                                                   \
+    return dispatch_call(&Manager::method, context, request, response);                            \
   }
   TWINBLK_ADMIN_METHOD(CreateVolume, Volume, create_volume)
   TWINBLK_ADMIN_METHOD(AttachVolume, AttachVolumeResponse, attach_volume)

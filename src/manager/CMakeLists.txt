@@ -1,3 +1,7 @@
 add_component(manager
   LIBRARIES twinblk_backend twinblk_metadata twinblk_placement twinblk_rpc
   TEST_LIBRARIES twinblk_simulation twinblk_storage)
+
+# g++ 12 reports a false overflow in std::string's move constructor.
+set_source_files_properties(cluster_status.cc PROPERTIES
+  COMPILE_OPTIONS "-Wno-array-bounds;-Wno-stringop-overread")

@@ -1,0 +1,55 @@
+# CI time
+
+## Problem
+
+A cold release build with ctest took 38 CPU-minutes and the linters 42, before ASan and the fault
+tests. `.ci/run` must take under 20 minutes on 32 cores and should take under 90 on two. All figures
+below are CPU time on a machine with 3 to 6 runnable threads per core, which inflates them.
+
+## Precompiled headers
+
+| Source | Plain | With precompiled third-party headers |
+|---|---|---|
+| `storage/chunk_copy.cc` | 7.8 s | 4.9 s |
+| `host/destager.cc` | 12.5 s | 9.2 s |
+| `manager/volume_commands_test.cc` | 66.6 s (one run; not explained) | 13.7 s |
+
+The two headers take 28 s to build, once for all components. With them g++ 12 reports a false
+overflow in two sources, where those warnings are off. ccache needs
+`pch_defines,time_macros`, which the presets set.
+
+Not chosen: `-O1` for tests saved another 3 s on that test, but tests should run inline code as it is
+shipped. Unity builds make each edit rebuild a component, and sources reuse names in unnamed
+namespaces.
+
+## clang-tidy
+
+It matches every check against all headers of every source, and no check dominates: the largest had
+8% of the time. `scripts/run_clang_tidy.py` concatenates up to 16 sources of a component that define
+different names. That made about 45 runs of 275 sources, and took 16 CPU-minutes. A concatenation that
+fails is repeated file by file, so a name collision costs time and never causes a false finding.
+
+Some checks skip included files, which rules out `#include` of the sources. Six findings planted in
+`src/base` were reported alike by the concatenation and file by file: use after move, a function
+name, an unused function, a duplicate include, an unused using-declaration, and `0` for `nullptr` in a
+header. The using-declaration could be hidden by a use in another source, so a source that does not
+repeat the name is checked alone.
+
+## Tests
+
+ctest's 592 release tests summed to 388 s. A process start takes about 20 ms, or 12 s in all, so one
+process per test stays: it isolates the probe counters. The etcd tests take 5 to 16 s each, but wait
+for elections and overlap with other tests, so their timeouts are unchanged.
+
+## ThreadSanitizer
+
+The worker thread and event loop tests are clean, and build in 95 CPU-seconds as `thread_test`. The
+admin tests, with their component instrumented and Debian's gRPC not, pass but give 959 reports; the
+most frequent are in gRPC, Abseil and `operator delete`. They were not examined one by one. The admin
+server and the etcd client therefore have no TSan run.
+
+## Packages
+
+In a minimal Debian 12 from `debootstrap`, `scripts/build` installed its packages and built, with a
+warm ccache, and `cluster up` reached health `ok`. etcd's service was disabled and not running. That
+chroot has no init system, so stopping a service that systemd has started was not exercised.
