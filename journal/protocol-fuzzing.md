@@ -65,3 +65,6 @@ The later targets ran for 91 to 121 s after the fixes, with `-max_len=64 -len_co
 | `storage` | 1,657 | 12,004 | 503 | 0 |
 | `placement_map` | 31,859 | 1,692 | 464 | 1, after 102 |
 | `storage_device` | 4,041 | 3,826 | 213 | 1, after 25 |
+
+After the rate control fields were added, 90 s more from the same corpora found nothing: 2,154 inputs
+for `mirror`, 1,043 for `storage` and 3,377 for `storage_device`.
