@@ -20,9 +20,9 @@ price controller was tuned on the simulated scenarios, so those favour the price
 | Simulated: reads / writes / mixed | Price | dmClock |
 |---|---|---|
 | Floors at 70% | 1.02 / 1.30 / 1.19 | 0.52 / 0.98 / 0.77 |
-| Capacity halves | 1.01 / 1.01 / 1.05 | 0.40 / 0.95 / 0.71 |
-| One node at half speed | 1.15 / 1.02 / 1.58 | 1.00 / 0.95 / 1.08 |
-| Rebuild | 1.04 / 1.30 / 1.26 | 0.83 / 1.00 / 0.52 |
+| Capacity halves | 1.01 / 1.02 / 1.02 | 0.40 / 0.95 / 0.71 |
+| One node at half speed | 1.14 / 1.04 / 1.57 | 1.00 / 0.95 / 1.08 |
+| Rebuild | 1.04 / 1.34 / 1.26 | 0.83 / 1.00 / 0.52 |
 | Floors at 140% (ideal 0.71) | 0.63 / 0.66 / 0.51 | 0.14 / 0.61 / 0.21 |
 | Weights within 10%, four cases | 4 | 0 |
 
@@ -71,11 +71,14 @@ by latency to 0.57 when capacity halved; with 4,096 it reached 0.90.
 | Latency target only | Reads, 108,000 IOPS | 91% | 0.98, 1.02 |
 | Latency target only | Mixed, 161,000 IOPS | 75% | 0.83 to 0.91 |
 | Also deepen by 30% when one poll finds every operation complete, and shrink 7 times slower | Reads, 80,000 IOPS | 94% | 0.61 to 0.85 |
+| The same with equal gains, as in the code | Reads, 80,000 IOPS | 88% | 0.75 to 0.97 |
+| The same | Mixed, 161,000 IOPS | 70% | 0.55 to 0.78 |
 
 A busy thread sees completions late, which looks like device latency. The slower shrinking was a
 mistake (simulated reads at 70% fell to 0.36, together with the stall handling below), so the code
-keeps the deepening with equal gains. The machine's idle latency varied from 260 to 650 µs between
-these runs, so they do not isolate the rule.
+keeps the deepening with equal gains. The machine's idle latency varied from 260 to 790 µs between
+these runs, so they do not isolate the rule, but it has not cured the mixed case. The next experiment
+is a latency allowance of about 500 µs instead of 100 µs, on an idle machine.
 
 With one host shard, the busiest host was CPU-bound and its depth-1 readers got 0.03. A storage shard
 needs about 44 µs of CPU for each modelled read on this virtual machine.
