@@ -7,6 +7,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
 #include "proto/storage.pb.h"
 
@@ -72,24 +73,6 @@ Result<std::vector<Extent>> decode_extents(BlockRange range,
                       range.count);
   }
   return extents;
-}
-
-// Sorts the ranges, merges adjacent ones and clips them to `limit`.
-std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges, BlockRange limit) {
-  std::ranges::sort(ranges, {}, &BlockRange::first);
-  std::vector<BlockRange> merged;
-  for (const BlockRange& range : ranges) {
-    if (range.count == 0 || !range.overlaps(limit)) {
-      continue;
-    }
-    const BlockRange part = range.intersect(limit);
-    if (!merged.empty() && merged.back().get_end() >= part.first) {
-      merged.back().count = std::max(merged.back().get_end(), part.get_end()) - merged.back().first;
-    } else {
-      merged.push_back(part);
-    }
-  }
-  return merged;
 }
 
 }  // namespace
@@ -370,7 +353,9 @@ Future<Result<std::vector<BlockRange>>> ReplicaReader::find_allocated_ranges(Vol
     Future<> search = find_in_chunks(volume_id, std::move(chunk_indexes), ranges);
     co_await search;
   }
-  co_return merge_ranges(std::move(ranges), range);
+  std::erase_if(ranges,
+                [range](BlockRange part) { return part.count == 0 || !part.overlaps(range); });
+  co_return clip_ranges(merge_ranges(std::move(ranges)), range);
 }
 
 // "May hold data" is always a correct answer, so chunks whose replicas do not answer get that.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/paid_io.h"
 #include "bench/workload.h"
 
 namespace twinblk {
@@ -148,10 +149,10 @@ void TrafficSeries::record_request(Duration time, BlockRange range) {
     return;
   }
   paid_io_counts_[static_cast<std::size_t>(time / step_)] +=
-      static_cast<std::uint32_t>(count_paid_ios(range));
+      static_cast<std::uint32_t>(count_paid_ios(range.get_size_bytes()));
   ++request_count_;
   size_bytes_ += range.get_size_bytes();
-  paid_io_count_ += count_paid_ios(range);
+  paid_io_count_ += count_paid_ios(range.get_size_bytes());
 }
 
 std::vector<double> TrafficSeries::compute_window_rates() const {

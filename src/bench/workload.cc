@@ -6,6 +6,8 @@
 #include <numbers>
 #include <numeric>
 
+#include "base/paid_io.h"
+
 namespace twinblk {
 namespace {
 
@@ -45,7 +47,7 @@ double compute_mean_paid_ios() {
   double mean = 0;
   for (const SizeClass& sizes : kFullHostSizeClasses) {
     for (std::uint64_t count = sizes.min_block_count; count <= sizes.max_block_count; ++count) {
-      mean += sizes.fraction * static_cast<double>(count_paid_ios({0, count})) /
+      mean += sizes.fraction * static_cast<double>(count_paid_ios(count * kBlockSize)) /
               static_cast<double>(sizes.get_size_count());
     }
   }

@@ -9,10 +9,6 @@
 
 namespace twinblk {
 
-inline std::uint64_t count_paid_ios(BlockRange range) {
-  return divide_rounding_up(range.get_size_bytes(), 16 * kKiB);
-}
-
 // The open-loop request rate of a volume, or zero for a closed loop.
 double compute_request_rate(const BenchmarkOptions& options, const BenchmarkVolume& volume);
 

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "base/paid_io.h"
+
 namespace twinblk {
 namespace {
 
@@ -35,7 +37,7 @@ TEST(WorkloadTest, FullHostRequestsHaveSpecifiedMixAndPaidRate) {
     write_count += request.is_write ? 1 : 0;
     small_count += request.range.count == 1 ? 1 : 0;
     large_count += request.range.count >= 8 ? 1 : 0;
-    paid_io_count += static_cast<double>(count_paid_ios(request.range));
+    paid_io_count += static_cast<double>(count_paid_ios(request.range.get_size_bytes()));
   }
   EXPECT_NEAR(write_count / kRequestCount, 0.7, 0.005);
   EXPECT_NEAR(small_count / kRequestCount, 0.85, 0.005);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
 #include "host/volume_throttle.h"
 
@@ -28,19 +29,6 @@ constexpr std::uint64_t kLogBytesPerMicrosecond = 2 * kKiB;
 constexpr std::uint64_t kPressureDivisor = 4;
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
-
-std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges) {
-  std::ranges::sort(ranges, {}, &BlockRange::first);
-  std::vector<BlockRange> merged;
-  for (const BlockRange& range : ranges) {
-    if (merged.empty() || merged.back().get_end() < range.first) {
-      merged.push_back(range);
-    } else {
-      merged.back().count = std::max(merged.back().count, range.get_end() - merged.back().first);
-    }
-  }
-  return merged;
-}
 
 }  // namespace
 

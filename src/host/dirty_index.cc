@@ -1,15 +1,6 @@
 #include "host/dirty_index.h"
 
-#include <limits>
-
 namespace twinblk {
-namespace {
-
-static_assert(kMaxVolumeSizeBytes / kBlockSize <= std::numeric_limits<std::uint32_t>::max());
-
-std::uint32_t narrow_to_32_bits(std::uint64_t value) { return static_cast<std::uint32_t>(value); }
-
-}  // namespace
 
 Sequence DirtyIndex::expand_sequence(std::uint32_t low_bits) const {
   return trim_sequence_ + (low_bits - narrow_to_32_bits(to_integer(trim_sequence_)));
@@ -32,25 +23,11 @@ RecordHeader DirtyIndex::get_header(Sequence sequence) const {
 
 void DirtyIndex::add_record(const RecordHeader& header) {
   const std::uint32_t first = narrow_to_32_bits(header.range.first);
-  const std::uint32_t last = narrow_to_32_bits(header.range.get_end() - 1);
   records_.push_back({first, narrow_to_32_bits(header.range.count) & 0x7FFFFFFFU, header.is_zero,
                       get_cumulative_data_blocks(get_committed_sequence()) +
                           (header.is_zero ? 1 : header.range.count)});
-
-  auto extent = extents_.lower_bound(first);
-  if (extent != extents_.end() && extent->second.first_block < first) {
-    const ExtentEntry head = extent->second;
-    extent->second.first_block = first;
-    extent = std::next(extents_.emplace_hint(extent, first - 1, head));
-  }
-  while (extent != extents_.end() && extent->first < last) {
-    extent = extents_.erase(extent);
-  }
-  if (extent != extents_.end() && extent->first > last && extent->second.first_block <= last) {
-    extent->second.first_block = last + 1;
-  }
-  extents_.insert_or_assign(
-      extent, last, ExtentEntry{first, narrow_to_32_bits(to_integer(get_committed_sequence()))});
+  assign_range(extents_, header.range,
+               ExtentEntry{first, narrow_to_32_bits(to_integer(get_committed_sequence()))});
 }
 
 void DirtyIndex::mark_next_destaged() {

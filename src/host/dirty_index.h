@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <deque>
 
 #include "base/types.h"
+#include "host/interval_map.h"
 #include "log/record.h"
 
 namespace twinblk {
@@ -73,8 +73,7 @@ class DirtyIndex {
   Sequence destaged_sequence_;
   std::uint64_t trimmed_data_blocks_ = 0;
   std::deque<RecordEntry> records_;
-  // Disjoint extents by last block, so that lower_bound finds the first one that may overlap.
-  absl::btree_map<std::uint32_t, ExtentEntry> extents_;
+  IntervalMap<ExtentEntry> extents_;
 };
 
 }  // namespace twinblk

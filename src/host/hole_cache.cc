@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/block_ranges.h"
+
 namespace twinblk {
 namespace {
 
@@ -11,36 +13,12 @@ namespace {
 constexpr std::uint64_t kMinMeanHoleBlockCount = 16;
 constexpr std::uint32_t kSkipCountAfterWastedFetch = 256;
 
-std::uint32_t narrow_block(std::uint64_t block) { return static_cast<std::uint32_t>(block); }
-
-std::vector<BlockRange> clip_ranges(const std::vector<BlockRange>& ranges, BlockRange limit) {
-  std::vector<BlockRange> clipped;
-  for (auto range = std::ranges::upper_bound(ranges, limit.first, {}, &BlockRange::get_end);
-       range != ranges.end() && range->first < limit.get_end(); ++range) {
-    clipped.push_back(range->intersect(limit));
-  }
-  return clipped;
-}
-
 }  // namespace
 
-void HoleCache::remove_range(RangeMap& ranges, BlockRange range) {
-  auto entry = ranges.lower_bound(narrow_block(range.first));
-  if (entry != ranges.end() && entry->second < range.first) {
-    const std::uint32_t first = std::exchange(entry->second, narrow_block(range.first));
-    entry = std::next(ranges.emplace_hint(entry, narrow_block(range.first - 1), first));
-  }
-  while (entry != ranges.end() && entry->first < range.get_end()) {
-    entry = ranges.erase(entry);
-  }
-  if (entry != ranges.end() && entry->second < range.get_end()) {
-    entry->second = narrow_block(range.get_end());
-  }
-}
-
 bool HoleCache::is_hole(BlockRange range) const {
-  const auto hole = holes_.lower_bound(narrow_block(range.first));
-  return hole != holes_.end() && hole->second <= range.first && range.get_end() - 1 <= hole->first;
+  const auto hole = holes_.lower_bound(narrow_to_32_bits(range.first));
+  return hole != holes_.end() && hole->second.first_block <= range.first &&
+         range.get_end() - 1 <= hole->first;
 }
 
 Future<Result<std::vector<Extent>>> HoleCache::read(BlockRange range) {
@@ -66,7 +44,7 @@ Future<Result<std::vector<Extent>>> HoleCache::read_from_backend(BlockRange rang
 
 Future<> HoleCache::fetch_holes(std::uint64_t block) {
   const BlockRange region{block / kRegionBlockCount * kRegionBlockCount, kRegionBlockCount};
-  unchanged_ranges_ = {{narrow_block(region.get_end() - 1), narrow_block(region.first)}};
+  assign_range(unchanged_ranges_, region, Hole{});
   const auto allocated = co_await backend_->find_allocated_ranges(region);
   RangeMap holes = std::exchange(unchanged_ranges_, {});
   if (!allocated.is_ok()) {
@@ -126,12 +104,12 @@ void HoleCache::evict_small_holes() {
   if (holes_.size() <= kMaxHoleCount) {
     return;
   }
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> holes(holes_.begin(), holes_.end());
+  std::vector<std::pair<std::uint32_t, Hole>> holes(holes_.begin(), holes_.end());
   const auto middle = holes.begin() + kMaxHoleCount / 2;
   std::ranges::nth_element(holes, middle, std::greater(), [](const auto& hole) {
-    return std::pair(hole.first - hole.second, hole.first);
+    return std::pair(hole.first - hole.second.first_block, hole.first);
   });
-  std::sort(holes.begin(), middle);
+  std::ranges::sort(holes.begin(), middle, {}, [](const auto& hole) { return hole.first; });
   holes_ = RangeMap(holes.begin(), middle);
 }
 

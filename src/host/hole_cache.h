@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
 #include <memory>
 #include <vector>
 
 #include "backend/backend.h"
+#include "host/interval_map.h"
 
 namespace twinblk {
 
@@ -36,15 +35,16 @@ class HoleCache final : public BackendVolume {
   std::size_t get_hole_count() const { return holes_.size(); }
 
  private:
-  // Disjoint ranges, as the first block by the last block.
-  using RangeMap = absl::btree_map<std::uint32_t, std::uint32_t>;
+  struct Hole {
+    std::uint32_t first_block = 0;
+  };
+  using RangeMap = IntervalMap<Hole>;
 
   struct AllocationMap {
     BlockRange range;
     std::vector<BlockRange> allocated;
   };
 
-  static void remove_range(RangeMap& ranges, BlockRange range);
   bool is_hole(BlockRange range) const;
   Future<Result<std::vector<Extent>>> read_from_backend(BlockRange range);
   Future<> fetch_holes(std::uint64_t block);

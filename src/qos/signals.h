@@ -7,17 +7,10 @@
 #include <cmath>
 #include <cstdint>
 
+#include "base/paid_io.h"
 #include "base/types.h"
 
-namespace twinblk {
-
-inline constexpr std::uint64_t kPaidIoBytes = 16 * kKiB;
-
-constexpr std::uint64_t count_paid_ios(std::uint64_t size_bytes) {
-  return std::max<std::uint64_t>(1, divide_rounding_up(size_bytes, kPaidIoBytes));
-}
-
-namespace qos {
+namespace twinblk::qos {
 
 // How far a volume's floor clock may lag behind the present, and run ahead of it.
 inline constexpr Duration kMinSlack = std::chrono::milliseconds(-100);
@@ -92,5 +85,4 @@ struct Congestion {
   }
 };
 
-}  // namespace qos
-}  // namespace twinblk
+}  // namespace twinblk::qos

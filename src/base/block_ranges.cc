@@ -1,0 +1,29 @@
+#include "base/block_ranges.h"
+
+#include <algorithm>
+
+namespace twinblk {
+
+std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges) {
+  std::ranges::sort(ranges, {}, &BlockRange::first);
+  std::vector<BlockRange> merged;
+  for (const BlockRange& range : ranges) {
+    if (merged.empty() || merged.back().get_end() < range.first) {
+      merged.push_back(range);
+    } else {
+      merged.back().count = std::max(merged.back().count, range.get_end() - merged.back().first);
+    }
+  }
+  return merged;
+}
+
+std::vector<BlockRange> clip_ranges(const std::vector<BlockRange>& ranges, BlockRange limit) {
+  std::vector<BlockRange> clipped;
+  for (auto range = std::ranges::upper_bound(ranges, limit.first, {}, &BlockRange::get_end);
+       range != ranges.end() && range->first < limit.get_end(); ++range) {
+    clipped.push_back(range->intersect(limit));
+  }
+  return clipped;
+}
+
+}  // namespace twinblk

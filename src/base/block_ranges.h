@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "base/types.h"
+
+namespace twinblk {
+
+// Sorts the ranges and joins those that overlap or are adjacent.
+std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges);
+
+// Returns the parts of `ranges` that are inside `limit`. `ranges` is sorted and disjoint.
+std::vector<BlockRange> clip_ranges(const std::vector<BlockRange>& ranges, BlockRange limit);
+
+}  // namespace twinblk
