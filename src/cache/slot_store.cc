@@ -62,8 +62,8 @@ Future<Result<Buffer>> SlotStore::read_slots(BlockRange slots) {
     bytes = Buffer::allocate(slots.get_size_bytes());
   }
   for (const auto& [slot, block] : pending_blocks) {
-    std::ranges::copy(block.get_bytes(),
-                      bytes.get_mutable_bytes().data() + (slot - slots.first) * kBlockSize);
+    std::copy_n(block.get_bytes().data(), block.get_size(),
+                bytes.get_mutable_bytes().data() + (slot - slots.first) * kBlockSize);
   }
   co_return bytes;
 }

@@ -165,7 +165,8 @@ Buffer ChunkIndex::encode_page(std::uint32_t page_index) const {
   auto output = page.get_mutable_bytes().begin();
   const std::uint32_t end_index = std::min((page_index + 1) * kRecordsPerPage, get_record_count());
   for (std::uint32_t index = page_index * kRecordsPerPage; index < end_index; ++index) {
-    output = std::ranges::copy(get_object_bytes(records_[index]), output).out;
+    const auto bytes = get_object_bytes(records_[index]);
+    output = std::copy_n(bytes.data(), bytes.size(), output);
   }
   return page;
 }

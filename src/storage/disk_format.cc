@@ -95,7 +95,8 @@ Buffer encode_superblocks(const Superblock& superblock) {
   encoded.checksum = encoded.compute_checksum();
   Buffer area = Buffer::allocate_zeroed(kSuperblockAreaBytes);
   for (std::uint64_t offset = 0; offset < kSuperblockAreaBytes; offset += kBlockSize) {
-    std::ranges::copy(get_object_bytes(encoded), area.get_mutable_bytes().data() + offset);
+    std::copy_n(get_object_bytes(encoded).data(), sizeof(encoded),
+                area.get_mutable_bytes().data() + offset);
   }
   return area;
 }

@@ -108,7 +108,7 @@ inline constexpr std::uint32_t kRecordsPerPage = kBlockSize / sizeof(ChunkRecord
 std::uint64_t hash_chunk(const ChunkKey& key, BlockVersion zero_version);
 std::uint64_t hash_entry(const ChunkKey& key, std::uint32_t block_index, const BlockEntry& entry);
 
-// The place in the journal after some entry.
+// The position in the journal after some entry.
 struct JournalPosition {
   std::uint32_t half_index = 0;
   std::uint32_t previous_checksum = 0;

@@ -92,8 +92,9 @@ Future<Status> MetadataJournal::append_entry(std::span<const std::byte> payload)
   header.sequence = std::max(end_.previous_sequence, skipped_sequence_) + 1;
   header.checksum = compute_entry_checksum(header, payload, end_.previous_checksum);
   Buffer entry = Buffer::allocate_zeroed(get_entry_bytes(payload.size()));
-  std::ranges::copy(
-      payload, std::ranges::copy(get_object_bytes(header), entry.get_mutable_bytes().begin()).out);
+  std::byte* output = std::copy_n(get_object_bytes(header).data(), sizeof(header),
+                                  entry.get_mutable_bytes().data());
+  std::copy_n(payload.data(), payload.size(), output);
 
   Future<Status> write = device_->write(get_device_offset(), {entry}, Durability::kSynced);
   const Status status = co_await write;

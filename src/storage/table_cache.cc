@@ -105,8 +105,8 @@ Future<Status> TableCache::write_table(std::uint32_t table_index, BlockTable& ta
       divide_rounding_up(std::exchange(table.dirty_end, 0) * sizeof(BlockEntry), kBlockSize) *
       kBlockSize;
   Buffer pages = Buffer::allocate_zeroed(end - begin);
-  std::ranges::copy(bytes.subspan(begin, std::min(end, bytes.size()) - begin),
-                    pages.get_mutable_bytes().begin());
+  std::copy_n(bytes.data() + begin, std::min(end, bytes.size()) - begin,
+              pages.get_mutable_bytes().data());
   return device_->write(layout_.tables_offset + table_index * layout_.table_bytes + begin,
                         {std::move(pages)}, Durability::kVolatile);
 }
