@@ -11,6 +11,7 @@
 #include "daemon/config_file.h"
 #include "daemon/socket_export_factory.h"
 #include "io/machine.h"
+#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {
@@ -182,12 +183,13 @@ ManagerConfig read_manager(const ConfigTable& root) {
   const ConfigTable table = root.read_table("placement");
   PlacementOptions& placement = config.placement;
   read_override(table, "chunk_size", placement.chunk_size_bytes,
-                make_size_parser(16 * kKiB, 16 * kMiB));
+                make_size_parser(placement::kMinChunkSizeBytes, placement::kMaxChunkSizeBytes));
   if (!std::has_single_bit(placement.chunk_size_bytes)) {
     table.add_error("chunk_size", "expected a power of two, such as 4MiB");
   }
   placement.group_count = static_cast<std::uint32_t>(
-      table.read_optional("groups", make_integer_parser(1, 32768)).value_or(placement.group_count));
+      table.read_optional("groups", make_integer_parser(1, placement::kMaxGroupCount))
+          .value_or(placement.group_count));
   read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);
   read_override(table, "replacement_delay", placement.replacement_delay, parse_duration);
   return config;
