@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "bench/nbd_connection.h"
+#include "io/test_fixture.h"
 
 namespace twinblk {
 namespace {
@@ -26,14 +27,11 @@ using testing::HasSubstr;
 // Runs the generator against nbdkit, on a Unix socket in a temporary directory.
 class BenchmarkTest : public testing::Test {
  protected:
-  BenchmarkTest() { CHECK(mkdtemp(directory.data()) != nullptr); }
-
   ~BenchmarkTest() override {
     if (server_pid > 0) {
       kill(server_pid, SIGKILL);
       waitpid(server_pid, nullptr, 0);
     }
-    std::filesystem::remove_all(directory);
   }
 
   void start_server(std::vector<std::string> arguments) {
@@ -75,7 +73,8 @@ class BenchmarkTest : public testing::Test {
             .duration = milliseconds(300)};
   }
 
-  std::string directory = testing::TempDir() + "twinblk-bench-XXXXXX";
+  const TemporaryDirectory directory_owner;
+  const std::string directory = directory_owner.get_path();
   pid_t server_pid = 0;
 };
 

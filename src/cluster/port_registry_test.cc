@@ -1,27 +1,25 @@
 #include "cluster/port_registry.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <set>
+
+#include "io/test_fixture.h"
 
 namespace twinblk {
 namespace {
 
 class PortRegistryTest : public testing::Test {
  protected:
-  void SetUp() override { std::filesystem::create_directories(directory_); }
-  void TearDown() override { std::filesystem::remove_all(directory_); }
-
   Result<PortRegistry> open_registry() const {
-    return PortRegistry::open(directory_ / "ports", get_current_time());
+    return PortRegistry::open(directory_.get_path() / "ports", get_current_time());
   }
 
-  std::filesystem::path directory_ = testing::TempDir() + fmt::format("ports-{}", ::getpid());
+  const TemporaryDirectory directory_;
 };
 
 TEST_F(PortRegistryTest, PortsStayReservedUntilTheOwnerIsDeleted) {
-  const std::filesystem::path owner = directory_ / "owner";
+  const std::filesystem::path owner = directory_.get_path() / "owner";
   ASSERT_TRUE(replace_file(owner, "").is_ok());
   std::set<int> ports;
   for (int round = 0; round < 10; ++round) {
@@ -35,7 +33,7 @@ TEST_F(PortRegistryTest, PortsStayReservedUntilTheOwnerIsDeleted) {
   }
   std::filesystem::remove(owner);
   ASSERT_TRUE(open_registry().is_ok());
-  EXPECT_TRUE(std::filesystem::is_empty(directory_ / "ports"));
+  EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path() / "ports"));
 }
 
 TEST_F(PortRegistryTest, OpenRegistryExcludesAnother) {

@@ -100,7 +100,8 @@ class MemberStartup {
           return cluster;
         }
         round.wait_reason = cluster.get_status().get_message();
-      } else if (const StartDecision decision = decide(); decision != StartDecision::kWait) {
+      } else if (const StartDecision decision = make_start_decision();
+                 decision != StartDecision::kWait) {
         return describe_start_without_quorum(decision);
       }
       if (Clock::now() >= next_log_time) {
@@ -173,7 +174,7 @@ class MemberStartup {
     return census;
   }
 
-  StartDecision decide() {
+  StartDecision make_start_decision() {
     const MemberCensus census = take_census();
     std::error_code error;
     if (!census.waiting_members.at(options_.name).is_empty() &&

@@ -13,7 +13,7 @@ class VolumeAssessor {
                  const proto::VolumeRecord& volume)
       : cache_(cache), survey_(survey), volume_(volume) {}
 
-  VolumeHealth assess() {
+  VolumeHealth assess_health() {
     find_holder_report();
     if (!volume_.refusal().empty()) {
       health_.is_refused = true;
@@ -136,7 +136,7 @@ class VolumeAssessor {
 
 VolumeHealth assess_volume(const MetadataCache& cache, const FleetSurvey& survey,
                            const proto::VolumeRecord& volume) {
-  return VolumeAssessor(cache, survey, volume).assess();
+  return VolumeAssessor(cache, survey, volume).assess_health();
 }
 
 Future<VolumeHealth> check_volume_health(ManagerContext& context, proto::VolumeRecord volume) {

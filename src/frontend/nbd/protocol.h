@@ -57,7 +57,6 @@ inline constexpr std::uint16_t kInfoBlockSize = 3;
 
 // Transmission flags.
 inline constexpr std::uint16_t kExportHasFlags = 1U << 0;
-inline constexpr std::uint16_t kExportReadOnly = 1U << 1;
 inline constexpr std::uint16_t kExportSendFlush = 1U << 2;
 inline constexpr std::uint16_t kExportSendFua = 1U << 3;
 inline constexpr std::uint16_t kExportSendTrim = 1U << 5;
@@ -131,7 +130,6 @@ inline constexpr std::uint16_t kChunkFlagDone = 1U << 0;
 
 inline constexpr std::uint16_t kChunkNone = 0;
 inline constexpr std::uint16_t kChunkOffsetData = 1;
-inline constexpr std::uint16_t kChunkOffsetHole = 2;
 inline constexpr std::uint16_t kChunkBlockStatus = 5;
 inline constexpr std::uint16_t kChunkError = (1U << 15) | 1;
 
@@ -139,11 +137,9 @@ inline constexpr std::uint16_t kChunkError = (1U << 15) | 1;
 inline constexpr std::uint32_t kStateHole = 1U << 0;
 inline constexpr std::uint32_t kStateZero = 1U << 1;
 
-inline constexpr std::uint32_t kErrorPermission = 1;
 inline constexpr std::uint32_t kErrorIo = 5;
 inline constexpr std::uint32_t kErrorInvalid = 22;
 inline constexpr std::uint32_t kErrorNoSpace = 28;
-inline constexpr std::uint32_t kErrorOverflow = 75;
 
 // `length` bytes follow if `type` is kCommandWrite.
 struct RequestHeader {
