@@ -2,8 +2,8 @@
 
 ## Problem
 
-The design gave each chunk one version and let each batch name its predecessor. A new lease holder's
-first batch for a chunk had to carry all of the chunk's untrimmed blocks, so that a replica could
+The first design gave each chunk one version and let each batch name its predecessor. A new lease
+holder's first batch for a chunk had to carry all of the chunk's untrimmed blocks, so that a replica could
 accept it over any lower version. The host's interface lets it rewrite those blocks in batches of its
 own choice. Then equal chunk versions no longer mean equal contents: a replica that applied an
 abandoned batch and one that did not both reach the new holder's version.
@@ -27,9 +27,9 @@ A discard must keep its version, or a returning replica would resurrect the data
 zeroed as a whole therefore keeps an 80-byte record. Skipping the record on replicas that never had
 the chunk was tempting, and is wrong when an evicted replica holds an abandoned write of it.
 
-## Holes in the design, and their fixes
+## Defects of the first design, and their fixes
 
-| Hole | Fix |
+| Defect | Fix |
 |---|---|
 | A replica acknowledges a write, is rolled back, and catches up from a peer that has not received the write yet. The host then completes it | Each start, and each metadata loss, gives the shard a new session id. The controller then changes its groups' versions. Catch-up waits for that, and the host needs all acknowledgements under one version |
 | A stored map version is forgotten by an old disk | Nothing stores it. A starting shard reads the map linearizably, so it needs a manager |

@@ -11,7 +11,7 @@ event may invalidate, and the simulator must crash a process between any two ste
 | **Eager coroutines; destroying the future destroys the frame** | Losing a lease is `session.reset()`, and a crash is a destructor. No stale completion can arrive | A coroutine must not destroy itself; kernel I/O must own its buffers |
 
 These were compared on paper only. The last one was chosen because it turns "a completion carries
-its epoch; revalidate it" from a rule that people follow into one that ownership enforces.
+its epoch; revalidate it" from a convention into one that ownership enforces.
 
 Completion never resumes a waiter inline but queues it. That costs a list operation, and removes
 re-entrancy: code may complete promises while it iterates over its own containers.

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The simulator runs the protocol code, but not the NBD sockets, io_uring, TLS, gRPC, etcd or the
-configuration files. This check was written independently of the product. It drives only the binary,
+configuration files. This check therefore works from outside. It drives only the binary,
 and shares only the linearizability search with the simulator. `docs/fault-tests.md` has the commands.
 
 ## The checker
@@ -32,7 +32,7 @@ Servers that drop, revert, tear, corrupt or misplace one of about 1,000 writes a
 | P3: a fenced host acknowledges nothing and serves nothing stale | Old hosts keep their clients. Local forced attaches from live, paused and killed owners, and back; machines | Holds |
 | P5: backpressure | Local volumes write several times their dirty budget; `tests/integration` fills the log | Holds |
 | P5: refusal names both hosts, and ends when a copy returns | `test_refusal.py` | Holds. A copy that has restarted needs the other one or `--accept-rollback-risk` (I9) |
-| P4 | Not checked: rate control does not exist yet | |
+| P4 | Not checked here: rate control did not exist yet ([rate-controller.md](rate-controller.md)) | |
 | A failed mirror is replaced and the backlog copied | The owner is then killed too | Holds |
 | The mirror destages alone; a returning owner sees only a delay | Local; on machines, after partitions of 6 s the stall was 6.4 to 7.0 s | Holds |
 | A restarted host serves on the same socket | Local, machines | Holds |
@@ -91,6 +91,6 @@ run was discarded and repeated from empty disks.
 
 | Fault | Observed |
 |---|---|
-| The owner's disk is capped at 20 IOPS | The log moves to two other hosts at once, but reads and partial writes take 0.6 to 1.8 s for as long as the cap lasts. The read cache, which stays on that disk, is the likely cause |
+| The owner's disk is capped at 20 IOPS | The log moves to two other hosts at once, but reads and partial writes take 0.6 to 1.8 s for as long as the cap lasts. The read cache, which stays on that disk, is the likely cause. `ReadTimeoutDevice` was added for this later |
 | A storage node falls silent and the dirty budget is about 10 MiB | Writes stall for 240 to 750 ms. With 51 MiB the stall is at most 45 ms |
 | Every storage node is down | Partial writes wait for their reads. The recorder's other writes then queue behind them |

@@ -5,7 +5,7 @@ turning it into code. None was measured against its alternative; the arguments a
 
 ## No forwarding when the owner's device fails
 
-The design moved the lease to the mirror and had the attached host forward its guest's I/O, which
+The first design moved the lease to the mirror and had the attached host forward its guest's I/O, which
 needs a second request protocol with duplicate suppression (I11). Instead the attached host keeps the
 lease and opens a fragment with **two remote copies**. Reading dirty data remotely was already needed
 for a forced attach, so this case adds no mechanism. It costs a second network send per write and the

@@ -28,7 +28,8 @@ removed:
 - `NO_HOLE` is an ordinary write-zeroes. The flag exists so that later writes cannot fail for lack of
   space, and writing real zeroes to a log would not reserve any.
 - QEMU asks for one extent of a range of up to 2 GiB, once per extent. Searching the whole range
-  would be quadratic, so the search starts at 4 MiB and grows 32-fold.
+  would be quadratic, so the search starts small and grows 32-fold. It started at 4 MiB until
+  [partial-writes.md](partial-writes.md).
 - Connections past the limit are closed instead of left waiting, so that the client fails at once.
 
 ## Cost

@@ -1,6 +1,6 @@
 # Reading the lease protocol for counterexamples
 
-100,000 random seeds had found no lost write. A model that had not written the code then read
+100,000 random seeds had found no lost write. An independent review by a model then searched
 `src/mirror`, `src/host` and the lease transitions for interleavings that random faults rarely produce.
 Each bug below was reproduced by its test before it was fixed.
 

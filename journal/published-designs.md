@@ -2,7 +2,7 @@
 
 **Problem.** Tenants expect a 200 µs write on storage that a backend of 300 nodes cannot serve
 uncached. The question was what to take from systems that have solved parts of this. The facts below
-come from a literature survey made before the project started; the papers were not reopened for this
+come from an earlier literature survey; the papers were not reopened for this
 entry, so treat the details as second-hand.
 
 | Design | What it does | Taken | Left, and why |

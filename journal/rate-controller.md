@@ -86,7 +86,7 @@ needs about 44 µs of CPU for each modelled read on this virtual machine.
 ## Not solved: disks with a quota
 
 A cgroup IOPS limit serves 100 ms of operations at once and then stalls. Depth-1 reads took over
-100 ms, and the price did not bind. I added a model of it to the simulated device and tried counting
+100 ms, and the price did not bind. A model of it was added to the simulated device, to try counting
 time inside the device as backlog, lengthening the interval to four stalls, and muting the idle term
 under backlog. The model still gave 0.06 (reads), 0.31 (writes) and 0.09 (mixed), so none of it was
 kept. Floors there need a rate held just below the quota, which a backlog signal alone did not find.

@@ -70,7 +70,8 @@ traffic. Weighting a hit by the ratio of the ghost counts, as ARC does, fixed th
 
 That policy beat ARC in 5 of the 9 public cases and lost in 4. Most of the loss came from
 never promoting sequential streams, which these traces read again. With stream detection off (and a
-6% minimum), CloudPhysics improved to .861 at 10% and .763 at 40%, and P3 to .262 at 40%. 
+6% minimum), CloudPhysics improved to .861 at 10% and .763 at 40%, and P3 to .262 at 40%.
+
 ## Streams, and ARC against S3-FIFO
 
 Sequential blocks now have a third queue. A stream replaces its own blocks once it has 32 ways of a

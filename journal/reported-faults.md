@@ -1,7 +1,7 @@
 # Faults reported for other systems, as tests
 
 Users and developers of replicated block stores (1 to 7) and of block caches (8 to 15) reported these
-faults. Each is a question for this design. The summaries come from research notes on excerpts of the
+faults. Each is a question for this design. The summaries are second-hand, from excerpts of the
 reports, and the link of 14 was built from a message id. twinblk passed all of the tests unchanged.
 
 Tests without a suite name are new, in `tests/simulation/reported_faults_test.cc`.

@@ -1,0 +1,61 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, the wrong
+guesses and the choice. Its figures date from that decision; [docs](../docs) has the current ones.
+
+## Overall design
+
+| Entry | Subject |
+|---|---|
+| [published-designs](published-designs.md) | What was taken from other systems, and what was not |
+| [concurrency-model](concurrency-model.md) | Eager coroutines that are cancelled by destruction |
+| [lease-protocol](lease-protocol.md) | Corrections to the lease and recovery protocol |
+| [manager](manager.md) | How stateless managers cache and update etcd |
+| [etcd-member-startup](etcd-member-startup.md) | Starting an etcd member whose disk may be old |
+| [partner-selection](partner-selection.md) | Choosing the hosts to mirror to |
+| [local-cluster](local-cluster.md) | Process liveness, ports and readiness of a local cluster |
+
+## Host
+
+| Entry | Subject |
+|---|---|
+| [write-log](write-log.md) | Trim points, checksums and the index of the log |
+| [log-segment-sharing](log-segment-sharing.md) | Shared against per-volume log segments |
+| [commit-pipeline](commit-pipeline.md) | Commits in flight, the sync method and latency on a disk |
+| [destage-delay](destage-delay.md) | How long a write stays in the log |
+| [read-cache](read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
+| [partial-writes](partial-writes.md) | Partial writes, the hole cache and block status |
+| [nbd-server](nbd-server.md) | Writes of closed connections, and the server's cost |
+
+## Backend
+
+| Entry | Subject |
+|---|---|
+| [backend-replication](backend-replication.md) | A version for each block |
+| [chunk-store](chunk-store.md) | Data in place, metadata in a journal |
+| [destage-replication](destage-replication.md) | Host fan-out against chain replication |
+| [backend-overload](backend-overload.md) | Telling a slow storage node from an overloaded one |
+| [rate-controller](rate-controller.md) | Prices against dmClock, and the admission curve |
+
+## I/O and transport
+
+| Entry | Subject |
+|---|---|
+| [event-loop](event-loop.md) | epoll, timers and the polling policy |
+| [device-submission](device-submission.md) | io_uring, AIO and inline writes |
+| [rpc-protocol](rpc-protocol.md) | Framing, connection failures and cost per call |
+| [tls-stream](tls-stream.md) | TLS over memory buffers, in slices |
+| [tls-cipher](tls-cipher.md) | A faster AES-GCM |
+| [transport-tuning](transport-tuning.md) | Congestion control, copies, scheduling and the allocator |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | The history checker, and the bugs that the simulator found |
+| [fault-checks](fault-checks.md) | Each promise checked against real processes under faults |
+| [invariant-mutations](invariant-mutations.md) | A failing test for each broken invariant |
+| [protocol-review](protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
+| [reported-faults](reported-faults.md) | Faults reported for other systems, as tests |
+| [protocol-fuzzing](protocol-fuzzing.md) | Fuzzing the protocols and the storage device |
+| [load-generator](load-generator.md) | Open-loop load that verifies overlapping requests |
