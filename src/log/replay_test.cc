@@ -166,6 +166,7 @@ class TornCheckpointTest : public ReplayTest, public testing::WithParamInterface
         std::memcpy(page.get_mutable_bytes().data(), data.front().get_bytes().data(), kSectorSize);
         torn_state = device.take_snapshot();
         (*torn_state)[offset / kBlockSize] = std::move(page);
+        torn_offset = offset;
       }
     };
     while (!torn_state) {
@@ -178,9 +179,29 @@ class TornCheckpointTest : public ReplayTest, public testing::WithParamInterface
     device.restore_snapshot(*std::move(torn_state));
     return trim_sequence;
   }
+
+  std::uint64_t torn_offset = 0;
 };
 
-// The later crashes verify that the next checkpoint never overwrites the only valid copy first.
+// Opening the log writes a checkpoint, which must not overwrite the only valid copy first.
+TEST_P(TornCheckpointTest, TornCopyIsRewrittenFirst) {
+  for (std::uint64_t volume = 1; volume <= kVolumeCount; ++volume) {
+    ASSERT_TRUE(is_ok(trim_volume(volume, 1)));
+  }
+  tear_next_checkpoint();
+  std::vector<std::uint64_t> offsets;
+  interceptor.on_write = [&](std::uint64_t offset, const BufferList& data, Durability&) {
+    if (has_frame_type(data.front(), FrameType::kCheckpoint)) {
+      offsets.push_back(offset);
+    }
+  };
+  EXPECT_TRUE(is_ok(open_log()));
+  stop_when_idle();
+  interceptor.on_write = nullptr;
+  ASSERT_FALSE(offsets.empty());
+  EXPECT_EQ(offsets.front(), torn_offset);
+}
+
 TEST_P(TornCheckpointTest, OtherCopyKeepsAllRecordsAndTrimPoints) {
   for (std::uint64_t volume = 1; volume <= kVolumeCount; ++volume) {
     ASSERT_TRUE(is_ok(trim_volume(volume, 1)));
