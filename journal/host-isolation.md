@@ -36,8 +36,22 @@ writer's rows do not isolate the window.
 The window alone made the writer's case worse. Reads of 32 KiB are not bulk transfers to the reactor,
 so one destage slice of 64 small records copied 2 MiB without a poll. Slices now have a byte limit.
 
+One binary with a switch then compared the write policies in steady state, back to back. The last row
+is a separate run.
+
+| Write policy | p50, µs | p99, ms | Ratio to quiet |
+|---|---|---|---|
+| No window | 106 to 114 | 2.7 to 3.0 | 5.5 to 6.3 |
+| Window, in records of 32 KiB (commit edce546) | 199 to 208 | 4.3 to 4.5 | 10 to 14 |
+| The same, with records spaced evenly | 156 to 170 | 3.8 to 4.4 | 6.0 to 6.6 |
+| Window, in whole records (chosen) | 141 to 151 | 3.9 to 4.1 | 11 |
+
+Small records gained nothing, and were removed. **The write window has no measured gain here, and may
+cost some:** the slow backend already holds the writer to 150 MB/s. It stays because nothing else
+bounds a writer with a fast backend or a large budget. That case has not been measured.
+
 Two wrong guesses about the remaining tail were the allocator's purging and the backend thread taking
-the shard's core: the last two rows. The next one is untested. Each trim releases a 10 ms burst of
+the shard's core: the last two rows of the first table. The next one is untested. Each trim releases a 10 ms burst of
 writes together with a destage round, which saturates the shard for milliseconds. The budgets of
 background work then grow with the length of an iteration, and a write needs several iterations on
 each of two hosts.

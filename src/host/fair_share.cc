@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "host/admission.h"
-#include "log/record.h"
 
 namespace twinblk {
 namespace {
@@ -24,7 +23,6 @@ constexpr Duration kActivityMemory = 1s;
 // How far the floor's clock may trail and lead the present.
 constexpr Duration kMaxFloorCredit = 1ms;
 constexpr Duration kMaxFloorDebt = 5ms;
-constexpr std::uint64_t kRecordsPerWindow = 2;
 // A read may wait for the backend, which is shared by other means. So a read window is applied as
 // a rate: that of a cache device with this latency.
 constexpr Duration kReadWindowDuration = 100us;
@@ -79,16 +77,6 @@ std::uint64_t FairShare::get_write_window_bytes(TimePoint now) const {
   }
   const auto [smaller, larger] = std::minmax(local_window_bytes_, remote_window_bytes_);
   return smaller == 0 ? larger : smaller;
-}
-
-std::uint64_t FairShare::get_record_block_count(TimePoint now) const {
-  const std::uint64_t window_bytes = get_write_window_bytes(now);
-  if (window_bytes == 0) {
-    return kMaxRecordDataBlocks;
-  }
-  // Whole paid I/Os, so that splitting a write does not raise its price.
-  const std::uint64_t paid_io_count = count_paid_ios(window_bytes / kRecordsPerWindow);
-  return std::min(paid_io_count * kPaidIoBytes / kBlockSize, kMaxRecordDataBlocks);
 }
 
 std::optional<TimePoint> FairShare::find_write_delay(std::uint64_t size_bytes,

@@ -34,8 +34,6 @@ class FairShare {
   // than its rate shows.
   void record_backlog(TimePoint now);
 
-  // The largest record that a write should use now.
-  std::uint64_t get_record_block_count(TimePoint now) const;
   // Nothing if a record may start. Otherwise the time at which it may even if no other commits.
   std::optional<TimePoint> find_write_delay(std::uint64_t size_bytes, std::uint64_t in_flight_bytes,
                                             TimePoint now) const;

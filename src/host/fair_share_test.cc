@@ -4,7 +4,6 @@
 
 #include <cmath>
 
-#include "log/record.h"
 #include "simulation/random_source.h"
 
 namespace twinblk {
@@ -48,10 +47,9 @@ TEST_F(FairShareTest, ExcessEndsAfterRateFalls) {
 
 TEST_F(FairShareTest, WindowAppliesOnlyToExcessAndOnlyIfGranted) {
   share.set_window(false, kWindowBytes);
-  EXPECT_EQ(share.get_record_block_count(now), kMaxRecordDataBlocks);
-  exceed_paid_rate();
-  EXPECT_EQ(share.get_record_block_count(now), 8);
   share.record_write_admission(32 * kKiB, now);
+  EXPECT_FALSE(share.find_write_delay(32 * kKiB, kMiB, now));
+  exceed_paid_rate();
   EXPECT_FALSE(share.find_write_delay(32 * kKiB, 32 * kKiB, now));
   EXPECT_TRUE(share.find_write_delay(32 * kKiB, kWindowBytes, now));
   share.set_window(false, 0);

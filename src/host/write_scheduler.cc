@@ -14,10 +14,10 @@ constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
 constexpr std::size_t kMaxBlockedPieces = 128;
 
 // The size of the first record's share of `range`.
-std::uint64_t get_first_piece_size(ByteRange range, bool is_zero, std::uint64_t max_data_blocks) {
+std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
   const std::uint64_t head_offset = range.offset % kBlockSize;
   if (!is_zero) {
-    return std::min(range.size_bytes, max_data_blocks * kBlockSize - head_offset);
+    return std::min(range.size_bytes, kMaxRecordDataBlocks * kBlockSize - head_offset);
   }
   if (head_offset != 0 || range.size_bytes < kBlockSize) {
     return std::min(range.size_bytes, kBlockSize - head_offset);
@@ -48,16 +48,14 @@ WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Volum
 
 Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
   const bool is_zero = data.is_empty();
-  const TimePoint now = loop_.get_time();
-  commit_queue_.get_share().record_request(data.get_size(), /*is_write=*/true, now);
-  const std::uint64_t max_data_blocks = commit_queue_.get_share().get_record_block_count(now);
-  if (get_first_piece_size(range, is_zero, max_data_blocks) == range.size_bytes) {
+  commit_queue_.get_share().record_request(data.get_size(), /*is_write=*/true, loop_.get_time());
+  if (get_first_piece_size(range, is_zero) == range.size_bytes) {
     return enqueue_piece(range, std::move(data));
   }
   std::vector<Future<Status>> completions;
   for (std::uint64_t position = 0; position < range.size_bytes;) {
     ByteRange piece{range.offset + position, range.size_bytes - position};
-    piece.size_bytes = get_first_piece_size(piece, is_zero, max_data_blocks);
+    piece.size_bytes = get_first_piece_size(piece, is_zero);
     completions.push_back(
         enqueue_piece(piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes)));
     position += piece.size_bytes;

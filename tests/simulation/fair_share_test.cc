@@ -1,4 +1,4 @@
-// A volume far above its paid rate, alone and beside others. The histories check its split writes
+// A volume far above its paid rate, alone and beside others. The histories check its delayed writes
 // and sliced reads.
 
 #include "base/probe.h"
