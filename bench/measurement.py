@@ -59,6 +59,9 @@ def start_cluster(settings: Settings, *options: object) -> Iterator[LocalCluster
         contextlib.redirect_stdout(log),
         LocalCluster(Path(directory) / "cluster") as cluster,
     ):
+        # The shards of one storage node would share the inode lock of its file.
+        if "--storage-nodes" not in options:
+            options += ("--storage-nodes", 6, "--storage-shards", 1)
         cluster.start("--storage-directory", storage_directory,
                       *merge_options(options, settings.cluster_options))
         yield cluster

@@ -32,14 +32,14 @@ def measure_full_host(settings: Settings) -> Figures:
     # Hosts that share one disk would measure each other's syncs, so on disk only one is loaded.
     options = [] if settings.medium == "tmpfs" else ["--single-host"]
     # With two hosts, each mirrors all of the other's writes.
-    with start_cluster(settings, "--hosts", 2, "--cache-size", "2GiB") as cluster:
-        return run_bench(cluster, settings, "--working-set", "4GiB", "--warm-up", WARM_UP_SECONDS,
+    with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB") as cluster:
+        return run_bench(cluster, settings, "--working-set", "6GiB", "--warm-up", WARM_UP_SECONDS,
                          *options)
 
 
 def kill_mirror_during_interval(cluster: LocalCluster, settings: Settings) -> None:
     def is_prefilled() -> bool:
-        return sum(v["write_bytes"] or 0 for v in cluster.run_json("volume", "list")) > 4 * GIB
+        return sum(v["write_bytes"] or 0 for v in cluster.run_json("volume", "list")) > 6 * GIB
 
     wait_until(is_prefilled, "the working set is written")
     time.sleep(WARM_UP_SECONDS + settings.duration_seconds / 3)
@@ -48,11 +48,11 @@ def kill_mirror_during_interval(cluster: LocalCluster, settings: Settings) -> No
 
 def measure_mirror_failure(settings: Settings) -> Figures:
     with (
-        start_cluster(settings, "--hosts", 3, "--cache-size", "2GiB") as cluster,
+        start_cluster(settings, "--hosts", 3, "--cache-size", "4GiB") as cluster,
         ThreadPoolExecutor() as executor,
     ):
         killed = executor.submit(kill_mirror_during_interval, cluster, settings)
-        figures = run_bench(cluster, settings, "--working-set", "4GiB", "--single-host",
+        figures = run_bench(cluster, settings, "--working-set", "6GiB", "--single-host",
                             "--warm-up", WARM_UP_SECONDS)
         killed.result()
     return figures

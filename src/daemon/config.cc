@@ -142,6 +142,7 @@ ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& 
 HostConfig read_host(const ConfigTable& root) {
   HostConfig config{.node = read_sharded_node(root, "host", "cache.device"),
                     .socket_directory = "/run/twinblk/nbd"};
+  config.node.device.should_map_tmpfs = true;
   read_override(root, "socket_directory", config.socket_directory, root.make_path_parser());
   if (config.socket_directory.native().size() > kMaxSocketDirectoryBytes) {
     root.add_error("socket_directory",

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -104,6 +105,18 @@ Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
   }
 }
 
+Status map_file(DeviceFile::State& state) {
+  void* address = mmap(nullptr, state.size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
+                       state.descriptor.get(), 0);
+  if (address == MAP_FAILED) {
+    return make_file_error("map", state.path);
+  }
+  state.mapping = {
+      static_cast<std::byte*>(address),
+      [size_bytes = state.size_bytes](std::byte* start) { munmap(start, size_bytes); }};
+  return {};
+}
+
 }  // namespace
 
 Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
@@ -125,6 +138,9 @@ Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
   state->descriptor = *std::move(file);
   state->size_bytes = static_cast<std::uint64_t>(size_bytes) / kBlockSize * kBlockSize;
   state->is_memory_backed = *is_memory_backed;
+  if (state->is_memory_backed && options.should_map_tmpfs && state->size_bytes > 0) {
+    RETURN_IF_ERROR(map_file(*state));
+  }
   return DeviceFile(std::move(state));
 }
 

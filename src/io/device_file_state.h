@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "io/file_descriptor.h"
@@ -14,6 +15,7 @@ struct DeviceFile::State {
   FileDescriptor descriptor;
   std::uint64_t size_bytes = 0;
   bool is_memory_backed = false;
+  std::shared_ptr<std::byte> mapping;  // Of the whole file; see should_map_tmpfs.
   // The errno of the first failed write or sync, or zero.
   std::atomic<int> failure_errno = 0;
 };

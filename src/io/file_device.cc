@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstring>
+#include <span>
 
 #include "io/device_file_state.h"
 #include "io/reactor.h"
@@ -56,6 +58,21 @@ class Transfer {
                                       static_cast<int>(count_vectors(kInlineSliceBytes)),
                                       static_cast<off_t>(offset_), flags_);
     return result < 0 ? -errno : result;
+  }
+
+  // Copies one slice to or from the file's mapping, and returns its size.
+  ssize_t copy_slice(std::byte* mapping) const {
+    std::byte* position = mapping + offset_;
+    for (const iovec& vector :
+         std::span(vectors_).subspan(first_vector_, count_vectors(kInlineSliceBytes))) {
+      if (kind_ == OperationKind::kRead) {
+        std::memcpy(vector.iov_base, position, vector.iov_len);
+      } else {
+        std::memcpy(position, vector.iov_base, vector.iov_len);
+      }
+      position += vector.iov_len;
+    }
+    return position - (mapping + offset_);
   }
 
   // Accounts for the result of one system call. Returns true if the operation has ended.
@@ -239,7 +256,9 @@ class FileDevice final : public Device {
 
   // Returns true if the operation has ended.
   bool run_inline_slice(Transfer& transfer) const {
-    return transfer.advance(transfer.call_inline(file_->descriptor.get()));
+    const bool is_copy = file_->mapping && transfer.get_kind() != OperationKind::kSync;
+    return transfer.advance(is_copy ? transfer.copy_slice(file_->mapping.get())
+                                    : transfer.call_inline(file_->descriptor.get()));
   }
 
   template <typename T>

@@ -20,6 +20,10 @@ struct DeviceFileOptions {
   // zero to require that it exists. An existing file or block device keeps its own size.
   std::uint64_t size_bytes = 0;
   FileAllocation allocation = FileAllocation::kWritten;
+  // On tmpfs, copy through a shared mapping, because system calls serialize all threads on the
+  // file's inode lock. It requires a fully written file, and formats that tolerate a write which a
+  // kill tears at any byte. journal/device-submission.md has the measurements.
+  bool should_map_tmpfs = false;
   // The kernel keeps the lock of a killed process until its last write has completed.
   Duration lock_timeout = std::chrono::seconds(2);
 };

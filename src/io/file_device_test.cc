@@ -53,6 +53,18 @@ TEST_P(FileDeviceTest, SparseFileIsNotAllocated) {
   EXPECT_LT(get_allocated_bytes(), kMiB);
 }
 
+TEST_P(FileDeviceTest, MappedAndUnmappedDevicesSeeEachOthersWrites) {
+  const Buffer first = make_random_buffer(kMiB, 1);
+  const Buffer second = make_random_buffer(kMiB, 2);
+  ASSERT_TRUE(wait_for(open_device()->write(0, {first}, Durability::kSynced)).is_ok());
+  options.should_map_tmpfs = true;
+  EXPECT_TRUE(has_contents(*open_device(), 0, first));
+  const BufferList parts{second.get_slice(0, 512), second.get_slice(512, kMiB - 512)};
+  ASSERT_TRUE(wait_for(open_device()->write(kMiB, parts, Durability::kSynced)).is_ok());
+  options.should_map_tmpfs = false;
+  EXPECT_TRUE(has_contents(*open_device(), kMiB, second));
+}
+
 TEST_P(FileDeviceTest, ExistingFileKeepsItsSizeAndContents) {
   const Buffer data = make_random_buffer(kMiB, 1);
   ASSERT_TRUE(wait_for(open_device()->write(kMiB, {data}, Durability::kSynced)).is_ok());
