@@ -25,6 +25,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [destage-delay](destage-delay.md) | How long a write stays in the log |
 | [read-cache](read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
 | [partial-writes](partial-writes.md) | Partial writes, the hole cache and block status |
+| [host-isolation](host-isolation.md) | Windows and read pacing for volumes that share a shard |
 | [nbd-server](nbd-server.md) | Writes of closed connections, and the server's cost |
 
 ## Backend
@@ -59,3 +60,4 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [reported-faults](reported-faults.md) | Faults reported for other systems, as tests |
 | [protocol-fuzzing](protocol-fuzzing.md) | Fuzzing the protocols and the storage device |
 | [load-generator](load-generator.md) | Open-loop load that verifies overlapping requests |
+| [ci-time](ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |

@@ -40,7 +40,7 @@ writes/s; the disk's own limit is about 100,000. At load 27 these fell to 56,000
 | `memcpy` to a shared mapping | 0.2 / 0.5 | 0.2 / 0.8 | 3.7 / 9.6 | 6.8 / 20 |
 
 `pwritev2` holds the inode lock, which limits all shards of a file together to about 800,000 writes/s
-or 8 GB/s. The mapping has no such limit, and was still rejected:
+or 8 GB/s. The mapping has no such limit, and was rejected at first:
 
 - A kill in the middle of `memcpy` tears a sector, which the `Device` contract excludes.
 - A killed process unmaps before it closes its sockets. With 1 GiB mapped, its peer saw the hangup
@@ -49,6 +49,9 @@ or 8 GB/s. The mapping has no such limit, and was still rejected:
 
 `process_vm_writev` avoids the torn sector and the signal, but not the delay. If the inode lock appears
 in a profile, one file per shard removes it without these costs.
+
+The lock later took a quarter of the shards' time, so since commit dd39c89 a host maps a cache device
+that is on tmpfs (`should_map_tmpfs`), with the three costs above. Storage nodes still use `pwritev2`.
 
 One call copies about 64 KiB at most (128 KiB before `transport-tuning.md`),
 and a larger operation continues in later slices. This bounds the
