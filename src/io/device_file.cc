@@ -12,6 +12,7 @@
 
 #include "io/atomic_file.h"
 #include "io/device_file_state.h"
+#include "io/mapped_copy.h"
 #include "io/reactor.h"
 
 namespace twinblk {
@@ -106,6 +107,7 @@ Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
 }
 
 Status map_file(DeviceFile::State& state) {
+  install_mapped_copy_handler();
   void* address = mmap(nullptr, state.size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
                        state.descriptor.get(), 0);
   if (address == MAP_FAILED) {

@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <climits>
-#include <cstring>
 #include <span>
 
 #include "io/device_file_state.h"
+#include "io/mapped_copy.h"
 #include "io/reactor.h"
 
 namespace twinblk {
@@ -60,15 +60,16 @@ class Transfer {
     return result < 0 ? -errno : result;
   }
 
-  // Copies one slice to or from the file's mapping, and returns its size.
+  // Copies one slice to or from the file's mapping, and returns its size or -EIO.
   ssize_t copy_slice(std::byte* mapping) const {
     std::byte* position = mapping + offset_;
     for (const iovec& vector :
          std::span(vectors_).subspan(first_vector_, count_vectors(kInlineSliceBytes))) {
-      if (kind_ == OperationKind::kRead) {
-        std::memcpy(vector.iov_base, position, vector.iov_len);
-      } else {
-        std::memcpy(position, vector.iov_base, vector.iov_len);
+      const bool is_copied = kind_ == OperationKind::kRead
+                                 ? copy_mapped_bytes(vector.iov_base, position, vector.iov_len)
+                                 : copy_mapped_bytes(position, vector.iov_base, vector.iov_len);
+      if (!is_copied) {
+        return -EIO;
       }
       position += vector.iov_len;
     }
@@ -256,9 +257,15 @@ class FileDevice final : public Device {
 
   // Returns true if the operation has ended.
   bool run_inline_slice(Transfer& transfer) const {
-    const bool is_copy = file_->mapping && transfer.get_kind() != OperationKind::kSync;
-    return transfer.advance(is_copy ? transfer.copy_slice(file_->mapping.get())
-                                    : transfer.call_inline(file_->descriptor.get()));
+    if (!file_->mapping || transfer.get_kind() == OperationKind::kSync) {
+      return transfer.advance(transfer.call_inline(file_->descriptor.get()));
+    }
+    const ssize_t result = transfer.copy_slice(file_->mapping.get());
+    if (result < 0) {
+      // Even after a read, because later writes to that page would not reach the file.
+      file_->failure_errno = EIO;
+    }
+    return transfer.advance(result);
   }
 
   template <typename T>

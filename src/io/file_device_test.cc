@@ -65,6 +65,13 @@ TEST_P(FileDeviceTest, MappedAndUnmappedDevicesSeeEachOthersWrites) {
   EXPECT_TRUE(has_contents(*open_device(), kMiB, second));
 }
 
+TEST_P(FileDeviceTest, ReadOfTruncatedMappedFileFailsWithoutSignal) {
+  options.should_map_tmpfs = true;
+  const std::unique_ptr<Device> device = open_device();
+  std::filesystem::resize_file(options.path, 0);
+  EXPECT_EQ(wait_for(device->read(0, kBlockSize)).get_status().get_code(), ErrorCode::kIoError);
+}
+
 TEST_P(FileDeviceTest, ExistingFileKeepsItsSizeAndContents) {
   const Buffer data = make_random_buffer(kMiB, 1);
   ASSERT_TRUE(wait_for(open_device()->write(kMiB, {data}, Durability::kSynced)).is_ok());
