@@ -1,5 +1,3 @@
-#include <openssl/crypto.h>
-
 #include <cstdlib>
 
 #include "cli/command.h"
@@ -13,8 +11,6 @@ int main(int argument_count, char** arguments) {
   // gRPC's own resolver waits for DNS even if /etc/hosts has the name, and then exceeds every RPC
   // timeout while DNS is down. Only the environment selects getaddrinfo. No thread exists yet.
   setenv("GRPC_DNS_RESOLVER", "native", 0);  // NOLINT(concurrency-mt-unsafe)
-  // gRPC's threads can still use OpenSSL after main returns.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   twinblk::CommandLine command_line;
   twinblk::Command root = command_line.get_root();
   twinblk::add_cluster_commands(root);

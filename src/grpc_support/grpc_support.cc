@@ -2,6 +2,7 @@
 
 #include <grpc/grpc_security_constants.h>
 #include <grpc/support/log.h>
+#include <openssl/crypto.h>
 #include <openssl/pem.h>
 #include <spdlog/spdlog.h>
 
@@ -14,6 +15,11 @@
 
 namespace twinblk {
 namespace {
+
+// gRPC's threads can still use OpenSSL after main returns, so OpenSSL must not clean up at exit.
+// This has to precede its first use, in every program that links gRPC.
+[[maybe_unused]] const int is_openssl_initialized =
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 constexpr int kConnectTimeoutMs = 2000;
 constexpr int kReconnectDelayMs = 100;

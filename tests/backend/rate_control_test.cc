@@ -131,7 +131,7 @@ class WeightTest : public ::testing::TestWithParam<std::tuple<std::uint64_t, boo
 TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
   const auto [scale, is_writing] = GetParam();
   std::vector<TenantOptions> tenants;
-  for (const std::uint64_t weight : {1, 2, 4}) {
+  for (const std::uint64_t weight : {1U, 2U, 4U}) {
     tenants.push_back({.paid_iops = 1000,
                        .weight = weight * scale,
                        .host_index = weight / 4,

@@ -21,6 +21,7 @@ Future<> Tenant::prepare_volume() {
   volume_ = co_await host_.backend->open_volume(volume_id_, Epoch{1});
   set_rate(options_.paid_iops, options_.weight);
   std::vector<Extent> extents;
+  extents.reserve(kChunkCount);
   for (std::uint64_t index = 0; index < kChunkCount; ++index) {
     extents.push_back(make_extent({index * kChunkBlockCount + 1, 1}, 1));
   }
