@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/probe.h"
+#include "manager/records.h"
 #include "simulation/fault_injector.h"
 
 namespace twinblk {
@@ -137,8 +138,13 @@ Future<> FaultInjector::replace_storage_node(SimulatedNode& node) {
     co_return;
   }
   COUNT_PROBE("fault.remove_storage_node");
-  // The command is rejected until the new node has registered.
   const TimePoint deadline = loop_.get_time() + Scenario::kProgressTimeout;
+  // `node` may itself be new, and health is "ok" without a node that has not registered yet.
+  while (!cluster_.get_metadata_server().read_key(make_node_key(node.name)).value &&
+         loop_.get_time() < deadline) {
+    co_await loop_.sleep_for(100ms);
+  }
+  // The command is rejected until the new node has registered.
   Status status;
   do {
     co_await loop_.sleep_for(random_.generate_duration(0s, 2s));

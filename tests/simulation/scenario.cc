@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <set>
 #include <tuple>
 
 namespace twinblk {
@@ -164,6 +165,16 @@ void Scenario::replace_unusable_devices() {
 }
 
 Status Scenario::verify_recovery() {
+  // I1: a write needs cache devices in two racks.
+  std::set<std::string> intact_racks;
+  for (const SimulatedNode* node : cluster_.list_nodes(NodeType::kHost)) {
+    if (!node->has_corrupt_device) {
+      intact_racks.insert(node->rack);
+    }
+  }
+  if (intact_racks.size() < 2) {
+    replace_unusable_devices();
+  }
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
     if (volume->get_attached_host().empty()) {
       // Attach fails at once for a host that is still starting, or while a refusal lasts.
@@ -172,7 +183,7 @@ Status Scenario::verify_recovery() {
     }
     RETURN_IF_ERROR(wait_for_requests(*volume));
   }
-  // Guests must not need the replacement; only health does.
+  // With two intact racks, guests must not need the replacement; only health does.
   replace_unusable_devices();
   RETURN_IF_ERROR(
       run_step("health after faults", cluster_.wait_for_health("ok", kProgressTimeout)));
