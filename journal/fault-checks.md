@@ -68,6 +68,41 @@ The injected power loss drops unsynced buffered writes, but keeps `O_DIRECT` wri
 block. It therefore tests etcd, file creation and simultaneous silent deaths, and **cannot show a
 missing sync on the devices**. Only the simulator does.
 
+## The repeated check
+
+The check was repeated after rate control, the fair share, the hole cache and the mapped tmpfs device
+had landed, on the same layout and from empty disks. Each run drew power losses, partitions, pauses,
+disk caps and delays at random, while the operator attached a random volume to a random host. In runs
+5 and 6 two hosts had their cache on tmpfs, two volumes were offered more than their paid rate, and
+one fault capped every storage disk at 400 IOPS.
+
+| Run | Commit | Faults | Power losses of the whole cluster | Forced attaches | Acknowledged writes | Violations |
+|---|---|---|---|---|---|---|
+| 4 | c013220 | 46 in 311 s | 1 | 129 | 249,173 | 0 |
+| 5 | 3f0b310 | 47 in 318 s | 6 | 116 | 292,126 | 0 |
+| 6 | 52eba55 | 40 in 304 s | 7 | 117 | 275,798 | 0 |
+
+No run needed `--allow-errors`, and `status` was `ok` at the first query after each.
+
+| Promise | Result |
+|---|---|
+| P1, P2 | Hold. The injected power loss keeps tmpfs, so for those two hosts it is only a kill |
+| P3 | Holds. Only 5 writes were sent to a host after an attach elsewhere had completed, since its export had usually closed by then |
+| P4 | Histories cannot show it. **It is missed with real processes**: `docs/rate-control.md` has worst windows of 0.02 to 0.79 of the paid rate |
+| P5 | No write was dropped or refused. Both copies were never lost; `test_refusal.py` and the simulator cover that |
+
+The longest stall on an attached host was 7.2 s, in a partition of 5 s. The recorders also report
+stalls of up to 73 s. Each began on a host that lost the volume, and ended when the volume returned
+there or the client was killed.
+
+A review of the same changes by a model found no defect in the product. It found one in a test: the
+torn checkpoint test claimed to verify the order of the two checkpoint writes, but passed with either
+fixed order, because opening the log repairs the torn copy. `TornCopyIsRewrittenFirst` fails for both.
+
+The failover times at 3f0b310 meet every target. The stall without a fault was 9, 45 and 43 ms, where
+it had been 7 to 9. The `control-plane` runs took 7 to 82 ms on one machine and 8 to 12 ms on another,
+which suggests the machines, but the old commit was not timed beside the new one.
+
 ## Defects found
 
 1. **A block changed between two reads without a write.** Five of the first 58 cluster tests failed.

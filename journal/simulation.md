@@ -43,6 +43,22 @@ Two kinds of failure were errors in the fault model. Corruption of both log chec
 operator to replace the device. And a destage does not end the damage to a corrupt host: the open
 fragment still names it, so a crash of the other copy is a second failure (I9).
 
+## After rate control, the hole cache and the read cache changes
+
+Seeds 200,001 to 300,000 ran on idle 8-core virtual machines, at about 75 ms of CPU time each.
+
+| Commit | Requests | Failures |
+|---|---|---|
+| 3f0b310 | 54.8 million | 2, neither in a history |
+| 52eba55 | 54.9 million | 0 |
+
+Both failures were wrong expectations, so 52eba55 changes the simulated operator and not the product.
+
+| Seed | Failure | Cause | Replacement |
+|---|---|---|---|
+| 200606 | No progress for 120 s | Two hosts, one of them without a cache device. Since 862ac22 the test required writes before the device was replaced, but I1 forbids them | The device is replaced first only if fewer than two racks are intact. Progress is still required |
+| 257779 | A drain answered `no node named storage5` | The node was 1.7 s old and had not registered during a metadata fault. Health is `ok` without an unregistered node | The operator waits for the registration. A node that never registers still fails the seed |
+
 ## Invariants broken on purpose
 
 Each row is one change to the production code, run with seeds 1 to 1,000.
