@@ -51,7 +51,8 @@ or 8 GB/s. The mapping has no such limit, and was rejected at first:
 in a profile, one file per shard removes it without these costs.
 
 The lock later took a quarter of the shards' time, so since commit dd39c89 a host maps a cache device
-that is on tmpfs (`should_map_tmpfs`), with the three costs above. Storage nodes still use `pwritev2`.
+that is on tmpfs (`should_map_tmpfs`), with the first two costs above; a signal handler turns the
+third into a failed device. `host-threads.md` has the gain. Storage nodes still use `pwritev2`.
 
 One call copies about 64 KiB at most (128 KiB before `transport-tuning.md`),
 and a larger operation continues in later slices. This bounds the
