@@ -88,7 +88,7 @@ No run needed `--allow-errors`, and `status` was `ok` at the first query after e
 |---|---|
 | P1, P2 | Hold. The injected power loss keeps tmpfs, so for those two hosts it is only a kill |
 | P3 | Holds. Only 5 writes were sent to a host after an attach elsewhere had completed, since its export had usually closed by then |
-| P4 | Histories cannot show it. **It is missed with real processes**: `docs/rate-control.md` has worst windows of 0.02 to 0.79 of the paid rate |
+| P4 | Histories cannot show it. **It is met only in part**: `docs/rate-control.md` lists the cases that miss it |
 | P5 | No write was dropped or refused. Both copies were never lost; `test_refusal.py` and the simulator cover that |
 
 The longest stall on an attached host was 7.2 s, in a partition of 5 s. The recorders also report

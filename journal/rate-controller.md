@@ -98,3 +98,27 @@ rate, and holds a volume below its paid rate while a budget drains after an outa
 highest of that curve, a line from the writer's own rate to the measured destage rate, and the lesser
 of the paid rate and 98% of the destage rate. In `admission_test.cc`, a writer at 100 times its paid
 rate loses less than 30% in any second.
+
+## The same benchmark on an overloaded machine
+
+These first runs on real processes shared the machine with builds (load average above 50). They missed
+nearly every floor, and suggested a fault in the device depth rule. On an idle machine the same
+controller holds the floors when saturated (`docs/rate-control.md`), so the cause was mostly threads
+that waited for a core. The comparison with dmClock was made under the same overload and has not been
+repeated. Rows marked * used the earlier depth rule.
+
+| Scenario | Deep queues | Depth 1, 500 IOPS | Utilization | Other |
+|---|---|---|---|---|
+| `saturated`, reads | 0.79 | 0.75 | 88% | Means from 1.09 to 1.45 |
+| `saturated`, writes * | 0.41 | 0.53 | 80% | Means from 0.57 to 2.54 |
+| `saturated`, mixed | 0.63 | 0.55 | 70% | Means from 0.80 to 1.08. Half of the `status` samples wrongly report oversubscription |
+| `halved`, mixed | 0.44 | 0.40 | 70% | Means from 0.87 to 1.58 |
+| `rebuild`, reads | 0.71 | 0.79 | 76% | Means from 1.05 to 1.46 |
+| `halved`, reads * | 0.63 | 0.35 | 90% | Means from 1.00 to 1.85 |
+| `hot-node`, reads * | 0.47 | 0.34 | 94% | Means from 0.90 to 3.23 |
+| `oversubscribed`, reads * | 0.52 | 0.54 | 98% | Means from 0.66 to 0.76 (ideal 0.71) |
+| `weights`, reads * | | | 99% | Spare rates within 3% of 1:2:4, on one host and across hosts |
+| `weights`, writes | | | 89% | Spare rates within 8% |
+| `single`, writes | | | | 33,100 IOPS at weight 1 and 28,900 at 1,000,000, on unlimited devices. The uncontrolled rate is not measured |
+| `single`, reads | | | 66 to 79% | Of a modelled 6,000 IOPS, on heavily overloaded cores |
+| `outage` * | | | | Writes slow over 45 s, wait and resume without an error. Host memory levels off at 231 MiB |

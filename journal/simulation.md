@@ -89,3 +89,8 @@ Each row is one change to the production code, run with seeds 1 to 1,000.
 The four undetected changes were not analysed further. A second defence probably hides some of them,
 such as the host's own verification of backend data, so they need component tests. Several changes
 fail only 1 to 3 seeds in 1,000, so the 200 fixed seeds do not replace a large run.
+
+A second model checked both corrections and found them as strict for what is promised. It noted that
+the early replacement trusts the host's own report of two invalid checkpoints, and that it adds 3 s to
+the progress timeout of those seeds. No test asserts that a host with no second rack acknowledges
+nothing while it destages from one copy; the lease transitions reject a fragment with one copy.
