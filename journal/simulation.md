@@ -59,6 +59,11 @@ Both failures were wrong expectations, so 52eba55 changes the simulated operator
 | 200606 | No progress for 120 s | Two hosts, one of them without a cache device. Since 862ac22 the test required writes before the device was replaced, but I1 forbids them | The device is replaced first only if fewer than two racks are intact. Progress is still required |
 | 257779 | A drain answered `no node named storage5` | The node was 1.7 s old and had not registered during a metadata fault. Health is `ok` without an unregistered node | The operator waits for the registration. A node that never registers still fails the seed |
 
+A second model checked both corrections and found them as strict for what is promised. It noted that
+the early replacement trusts the host's own report of two invalid checkpoints, and that it adds 3 s to
+the progress timeout of those seeds. No test asserts that a host with no second rack acknowledges
+nothing while it destages from one copy; the lease transitions reject a fragment with one copy.
+
 ## Invariants broken on purpose
 
 Each row is one change to the production code, run with seeds 1 to 1,000.
@@ -88,9 +93,5 @@ Each row is one change to the production code, run with seeds 1 to 1,000.
 
 The four undetected changes were not analysed further. A second defence probably hides some of them,
 such as the host's own verification of backend data, so they need component tests. Several changes
-fail only 1 to 3 seeds in 1,000, so the 200 fixed seeds do not replace a large run.
-
-A second model checked both corrections and found them as strict for what is promised. It noted that
-the early replacement trusts the host's own report of two invalid checkpoints, and that it adds 3 s to
-the progress timeout of those seeds. No test asserts that a host with no second rack acknowledges
-nothing while it destages from one copy; the lease transitions reject a fragment with one copy.
+fail only 1 to 3 seeds in 1,000, so the 200 fixed seeds do not replace a large run. `invariant-mutations.md`
+has the later, complete table.
