@@ -45,6 +45,12 @@ class BlockVolume {
   virtual Future<Status> write_zeroes(ByteRange range) = 0;
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
   virtual Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) = 0;
+
+  // Called whenever a guest's vhost-user ring starts, before its first request. It moves a
+  // migrating volume to this host; connecting and reading the configuration do not call it.
+  virtual void notify_guest_start() {}
+  // Completes after get_size_bytes() has grown, and possibly earlier. The size never decreases.
+  virtual Future<> wait_for_growth() { return {}; }
 };
 
 // Serves one BlockVolume to guests until it is destroyed.

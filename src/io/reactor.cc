@@ -140,7 +140,7 @@ void Reactor::wait_for_completion() {
 bool Reactor::poll(Duration timeout) {
   submit_entries();
   bool has_event = reap_completions();
-  if (has_event) {
+  if (has_event || (timeout > Duration::zero() && !pollers_.prepare_to_sleep())) {
     timeout = Duration::zero();
   }
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);

@@ -11,6 +11,7 @@
 #include "base/future.h"
 #include "base/types.h"
 #include "io/file_descriptor.h"
+#include "io/poller.h"
 
 namespace twinblk {
 
@@ -75,6 +76,8 @@ class Reactor {
   // Waits at most `timeout` and calls the handlers. Returns true if any was called.
   bool poll(Duration timeout);
 
+  PollerSet& get_pollers() { return pollers_; }
+
   // Shared by all sockets. A socket that keeps a reference must replace it.
   Buffer& get_receive_buffer() { return receive_buffer_; }
 
@@ -89,6 +92,7 @@ class Reactor {
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferSize);
   internal::IntrusiveList<Task> new_tasks_;
   internal::IntrusiveList<Task> bulk_tasks_;
+  PollerSet pollers_;
   TimePoint last_poll_time_;
 };
 

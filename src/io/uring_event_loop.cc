@@ -174,7 +174,8 @@ template <typename Predicate>
 void UringEventLoop::run_until(Predicate is_finished) {
   State& state = *state_;
   while (true) {
-    bool is_busy = run_ready_coroutines();
+    bool is_busy = reactor_->get_pollers().run_pollers();
+    is_busy |= run_ready_coroutines();
     is_busy |= reactor_->run_tasks();
     is_busy |= !state.yield_promises.empty();
     if (is_finished()) {
