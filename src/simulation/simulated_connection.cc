@@ -30,6 +30,10 @@ SimulatedConnection::SimulatedConnection(SimulatedFabric& fabric, Party client, 
     : fabric_(fabric) {
   sides_[0].party = std::move(client);
   sides_[1].party = std::move(server);
+  for (Side& side : sides_) {
+    side.link = &fabric.links_[side.party.identity.name];
+    ++side.link->open_connection_count;
+  }
 }
 
 std::unique_ptr<Stream> SimulatedConnection::create_stream(std::size_t side) {
@@ -89,7 +93,9 @@ void SimulatedConnection::append_segment(std::size_t side, BufferList data, bool
   if (is_reset_) {
     return;
   }
-  const Duration latency = fabric_.generate_latency(get_node_name(side), get_node_name(1 - side));
+  const Duration latency =
+      fabric_.generate_latency(get_node_name(side), get_node_name(1 - side)) +
+      fabric_.reserve_links(*sides_[side].link, *sides_[1 - side].link, get_total_size(data));
   sides_[side].in_flight.push_back(
       {fabric_.simulator_.get_elapsed_time() + latency, std::move(data), is_end_of_stream});
   schedule_arrival(side);
@@ -171,7 +177,7 @@ void SimulatedConnection::complete_waiters(std::size_t side) {
 }
 
 Buffer SimulatedConnection::take_unread_data(std::size_t side) {
-  std::deque<Buffer>& unread = sides_[side].unread;
+  std::list<Buffer>& unread = sides_[side].unread;
   Buffer data = std::move(unread.front());
   unread.pop_front();
   RandomSource& random = fabric_.simulator_.get_random();
@@ -215,7 +221,9 @@ void SimulatedConnection::close(std::size_t side) {
 }
 
 void SimulatedConnection::discard_state(std::size_t side) {
-  sides_[side].is_closed = true;
+  if (!std::exchange(sides_[side].is_closed, true)) {
+    --sides_[side].link->open_connection_count;
+  }
   sides_[side].unsent.clear();
   sides_[side].unread.clear();
   // A peer that waits for window space must transmit again in order to receive a reset.

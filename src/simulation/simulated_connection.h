@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -42,18 +42,20 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     std::size_t limit_bytes;
     Promise<void> promise;
   };
+  // Lists, because an empty std::deque allocates 576 bytes and a fleet has a million connections.
   struct Side {
     Party party;
+    SimulatedLink* link = nullptr;
     bool is_closed = false;  // The Stream was destroyed or the node lost power.
     bool is_broken = false;  // A reset has arrived.
     bool is_peer_closed = false;
     bool is_flush_scheduled = false;
     bool is_packet_in_flight = false;
-    std::deque<Buffer> unsent;
+    std::list<Buffer> unsent;
     std::size_t unsent_bytes = 0;
     std::size_t window_used_bytes = 0;  // Sent by this side and not yet read by the peer.
-    std::deque<Segment> in_flight;      // Sent by this side.
-    std::deque<Buffer> unread;
+    std::list<Segment> in_flight;       // Sent by this side.
+    std::list<Buffer> unread;
     Promise<Result<Buffer>> receiver;
     std::vector<SendWaiter> send_waiters;
   };

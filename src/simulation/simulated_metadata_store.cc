@@ -82,8 +82,41 @@ Result<KeyValueList> SimulatedMetadataServer::list_changes(const std::string& pr
   return list;
 }
 
+void SimulatedMetadataServer::charge_request(Duration request_time, std::size_t key_count,
+                                             std::size_t value_bytes) {
+  const Duration service_time = request_time + options_.key_service_time * key_count +
+                                options_.kibibyte_service_time * (value_bytes / kKiB);
+  counters_.service_time += service_time;
+  busy_end_time_ = std::max(busy_end_time_, simulator_.get_elapsed_time()) + service_time;
+}
+
+void SimulatedMetadataServer::charge_read(std::span<const KeyValue> entries) {
+  std::size_t value_bytes = 0;
+  for (const KeyValue& entry : entries) {
+    value_bytes += entry.value ? entry.value->size() : 0;
+  }
+  ++counters_.read_count;
+  // A long list is read in pages, each with its own timeout, so only one page's keys count here.
+  constexpr std::size_t kPageKeyCount = 2000;
+  charge_request(options_.read_service_time, std::min(entries.size(), kPageKeyCount), value_bytes);
+}
+
+void SimulatedMetadataServer::charge_commit(const Transaction& transaction) {
+  std::size_t value_bytes = 0;
+  for (const Transaction::Mutation& mutation : transaction.mutations) {
+    value_bytes += mutation.value ? mutation.value->size() : 0;
+  }
+  ++counters_.commit_count;
+  counters_.written_key_count += transaction.mutations.size();
+  counters_.written_bytes += value_bytes;
+  charge_request(options_.commit_service_time,
+                 transaction.comparisons.size() + transaction.mutations.size(), value_bytes);
+}
+
 template <typename T, typename Operation>
-Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, bool is_late) {
+Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, Duration extra_latency,
+                                                      bool is_late) {
+  loop_.get_process().charge_cpu_time(server_.options_.client_cpu_time);
   const SimulatedMetadataOptions& options = server_.options_;
   RandomSource& random = server_.simulator_.get_random();
   Promise<Result<T>> promise;
@@ -92,7 +125,8 @@ Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, bool 
       is_late ? options.request_timeout +
                     random.generate_duration(Duration{0}, options.max_commit_delay)
               : random.generate_duration(options.min_latency, options.max_latency);
-  const Duration reply_delay = random.generate_duration(options.min_latency, options.max_latency);
+  const Duration reply_delay =
+      extra_latency + random.generate_duration(options.min_latency, options.max_latency);
   const bool is_reply_lost = is_late || random.generate_bool(options.lost_reply_probability);
   auto handle_request = [&server = server_, token = std::weak_ptr(server_.lifetime_token_),
                          &process = loop_.get_process(), operation = std::move(operation),
@@ -102,8 +136,10 @@ Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, bool 
     }
     Result<T> result = operation(server);
     if (!is_reply_lost) {
+      const Duration queue_delay =
+          std::max(Duration(), server.busy_end_time_ - server.simulator_.get_elapsed_time());
       server.simulator_.schedule_event(
-          process, reply_delay,
+          process, queue_delay + reply_delay,
           [promise = std::move(promise), result = std::move(result)]() mutable {
             promise.set_value(std::move(result));
           });
@@ -116,21 +152,28 @@ Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, bool 
 }
 
 Future<Result<KeyValue>> SimulatedMetadataStore::read_key(std::string key) {
-  return call_server<KeyValue>(
-      [key = std::move(key)](SimulatedMetadataServer& server) { return server.read_key(key); });
+  return call_server<KeyValue>([key = std::move(key)](SimulatedMetadataServer& server) {
+    KeyValue entry = server.read_key(key);
+    server.charge_read({&entry, 1});
+    return entry;
+  });
 }
 
 Future<Result<KeyValueList>> SimulatedMetadataStore::read_prefix(std::string prefix) {
   return call_server<KeyValueList>([prefix = std::move(prefix)](SimulatedMetadataServer& server) {
-    return server.read_prefix(prefix);
+    KeyValueList list = server.read_prefix(prefix);
+    server.charge_read(list.entries);
+    return list;
   });
 }
 
 Future<Result<Revision>> SimulatedMetadataStore::commit(Transaction transaction) {
   return call_server<Revision>(
       [transaction = std::move(transaction)](SimulatedMetadataServer& server) {
+        server.charge_commit(transaction);
         return server.commit(transaction);
       },
+      server_.options_.commit_latency,
       server_.simulator_.get_random().generate_bool(server_.options_.late_commit_probability));
 }
 

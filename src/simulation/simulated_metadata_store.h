@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/synchronization.h"
@@ -25,6 +26,22 @@ struct SimulatedMetadataOptions {
   // The probability that a commit returns kTimeout and is evaluated up to max_commit_delay later.
   double late_commit_probability = 0;
   Duration max_commit_delay = std::chrono::seconds(2);
+  // Requests queue for one server, which takes these times for each request, each key that it
+  // compares, writes or returns, and each KiB of values.
+  Duration read_service_time{};
+  Duration commit_service_time{};
+  Duration key_service_time{};
+  Duration kibibyte_service_time{};
+  Duration commit_latency{};   // Replication and sync, which concurrent commits share.
+  Duration client_cpu_time{};  // Of each call, for a process with a CpuModel.
+};
+
+struct MetadataCounters {
+  std::uint64_t read_count = 0;
+  std::uint64_t commit_count = 0;
+  std::uint64_t written_key_count = 0;
+  std::uint64_t written_bytes = 0;
+  Duration service_time{};
 };
 
 // The linearizable contents that all SimulatedMetadataStore clients share. Its methods are
@@ -42,6 +59,8 @@ class SimulatedMetadataServer {
   Revision get_revision() const { return revision_; }
 
   SimulatedMetadataOptions& get_options() { return options_; }
+  // Of the clients' requests.
+  const MetadataCounters& get_counters() const { return counters_; }
   // An outage for all clients: their calls return kTimeout.
   void set_available(bool is_available) { is_available_ = is_available; }
   // Discards all history, so that wait_for_changes() from an older revision returns kNotFound.
@@ -51,9 +70,14 @@ class SimulatedMetadataServer {
   friend class SimulatedMetadataStore;
 
   Result<KeyValueList> list_changes(const std::string& prefix, Revision revision) const;
+  void charge_request(Duration request_time, std::size_t key_count, std::size_t value_bytes);
+  void charge_read(std::span<const KeyValue> entries);
+  void charge_commit(const Transaction& transaction);
 
   Simulator& simulator_;
   SimulatedMetadataOptions options_;
+  MetadataCounters counters_;
+  Duration busy_end_time_{};
   bool is_available_ = true;
   Revision revision_ = 1;
   Revision compacted_revision_ = 0;
@@ -80,7 +104,8 @@ class SimulatedMetadataStore final : public MetadataStore {
 
  private:
   template <typename T, typename Operation>
-  Future<Result<T>> call_server(Operation operation, bool is_late = false);
+  Future<Result<T>> call_server(Operation operation, Duration extra_latency = {},
+                                bool is_late = false);
 
   SimulatedMetadataServer& server_;
   SimulatedEventLoop& loop_;

@@ -102,7 +102,7 @@ void SimulatedFabric::set_extra_latency(const std::string& node, Duration delay)
 }
 
 void SimulatedFabric::reset_connections(const std::string& node, const std::string& peer) {
-  for (const std::weak_ptr<SimulatedConnection>& reference : connections_) {
+  for (const std::weak_ptr<SimulatedConnection>& reference : links_[node].connections) {
     const std::shared_ptr<SimulatedConnection> connection = reference.lock();
     for (std::size_t side = 0; connection && side < 2; ++side) {
       if (connection->get_node_name(side) == node &&
@@ -114,12 +114,14 @@ void SimulatedFabric::reset_connections(const std::string& node, const std::stri
 }
 
 void SimulatedFabric::set_powered(const std::string& node, bool is_powered) {
-  set_membership(unpowered_nodes_, node, !is_powered);
   if (is_powered) {
-    retransmit_stalled_packets();
+    if (unpowered_nodes_.erase(node) > 0) {
+      retransmit_stalled_packets();
+    }
     return;
   }
-  for (const std::weak_ptr<SimulatedConnection>& reference : connections_) {
+  unpowered_nodes_.insert(node);
+  for (const std::weak_ptr<SimulatedConnection>& reference : links_[node].connections) {
     const std::shared_ptr<SimulatedConnection> connection = reference.lock();
     for (std::size_t side = 0; connection && side < 2; ++side) {
       if (connection->get_node_name(side) == node) {
@@ -127,6 +129,11 @@ void SimulatedFabric::set_powered(const std::string& node, bool is_powered) {
       }
     }
   }
+}
+
+void SimulatedFabric::restore_power_to_all_nodes() {
+  unpowered_nodes_.clear();
+  retransmit_stalled_packets();
 }
 
 bool SimulatedFabric::is_reachable(const std::string& source,
@@ -149,6 +156,26 @@ Duration SimulatedFabric::generate_latency(const std::string& source,
     }
   }
   return latency;
+}
+
+Duration SimulatedFabric::reserve_links(SimulatedLink& source, SimulatedLink& destination,
+                                        std::uint64_t size_bytes) {
+  constexpr std::uint64_t kBurstBytes = 64 * kKiB;
+  const auto get_transfer_time = [rate = options_.link_bytes_per_second](std::uint64_t bytes) {
+    return Duration(rate == 0 ? 0 : bytes * std::nano::den / rate);
+  };
+  const Duration now = simulator_.get_elapsed_time();
+  Duration queue_delay{};
+  for (SimulatedLink::Direction* direction : {&source.outgoing, &destination.incoming}) {
+    const Duration start_time = std::max(now, direction->busy_end_time);
+    queue_delay = std::max(queue_delay, start_time - now);
+    direction->busy_end_time = start_time + get_transfer_time(size_bytes);
+    direction->total_bytes += size_bytes;
+  }
+  if (size_bytes < kBurstBytes) {
+    queue_delay = std::min(queue_delay, get_transfer_time(kBurstBytes));
+  }
+  return queue_delay + get_transfer_time(size_bytes);
 }
 
 void SimulatedFabric::send_packet(std::string source, std::string destination, Duration delay,
@@ -181,10 +208,13 @@ void SimulatedFabric::retransmit_stalled_packets() {
 }
 
 void SimulatedFabric::register_connection(const std::shared_ptr<SimulatedConnection>& connection) {
-  if (connections_.size() == connections_.capacity()) {
-    std::erase_if(connections_, [](const auto& reference) { return reference.expired(); });
+  for (std::size_t side = 0; side < 2; ++side) {
+    auto& connections = links_[connection->get_node_name(side)].connections;
+    if (connections.size() == connections.capacity()) {
+      std::erase_if(connections, [](const auto& reference) { return reference.expired(); });
+    }
+    connections.push_back(connection);
   }
-  connections_.push_back(connection);
   ++counters_.connection_count;
 }
 

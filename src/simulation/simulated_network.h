@@ -23,6 +23,9 @@ struct SimulatedNetworkOptions {
   std::size_t window_bytes = kMiB;
   // The probability that receive() splits or joins the buffers that were sent.
   double rechunk_probability = 0.1;
+  // Of each node's link, in each direction; zero is unlimited. Large segments queue in arrival
+  // order. As under fair queueing, a small one waits for at most one burst of another connection.
+  std::uint64_t link_bytes_per_second = 0;
 };
 
 struct NetworkCounters {
@@ -31,6 +34,20 @@ struct NetworkCounters {
 };
 
 class SimulatedConnection;
+
+// One node's attachment to the fabric.
+struct SimulatedLink {
+  struct Direction {
+    std::uint64_t total_bytes = 0;
+    Duration busy_end_time{};
+  };
+
+  Direction outgoing;
+  Direction incoming;
+  std::size_t open_connection_count = 0;
+  std::vector<std::weak_ptr<SimulatedConnection>> connections;
+};
+
 class SimulatedListener;
 
 // The links between all simulated nodes, which are identified by name. Faults behave as TCP does:
@@ -44,6 +61,7 @@ class SimulatedFabric {
 
   SimulatedNetworkOptions& get_options() { return options_; }
   const NetworkCounters& get_counters() const { return counters_; }
+  const SimulatedLink& get_link(const std::string& node) { return links_[node]; }
 
   // A one-way partition: holds what `source` sends to `destination`, and new connections.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
@@ -64,6 +82,7 @@ class SimulatedFabric {
   // broken only when they send to it after power returns. Remove power before destroying the
   // node's components. A node with power but no listener refuses connections.
   void set_powered(const std::string& node, bool is_powered);
+  void restore_power_to_all_nodes();
 
  private:
   friend class SimulatedConnection;
@@ -78,6 +97,9 @@ class SimulatedFabric {
 
   bool is_reachable(const std::string& source, const std::string& destination) const;
   Duration generate_latency(const std::string& source, const std::string& destination);
+  // Occupies both links, and returns the time until the data has passed them.
+  Duration reserve_links(SimulatedLink& source, SimulatedLink& destination,
+                         std::uint64_t size_bytes);
   // Calls `on_arrival` as soon as the link is open, after `delay` at the earliest.
   void send_packet(std::string source, std::string destination, Duration delay,
                    SimulatedCallback on_arrival);
@@ -92,7 +114,7 @@ class SimulatedFabric {
   std::set<std::string> unpowered_nodes_;
   std::map<std::string, Duration> extra_latencies_;
   std::map<std::string, SimulatedListener*> listeners_;  // By address.
-  std::vector<std::weak_ptr<SimulatedConnection>> connections_;
+  std::map<std::string, SimulatedLink> links_;           // By node.
   std::vector<Packet> stalled_packets_;
   std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
 };

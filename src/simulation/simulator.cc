@@ -1,6 +1,7 @@
 #include "simulation/simulator.h"
 
 #include <algorithm>
+#include <ctime>
 #include <functional>
 
 namespace twinblk {
@@ -11,14 +12,60 @@ constexpr std::int64_t kMillion = 1'000'000;
 constexpr Duration kPollDuration = std::chrono::microseconds(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365);
 
+Duration read_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
 void SimulatedProcess::deliver_event(SimulatedCallback callback, bool is_timer) {
+  if (busy_end_time_ <= simulator_.elapsed_time_ && queued_events_.empty()) {
+    run_event(std::move(callback), is_timer);
+    return;
+  }
+  queued_events_.push_back({std::move(callback), is_timer});
+  if (queued_events_.size() == 1) {
+    schedule_queued_event();
+  }
+}
+
+void SimulatedProcess::run_event(SimulatedCallback callback, bool is_timer) {
   if (state_ == State::kRunning) {
     simulator_.current_process_ = this;
+    if (cpu_model_) {
+      charge_cpu_time(cpu_model_->event_time);
+      simulator_.event_start_cpu_time_ = cpu_model_->is_measured ? read_cpu_time() : Duration();
+    }
     callback();
   } else if (state_ == State::kPaused) {
     held_events_.push_back({std::move(callback), is_timer});
+  }
+}
+
+void SimulatedProcess::schedule_queued_event() {
+  simulator_.schedule_event(busy_end_time_ - simulator_.elapsed_time_,
+                            [this] { run_queued_event(); });
+}
+
+void SimulatedProcess::run_queued_event() {
+  if (busy_end_time_ > simulator_.elapsed_time_) {
+    schedule_queued_event();
+    return;
+  }
+  HeldEvent event = std::move(queued_events_.front());
+  queued_events_.pop_front();
+  if (!queued_events_.empty()) {
+    schedule_queued_event();
+  }
+  run_event(std::move(event.callback), event.is_timer);
+}
+
+void SimulatedProcess::charge_cpu_time(Duration duration) {
+  if (cpu_model_) {
+    cpu_time_ += duration;
+    busy_end_time_ = std::max(busy_end_time_, simulator_.elapsed_time_) + duration;
   }
 }
 
@@ -39,15 +86,12 @@ void Simulator::enqueue_event(Duration delay, Event event) {
   const std::size_t event_index = free_event_indexes_.back();
   free_event_indexes_.pop_back();
   events_[event_index] = std::move(event);
-  queue_.push_back(
+  queue_.push_entry(
       {elapsed_time_ + std::max(delay, Duration{0}), next_event_number_++, event_index});
-  std::ranges::push_heap(queue_, std::greater{});
 }
 
 void Simulator::run_next_event() {
-  std::ranges::pop_heap(queue_, std::greater{});
-  const QueueEntry entry = queue_.back();
-  queue_.pop_back();
+  const EventQueue::Entry entry = queue_.pop_entry();
   Event event = std::move(events_[entry.event_index]);
   free_event_indexes_.push_back(entry.event_index);
 
@@ -55,13 +99,22 @@ void Simulator::run_next_event() {
   ++event_count_;
   trace_hash_ =
       (trace_hash_ ^ entry.number) * 0x100000001b3 + static_cast<std::uint64_t>(entry.time.count());
+  if (!event.callback) {
+    if (!event.timer.has_future()) {
+      return;
+    }
+    event.callback = [timer = std::move(event.timer)]() mutable { timer.set_value(); };
+  }
   if (event.process != nullptr) {
     event.process->deliver_event(std::move(event.callback), event.is_timer);
   } else {
     event.callback();
   }
   run_ready_coroutines();
-  current_process_ = nullptr;
+  SimulatedProcess* process = std::exchange(current_process_, nullptr);
+  if (process != nullptr && process->cpu_model_ && process->cpu_model_->is_measured) {
+    process->charge_cpu_time(read_cpu_time() - event_start_cpu_time_);
+  }
 }
 
 void Simulator::run_for(Duration duration) {
@@ -72,7 +125,8 @@ bool Simulator::run_until(absl::FunctionRef<bool()> predicate, Duration timeout)
   const Duration deadline = elapsed_time_ + timeout;
   run_ready_coroutines();
   while (!predicate()) {
-    if (queue_.empty() || queue_.front().time > deadline) {
+    const EventQueue::Entry* first = queue_.find_first_entry();
+    if (first == nullptr || first->time > deadline) {
       elapsed_time_ = deadline;
       return predicate();
     }
@@ -119,11 +173,9 @@ Future<> SimulatedEventLoop::sleep_until(TimePoint deadline) {
 Future<> SimulatedEventLoop::yield() { return start_timer(kPollDuration); }
 
 Future<> SimulatedEventLoop::start_timer(Duration delay) {
-  Promise<void> promise;
-  Future<> future = promise.get_future();
-  simulator_.schedule_event(
-      process_, delay, [promise = std::move(promise)]() mutable { promise.set_value(); },
-      /*is_timer=*/true);
+  Simulator::Event event{.process = &process_, .is_timer = true};
+  Future<> future = event.timer.get_future();
+  simulator_.enqueue_event(delay, std::move(event));
   return future;
 }
 

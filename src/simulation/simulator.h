@@ -18,12 +18,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/future.h"
 #include "base/types.h"
 #include "io/event_loop.h"
+#include "simulation/event_queue.h"
 #include "simulation/random_source.h"
 
 namespace twinblk {
@@ -31,6 +33,13 @@ namespace twinblk {
 using SimulatedCallback = absl::AnyInvocable<void()>;
 
 class Simulator;
+
+// Makes a process's computation take virtual time, so that its events queue when it is overloaded.
+struct CpuModel {
+  Duration event_time{};
+  // Adds the real CPU time of each event. The run is then not deterministic.
+  bool is_measured = false;
+};
 
 // The scheduling state of a SimulatedEventLoop. The Simulator owns it, so references stay valid
 // after the loop is destroyed.
@@ -44,8 +53,16 @@ class SimulatedProcess {
   // Runs `callback` now, or after the pause ends, or never if the process has ended.
   void deliver_event(SimulatedCallback callback, bool is_timer = false);
 
+  void set_cpu_model(CpuModel model) { cpu_model_ = model; }
+  // Delays the following events by `duration`, if there is a CPU model.
+  void charge_cpu_time(Duration duration);
+  Duration get_cpu_time() const { return cpu_time_; }
+  // The virtual time at which the work that was charged so far is finished.
+  Duration get_busy_end_time() const { return busy_end_time_; }
+
  private:
   friend class SimulatedEventLoop;
+  friend class Simulator;
 
   enum class State : std::uint8_t { kRunning, kPaused, kEnded };
   struct HeldEvent {
@@ -53,10 +70,18 @@ class SimulatedProcess {
     bool is_timer;
   };
 
+  void run_event(SimulatedCallback callback, bool is_timer);
+  void run_queued_event();
+  void schedule_queued_event();
+
   Simulator& simulator_;
   std::string name_;
   State state_ = State::kRunning;
   std::vector<HeldEvent> held_events_;
+  std::optional<CpuModel> cpu_model_;
+  Duration cpu_time_{};
+  Duration busy_end_time_{};
+  std::deque<HeldEvent> queued_events_;  // They wait for the CPU.
 };
 
 class Simulator {
@@ -107,15 +132,8 @@ class Simulator {
     SimulatedCallback callback;
     SimulatedProcess* process = nullptr;
     bool is_timer = false;
+    Promise<void> timer;  // Completed in place of an empty callback.
   };
-  struct QueueEntry {
-    Duration time;
-    std::uint64_t number;
-    std::size_t event_index;
-
-    auto operator<=>(const QueueEntry&) const = default;
-  };
-
   void enqueue_event(Duration delay, Event event);
   void run_next_event();
 
@@ -124,9 +142,10 @@ class Simulator {
   std::uint64_t next_event_number_ = 0;
   std::uint64_t event_count_ = 0;
   std::uint64_t trace_hash_ = 0;
-  const SimulatedProcess* current_process_ = nullptr;
+  SimulatedProcess* current_process_ = nullptr;
+  Duration event_start_cpu_time_{};  // Real; set only for a measured CPU model.
   std::deque<SimulatedProcess> processes_;
-  std::vector<QueueEntry> queue_;  // A min-heap.
+  EventQueue queue_;
   std::vector<Event> events_;
   std::vector<std::size_t> free_event_indexes_;
 };

@@ -69,7 +69,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options,
       export_handler_(std::move(export_handler)),
       operator_loop_(simulator, "operator", {.offset = 0s}),
       fabric_(simulator, options.network),
-      metadata_server_(simulator) {
+      metadata_server_(simulator, options.metadata) {
   for (std::size_t index = 0; index < options.manager_count; ++index) {
     const std::string name = fmt::format("manager{}", index);
     manager_endpoints_.push_back({name, make_address(name, 0)});
@@ -78,7 +78,9 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options,
                                     std::pair{NodeType::kStorage, options.storage_count},
                                     std::pair{NodeType::kHost, options.host_count}}) {
     for (std::size_t index = 0; index < count; ++index) {
-      add_node(type, fmt::format("rack{}", index % options.rack_count));
+      add_node(type, type == NodeType::kStorage && options.storage_rack_count != 0
+                         ? fmt::format("storage-rack{}", index % options.storage_rack_count)
+                         : fmt::format("rack{}", index % options.rack_count));
     }
   }
 }
@@ -87,6 +89,10 @@ SimulatedNode& SimulatedCluster::get_node(const std::string& name) {
   const auto node = std::ranges::find(nodes_, name, [](const auto& entry) { return entry->name; });
   CHECK(node != nodes_.end(), "no node has name={}", name);
   return **node;
+}
+
+const SimulatedProcess& SimulatedCluster::get_process(const SimulatedNode& node) const {
+  return node.process->loop.get_process();
 }
 
 std::vector<SimulatedNode*> SimulatedCluster::list_nodes() {
@@ -100,15 +106,16 @@ std::vector<SimulatedNode*> SimulatedCluster::list_nodes() {
 }
 
 std::vector<SimulatedNode*> SimulatedCluster::list_nodes(NodeType type) {
-  std::vector<SimulatedNode*> nodes = list_nodes();
-  std::erase_if(nodes, [type](const SimulatedNode* node) { return node->type != type; });
+  std::vector<SimulatedNode*> nodes = nodes_by_type_.at(to_integer(type));
+  std::erase_if(nodes, [](const SimulatedNode* node) { return node->is_decommissioned; });
   return nodes;
 }
 
 SimulatedNode& SimulatedCluster::add_node(NodeType type, std::string rack) {
-  const auto index = std::ranges::count(nodes_, type, [](const auto& node) { return node->type; });
+  const std::size_t index = nodes_by_type_.at(to_integer(type)).size();
   SimulatedNode& node = *nodes_.emplace_back(std::make_unique<SimulatedNode>(
       SimulatedNode{type, fmt::format("{}{}", get_role_name(type), index), std::move(rack)}));
+  nodes_by_type_.at(to_integer(type)).push_back(&node);
   if (type != NodeType::kManager) {
     node.devices.resize(simulator_.get_random().generate_between(1, options_.max_shard_count));
   }
@@ -116,6 +123,8 @@ SimulatedNode& SimulatedCluster::add_node(NodeType type, std::string rack) {
     device = std::make_unique<SimulatedDevice>(operator_loop_, type == NodeType::kHost
                                                                    ? options_.cache_size_bytes
                                                                    : options_.storage_size_bytes);
+    device->get_options() =
+        type == NodeType::kHost ? options_.cache_device : options_.storage_device;
   }
   start_node(node);
   return node;
@@ -134,6 +143,9 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
                                     random.choose_element(drifts)};
   fabric_.set_powered(node.name, true);
   node.process = std::make_shared<NodeProcess>(*this, node, clock, export_handler_);
+  if (node.type == NodeType::kManager && options_.manager_cpu) {
+    node.process->loop.get_process().set_cpu_model(*options_.manager_cpu);
+  }
   for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
     device->set_event_loop(node.process->loop);
   }
@@ -195,10 +207,14 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
       const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
       Backend& backend = *process.backends.emplace_back(
           connect_to_backend(process.loop, network, manager_endpoints_));
-      auto startup = start_host_shard(process.loop, process.network, device, backend, process,
-                                      {.shard = shard,
-                                       .destage_delay = options_.destage_delay,
-                                       .recent_data_bytes = options_.recent_data_bytes});
+      HostOptions options{.shard = shard,
+                          .destage_delay = options_.destage_delay,
+                          .recent_data_bytes = options_.recent_data_bytes};
+      if (options_.adjust_host_options) {
+        options_.adjust_host_options(options);
+      }
+      auto startup =
+          start_host_shard(process.loop, process.network, device, backend, process, options);
       Result<std::unique_ptr<HostShard>> host = co_await startup;
       CO_RETURN_IF_ERROR(host);
       process.host_shards.push_back(*std::move(host));

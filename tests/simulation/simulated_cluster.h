@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -14,6 +15,8 @@
 #include "simulation/simulator.h"
 
 namespace twinblk {
+
+struct HostOptions;
 
 enum class NodeType : std::uint8_t { kHost, kStorage, kManager };
 
@@ -31,6 +34,13 @@ struct ClusterOptions {
   Duration scrub_interval = std::chrono::seconds(20);
   PlacementOptions placement{.chunk_size_bytes = 64 * kKiB, .group_count = 8};
   SimulatedNetworkOptions network;
+  std::size_t storage_rack_count = 0;  // If not zero, storage nodes have racks of their own.
+  SimulatedDeviceOptions cache_device;
+  SimulatedDeviceOptions storage_device;
+  SimulatedMetadataOptions metadata;
+  std::optional<CpuModel> manager_cpu;
+  // Receives each host's options before it starts.
+  std::function<void(HostOptions&)> adjust_host_options;
 };
 
 struct NodeProcess;
@@ -70,6 +80,8 @@ class SimulatedCluster {
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
 
   SimulatedNode& get_node(const std::string& name);
+  // Requires that the node is running.
+  const SimulatedProcess& get_process(const SimulatedNode& node) const;
   // These omit decommissioned nodes.
   std::vector<SimulatedNode*> list_nodes();
   std::vector<SimulatedNode*> list_nodes(NodeType type);
@@ -159,6 +171,7 @@ class SimulatedCluster {
   SimulatedMetadataServer metadata_server_;
   std::vector<Endpoint> manager_endpoints_;
   Status violation_;
+  std::array<std::vector<SimulatedNode*>, 3> nodes_by_type_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
 };
 
