@@ -19,8 +19,10 @@ constexpr Duration kMaxRetryInterval = milliseconds(400);
 constexpr Duration kShortFragmentLifetime = seconds(2);
 constexpr unsigned kMaxBackoffExponent = 4;
 constexpr Duration kFailureMemory = seconds(10);
-// How long a fragment stays on two other hosts before this host's device is tried again.
-constexpr Duration kLocalRetryInterval = seconds(30);
+// How long a fragment stays on two other hosts before this host's device is tried again. Most
+// stalls are brief, but each attempt on a device that is still slow delays writes by kStallTimeout.
+constexpr Duration kMinLocalRetryInterval = seconds(2);
+constexpr Duration kMaxLocalRetryInterval = seconds(30);
 
 bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::Copy>& copies) {
   const auto is_same = [](const proto::Copy& first, const proto::Copy& second) {
@@ -62,10 +64,11 @@ std::string FragmentSupervisor::describe_problem() const {
 }
 
 bool FragmentSupervisor::needs_new_fragment() const {
-  if (!writer_ || writer_->has_suspect_copy()) {
-    return true;
-  }
-  return !has_local_copy_ && loop_.get_time() - open_time_ >= kLocalRetryInterval &&
+  return !writer_ || writer_->has_suspect_copy() || is_local_retry_due();
+}
+
+bool FragmentSupervisor::is_local_retry_due() const {
+  return !has_local_copy_ && loop_.get_time() - open_time_ >= local_retry_interval_ &&
          scope_.context.transport.local_service.can_store_records();
 }
 
@@ -89,6 +92,9 @@ Future<> FragmentSupervisor::supervise_fragments() {
 CopySelection FragmentSupervisor::make_selection() {
   const TimePoint horizon = loop_.get_time() - kFailureMemory;
   std::erase_if(failure_times_, [&](const auto& entry) { return entry.second < horizon; });
+  if (writer_ && is_local_retry_due()) {
+    failure_times_.erase(scope_.copies.get_local_host());
+  }
   CopySelection selection{.destaged_sequence = index_.get_destaged_sequence()};
   if (writer_) {
     selection.avoided_hosts = writer_->find_suspect_hosts();
@@ -156,7 +162,8 @@ void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   for (const std::string& host : suspects) {
     failure_times_.try_emplace(host, now);
   }
-  const bool is_short = now - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_);
+  const bool is_short =
+      !problem.empty() && now - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_);
   short_fragment_count_ = is_short ? std::min(short_fragment_count_ + 1, kMaxBackoffExponent) : 0;
 }
 
@@ -166,6 +173,13 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                fragment.copies(1).host());
   open_time_ = loop_.get_time();
   has_local_copy_ = has_copy_on_host(fragment, scope_.copies.get_local_host());
+  if (!has_local_copy_) {
+    const bool is_repeated = open_time_ < local_backoff_end_time_;
+    local_retry_interval_ = is_repeated
+                                ? std::min(2 * local_retry_interval_, kMaxLocalRetryInterval)
+                                : kMinLocalRetryInterval;
+    local_backoff_end_time_ = open_time_ + local_retry_interval_ + kFailureMemory;
+  }
   FragmentWriterOptions options{
       .get_stall_timeout =
           [this] {

@@ -32,6 +32,7 @@ class FragmentSupervisor {
  private:
   Future<> supervise_fragments();
   bool needs_new_fragment() const;
+  bool is_local_retry_due() const;
   CopySelection make_selection();
   Future<Status> replace_fragment();
   void record_failure(const std::set<std::string>& suspects);
@@ -49,6 +50,9 @@ class FragmentSupervisor {
   unsigned short_fragment_count_ = 0;
   TimePoint open_time_;
   bool has_local_copy_ = false;
+  Duration local_retry_interval_{};
+  // A fragment that opens without a local copy before this time doubles local_retry_interval_.
+  TimePoint local_backoff_end_time_;
   Status status_;
   std::unique_ptr<FragmentWriter> writer_;
   Future<> task_;
