@@ -22,7 +22,7 @@ class DeviceReadCache final : public ReadCache {
 
   Future<> set_start_offset(std::uint64_t offset) override {
     while (!state_.index.move_start_offset(offset)) {
-      co_await state_.loop.yield();
+      co_await state_.loop.yield_to_requests();
     }
     co_await state_.store.release_slots(divide_rounding_up(offset, kBlockSize));
   }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "base/synchronization.h"
 #include "io/event_loop.h"
 
@@ -27,21 +25,17 @@ class WorkLimiter {
   bool is_exhausted() const { return budget_ <= Duration::zero(); }
   void charge_cost(Duration cost) { budget_ -= cost; }
 
-  // A fixed budget would starve destage on a saturated thread, whose iterations are long. So the
-  // budget is at least half of the time that the other tasks took.
   Future<> refill_budget() {
-    const TimePoint start_time = loop_.get_time();
-    co_await loop_.yield();
-    budget_ = std::clamp((loop_.get_time() - start_time) / 2, kMinBudget, kMaxBudget);
+    budget_ = kBudget;
+    return loop_.yield_to_requests();
   }
 
  private:
-  static constexpr Duration kMinBudget = std::chrono::microseconds(7);
-  static constexpr Duration kMaxBudget = std::chrono::microseconds(250);
+  static constexpr Duration kBudget = std::chrono::microseconds(7);
 
   EventLoop& loop_;
   Semaphore permit_{1};
-  Duration budget_ = kMinBudget;
+  Duration budget_ = kBudget;
 };
 
 }  // namespace twinblk

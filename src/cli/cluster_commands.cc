@@ -93,6 +93,11 @@ Result<std::string> parse_directory(std::string_view text) {
   return (path.has_filename() ? path : path.parent_path()).string();
 }
 
+Result<std::string> validate_cpu_list(std::string_view text) {
+  RETURN_IF_ERROR(parse_cpu_list(text));
+  return std::string(text);
+}
+
 Result<std::uint64_t> parse_nanoseconds(std::string_view text) {
   const Result<Duration> duration = parse_duration(text);
   RETURN_IF_ERROR(duration);
@@ -129,6 +134,9 @@ void add_cluster_options(Command command, ClusterOptions& options) {
              parse_shard_count);
   add_option({"--storage-shards", "N", "Threads per storage node (default: likewise)"},
              parse_shard_count);
+  add_option({"--cpus", "LIST",
+              "Pin the hosts, then the storage nodes, to these CPUs while they last, as in 8-31"},
+             validate_cpu_list);
   add_option({"--dirty-fraction", "FRACTION",
               "The share of a cache for own dirty data, and again for mirrored (default: 0.2)"},
              make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));

@@ -143,6 +143,7 @@ Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::ui
        {"cache-size", kGiB},
        {"storage-size", kTiB},
        {"storage-directory", std::string()},
+       {"cpus", std::string()},
        {"storage-iops", std::uint64_t{0}},
        {"storage-bandwidth", std::uint64_t{0}},
        {"dirty-fraction", host_defaults.dirty_fraction},

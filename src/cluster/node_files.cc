@@ -59,6 +59,27 @@ std::string format_path(const ClusterState& state, const ClusterNode& node,
   return path.parent_path() == state.get_node_directory(node) ? path.filename() : path;
 }
 
+// Gives each host and storage node, in order, one CPU per shard. A host gets half as many again for
+// its other threads. Returns nothing for a node that the list does not reach.
+CpuList assign_cpus(const ClusterState& state, const ClusterNode& node) {
+  const Result<CpuList> cpus = parse_cpu_list(std::get<std::string>(state.options.at("cpus")));
+  std::span<const std::uint32_t> rest = cpus.is_ok() ? *cpus : std::span<const std::uint32_t>();
+  for (const ClusterNode& candidate : state.nodes) {
+    const std::uint64_t shard_count = candidate.port_count;
+    const std::uint64_t count = candidate.role == "host"      ? shard_count + (shard_count + 1) / 2
+                                : candidate.role == "storage" ? shard_count
+                                                              : 0;
+    if (count > rest.size()) {
+      break;
+    }
+    if (candidate.name == node.name) {
+      return {rest.begin(), rest.begin() + static_cast<std::ptrdiff_t>(count)};
+    }
+    rest = rest.subspan(count);
+  }
+  return {};
+}
+
 Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::table& config) {
   const Result<std::filesystem::path> socket_directory = get_socket_directory(state, node);
   RETURN_IF_ERROR(socket_directory);
@@ -68,7 +89,7 @@ Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::t
                 fmt::format("{}us", state.get_integer_option("destage-delay") / 1000));
   config.insert("device", toml::table{{"size", get_toml_integer(state, "cache-size")}});
   // The daemon's default assumes that it has the machine to itself.
-  if (count_available_cores() < 2 * state.get_integer_option("hosts") * node.port_count + 2) {
+  if (!config.contains("cpus") && count_available_cores() < 2 * state.get_integer_option("hosts") * node.port_count + 2) {
     config.insert("poll_duration", "0us");
   }
   return {};
@@ -109,6 +130,9 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
   }
   config.insert("shards", static_cast<std::int64_t>(node.port_count));
   config.insert("managers", make_endpoint_array(state, "manager", 0));
+  if (const CpuList cpus = assign_cpus(state, node); !cpus.empty()) {
+    config.insert("cpus", fmt::to_string(fmt::join(cpus, ",")));
+  }
   if (node.role == "host") {
     RETURN_IF_ERROR(add_host_keys(state, node, config));
   } else {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "daemon/shard_threads.h"
 #include "daemon/value_parsers.h"
 #include "etcd/etcd_member.h"
 #include "host/host_shard.h"
@@ -44,7 +45,7 @@ struct ShardedNodeConfig : NodeConfig {
   std::vector<Endpoint> managers;
   DeviceFileOptions device;
   std::uint32_t shard_count = 1;  // A labelled device keeps its own count.
-  Duration poll_duration{};
+  ShardThreadOptions threads;
 };
 
 // Memory sizes and throttle limits are totals, which the shards divide equally.

@@ -176,7 +176,7 @@ Status run_host_daemon(const HostConfig& config) {
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
   RETURN_IF_ERROR(node);
   RETURN_IF_ERROR(create_private_directory(config.socket_directory));
-  return run_shard_threads(node->get_shard_count(), config.node.poll_duration,
+  return run_shard_threads(node->get_shard_count(), config.node.threads,
                            std::bind_front(serve_host_shard, std::cref(config), std::cref(*node)));
 }
 
@@ -184,13 +184,13 @@ Status run_storage_daemon(const StorageConfig& config) {
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kStorage);
   RETURN_IF_ERROR(node);
   return run_shard_threads(
-      node->get_shard_count(), config.node.poll_duration,
+      node->get_shard_count(), config.node.threads,
       std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node)));
 }
 
 Status run_manager_daemon(const ManagerConfig& config) {
   prepare_process(config.node.name, config.node.log_level);
-  return run_shard_threads(1, Duration::zero(), [&](UringEventLoop& loop, std::uint32_t) {
+  return run_shard_threads(1, {}, [&](UringEventLoop& loop, std::uint32_t) {
     return serve_manager(config, loop);
   });
 }

@@ -48,9 +48,12 @@ Future<Status> stop_after_completion(UringEventLoop& loop, Future<Status> shard)
   co_return status;
 }
 
-Status run_shard(StopCoordinator& coordinator, Duration poll_duration, const ShardMain& shard_main,
+Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options, const ShardMain& shard_main,
                  std::uint32_t shard_index) {
-  const auto loop = UringEventLoop::create({.max_poll_duration = poll_duration});
+  if (!options.cpus.empty()) {
+    RETURN_IF_ERROR(set_thread_cpus({&options.cpus[shard_index], 1}));
+  }
+  const auto loop = UringEventLoop::create({.max_poll_duration = options.poll_duration});
   RETURN_IF_ERROR(loop);
   Future<Status> shard = stop_after_completion(**loop, shard_main(**loop, shard_index));
   coordinator.run_loop(**loop);
@@ -59,8 +62,16 @@ Status run_shard(StopCoordinator& coordinator, Duration poll_duration, const Sha
 
 }  // namespace
 
-Status run_shard_threads(std::uint32_t shard_count, Duration poll_duration,
+Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
                          const ShardMain& shard_main) {
+  if (const std::span cpus(options.cpus); !cpus.empty()) {
+    if (cpus.size() < shard_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cpus lists {} CPUs, but each of shard_count={} needs its own", cpus.size(),
+                        shard_count);
+    }
+    RETURN_IF_ERROR(set_thread_cpus(cpus.size() > shard_count ? cpus.subspan(shard_count) : cpus));
+  }
   // The threads inherit the mask, so only sigwait() receives these signals.
   sigset_t stop_signals;
   ::sigemptyset(&stop_signals);
@@ -75,7 +86,7 @@ Status run_shard_threads(std::uint32_t shard_count, Duration poll_duration,
   for (std::uint32_t index = 0; index < shard_count; ++index) {
     threads.emplace_back([&, index] {
       ::pthread_setname_np(::pthread_self(), fmt::format("shard{}", index).c_str());
-      statuses[index] = run_shard(coordinator, poll_duration, shard_main, index);
+      statuses[index] = run_shard(coordinator, options, shard_main, index);
       if (!statuses[index].is_ok()) {
         ::kill(::getpid(), SIGTERM);
       }

@@ -5,6 +5,7 @@
 
 #include "base/future.h"
 #include "base/status.h"
+#include "io/cpu_affinity.h"
 #include "io/uring_event_loop.h"
 
 namespace twinblk {
@@ -13,9 +14,15 @@ namespace twinblk {
 // shard.
 using ShardMain = std::function<Future<Status>(UringEventLoop& loop, std::uint32_t shard_index)>;
 
+struct ShardThreadOptions {
+  Duration poll_duration{};
+  // Empty, or one CPU for each shard, followed by those for all other threads.
+  CpuList cpus;
+};
+
 // Runs each shard on its own thread and loop, until SIGTERM or SIGINT arrives or a shard fails.
 // The process must not have other threads yet.
-Status run_shard_threads(std::uint32_t shard_count, Duration poll_duration,
+Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
                          const ShardMain& shard_main);
 
 }  // namespace twinblk

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "io/cpu_affinity.h"
+
 namespace twinblk {
 
 Result<std::unique_ptr<WorkerThread>> WorkerThread::start_thread(UringEventLoop& caller_loop,
@@ -13,6 +15,7 @@ Result<std::unique_ptr<WorkerThread>> WorkerThread::start_thread(UringEventLoop&
   std::future<Result<UringEventLoop*>> started_loop = started.get_future();
   worker->thread_ = std::jthread([name, started = std::move(started)]() mutable {
     ::pthread_setname_np(::pthread_self(), name.c_str());
+    move_thread_to_shared_cpus();
     const auto loop = UringEventLoop::create({.max_poll_duration = Duration::zero()});
     if (!loop.is_ok()) {
       started.set_value(loop.get_status());

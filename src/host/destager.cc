@@ -21,11 +21,9 @@ constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMinRoundCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
-constexpr std::uint64_t kItemsPerSlice = 64;
-// A read of the log costs a copy and a checksum, so a slice also has a limit in bytes. It grows
-// with the time that other tasks took, so that they cannot starve destage on a saturated thread.
-constexpr std::uint64_t kMinSliceLogBytes = 32 * kKiB;
-constexpr std::uint64_t kLogBytesPerMicrosecond = 2 * kKiB;
+constexpr std::uint64_t kItemsPerSlice = 16;
+// A read of the log costs a copy and a checksum, so a slice also has a limit in bytes.
+constexpr std::uint64_t kSliceLogBytes = 32 * kKiB;
 constexpr std::uint64_t kPressureDivisor = 4;
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
@@ -171,7 +169,7 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
       }
     }
     if ((sequence - start) % kItemsPerSlice == 0) {
-      co_await loop_.yield();
+      co_await loop_.yield_to_requests();
     }
   }
   co_return round;
@@ -181,9 +179,8 @@ Future<Result<std::vector<Extent>>> Destager::read_latest_contents(std::vector<B
   std::vector<Future<Result<Extent>>> reads;
   reads.reserve(ranges.size());
   std::uint64_t log_bytes = 0;
-  std::uint64_t max_log_bytes = kMinSliceLogBytes;
   const auto is_slice_full = [&] {
-    return reads.size() % kItemsPerSlice == 0 || log_bytes >= max_log_bytes;
+    return reads.size() % kItemsPerSlice == 0 || log_bytes >= kSliceLogBytes;
   };
   for (const BlockRange& range : ranges) {
     for (std::uint64_t next_block = range.first; next_block < range.get_end();) {
@@ -199,12 +196,8 @@ Future<Result<std::vector<Extent>>> Destager::read_latest_contents(std::vector<B
         }
       }
       if (is_slice_full()) {
-        const TimePoint yield_time = loop_.get_time();
-        co_await loop_.yield();
-        const auto elapsed_us = static_cast<std::uint64_t>((loop_.get_time() - yield_time) /
-                                                           std::chrono::microseconds(1));
+        co_await loop_.yield_to_requests();
         log_bytes = 0;
-        max_log_bytes = std::max(kMinSliceLogBytes, elapsed_us * kLogBytesPerMicrosecond);
       }
     }
   }
@@ -242,7 +235,7 @@ Future<Status> Destager::run_round(Sequence target) {
   while (index_.get_destaged_sequence() < round.last_sequence) {
     contents_.mark_next_destaged();
     if (to_integer(index_.get_destaged_sequence()) % kItemsPerSlice == 0) {
-      co_await loop_.yield();
+      co_await loop_.yield_to_requests();
     }
   }
   scope_.metadata.notify_changed();

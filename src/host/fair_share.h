@@ -42,8 +42,9 @@ class FairShare {
   // Nothing if the read may start at once and as a whole.
   std::optional<ReadSchedule> schedule_read(std::uint64_t size_bytes, TimePoint now);
 
- private:
   bool is_in_excess(TimePoint now) const { return now < excess_end_time_; }
+
+ private:
   // Zero if none applies now.
   std::uint64_t get_write_window_bytes(TimePoint now) const;
   Duration compute_paid_interval(std::uint64_t size_bytes, double rate_factor) const;

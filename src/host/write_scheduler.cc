@@ -12,12 +12,15 @@ namespace {
 // These bound what a mirror change must send again, and what one volume queues at the devices.
 constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
 constexpr std::size_t kMaxBlockedPieces = 128;
+// How long after a small write the large ones are interleaved.
+constexpr Duration kInterleavingDuration = std::chrono::milliseconds(100);
 
 // The size of the first record's share of `range`.
-std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
+std::uint64_t get_first_piece_size(ByteRange range, bool is_zero, bool is_interleaved) {
   const std::uint64_t head_offset = range.offset % kBlockSize;
   if (!is_zero) {
-    return std::min(range.size_bytes, kMaxRecordDataBlocks * kBlockSize - head_offset);
+    const std::uint64_t block_count = is_interleaved ? kMaxSmallRecordBlocks : kMaxRecordDataBlocks;
+    return std::min(range.size_bytes, block_count * kBlockSize - head_offset);
   }
   if (head_offset != 0 || range.size_bytes < kBlockSize) {
     return std::min(range.size_bytes, kBlockSize - head_offset);
@@ -48,24 +51,30 @@ WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Volum
 
 Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
   const bool is_zero = data.is_empty();
-  commit_queue_.get_share().record_request(data.get_size(), /*is_write=*/true, loop_.get_time());
-  if (get_first_piece_size(range, is_zero) == range.size_bytes) {
-    return enqueue_piece(range, std::move(data));
+  const TimePoint now = loop_.get_time();
+  FairShare& share = commit_queue_.get_share();
+  share.record_request(data.get_size(), /*is_write=*/true, now);
+  if (get_first_piece_size(range, is_zero, /*is_interleaved=*/true) == range.size_bytes) {
+    last_small_write_time_ = now;
+    return enqueue_piece(range, std::move(data), /*is_interleaved=*/false);
   }
+  // Small records share a connection with other volumes' small writes, which excess must not delay.
+  const bool is_interleaved =
+      !is_zero && last_small_write_time_ > now - kInterleavingDuration && !share.is_in_excess(now);
   std::vector<Future<Status>> completions;
   for (std::uint64_t position = 0; position < range.size_bytes;) {
     ByteRange piece{range.offset + position, range.size_bytes - position};
-    piece.size_bytes = get_first_piece_size(piece, is_zero);
+    piece.size_bytes = get_first_piece_size(piece, is_zero, is_interleaved);
     completions.push_back(
-        enqueue_piece(piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes)));
+        enqueue_piece(piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), is_interleaved));
     position += piece.size_bytes;
   }
   return wait_for_all(std::move(completions));
 }
 
-Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data) {
+Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, bool is_interleaved) {
   const std::uint64_t limit_position = throttle_.reserve_position(data.get_size());
-  Piece piece{range, std::move(data), limit_position};
+  Piece piece{range, std::move(data), is_interleaved, limit_position};
   if (piece.data.is_empty() && piece.is_partial()) {
     piece.data = Buffer::allocate_zeroed(range.size_bytes);
   }
@@ -110,7 +119,7 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
     return retry_time;
   }
   share.record_write_admission(piece.data.get_size(), now);
-  if (piece.is_partial() ||
+  if (piece.is_partial() || piece.is_interleaved ||
       find_blocked_range(piece.get_blocks(), blocked_ranges_.end()) != nullptr) {
     tasks_.add_task(merge_and_submit(std::move(piece)));
   } else {
@@ -160,6 +169,10 @@ Future<> WriteScheduler::merge_and_submit(Piece piece) {
   Status status;
   if (piece.is_partial()) {
     status = co_await merge_partial_blocks(piece, position);
+  }
+  if (piece.is_interleaved) {
+    const Semaphore::Permit turn = co_await interleaving_turn_.acquire();
+    co_await loop_.yield();
   }
   co_await wait_for_earlier_pieces(header.range, position);
   if (failure_count_ != initial_failure_count) {

@@ -15,6 +15,10 @@ namespace twinblk {
 
 // Turns guest modifications into whole-block records: it splits them, admits them in call order,
 // merges partial blocks, and keeps overlapping ones in order. The frontend bounds its queue.
+//
+// A record waits for all earlier ones of its volume (I2). So while a volume also has small writes, a
+// large one enters the log in small records, one per iteration of the event loop, and the small
+// writes pass the rest of it (journal/shard-scheduling.md).
 class WriteScheduler {
  public:
   struct Callbacks {
@@ -37,6 +41,7 @@ class WriteScheduler {
   struct Piece {
     ByteRange range;
     Buffer data;  // Empty for zeroes, which cover whole blocks.
+    bool is_interleaved = false;
     std::uint64_t limit_position = 0;
     Promise<Status> completion;
 
@@ -49,7 +54,7 @@ class WriteScheduler {
   };
   using BlockedRanges = std::list<BlockedRange>;
 
-  Future<Status> enqueue_piece(ByteRange range, Buffer data);
+  Future<Status> enqueue_piece(ByteRange range, Buffer data, bool is_interleaved);
   // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece);
   Future<> admit_waiting_pieces();
@@ -67,7 +72,9 @@ class WriteScheduler {
   Callbacks callbacks_;
   std::deque<Piece> waiting_;
   Condition piece_enqueued_;
-  // Admitted pieces that wait for a read, or for an earlier one that does, in call order.
+  TimePoint last_small_write_time_ = TimePoint::min();
+  Semaphore interleaving_turn_{1};
+  // Admitted pieces that wait for a read, their turn or an earlier one that does, in call order.
   BlockedRanges blocked_ranges_;
   std::uint64_t blocked_cost_bytes_ = 0;
   std::uint64_t failure_count_ = 0;  // Calls of fail_waiting_writes().

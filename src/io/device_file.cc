@@ -8,6 +8,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "io/atomic_file.h"
@@ -106,6 +107,19 @@ Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
   }
 }
 
+// Fills the page tables, so that requests do not wait for page faults.
+void prefault_mapping(const std::stop_token& stop, std::byte* start, std::uint64_t size_bytes) {
+  constexpr std::uint64_t kStepBytes = 2 * kMiB;
+  // Another thread waits for the stop signals.
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  for (std::uint64_t offset = 0; offset < size_bytes && !stop.stop_requested();
+       offset += kStepBytes) {
+    madvise(start + offset, std::min(kStepBytes, size_bytes - offset), MADV_POPULATE_READ);
+  }
+}
+
 Status map_file(DeviceFile::State& state) {
   install_mapped_copy_handler();
   void* address = mmap(nullptr, state.size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
@@ -116,6 +130,10 @@ Status map_file(DeviceFile::State& state) {
   state.mapping = {
       static_cast<std::byte*>(address),
       [size_bytes = state.size_bytes](std::byte* start) { munmap(start, size_bytes); }};
+  // Reading a hole would allocate it.
+  if (lseek(state.descriptor.get(), 0, SEEK_HOLE) >= static_cast<off_t>(state.size_bytes)) {
+    state.prefault_thread = std::jthread(prefault_mapping, state.mapping.get(), state.size_bytes);
+  }
   return {};
 }
 

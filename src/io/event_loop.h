@@ -21,8 +21,15 @@ class EventLoop {
   virtual Future<> sleep_until(TimePoint deadline) = 0;
 
   // Completes after the coroutines that are ready have run, queued stream data was submitted and
-  // I/O was polled once. Use it to collect a batch, and to divide long computations.
+  // I/O was polled once.
   virtual Future<> yield() = 0;
+
+  // As yield(), but need not wait for a poll. Use it to batch the requests that have arrived.
+  virtual Future<> wait_for_batch() { return yield(); }
+
+  // Divides background work into slices, each of which should take about 10 microseconds. One slice
+  // runs at a time, when no request is waiting. A saturated loop gives them a share of its time.
+  virtual Future<> yield_to_requests() { return yield(); }
 
   virtual std::uint64_t generate_random() = 0;
 

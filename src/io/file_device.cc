@@ -67,7 +67,7 @@ class Transfer {
          std::span(vectors_).subspan(first_vector_, count_vectors(kInlineSliceBytes))) {
       const bool is_copied = kind_ == OperationKind::kRead
                                  ? copy_mapped_bytes(vector.iov_base, position, vector.iov_len)
-                                 : copy_mapped_bytes(position, vector.iov_base, vector.iov_len);
+                                 : store_mapped_bytes(position, vector.iov_base, vector.iov_len);
       if (!is_copied) {
         return -EIO;
       }
@@ -141,7 +141,8 @@ class FileDevice final : public Device {
   ~FileDevice() override {
     while (submitted_count_ > 0) {
       if (file_->is_memory_backed) {
-        reactor_->run_tasks();
+        reactor_->run_small_tasks();
+        reactor_->run_bulk_slice();
       } else {
         reactor_->wait_for_completion();
       }

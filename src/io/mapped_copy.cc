@@ -3,6 +3,10 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <atomic>
 #include <csignal>
 #include <cstdint>
@@ -28,6 +32,17 @@ void handle_bus_error(int signal_number, siginfo_t* information, void* /*context
   }
 }
 
+template <typename Copy>
+bool catch_bus_error(Copy copy) {
+  has_faulted = 0;
+  is_copying = 1;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  copy();
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  is_copying = 0;
+  return has_faulted == 0;
+}
+
 }  // namespace
 
 void install_mapped_copy_handler() {
@@ -38,13 +53,24 @@ void install_mapped_copy_handler() {
 }
 
 bool copy_mapped_bytes(void* destination, const void* source, std::size_t size_bytes) {
-  has_faulted = 0;
-  is_copying = 1;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  std::memcpy(destination, source, size_bytes);
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  is_copying = 0;
-  return has_faulted == 0;
+  return catch_bus_error([=] { std::memcpy(destination, source, size_bytes); });
+}
+
+bool store_mapped_bytes(void* destination, const void* source, std::size_t size_bytes) {
+#ifdef __SSE2__
+  if ((reinterpret_cast<std::uintptr_t>(destination) | size_bytes) % sizeof(__m128i) == 0) {
+    return catch_bus_error([=] {
+      auto* output = static_cast<__m128i*>(destination);
+      const auto* input = static_cast<const __m128i*>(source);
+#pragma GCC unroll 4
+      for (std::size_t index = 0; index < size_bytes / sizeof(__m128i); ++index) {
+        _mm_stream_si128(output + index, _mm_loadu_si128(input + index));
+      }
+      _mm_sfence();
+    });
+  }
+#endif
+  return copy_mapped_bytes(destination, source, size_bytes);
 }
 
 }  // namespace twinblk

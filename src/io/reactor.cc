@@ -7,6 +7,8 @@
 #include <ctime>
 #include <span>
 
+#include "io/cpu_affinity.h"
+
 namespace twinblk {
 namespace {
 
@@ -14,9 +16,6 @@ namespace {
 // local cluster share. The kernel retains completions that overflow.
 constexpr unsigned kSubmissionEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 1024;
-
-constexpr Duration kShortIterationDuration = std::chrono::microseconds(25);
-constexpr Duration kMaxBulkDuration = std::chrono::microseconds(400);
 
 }  // namespace
 
@@ -46,6 +45,9 @@ Result<std::shared_ptr<Reactor>> Reactor::create() {
         -result);
   }
   reactor->has_ring_ = true;
+  // Kernel workers must not wait for the CPU of a pinned thread that polls.
+  const cpu_set_t shared_cpus = get_shared_cpus();
+  io_uring_register_iowq_aff(&reactor->ring_, sizeof(shared_cpus), &shared_cpus);
   RETURN_IF_ERROR(reactor->control_events(EPOLL_CTL_ADD, reactor->ring_.ring_fd, EPOLLIN, nullptr));
   return reactor;
 }
@@ -71,8 +73,8 @@ void Reactor::schedule_task(Task& task) {
   }
 }
 
-bool Reactor::run_tasks() {
-  const bool has_work = !new_tasks_.empty() || !bulk_tasks_.empty();
+bool Reactor::run_small_tasks() {
+  const bool has_work = !new_tasks_.empty();
   while (!new_tasks_.empty()) {
     Task& task = new_tasks_.front();
     new_tasks_.pop_front();
@@ -80,25 +82,19 @@ bool Reactor::run_tasks() {
       bulk_tasks_.push_back(task);
     }
   }
-  if (!bulk_tasks_.empty()) {
-    run_bulk_tasks();
-  }
   return has_work;
 }
 
-// A short iteration runs one slice. A long one gives bulk tasks almost as much time as it took
-// itself, so that small requests cannot starve them.
-void Reactor::run_bulk_tasks() {
-  const TimePoint start = read_boot_clock();
-  const TimePoint deadline =
-      start + std::min(start - last_poll_time_ - kShortIterationDuration, kMaxBulkDuration);
-  do {
-    Task& task = bulk_tasks_.front();
-    bulk_tasks_.pop_front();
-    if (task.run_slice()) {
-      bulk_tasks_.push_back(task);
-    }
-  } while (!bulk_tasks_.empty() && read_boot_clock() < deadline);
+bool Reactor::run_bulk_slice() {
+  if (bulk_tasks_.empty()) {
+    return false;
+  }
+  Task& task = bulk_tasks_.front();
+  bulk_tasks_.pop_front();
+  if (task.run_slice()) {
+    bulk_tasks_.push_back(task);
+  }
+  return true;
 }
 
 io_uring_sqe* Reactor::allocate_submission(CompletionHandler& handler) {
@@ -149,7 +145,6 @@ bool Reactor::poll(Duration timeout) {
   const int event_count =
       epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
   CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 failed with errno={}", errno);
-  last_poll_time_ = read_boot_clock();
   has_event |= reap_completions();
   for (const epoll_event& event :
        std::span(events).first(static_cast<std::size_t>(std::max(event_count, 0)))) {

@@ -24,7 +24,7 @@ class Reactor {
  public:
   static constexpr std::size_t kReceiveBufferSize = 64 * kKiB;
   // A task with more than this to transfer is a bulk task.
-  static constexpr std::size_t kBulkThresholdBytes = 32 * kKiB;
+  static constexpr std::size_t kBulkThresholdBytes = 48 * kKiB;
 
   class EventHandler {
    public:
@@ -65,8 +65,10 @@ class Reactor {
   // Does nothing if the task is already scheduled. A small task runs before the next poll. Bulk
   // tasks run after the small ones and take turns, usually with a poll after each slice.
   void schedule_task(Task& task);
-  // Returns true if any task ran.
-  bool run_tasks();
+  // These return true if any task ran.
+  bool run_small_tasks();
+  bool run_bulk_slice();
+  bool has_bulk_task() const { return !bulk_tasks_.empty(); }
 
   // Returns an entry that is submitted before the next poll.
   io_uring_sqe* allocate_submission(CompletionHandler& handler);
@@ -84,7 +86,6 @@ class Reactor {
  private:
   void submit_entries();
   bool reap_completions();
-  void run_bulk_tasks();
 
   io_uring ring_{};
   bool has_ring_ = false;
@@ -93,7 +94,6 @@ class Reactor {
   internal::IntrusiveList<Task> new_tasks_;
   internal::IntrusiveList<Task> bulk_tasks_;
   PollerSet pollers_;
-  TimePoint last_poll_time_;
 };
 
 }  // namespace twinblk

@@ -33,7 +33,7 @@ TEST(ReactorTest, SmallTaskRunsBeforeEarlierBulkTasksWhichTakeTurns) {
   for (TracingTask* task : {&first_bulk, &second_bulk, &small, &first_bulk}) {
     reactor->schedule_task(*task);
   }
-  while (reactor->run_tasks()) {
+  while (reactor->run_small_tasks() || reactor->run_bulk_slice()) {
     reactor->poll(Duration::zero());
   }
   EXPECT_EQ(trace, "sABABA");

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 
 #include <boost/intrusive/set.hpp>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <random>
@@ -19,6 +20,11 @@ namespace {
 
 // The kernel's timeout does not advance while the machine is suspended; this bounds the error.
 constexpr Duration kMaxSleepDuration = std::chrono::seconds(1);
+
+// After this long without an idle iteration, bulk tasks and background slices each get time in
+// proportion to what requests took, so that neither starves (journal/shard-scheduling.md).
+constexpr Duration kSaturationDelay = std::chrono::milliseconds(1);
+constexpr Duration kMaxShareDuration = std::chrono::microseconds(400);
 
 // Lives in a coroutine frame, so that cancellation unlinks it.
 struct Timer
@@ -55,6 +61,16 @@ class Notification final : public Reactor::EventHandler {
   bool is_set_ = false;
 };
 
+// Returns true if there was any.
+bool complete_promises(std::vector<Promise<void>>& promises) {
+  const bool has_promise = !promises.empty();
+  for (Promise<void>& promise : promises) {
+    promise.set_value();
+  }
+  promises.clear();
+  return has_promise;
+}
+
 std::mt19937_64 create_random_engine() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device(), device(), device()};
@@ -76,11 +92,54 @@ struct UringEventLoop::State {
     return has_expired;
   }
 
-  void resume_yielded_coroutines() {
-    for (Promise<void>& promise : yield_promises) {
-      promise.set_value();
+  // Returns true if there was any work.
+  bool serve_requests(Reactor& reactor) {
+    bool has_work = reactor.get_pollers().run_pollers();
+    has_work |= run_ready_coroutines();
+    // Messages leave before a batch starts, so that their receivers work in parallel.
+    has_work |= reactor.run_small_tasks();
+    if (complete_promises(batch_promises)) {
+      run_ready_coroutines();
+      reactor.run_small_tasks();
+      has_work = true;
     }
-    yield_promises.clear();
+    return has_work;
+  }
+
+  // Returns true if any slice ran.
+  bool run_slices(Reactor& reactor, bool has_served_requests) {
+    if (!has_served_requests) {
+      last_idle_time = poll_time;
+    }
+    const bool has_bulk_task = reactor.has_bulk_task();
+    if (!has_bulk_task && background_promises.empty()) {
+      return false;
+    }
+    if (poll_time - last_idle_time > kSaturationDelay) {
+      const TimePoint now = read_boot_clock();
+      const Duration share = std::min(now - poll_time, kMaxShareDuration);
+      while (reactor.run_bulk_slice() && read_boot_clock() < now + share) {
+      }
+      const TimePoint deadline = read_boot_clock() + share / 2;
+      while (run_background_slice() && read_boot_clock() < deadline) {
+      }
+      return true;
+    }
+    reactor.run_bulk_slice();
+    if (!has_served_requests) {
+      run_background_slice();
+    }
+    return true;
+  }
+
+  bool run_background_slice() {
+    if (background_promises.empty()) {
+      return false;
+    }
+    background_promises.front().set_value();
+    background_promises.pop_front();
+    run_ready_coroutines();
+    return true;
   }
 
   void run_posted_functions() {
@@ -116,6 +175,7 @@ struct UringEventLoop::State {
   void end_idle_period(TimePoint now) {
     if (idle_since) {
       policy.record_idle_period(now - *idle_since);
+      last_idle_time = now;
       idle_since.reset();
     }
   }
@@ -123,7 +183,11 @@ struct UringEventLoop::State {
   PollingPolicy policy;
   std::optional<TimePoint> idle_since;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers;
+  TimePoint poll_time;       // When the last poll ended.
+  TimePoint last_idle_time;  // Of the last poll that found no request.
   std::vector<Promise<void>> yield_promises;
+  std::vector<Promise<void>> batch_promises;
+  std::deque<Promise<void>> background_promises;
   std::mt19937_64 random_engine = create_random_engine();
   Notification stop_notification;
   Notification post_notification;
@@ -160,6 +224,14 @@ Future<> UringEventLoop::sleep_until(TimePoint deadline) {
 
 Future<> UringEventLoop::yield() { return state_->yield_promises.emplace_back().get_future(); }
 
+Future<> UringEventLoop::wait_for_batch() {
+  return state_->batch_promises.emplace_back().get_future();
+}
+
+Future<> UringEventLoop::yield_to_requests() {
+  return state_->background_promises.emplace_back().get_future();
+}
+
 std::uint64_t UringEventLoop::generate_random() { return state_->random_engine(); }
 
 void UringEventLoop::post(std::function<void()> function) {
@@ -174,20 +246,19 @@ template <typename Predicate>
 void UringEventLoop::run_until(Predicate is_finished) {
   State& state = *state_;
   while (true) {
-    bool is_busy = reactor_->get_pollers().run_pollers();
-    is_busy |= run_ready_coroutines();
-    is_busy |= reactor_->run_tasks();
+    bool is_busy = state.serve_requests(*reactor_);
+    is_busy |= state.run_slices(*reactor_, is_busy);
     is_busy |= !state.yield_promises.empty();
     if (is_finished()) {
       return;
     }
     is_busy |= reactor_->poll(is_busy ? Duration::zero() : state.choose_sleep_duration());
-    const TimePoint now = read_boot_clock();
-    is_busy |= state.expire_timers(now);
+    state.poll_time = read_boot_clock();
+    is_busy |= state.expire_timers(state.poll_time);
     if (is_busy) {
-      state.end_idle_period(now);
+      state.end_idle_period(state.poll_time);
     }
-    state.resume_yielded_coroutines();
+    complete_promises(state.yield_promises);
     state.run_posted_functions();
   }
 }

@@ -27,6 +27,8 @@ class UringEventLoop final : public EventLoop {
   TimePoint get_time() const override;
   Future<> sleep_until(TimePoint deadline) override;
   Future<> yield() override;
+  Future<> wait_for_batch() override;
+  Future<> yield_to_requests() override;
   std::uint64_t generate_random() override;
 
   // Calls `function` on the loop's thread, in the order of the calls. Functions that have not run

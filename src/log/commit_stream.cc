@@ -46,7 +46,7 @@ Future<> CommitStream::run() {
       is_waiting_for_segment_ = false;
       co_await wakeup_.get_future();
     }
-    co_await state_.loop.yield();
+    co_await state_.loop.wait_for_batch();
     if (!state_.device_status.is_ok()) {
       fail_queued_entries(state_.device_status);
     }

@@ -9,7 +9,6 @@ namespace {
 
 constexpr CallOptions kControlCall{.timeout = std::chrono::seconds(1)};
 constexpr Duration kAppendTimeout = std::chrono::seconds(2);
-constexpr std::uint64_t kMaxSmallRecordBlocks = 4;
 
 }  // namespace
 

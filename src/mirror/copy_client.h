@@ -13,6 +13,9 @@
 
 namespace twinblk {
 
+// Larger records use a connection of their own.
+inline constexpr std::uint64_t kMaxSmallRecordBlocks = 8;
+
 // The collaborators that every CopyClient of a shard shares.
 struct CopyTransport {
   EventLoop& loop;
