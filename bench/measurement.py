@@ -30,6 +30,13 @@ class Settings:
     duration_seconds: int
     cluster_options: list[str]
     bench_options: list[str]
+    is_pinned: bool = False
+
+    def get_cpu_options(self, is_client: bool) -> tuple[str, ...]:
+        """A quarter of the CPUs is for the client, and the rest for the cluster."""
+        cpus = sorted(os.sched_getaffinity(0))
+        selected = cpus[1:len(cpus) // 4] if is_client else cpus[len(cpus) // 4:]
+        return ("--cpus", ",".join(map(str, selected))) if self.is_pinned else ()
 
     def get_cache_directory(self) -> Path:
         return self.tmpfs_directory if self.medium == "tmpfs" else self.disk_directory
@@ -62,6 +69,7 @@ def start_cluster(settings: Settings, *options: object) -> Iterator[LocalCluster
         # The shards of one storage node would share the inode lock of its file.
         if "--storage-nodes" not in options:
             options += ("--storage-nodes", 6, "--storage-shards", 1)
+        options += settings.get_cpu_options(is_client=False)
         cluster.start("--storage-directory", storage_directory,
                       *merge_options(options, settings.cluster_options))
         yield cluster
@@ -120,7 +128,8 @@ def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Fi
     with CpuSampler(cluster) as sampler:
         report = cluster.run_json(
             "bench", "--duration", settings.duration_seconds,
-            *merge_options(options, settings.bench_options))
+            *merge_options(options + settings.get_cpu_options(is_client=True),
+                           settings.bench_options))
     cores = sampler.compute_cores(*report["interval_unix_seconds"])
     group = report["groups"][0]
     counters = report["host_counters"] or {}

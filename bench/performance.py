@@ -9,6 +9,7 @@ from __future__ import annotations
 import argparse
 import dataclasses
 import json
+import os
 import shlex
 import time
 from collections.abc import Callable
@@ -125,6 +126,9 @@ def parse_arguments() -> argparse.Namespace:
                         help="more options for `twinblk cluster up`")
     parser.add_argument("--bench-options", type=shlex.split, default=[],
                         help="more options for `twinblk bench`")
+    parser.add_argument("--pin", action=argparse.BooleanOptionalAction,
+                        default=len(os.sched_getaffinity(0)) >= 24,
+                        help="pin the threads to CPUs, by default if there are at least 24")
     parser.add_argument("--peer", type=shlex.split, metavar="FIO_ARGUMENTS",
                         help="run the fio scenarios on this 2 GiB target instead, OVERWRITING it")
     return parser.parse_args()
@@ -133,7 +137,8 @@ def parse_arguments() -> argparse.Namespace:
 def run_scenarios() -> None:
     arguments = parse_arguments()
     settings = Settings(arguments.medium, arguments.disk_directory, arguments.tmpfs_directory,
-                        arguments.duration, arguments.cluster_options, arguments.bench_options)
+                        arguments.duration, arguments.cluster_options, arguments.bench_options,
+                        arguments.pin)
     for name in arguments.scenarios:
         labels = {"scenario": name, "medium": settings.medium}
         if name in SCENARIOS:

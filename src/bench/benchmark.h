@@ -14,6 +14,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
+#include "io/cpu_affinity.h"
 
 namespace twinblk {
 
@@ -66,6 +67,7 @@ struct BenchmarkOptions {
   // NBD allows a block to hold a mix of concurrent writes. If set, such a block is a wrong read.
   bool require_atomic_blocks = false;
   std::uint64_t thread_count = 0;  // Zero chooses from the rate and the available cores.
+  CpuList cpus;                    // If not empty, each thread is pinned to one of them and polls.
   std::uint64_t seed = 1;          // Of arrivals, sizes and offsets. Data differs in every run.
   // Optional. Called about once a second on the calling thread, with one line of text.
   std::function<void(std::string_view)> report_progress;

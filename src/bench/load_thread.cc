@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "io/cpu_affinity.h"
+
 namespace twinblk {
 namespace {
 
@@ -24,6 +26,9 @@ Status add_volume_name(const VolumeDriver& driver, Status status) {
 Status run_load_thread(LoadThread& thread, bool is_polling, const std::atomic<bool>& should_stop) {
   // The default slack would delay every arrival by up to 50 microseconds.
   prctl(PR_SET_TIMERSLACK, 1);
+  if (thread.cpu) {
+    RETURN_IF_ERROR(set_thread_cpus({&*thread.cpu, 1}));
+  }
   std::vector<pollfd> descriptors(thread.drivers.size());
   while (!should_stop.load(std::memory_order_relaxed)) {
     const TimePoint now = get_current_time();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/status.h"
@@ -11,6 +12,7 @@ namespace twinblk {
 
 // The volumes that one thread drives.
 struct alignas(64) LoadThread {
+  std::optional<std::uint32_t> cpu;
   std::vector<VolumeDriver*> drivers;
   double request_rate = 0;
   std::atomic<std::uint64_t> completed_bytes = 0;  // In the current phase; for progress reports.

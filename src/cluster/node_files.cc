@@ -89,7 +89,8 @@ Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::t
                 fmt::format("{}us", state.get_integer_option("destage-delay") / 1000));
   config.insert("device", toml::table{{"size", get_toml_integer(state, "cache-size")}});
   // The daemon's default assumes that it has the machine to itself.
-  if (!config.contains("cpus") && count_available_cores() < 2 * state.get_integer_option("hosts") * node.port_count + 2) {
+  if (!config.contains("cpus") &&
+      count_available_cores() < 2 * state.get_integer_option("hosts") * node.port_count + 2) {
     config.insert("poll_duration", "0us");
   }
   return {};

@@ -133,7 +133,8 @@ ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& 
   node.device = read_device(root, node.shard_count, default_file_name);
   read_override(root, "cpus", node.threads.cpus, parse_cpu_list);
   // A polling thread delays the threads that it waits for unless they have cores of their own.
-  if (node.threads.cpus.size() > node.shard_count || count_available_cores() >= 2 * std::uint64_t{node.shard_count} + 2) {
+  if (node.threads.cpus.size() > node.shard_count ||
+      count_available_cores() >= 2 * std::uint64_t{node.shard_count} + 2) {
     node.threads.poll_duration = UringEventLoopOptions{}.max_poll_duration;
   }
   read_override(root, "poll_duration", node.threads.poll_duration, parse_duration);

@@ -190,9 +190,8 @@ Status run_storage_daemon(const StorageConfig& config) {
 
 Status run_manager_daemon(const ManagerConfig& config) {
   prepare_process(config.node.name, config.node.log_level);
-  return run_shard_threads(1, {}, [&](UringEventLoop& loop, std::uint32_t) {
-    return serve_manager(config, loop);
-  });
+  return run_shard_threads(
+      1, {}, [&](UringEventLoop& loop, std::uint32_t) { return serve_manager(config, loop); });
 }
 
 Status run_etcd_daemon(const EtcdMemberOptions& options) {

@@ -48,8 +48,8 @@ Future<Status> stop_after_completion(UringEventLoop& loop, Future<Status> shard)
   co_return status;
 }
 
-Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options, const ShardMain& shard_main,
-                 std::uint32_t shard_index) {
+Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options,
+                 const ShardMain& shard_main, std::uint32_t shard_index) {
   if (!options.cpus.empty()) {
     RETURN_IF_ERROR(set_thread_cpus({&options.cpus[shard_index], 1}));
   }

@@ -65,8 +65,8 @@ Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
   for (std::uint64_t position = 0; position < range.size_bytes;) {
     ByteRange piece{range.offset + position, range.size_bytes - position};
     piece.size_bytes = get_first_piece_size(piece, is_zero, is_interleaved);
-    completions.push_back(
-        enqueue_piece(piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), is_interleaved));
+    completions.push_back(enqueue_piece(
+        piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), is_interleaved));
     position += piece.size_bytes;
   }
   return wait_for_all(std::move(completions));

@@ -16,8 +16,8 @@ namespace twinblk {
 // Turns guest modifications into whole-block records: it splits them, admits them in call order,
 // merges partial blocks, and keeps overlapping ones in order. The frontend bounds its queue.
 //
-// A record waits for all earlier ones of its volume (I2). So while a volume also has small writes, a
-// large one enters the log in small records, one per iteration of the event loop, and the small
+// A record waits for all earlier ones of its volume (I2). So while a volume also has small writes,
+// a large one enters the log in small records, one per iteration of the event loop, and the small
 // writes pass the rest of it (journal/shard-scheduling.md).
 class WriteScheduler {
  public:

@@ -17,7 +17,7 @@ struct DeviceFile::State {
   std::uint64_t size_bytes = 0;
   bool is_memory_backed = false;
   std::shared_ptr<std::byte> mapping;  // Of the whole file; see should_map_tmpfs.
-  std::jthread prefault_thread;  // Uses `mapping`.
+  std::jthread prefault_thread;        // Uses `mapping`.
   // The errno of the first failed write or sync, or zero.
   std::atomic<int> failure_errno = 0;
 };

@@ -114,9 +114,10 @@ TEST_F(RecoveryTest, RecoveredRecordIsNotDestagedBeforeSeal) {
 TEST_F(RecoveryTest, BlockNeverReturnsToEarlierWriteWhileRecordsAreSentAgain) {
   options.cache_size_bytes = 256 * kMiB;
   start_cluster();
-  // These open the connections for small and large appends.
-  ASSERT_OK(write_block(*owner, 1, 3));
+  // These open the connections for large and small appends. After a small write, the large one
+  // would be sent as small records.
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({1, 64}, 3)));
+  ASSERT_OK(write_block(*owner, 1, 3));
   SimulatedFabric& fabric = cluster->get_fabric();
   fabric.set_link_blocked(mirror->name, owner->name, true);
   const Future<Status> first_write = get_guest(*owner).write_blocks({0, 1}, 1);
