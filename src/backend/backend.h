@@ -15,9 +15,21 @@ namespace twinblk {
 struct Extent {
   BlockRange range;
   BlockData data;  // Empty for zeroes.
+  // Set by a read of zeroes that no write has covered, as opposed to zeroes that one has stored.
+  bool is_unwritten = false;
 
   bool is_zero() const { return data.bytes.is_empty(); }
 };
+
+// Sorted, disjoint ranges. A block in neither list is unwritten.
+struct WrittenRanges {
+  std::vector<BlockRange> allocated;  // These may be in any state.
+  std::vector<BlockRange> zeroed;
+};
+
+// Opens an object that no longer changes, for reading. Many hosts read it, so each prefers other
+// replicas.
+inline constexpr Epoch kImmutableEpoch{0};
 
 // What a tenant bought. One paid I/O is a request of up to 16 KiB.
 struct VolumeRate {
@@ -56,6 +68,10 @@ class BackendVolume {
 
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
   virtual Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) = 0;
+  // The same, but it also tells zeroed blocks from unwritten ones. The default claims nothing.
+  virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) {
+    return Future<Result<WrittenRanges>>::make_ready(WrittenRanges{.allocated = {range}});
+  }
 
   virtual void set_rate(const VolumeRate& rate) = 0;
   // Completes when the rate controller next delays a request.

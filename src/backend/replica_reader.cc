@@ -7,6 +7,7 @@
 #include <map>
 #include <numeric>
 
+#include "backend/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "proto/storage.pb.h"
@@ -49,30 +50,12 @@ Status validate_range(BlockRange range) {
   return {};
 }
 
-Result<std::vector<Extent>> decode_extents(BlockRange range,
-                                           const Message<proto::ReadBlocksResponse>& response) {
-  const auto& checksums = response.body.checksums();
-  const BlockData data{concatenate_buffers(response.payload), {checksums.begin(), checksums.end()}};
-  RETURN_IF_ERROR(data.verify_checksums());
-  std::vector<Extent> extents;
-  std::uint64_t next_block = range.first;
-  std::size_t data_block_count = 0;
-  bool has_data = false;
-  for (const std::uint32_t length : response.body.run_lengths()) {
-    const std::size_t first_data_block = data_block_count;
-    data_block_count += has_data ? length : 0;
-    if (length > 0 && data_block_count <= data.checksums.size()) {
-      extents.push_back({{next_block, length},
-                         has_data ? data.get_slice(first_data_block, length) : BlockData()});
-    }
-    next_block += length;
-    has_data = !has_data;
+template <typename FirstBlocks, typename BlockCounts>
+void append_ranges(const FirstBlocks& first_blocks, const BlockCounts& block_counts,
+                   std::vector<BlockRange>& ranges) {
+  for (int index = 0; index < first_blocks.size(); ++index) {
+    ranges.push_back({first_blocks[index], block_counts[index]});
   }
-  if (next_block != range.get_end() || data_block_count != data.checksums.size()) {
-    return make_error(ErrorCode::kCorruption, "the response does not cover block_count={}",
-                      range.count);
-  }
-  return extents;
 }
 
 }  // namespace
@@ -92,7 +75,7 @@ class ReplicaReader::HedgedRead {
     while (true) {
       const TimePoint now = context_.loop.get_time();
       const ShardList shard_ids =
-          reader_.rank_replicas(volume_.id, chunk_index, volume_.pacer.get_neutral_price(now), now);
+          reader_.rank_replicas(volume_, chunk_index, volume_.pacer.get_neutral_price(now), now);
       const auto corrupt_count = std::ranges::count_if(
           shard_ids, [this](std::uint32_t id) { return std::ranges::count(corrupt_ids_, id) > 0; });
       if (corrupt_count > 0 &&
@@ -207,13 +190,13 @@ class ReplicaReader::HedgedRead {
 
 // Among equally loaded replicas a hash decides, so that a chunk's table stays cached on one. Under
 // congestion the hash is weighted, and a replica's share of the chunks falls with its price.
-ReplicaReader::ShardList ReplicaReader::rank_replicas(VolumeId volume_id, std::uint32_t chunk_index,
+ReplicaReader::ShardList ReplicaReader::rank_replicas(PacedVolume volume, std::uint32_t chunk_index,
                                                       double neutral_price, TimePoint now) const {
   const placement::PlacementCache& cache = context_.placement;
   ShardList shard_ids;
   bool is_congested = false;
   for (const proto::Replica& replica :
-       cache.get_group(cache.get_geometry().get_group_index(volume_id, chunk_index)).replicas()) {
+       cache.get_group(cache.get_geometry().get_group_index(volume.id, chunk_index)).replicas()) {
     if (placement::is_in_sync(replica)) {
       shard_ids.push_back(replica.shard_id());
       is_congested |= context_.congestion.get_congestion(replica.shard_id(), now).price > 0;
@@ -222,7 +205,8 @@ ReplicaReader::ShardList ReplicaReader::rank_replicas(VolumeId volume_id, std::u
   std::ranges::sort(shard_ids, {}, [&](std::uint32_t shard_id) {
     const ShardHistory history = get_history(shard_id);
     const std::uint64_t hash = placement::combine_hash(
-        placement::combine_hash(to_integer(volume_id), chunk_index), shard_id);
+        placement::combine_hash(to_integer(volume.id) + volume.replica_salt, chunk_index),
+        shard_id);
     double load = history.outstanding_count / kOutstandingCountStep;  // NOLINT(*-integer-division)
     if (is_congested) {
       const double exponential = -std::log(static_cast<double>(hash | 1) * 0x1p-64);
@@ -334,13 +318,14 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
   CO_RETURN_IF_ERROR(response);
   context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body),
                                         context_.loop.get_time());
-  co_return decode_extents(range, *response);
+  co_return decode_extents(range, response->body.run_lengths(), response->body.unwritten_runs(),
+                           response->body.checksums(), response->payload);
 }
 
-Future<Result<std::vector<BlockRange>>> ReplicaReader::find_allocated_ranges(VolumeId volume_id,
-                                                                             BlockRange range) {
+Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, BlockRange range,
+                                                         bool includes_zeroed) {
   CO_RETURN_IF_ERROR(validate_range(range));
-  std::vector<BlockRange> ranges;
+  WrittenRanges ranges;
   if (range.count == 0) {
     co_return ranges;
   }
@@ -350,23 +335,26 @@ Future<Result<std::vector<BlockRange>>> ReplicaReader::find_allocated_ranges(Vol
        index += kMaxFindChunkCount) {
     std::vector<std::uint32_t> chunk_indexes(std::min(kMaxFindChunkCount, end_index - index));
     std::iota(chunk_indexes.begin(), chunk_indexes.end(), index);
-    Future<> search = find_in_chunks(volume_id, std::move(chunk_indexes), ranges);
+    Future<> search = find_in_chunks(volume, std::move(chunk_indexes), includes_zeroed, ranges);
     co_await search;
   }
-  std::erase_if(ranges,
-                [range](BlockRange part) { return part.count == 0 || !part.overlaps(range); });
-  co_return clip_ranges(merge_ranges(std::move(ranges)), range);
+  for (std::vector<BlockRange>* list : {&ranges.allocated, &ranges.zeroed}) {
+    std::erase_if(*list,
+                  [range](BlockRange part) { return part.count == 0 || !part.overlaps(range); });
+    *list = clip_ranges(merge_ranges(std::move(*list)), range);
+  }
+  co_return std::move(ranges);
 }
 
 // "May hold data" is always a correct answer, so chunks whose replicas do not answer get that.
-Future<> ReplicaReader::find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
-                                       std::vector<BlockRange>& ranges) {
+Future<> ReplicaReader::find_in_chunks(PacedVolume volume, std::vector<std::uint32_t> chunk_indexes,
+                                       bool includes_zeroed, WrittenRanges& ranges) {
   CallOptions options{.timeout = kInitialFindTimeout};
   for (int attempt = 0; attempt < placement::kReplicaCount && !chunk_indexes.empty(); ++attempt) {
     std::map<std::uint32_t, proto::FindAllocatedRequest> requests;
     const TimePoint now = context_.loop.get_time();
     for (const std::uint32_t chunk_index : std::exchange(chunk_indexes, {})) {
-      const ShardList shard_ids = rank_replicas(volume_id, chunk_index, 1, now);
+      const ShardList shard_ids = rank_replicas(volume, chunk_index, 1, now);
       if (shard_ids.empty()) {
         chunk_indexes.push_back(chunk_index);
       } else {
@@ -376,26 +364,28 @@ Future<> ReplicaReader::find_in_chunks(VolumeId volume_id, std::vector<std::uint
     std::map<std::uint32_t, Future<Result<Message<proto::FindAllocatedResponse>>>> calls;
     for (auto& [shard_id, request] : requests) {
       request.set_map_version(context_.placement.get_version());
-      request.set_volume_id(to_integer(volume_id));
+      request.set_volume_id(to_integer(volume.id));
+      request.set_includes_zeroed(includes_zeroed);
       calls[shard_id] = context_.rpc_client.call<proto::FindAllocatedResponse>(
           context_.placement.get_endpoint(shard_id), request, options);
     }
     for (auto& [shard_id, call] : calls) {
       const Result<Message<proto::FindAllocatedResponse>> response = co_await call;
       if (!response.is_ok() ||
-          response->body.first_blocks_size() != response->body.block_counts_size()) {
+          response->body.first_blocks_size() != response->body.block_counts_size() ||
+          response->body.zeroed_first_blocks_size() != response->body.zeroed_block_counts_size()) {
         avoid_shard(shard_id, kAvoidanceAfterError + options.timeout);
         std::ranges::copy(requests[shard_id].chunk_indexes(), std::back_inserter(chunk_indexes));
         continue;
       }
-      for (int index = 0; index < response->body.first_blocks_size(); ++index) {
-        ranges.push_back({response->body.first_blocks(index), response->body.block_counts(index)});
-      }
+      const proto::FindAllocatedResponse& body = response->body;
+      append_ranges(body.first_blocks(), body.block_counts(), ranges.allocated);
+      append_ranges(body.zeroed_first_blocks(), body.zeroed_block_counts(), ranges.zeroed);
     }
     options.timeout *= 2;
   }
   for (const std::uint32_t chunk_index : chunk_indexes) {
-    ranges.push_back(context_.placement.get_geometry().get_chunk_range(chunk_index));
+    ranges.allocated.push_back(context_.placement.get_geometry().get_chunk_range(chunk_index));
   }
 }
 

@@ -13,6 +13,7 @@ namespace twinblk::backend {
 struct PacedVolume {
   VolumeId id;
   qos::VolumePacer& pacer;
+  std::uint64_t replica_salt = 0;  // Changes which replica of each chunk is preferred.
 };
 
 // Reads from in-sync replicas, avoiding shards that recently failed, were late or are congested.
@@ -22,8 +23,8 @@ class ReplicaReader {
   explicit ReplicaReader(ClientContext context) : context_(context) {}
 
   Future<Result<std::vector<Extent>>> read(PacedVolume volume, BlockRange range);
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(VolumeId volume_id,
-                                                                BlockRange range);
+  Future<Result<WrittenRanges>> find_ranges(PacedVolume volume, BlockRange range,
+                                            bool includes_zeroed);
 
  private:
   using ShardList = absl::InlinedVector<std::uint32_t, placement::kMaxReplicaCount>;
@@ -38,7 +39,7 @@ class ReplicaReader {
   };
 
   // Returns the in-sync replicas of the chunk, best first.
-  ShardList rank_replicas(VolumeId volume_id, std::uint32_t chunk_index, double neutral_price,
+  ShardList rank_replicas(PacedVolume volume, std::uint32_t chunk_index, double neutral_price,
                           TimePoint now) const;
   void avoid_shard(std::uint32_t shard_id, Duration duration);
   ShardHistory get_history(std::uint32_t shard_id) const;
@@ -50,8 +51,8 @@ class ReplicaReader {
   Future<ReadResult> read_piece(PacedVolume volume, BlockRange range);
   Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range,
                                      qos::RequestTag tag);
-  Future<> find_in_chunks(VolumeId volume_id, std::vector<std::uint32_t> chunk_indexes,
-                          std::vector<BlockRange>& ranges);
+  Future<> find_in_chunks(PacedVolume volume, std::vector<std::uint32_t> chunk_indexes,
+                          bool includes_zeroed, WrittenRanges& ranges);
 
   ClientContext context_;
   absl::flat_hash_map<std::uint32_t, ShardHistory> histories_;  // By shard id.

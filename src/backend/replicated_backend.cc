@@ -17,10 +17,11 @@ class ReplicatedVolume final : public BackendVolume {
       : context_(context),
         reader_(reader),
         last_batch_id_{volume_id, epoch, 0},
+        replica_salt_(epoch == kImmutableEpoch ? context.loop.generate_random() : 0),
         pacer_(context.loop) {}
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return reader_.read({last_batch_id_.volume_id, pacer_}, range);
+    return reader_.read({last_batch_id_.volume_id, pacer_, replica_salt_}, range);
   }
 
   Future<Status> write(std::vector<Extent> extents) override {
@@ -29,7 +30,13 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    return reader_.find_allocated_ranges(last_batch_id_.volume_id, range);
+    Result<WrittenRanges> ranges = co_await find_ranges(range, /*includes_zeroed=*/false);
+    CO_RETURN_IF_ERROR(ranges);
+    co_return std::move(ranges->allocated);
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return find_ranges(range, /*includes_zeroed=*/true);
   }
 
   void set_rate(const VolumeRate& rate) override {
@@ -46,9 +53,15 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
  private:
+  Future<Result<WrittenRanges>> find_ranges(BlockRange range, bool includes_zeroed) {
+    return reader_.find_ranges({last_batch_id_.volume_id, pacer_, replica_salt_}, range,
+                               includes_zeroed);
+  }
+
   backend::ClientContext context_;
   backend::ReplicaReader& reader_;
   backend::BatchId last_batch_id_;
+  std::uint64_t replica_salt_;
   qos::VolumePacer pacer_;
 };
 

@@ -26,4 +26,22 @@ std::vector<BlockRange> clip_ranges(const std::vector<BlockRange>& ranges, Block
   return clipped;
 }
 
+std::vector<BlockRange> subtract_ranges(const std::vector<BlockRange>& ranges,
+                                        const std::vector<BlockRange>& removed) {
+  std::vector<BlockRange> result;
+  for (const BlockRange& range : ranges) {
+    std::uint64_t next_block = range.first;
+    for (const BlockRange& gap : clip_ranges(removed, range)) {
+      if (next_block < gap.first) {
+        result.push_back({next_block, gap.first - next_block});
+      }
+      next_block = gap.get_end();
+    }
+    if (next_block < range.get_end()) {
+      result.push_back({next_block, range.get_end() - next_block});
+    }
+  }
+  return result;
+}
+
 }  // namespace twinblk

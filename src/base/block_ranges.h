@@ -12,4 +12,8 @@ std::vector<BlockRange> merge_ranges(std::vector<BlockRange> ranges);
 // Returns the parts of `ranges` that are inside `limit`. `ranges` is sorted and disjoint.
 std::vector<BlockRange> clip_ranges(const std::vector<BlockRange>& ranges, BlockRange limit);
 
+// Returns the parts of `ranges` that are outside `removed`. Both are sorted and disjoint.
+std::vector<BlockRange> subtract_ranges(const std::vector<BlockRange>& ranges,
+                                        const std::vector<BlockRange>& removed);
+
 }  // namespace twinblk

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <utility>
 
+#include "backend/extents.h"
 #include "base/probe.h"
 
 namespace twinblk {
@@ -52,20 +53,6 @@ std::uint64_t get_run_length(std::span<const BlockLocation> locations) {
     ++length;
   }
   return length;
-}
-
-std::vector<Extent> slice_extents(const std::vector<Extent>& extents, BlockRange range) {
-  std::vector<Extent> slices;
-  for (const Extent& extent : extents) {
-    if (extent.range.overlaps(range)) {
-      Extent& slice = slices.emplace_back(Extent{.range = extent.range.intersect(range)});
-      if (!extent.is_zero()) {
-        slice.data =
-            extent.data.get_slice(slice.range.first - extent.range.first, slice.range.count);
-      }
-    }
-  }
-  return slices;
 }
 
 }  // namespace

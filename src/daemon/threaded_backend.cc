@@ -57,6 +57,11 @@ class ThreadedVolume final : public BackendVolume {
         [range, slot = volume_.get_slot()] { return (*slot)->find_allocated_ranges(range); });
   }
 
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return worker_.call<Result<WrittenRanges>>(
+        [range, slot = volume_.get_slot()] { return (*slot)->find_written_ranges(range); });
+  }
+
   void set_rate(const VolumeRate& rate) override {
     if (std::exchange(rate_, rate) != rate) {
       worker_.get_loop().post([rate, slot = volume_.get_slot()] { (*slot)->set_rate(rate); });

@@ -129,6 +129,7 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
   proto::Fragment& fragment = *record.add_fragments();
   fragment.set_epoch(record.epoch());
+  record.set_last_fragment_epoch(record.epoch());
   fragment.set_first_sequence(transition.last_sequence() + 1);
   *fragment.mutable_copies() = transition.copies();
   *fragment.mutable_owner() = request.caller();

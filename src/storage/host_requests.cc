@@ -64,27 +64,50 @@ Result<std::vector<ChunkUpdate>> decode_updates(const Geometry& geometry,
   return updates;
 }
 
+enum class BlockState : std::uint8_t { kUnwritten, kZeroed, kData };
+
 // Appends blocks to the alternating zero and data runs.
-void append_run(proto::ReadBlocksResponse& response, bool has_data, std::uint32_t block_count) {
+void append_run(proto::ReadBlocksResponse& response, BlockState state, std::uint32_t block_count) {
   auto& lengths = *response.mutable_run_lengths();
+  auto& unwritten_runs = *response.mutable_unwritten_runs();
   if (block_count == 0) {
     return;
   }
-  while (lengths.empty() || (lengths.size() % 2 == 0) != has_data) {
+  const auto get_last_position = [&] { return static_cast<std::uint32_t>(lengths.size() - 1); };
+  const bool is_unwritten = state == BlockState::kUnwritten;
+  const bool is_last_unwritten =
+      !unwritten_runs.empty() && *unwritten_runs.rbegin() == get_last_position();
+  const bool is_other_run = lengths.empty() || is_unwritten != is_last_unwritten;
+  if (is_other_run) {
     lengths.Add(0);
+  }
+  if ((lengths.size() % 2 == 0) != (state == BlockState::kData)) {
+    lengths.Add(0);
+  }
+  if (is_other_run && is_unwritten) {
+    unwritten_runs.Add(get_last_position());
   }
   lengths[lengths.size() - 1] += block_count;
 }
 
-void append_range(proto::FindAllocatedResponse& response, BlockRange range) {
-  const int last = response.first_blocks_size() - 1;
-  if (last >= 0 && range.count == 1 &&
-      response.first_blocks(last) + response.block_counts(last) == range.first) {
-    response.set_block_counts(last, response.block_counts(last) + 1);
+void append_range(proto::FindAllocatedResponse& response, BlockState state, BlockRange range) {
+  const bool has_data = state == BlockState::kData;
+  auto& firsts =
+      has_data ? *response.mutable_first_blocks() : *response.mutable_zeroed_first_blocks();
+  auto& counts =
+      has_data ? *response.mutable_block_counts() : *response.mutable_zeroed_block_counts();
+  const int last = firsts.size() - 1;
+  if (last >= 0 && range.count == 1 && firsts[last] + counts[last] == range.first) {
+    ++counts[last];
   } else {
-    response.add_first_blocks(range.first);
-    response.add_block_counts(static_cast<std::uint32_t>(range.count));
+    firsts.Add(range.first);
+    counts.Add(static_cast<std::uint32_t>(range.count));
   }
+}
+
+// The state of a block that has no entry of its own.
+BlockState get_default_state(BlockVersion zero_version) {
+  return zero_version == BlockVersion() ? BlockState::kUnwritten : BlockState::kZeroed;
 }
 
 }  // namespace
@@ -130,20 +153,22 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
   CO_RETURN_IF_ERROR(replicas.validate_catch_up_id(key->group_index, catch_up_id));
 
   Message<proto::ReadBlocksResponse> response;
+  const BlockState default_state = get_default_state(result->contents.zero_version);
   for (BlockRun& run : result->contents.runs) {
     if (run.kind == BlockRun::Kind::kBad) {
       co_return make_error(ErrorCode::kCorruption, "volume_id={} block={} fails its checksum",
                            key->volume_id, range.first - selection.first_block + run.first_block);
     }
-    if (run.kind == BlockRun::Kind::kData) {
-      append_run(response.body, false, run.first_block - next_block);
-      append_run(response.body, true, run.block_count);
-      next_block = run.get_end_block();
+    const bool has_data = run.kind == BlockRun::Kind::kData;
+    append_run(response.body, default_state, run.first_block - next_block);
+    append_run(response.body, has_data ? BlockState::kData : BlockState::kZeroed, run.block_count);
+    next_block = run.get_end_block();
+    if (has_data) {
       response.body.mutable_checksums()->Add(run.data.checksums.begin(), run.data.checksums.end());
       response.payload.push_back(std::move(run.data.bytes));
     }
   }
-  append_run(response.body, false, selection.end_block - next_block);
+  append_run(response.body, default_state, selection.end_block - next_block);
   store.get_scheduler().update_price().get_congestion().encode(response.body);
   co_return response;
 }
@@ -162,17 +187,21 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
   const Geometry& geometry = store.get_geometry();
   Message<proto::FindAllocatedResponse> response;
   std::vector<TableRead> reads;
+  const bool includes_zeroed = request.body.includes_zeroed();
   for (const std::uint32_t chunk_index : request.body.chunk_indexes()) {
     const BlockRange range = geometry.get_chunk_range(chunk_index);
     const Result<ChunkKey> key = locate_range(geometry, request.body.volume_id(), range);
     CO_RETURN_IF_ERROR(key);
     CO_RETURN_IF_ERROR(replicas.admit_read(key->group_index, request.body.map_version()));
     const ChunkRecord* record = store.get_index().find_record(*key);
-    if (record == nullptr || !record->has_slot()) {
+    if (record == nullptr || (!record->has_slot() && !includes_zeroed)) {
       continue;
     }
-    if (record->data_block_count.value() == range.count || reads.size() == kMaxExactChunkCount) {
-      append_range(response.body, range);
+    if (!record->has_slot() && record->zero_version.decode() != BlockVersion()) {
+      append_range(response.body, BlockState::kZeroed, range);
+    } else if (record->data_block_count.value() == range.count ||
+               reads.size() == kMaxExactChunkCount) {
+      append_range(response.body, BlockState::kData, range);
     } else {
       reads.push_back(
           {*key, replicas.get_catch_up_id(key->group_index), read_block_table(store, *key)});
@@ -182,10 +211,15 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
     const Result<std::vector<BlockEntry>> entries = co_await read.entries;
     CO_RETURN_IF_ERROR(entries);
     CO_RETURN_IF_ERROR(replicas.validate_catch_up_id(read.key.group_index, read.catch_up_id));
-    const std::uint64_t first_block = geometry.get_chunk_range(read.key.chunk_index).first;
-    for (std::size_t index = 0; index < entries->size(); ++index) {
-      if ((*entries)[index].has_data()) {
-        append_range(response.body, {first_block + index, 1});
+    const BlockRange range = geometry.get_chunk_range(read.key.chunk_index);
+    const ChunkRecord* record = store.get_index().find_record(read.key);
+    const bool was_zeroed = record != nullptr && record->zero_version.decode() != BlockVersion();
+    for (std::size_t index = 0; index < range.count; ++index) {
+      const BlockEntry entry = index < entries->size() ? (*entries)[index] : BlockEntry();
+      if (entry.has_data()) {
+        append_range(response.body, BlockState::kData, {range.first + index, 1});
+      } else if (includes_zeroed && (was_zeroed || entry != BlockEntry())) {
+        append_range(response.body, BlockState::kZeroed, {range.first + index, 1});
       }
     }
   }
