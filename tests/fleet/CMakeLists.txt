@@ -1,0 +1,7 @@
+add_component(fleet LIBRARIES twinblk_simulated_cluster)
+
+add_executable(twinblk_simulate_fleet simulate_fleet_main.cc)
+target_link_libraries(twinblk_simulate_fleet PRIVATE twinblk_fleet CLI11::CLI11)
+if(NOT TWINBLK_SANITIZED)
+  target_link_libraries(twinblk_simulate_fleet PRIVATE PkgConfig::jemalloc)
+endif()

@@ -1,0 +1,17 @@
+#include "fleet/scenarios.h"
+
+namespace twinblk {
+
+const std::map<std::string, std::function<void(Fleet&)>>& get_fleet_scenarios() {
+  using std::placeholders::_1;
+  static const std::map<std::string, std::function<void(Fleet&)>> scenarios{
+      {"steady", run_steady_state},
+      {"attach", std::bind(run_attach_burst, _1, ControlFault::kNone)},
+      {"attach-manager-loss", std::bind(run_attach_burst, _1, ControlFault::kManager)},
+      {"attach-etcd-loss", std::bind(run_attach_burst, _1, ControlFault::kEtcdLeader)},
+      {"restart", run_fleet_restart},
+      {"rack-loss", run_rack_loss}};
+  return scenarios;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "fleet/fleet.h"
+
+// Each scenario takes a started, healthy fleet, records its figures and missed targets in it, and
+// leaves it running. docs/scaling.md describes them.
+
+namespace twinblk {
+
+// What fails while a burst of commands is in progress.
+enum class ControlFault : std::uint8_t { kNone, kManager, kEtcdLeader };
+
+void run_steady_state(Fleet& fleet);
+void run_attach_burst(Fleet& fleet, ControlFault fault);
+void run_fleet_restart(Fleet& fleet);
+void run_rack_loss(Fleet& fleet);
+
+// By the name that the command line uses.
+const std::map<std::string, std::function<void(Fleet&)>>& get_fleet_scenarios();
+
+}  // namespace twinblk
