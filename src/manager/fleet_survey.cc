@@ -10,6 +10,7 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kShardTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxPagedReportAge = std::chrono::seconds(10);
 // Limits the TLS handshakes in progress, so that none times out because of the others.
 constexpr std::uint64_t kMaxConcurrentCallCount = 256;
 
@@ -61,6 +62,20 @@ Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> sha
     survey.emplace(shard, std::move(report));
   }
   co_return std::move(survey);
+}
+
+Future<std::shared_ptr<const FleetSurvey>> PagedSurvey::survey_page(ManagerContext& context,
+                                                                    std::set<ShardId> shards,
+                                                                    bool is_first_page) {
+  if (is_first_page || context.loop.get_time() >= expiry_) {
+    survey_ = std::make_shared<FleetSurvey>();
+    expiry_ = context.loop.get_time() + kMaxPagedReportAge;
+  }
+  const std::shared_ptr<FleetSurvey> survey = survey_;
+  std::erase_if(shards, [&](const ShardId& shard) { return survey->contains(shard); });
+  FleetSurvey additions = co_await survey_shards(context, std::move(shards), 0);
+  survey->merge(additions);
+  co_return survey;
 }
 
 }  // namespace twinblk

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -27,5 +28,19 @@ std::set<ShardId> list_volume_shards(const MetadataCache& cache, const proto::Vo
 // The result has an entry for each of `shards`.
 Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> shards,
                                   std::uint64_t volume_id);
+
+// Lets the pages of one listing share the hosts' reports. A page of 1,000 volumes names most hosts
+// of a fleet, so a survey for each page would be quadratic.
+class PagedSurvey {
+ public:
+  // The result has an entry for each of `shards`. For a first page, all of them are new.
+  Future<std::shared_ptr<const FleetSurvey>> survey_page(ManagerContext& context,
+                                                         std::set<ShardId> shards,
+                                                         bool is_first_page);
+
+ private:
+  std::shared_ptr<FleetSurvey> survey_;
+  TimePoint expiry_;
+};
 
 }  // namespace twinblk

@@ -58,11 +58,16 @@ Future<Status> MetadataCache::wait_until_loaded() {
   co_return is_loaded_ ? Status() : check_freshness();
 }
 
-Future<Status> MetadataCache::synchronize() {
+Future<Status> MetadataCache::wait_for_store_revision() {
+  const Revision known_revision = revision_;
   // The watch covers every key, so revision_ reaches any revision that a read reports.
   const Result<KeyValueList> snapshot = co_await store_.read_prefix(std::string(kClusterKey));
   if (!snapshot.is_ok()) {
     co_return make_error(ErrorCode::kUnavailable, "etcd is unavailable: {}", snapshot.get_status());
+  }
+  if (snapshot->revision < known_revision) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd went back from revision={} to {}",
+                         known_revision, snapshot->revision);
   }
   Future<> timer = loop_.sleep_for(kSynchronizationTimeout);
   while (!is_loaded_ || revision_ < snapshot->revision) {
@@ -99,6 +104,11 @@ Future<> MetadataCache::follow_store() {
     }
     for (const KeyValue& entry : result->entries) {
       apply_entry(entry);
+      if (entry.value) {
+        records_.entries.insert_or_assign(entry.key, entry);
+      } else {
+        records_.entries.erase(entry.key);
+      }
     }
     revision_ = std::max(revision_, result->revision);
     is_loaded_ = true;
@@ -151,6 +161,7 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     for (const std::string& host : list_volume_hosts(*previous)) {
       records_.volume_ids_by_host[host].erase(volume_id);
     }
+    records_.volumes_by_id.erase(volume_id);
     records_.volumes.erase(volume_id);
   }
   Result<proto::VolumeRecord> volume = parse_record<proto::VolumeRecord>(entry);
@@ -158,7 +169,7 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     for (const std::string& host : list_volume_hosts(*volume)) {
       records_.volume_ids_by_host[host].insert(volume_id);
     }
-    records_.volumes[volume_id] = std::move(*volume);
+    records_.volumes_by_id[volume_id] = &(records_.volumes[volume_id] = std::move(*volume));
   }
   return volume.get_status();
 }
@@ -180,8 +191,14 @@ Status MetadataCache::apply_node(const KeyValue& entry) {
   return status;
 }
 
+KeyValue MetadataCache::get_entry(std::string key) const {
+  const KeyValue* entry = find_value(records_.entries, key);
+  return entry != nullptr ? *entry : KeyValue{.key = std::move(key)};
+}
+
 const proto::VolumeRecord* MetadataCache::find_volume(std::uint64_t volume_id) const {
-  return find_value(records_.volumes, volume_id);
+  const auto* volume = find_value(records_.volumes_by_id, volume_id);
+  return volume != nullptr ? *volume : nullptr;
 }
 
 const proto::NodeRecord* MetadataCache::find_node(const std::string& name) const {
@@ -201,7 +218,7 @@ const std::set<std::uint64_t>& MetadataCache::get_host_volume_ids(const std::str
 bool MetadataCache::is_volume_deleted(std::uint64_t volume_id) const {
   // One transaction allocates an id and creates its record, so no view has the first alone.
   return is_volume_id_allocated(records_.cluster, volume_id) &&
-         !records_.volumes.contains(volume_id) &&
+         !records_.volumes_by_id.contains(volume_id) &&
          !records_.unreadable_keys.contains(make_volume_key(volume_id));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -11,6 +13,7 @@
 #include "io/event_loop.h"
 #include "manager/partner_selector.h"
 #include "manager/records.h"
+#include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
 
 namespace twinblk {
@@ -22,13 +25,16 @@ class MetadataCache {
  public:
   MetadataCache(EventLoop& loop, MetadataStore& store);
 
+  EventLoop& get_loop() const { return loop_; }
   bool is_loaded() const { return is_loaded_; }
   // Fails with kUnavailable before the first load, and once the watch has failed for some time.
   Status check_freshness() const;
   // Waits briefly for the first load, so that a request that arrives at startup succeeds.
   Future<Status> wait_until_loaded();
   // Waits until the cache reflects every transaction that committed before the call.
-  Future<Status> synchronize();
+  Future<Status> synchronize() { return synchronization_.request_read(); }
+  // Any key's value as of the watch's position.
+  KeyValue get_entry(std::string key) const;
 
   // Applies a volume or node record that this manager read or wrote, ahead of the watch.
   void apply_early(const KeyValue& entry);
@@ -55,8 +61,11 @@ class MetadataCache {
 
  private:
   struct Records {
+    absl::flat_hash_map<std::string, KeyValue> entries;  // By key; only the watch changes it.
     proto::ClusterRecord cluster;
     std::map<std::uint64_t, proto::VolumeRecord> volumes;
+    // For find_volume(), which every sync calls for each of its volumes.
+    absl::flat_hash_map<std::uint64_t, const proto::VolumeRecord*> volumes_by_id;
     std::map<std::string, proto::NameRecord> names;
     std::map<std::string, proto::NodeRecord> nodes;
     std::map<std::string, proto::HighWaterMarkRecord> marks;  // By key.
@@ -65,6 +74,7 @@ class MetadataCache {
     PartnerSelector partner_selector;
   };
 
+  Future<Status> wait_for_store_revision();
   Future<> follow_store();
   void apply_entry(const KeyValue& entry);
   Status apply_volume(const KeyValue& entry);
@@ -78,6 +88,7 @@ class MetadataCache {
   Status watch_error_;
   std::optional<TimePoint> first_failure_time_;
   Condition progress_;
+  CoalescedRead synchronization_{[this] { return wait_for_store_revision(); }};
   Future<> follow_task_;
 };
 

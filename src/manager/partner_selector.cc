@@ -33,23 +33,40 @@ auto sort_lowest(Elements& elements, std::size_t count) {
 }  // namespace
 
 void PartnerSelector::add_candidate(const std::string& host, const std::string& rack) {
-  const auto [entry, is_new] = racks_by_host_.try_emplace(host, rack);
-  if (!is_new && entry->second == rack) {
+  if (const auto entry = racks_by_host_.find(host);
+      entry != racks_by_host_.end() && entry->second == rack) {
     return;
   }
-  entry->second = rack;
-  invalidate_selections();
+  remove_candidate(host);
+  std::vector<Candidate>& candidates = candidates_by_rack_[rack];
+  candidates.push_back({hash_name(host), &racks_by_host_.emplace(host, rack).first->first});
+  invalidate_selections(host, candidates.size() == 1);
 }
 
 void PartnerSelector::remove_candidate(const std::string& host) {
-  if (racks_by_host_.erase(host) > 0) {
-    invalidate_selections();
+  const auto entry = racks_by_host_.find(host);
+  if (entry == racks_by_host_.end()) {
+    return;
   }
+  std::vector<Candidate>& candidates = candidates_by_rack_.at(entry->second);
+  std::erase_if(candidates, [&](const Candidate& candidate) { return *candidate.name == host; });
+  const bool is_rack_empty = candidates.empty();
+  if (is_rack_empty) {
+    candidates_by_rack_.erase(entry->second);
+  }
+  invalidate_selections(host, is_rack_empty);
+  racks_by_host_.erase(entry);
 }
 
-void PartnerSelector::invalidate_selections() {
-  candidates_by_rack_.clear();
-  cached_preferences_.clear();
+// One host's preferences take time in proportion to the fleet, and a change affects about
+// kMaxPartnerCount hosts. Discarding all of them would be cubic while a fleet registers.
+void PartnerSelector::invalidate_selections(const std::string& changed_host,
+                                            bool has_rack_count_changed) {
+  const std::uint64_t changed_hash = hash_name(changed_host);
+  std::erase_if(cached_preferences_, [&](const auto& entry) {
+    return has_rack_count_changed ||
+           mix_bits(entry.second.host_hash + changed_hash) <= entry.second.max_relevant_score;
+  });
   cached_partners_.clear();
 }
 
@@ -79,22 +96,17 @@ const std::vector<std::string>& PartnerSelector::select_partners(const std::stri
 
 const std::vector<std::string>& PartnerSelector::get_preferences(const std::string& host,
                                                                  const std::string& rack) {
-  if (candidates_by_rack_.empty()) {
-    for (const auto& [name, candidate_rack] : racks_by_host_) {
-      candidates_by_rack_[candidate_rack].push_back({hash_name(name), &name});
-    }
-  }
   const auto [entry, is_new] = cached_preferences_.try_emplace({host, rack});
   if (is_new) {
     entry->second = compute_preferences(host, rack);
   }
-  return entry->second;
+  return entry->second.hosts;
 }
 
 // Takes the lowest scores, but from one rack at most one host more than an even share, unless the
 // other racks have too few. An exactly even share would make fewer pairs mutual.
-std::vector<std::string> PartnerSelector::compute_preferences(const std::string& host,
-                                                              const std::string& rack) const {
+PartnerSelector::Preferences PartnerSelector::compute_preferences(const std::string& host,
+                                                                  const std::string& rack) const {
   const std::uint64_t host_hash = hash_name(host);
   const std::size_t rack_count = candidates_by_rack_.size() - candidates_by_rack_.count(rack);
   using ScoredHost = std::pair<std::uint64_t, std::string_view>;
@@ -116,14 +128,17 @@ std::vector<std::string> PartnerSelector::compute_preferences(const std::string&
       surplus.insert(surplus.end(), share_end, rack_hosts.end());
     }
   }
-  std::vector<std::string> names;
+  Preferences preferences{.host_hash = host_hash};
+  std::vector<std::string>& names = preferences.hosts;
   for (std::vector<ScoredHost>* hosts : {&preferred, &surplus}) {
     const auto end = sort_lowest(*hosts, kMaxPartnerCount - names.size());
     for (auto entry = hosts->begin(); entry != end; ++entry) {
       names.emplace_back(entry->second);
     }
   }
-  return names;
+  preferences.max_relevant_score =
+      preferred.size() >= kMaxPartnerCount ? preferred[kMaxPartnerCount - 1].first : UINT64_MAX;
+  return preferences;
 }
 
 }  // namespace twinblk

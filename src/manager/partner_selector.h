@@ -27,22 +27,27 @@ class PartnerSelector {
   const std::vector<std::string>& select_partners(const std::string& host, const std::string& rack);
 
  private:
-  // By host and rack.
-  using HostLists = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
+  using HostAndRack = std::pair<std::string, std::string>;
+
+  struct Preferences {
+    std::vector<std::string> hosts;
+    std::uint64_t host_hash = 0;
+    // Adding or removing a candidate with a higher score leaves `hosts` as they are.
+    std::uint64_t max_relevant_score = 0;
+  };
   struct Candidate {
     std::uint64_t name_hash = 0;
     const std::string* name = nullptr;  // A key of racks_by_host_.
   };
 
-  void invalidate_selections();
+  void invalidate_selections(const std::string& changed_host, bool has_rack_count_changed);
   const std::vector<std::string>& get_preferences(const std::string& host, const std::string& rack);
-  std::vector<std::string> compute_preferences(const std::string& host,
-                                               const std::string& rack) const;
+  Preferences compute_preferences(const std::string& host, const std::string& rack) const;
 
   std::map<std::string, std::string> racks_by_host_;
-  std::map<std::string, std::vector<Candidate>> candidates_by_rack_;  // Built on demand.
-  HostLists cached_preferences_;
-  HostLists cached_partners_;
+  std::map<std::string, std::vector<Candidate>> candidates_by_rack_;
+  std::map<HostAndRack, Preferences> cached_preferences_;
+  std::map<HostAndRack, std::vector<std::string>> cached_partners_;
 };
 
 }  // namespace twinblk

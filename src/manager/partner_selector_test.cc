@@ -39,6 +39,24 @@ class PartnerSelectorTest : public ::testing::TestWithParam<Fleet> {
   PartnerSelector selector;
 };
 
+TEST_P(PartnerSelectorTest, CachedSelectionsEqualThoseOfANewSelector) {
+  for (int index = 0; index < std::min(GetParam().host_count, 20); ++index) {
+    select_all();
+    const std::string host = fmt::format("host{}", index);
+    selector.remove_candidate(host);
+    racks.erase(host);
+    select_all();
+    racks["new-" + host] = fmt::format("rack{}", index % 7);
+    selector.add_candidate("new-" + host, racks["new-" + host]);
+  }
+  const auto cached_partners = select_all();
+  selector = {};
+  for (const auto& [host, rack] : racks) {
+    selector.add_candidate(host, rack);
+  }
+  EXPECT_EQ(cached_partners, select_all());
+}
+
 TEST_P(PartnerSelectorTest, PartnersAreSpreadOverOtherRacksAndNearlySymmetric) {
   const auto partners = select_all();
   const auto other_rack_count = static_cast<std::size_t>(GetParam().rack_count - 1);

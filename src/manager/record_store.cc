@@ -1,11 +1,16 @@
 #include "manager/record_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <vector>
 
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
 namespace {
+
+// A direct read does not depend on the watch's lag, but costs etcd and the manager a gRPC call.
+constexpr std::size_t kMaxDirectReadCount = 4;
 
 Status describe_store_error(const Status& error) {
   if (error.get_code() == ErrorCode::kConflict) {
@@ -17,6 +22,13 @@ Status describe_store_error(const Status& error) {
 }  // namespace
 
 Future<Result<KeyValue>> RecordStore::read_entry(std::string key) {
+  if (direct_read_count_ >= kMaxDirectReadCount && cache_.check_freshness().is_ok()) {
+    const Status status = co_await cache_.synchronize();
+    CO_RETURN_IF_ERROR(status);
+    co_return cache_.get_entry(std::move(key));
+  }
+  ++direct_read_count_;
+  const absl::Cleanup end_read = [this] { --direct_read_count_; };
   Result<KeyValue> entry = co_await store_.read_key(std::move(key));
   if (!entry.is_ok()) {
     co_return describe_store_error(entry.get_status());
@@ -76,7 +88,7 @@ Future<Result<bool>> RecordStore::has_key_with_prefix(std::string prefix) {
 
 Future<Result<Revision>> RecordStore::commit(Transaction transaction) {
   std::vector<Transaction::Mutation> mutations = transaction.mutations;
-  const Result<Revision> revision = co_await store_.commit(std::move(transaction));
+  const Result<Revision> revision = co_await batcher_.commit(std::move(transaction));
   if (!revision.is_ok()) {
     co_return describe_store_error(revision.get_status());
   }

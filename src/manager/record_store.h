@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "manager/commit_batcher.h"
 #include "manager/metadata_cache.h"
 #include "manager/records.h"
 #include "metadata/metadata_store.h"
@@ -12,10 +13,12 @@
 namespace twinblk {
 
 // Typed, linearizable access to the records. Volume and node records that pass through it also
-// update the cache. A store that fails or times out gives kUnavailable.
+// update the cache. A store that fails or times out gives kUnavailable. Under load, reads share
+// one barrier and come from the cache, and commits are batched.
 class RecordStore {
  public:
-  RecordStore(MetadataStore& store, MetadataCache& cache) : store_(store), cache_(cache) {}
+  RecordStore(MetadataStore& store, MetadataCache& cache)
+      : store_(store), cache_(cache), batcher_(cache.get_loop(), store) {}
 
   // A missing key gives an empty record with revision zero.
   template <typename Record>
@@ -53,6 +56,8 @@ class RecordStore {
 
   MetadataStore& store_;
   MetadataCache& cache_;
+  CommitBatcher batcher_;
+  std::size_t direct_read_count_ = 0;  // In progress.
 };
 
 // Returns null if the view lacks the host.

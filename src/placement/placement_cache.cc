@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kFetchTimeout = 500ms;
 constexpr Duration kMaxFetchTimeout = 4s;
 constexpr Duration kRefreshInterval = 50ms;
+// Every host with a stalled write refreshes, and the number of hosts grows with that of the shards.
+constexpr Duration kRefreshDelayPerShard = 2ms;
+constexpr Duration kMaxRefreshInterval = 500ms;
 
 }  // namespace
 
@@ -20,20 +23,27 @@ PlacementCache::PlacementCache(EventLoop& loop, RpcClient& rpc_client,
     : loop_(loop),
       rpc_client_(rpc_client),
       manager_client_(manager_client),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      read_timeout_(kFetchTimeout) {}
 
 Future<> PlacementCache::read_current_map() {
-  Duration timeout = kFetchTimeout;
   while (true) {
-    const Status status = co_await fetch_from_manager(timeout);
+    const Status status = co_await current_map_read_.request_read();
     if (status.is_ok()) {
       co_return;
     }
-    if (status.get_code() == ErrorCode::kTimeout) {
-      timeout = std::min(timeout + kFetchTimeout, kMaxFetchTimeout);
-    }
     co_await loop_.sleep_for(2 * kRefreshInterval);
   }
+}
+
+Future<Status> PlacementCache::fetch_current_map() {
+  const Status status = co_await fetch_from_manager(read_timeout_);
+  if (status.is_ok()) {
+    read_timeout_ = kFetchTimeout;
+  } else if (status.get_code() == ErrorCode::kTimeout) {
+    read_timeout_ = std::min(read_timeout_ + kFetchTimeout, kMaxFetchTimeout);
+  }
+  co_return status;
 }
 
 void PlacementCache::request_refresh() {
@@ -54,13 +64,18 @@ void PlacementCache::request_refresh_from(std::uint32_t shard_id) {
 
 Future<> PlacementCache::refresh_while_requested() {
   while (std::exchange(is_refresh_requested_, false)) {
+    const std::uint64_t previous_version = get_version();
     const Status status = co_await fetch_from_manager(2 * kFetchTimeout);
     if (!status.is_ok() && !endpoints_.empty()) {
       COUNT_PROBE("placement.refresh_without_manager");
       co_await fetch_from_shard(
           static_cast<std::uint32_t>(loop_.generate_random() % endpoints_.size()));
     }
-    co_await loop_.sleep_for(kRefreshInterval);
+    const Duration interval = get_version() != previous_version
+                                  ? kRefreshInterval
+                                  : std::clamp(kRefreshDelayPerShard * map_.shards_size(),
+                                               kRefreshInterval, kMaxRefreshInterval);
+    co_await loop_.sleep_for(interval);
   }
 }
 

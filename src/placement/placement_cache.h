@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
+#include "metadata/coalesced_read.h"
 #include "metadata/manager_client.h"
 #include "placement/placement_map.h"
 
@@ -39,6 +40,7 @@ class PlacementCache {
   const Endpoint& get_endpoint(std::uint32_t shard_id) const { return endpoints_[shard_id]; }
 
  private:
+  Future<Status> fetch_current_map();
   Future<Status> fetch_from_manager(Duration timeout);
   Future<> fetch_from_shard(std::uint32_t shard_id);
   Future<> refresh_while_requested();
@@ -53,6 +55,9 @@ class PlacementCache {
   std::vector<Endpoint> endpoints_;
   Condition changed_;
   bool is_refresh_requested_ = false;
+  Duration read_timeout_;
+  // The volumes of a starting host would otherwise each fetch the whole map.
+  CoalescedRead current_map_read_{[this] { return fetch_current_map(); }};
   Future<> shard_fetch_;
   Future<> refresh_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/synchronization.h"
+#include "metadata/coalesced_read.h"
 #include "placement/placement_map.h"
 #include "placement/redundancy.h"
 #include "placement/replica_planner.h"
@@ -85,8 +86,7 @@ class PlacementController::Implementation {
   Future<RedundancyReport> check_redundancy();
 
  private:
-  Future<Status> read_current_map();
-  Future<> serve_map_readers();
+  Future<Status> read_current_map() { return map_read_.request_read(); }
   Future<Status> read_map_if_changed();
   Future<Result<Message<proto::PlacementMap>>> serve_placement(std::uint64_t known_version);
   Future<> run_control_loop();
@@ -108,29 +108,9 @@ class PlacementController::Implementation {
   // Before the first map: the number of reachable shards, and when it last changed.
   std::size_t initial_shard_count_ = 0;
   TimePoint initial_shard_time_;
-  std::vector<Promise<Status>> map_readers_;
-  Future<> read_task_;
+  CoalescedRead map_read_{[this] { return read_map_if_changed(); }};
   Future<> control_task_;
 };
-
-// Concurrent callers share the next read of the store, which starts after all of their calls.
-Future<Status> PlacementController::Implementation::read_current_map() {
-  Future<Status> result = map_readers_.emplace_back().get_future();
-  if (!read_task_.is_pending()) {
-    read_task_ = serve_map_readers();
-  }
-  return result;
-}
-
-Future<> PlacementController::Implementation::serve_map_readers() {
-  while (!map_readers_.empty()) {
-    std::vector<Promise<Status>> readers = std::exchange(map_readers_, {});
-    const Status status = co_await read_map_if_changed();
-    for (Promise<Status>& reader : readers) {
-      reader.set_value(status);
-    }
-  }
-}
 
 Future<Status> PlacementController::Implementation::read_map_if_changed() {
   Future<Result<KeyValue>> read = store_.read_key(kVersionKey);

@@ -26,11 +26,16 @@ Future<Result<rpc::Frame>> RpcClient::start_call(const Endpoint& endpoint, std::
 }
 
 void RpcClient::erase_inactive_endpoints() {
+  // Amortizes the scan, since a manager opens thousands of connections at once.
+  if (connections_.size() < next_scan_size_) {
+    return;
+  }
   std::erase_if(connections_, [](const auto& entry) {
     return std::ranges::none_of(entry.second, [](const auto& connection) {
       return connection != nullptr && connection->is_active();
     });
   });
+  next_scan_size_ = 2 * connections_.size();
 }
 
 }  // namespace twinblk

@@ -79,6 +79,7 @@ class RpcClient {
   EventLoop& loop_;
   Network& network_;
   std::map<Endpoint, ChannelConnections> connections_;
+  std::size_t next_scan_size_ = 0;
 };
 
 }  // namespace twinblk

@@ -216,6 +216,12 @@ Future<> release_deleted_volumes(ShardContext context, Duration interval) {
         co_await release_volume(context.store, VolumeId{volume_id});
       }
       volume = volumes.upper_bound(VolumeId{*request.volume_ids().rbegin()});
+      // Every shard holds a part of nearly every volume, so the managers see the product of both.
+      if (volume != volumes.end()) {
+        const VolumeId next_id = volume->first;
+        co_await context.loop.sleep_for(interval / 4);
+        volume = volumes.lower_bound(next_id);
+      }
     }
   }
 }
