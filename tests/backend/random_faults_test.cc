@@ -17,19 +17,32 @@ std::uint64_t read_environment_integer(const char* name, std::uint64_t default_v
   return value;
 }
 
+constexpr std::uint64_t kDefaultSeedCount = 40;
+constexpr std::uint64_t kPartitionCount = 8;
+
+// The parameter selects a partition of the seeds, so that ctest runs them in parallel.
+class RandomSeedsTest : public ::testing::TestWithParam<std::uint64_t> {};
+
 // TWINBLK_FIRST_SEED and TWINBLK_SEED_COUNT select other seeds; SPDLOG_LEVEL=info lists the faults.
-TEST(RandomFaultsTest, ResultsMatchModelAndRedundancyReturns) {
+TEST_P(RandomSeedsTest, ResultsMatchModelAndRedundancyReturns) {
   const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 40);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  const std::uint64_t end_seed =
+      first_seed + read_environment_integer("TWINBLK_SEED_COUNT", kDefaultSeedCount);
+  for (std::uint64_t seed = first_seed + GetParam(); seed < end_seed; seed += kPartitionCount) {
     const Result<std::uint64_t> result = run_random_faults(seed);
     EXPECT_TRUE(result.is_ok()) << "seed=" << seed << ": " << result.get_status().get_message();
   }
   for (const auto& [name, count] : get_probe_counts()) {
     RecordProperty(name, std::to_string(count));
   }
-  if (seed_count < 40) {
-    return;
+}
+
+INSTANTIATE_TEST_SUITE_P(RandomFaults, RandomSeedsTest,
+                         ::testing::Range<std::uint64_t>(0, kPartitionCount));
+
+TEST(BackendCoverageTest, SeedsReachEveryMainRecoveryBranch) {
+  for (std::uint64_t seed = 1; seed <= kDefaultSeedCount; ++seed) {
+    EXPECT_TRUE(run_random_faults(seed).is_ok()) << "seed=" << seed;
   }
   for (const char* name :
        {"backend.hedged_read_won", "backend.write_repeated_for_new_placement",
