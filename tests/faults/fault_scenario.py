@@ -12,8 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import KIB, MIB, LocalCluster, run_program, wait_until
+from local_cluster import KIB, MIB, LocalCluster, run_program
 from recorded_volume import RecordedVolume, check_histories
+from volume_state import pause_and_wait
 
 BLOCK_SIZE = 4 * KIB
 # A volume exceeds the read cache, so its reads reach the storage nodes.
@@ -79,12 +80,9 @@ class FaultScenario:
             volume.stop_load()
 
     def pause_nodes(self, names: Iterable[str]) -> None:
-        pids = self.cluster.get_pids()
-        for name in names:
-            self.paused_nodes.add(name)
-            self.cluster.signal_nodes([name], signal.SIGSTOP)
-            status_path = Path(f"/proc/{pids[name]}/status")
-            wait_until(lambda: "State:\tT" in status_path.read_text(), f"{name} stops")
+        paused_names = list(names)
+        self.paused_nodes.update(paused_names)
+        pause_and_wait(self.cluster, paused_names)
 
     def resume_nodes(self, names: Iterable[str]) -> None:
         resumed_names = self.paused_nodes & set(names)
@@ -158,6 +156,8 @@ class FaultScenario:
     def scan_only_replica(self, name: str) -> None:
         """Reads everything while `name` is the only storage node that runs."""
         self.destage_to_cold_hosts()
+        # A stall during the destage may have evicted this node.
+        self.cluster.wait_until_healthy()
         storage_nodes = self.cluster.get_nodes("storage")
         self.kill_nodes(other for other, node in storage_nodes.items()
                         if other != name and node["pid"])

@@ -1,16 +1,41 @@
 """Failures of managers, etcd members and the whole cluster under recorded load."""
 
 import json
+import re
 
 import pytest
 
 from fault_scenario import FaultScenario
 from local_cluster import wait_until
+from volume_state import MAX_ATTEMPT_COUNT
 
 pytest_plugins = ["fault_scenario"]
 
 REDUNDANT_OPTIONS = ("--managers", 2, "--etcd-members", 3)
 each_fault = pytest.mark.parametrize("fault", ["killed", "paused"])
+
+
+def fail_control_plane(scenario: FaultScenario, names: list[str], fault: str) -> None:
+    """Repeats the fault if it interrupts a seal, since only the control plane can finish one."""
+    recorder = scenario.volumes[0].recorders["host0"]
+    log_path = scenario.cluster.directory / "host0/node.log"
+
+    def is_sealing() -> bool:
+        events = re.findall("sealing the open fragment|opened fragment", log_path.read_text())
+        return bool(events[-1] != "opened fragment")
+
+    for _ in range(MAX_ATTEMPT_COUNT):
+        scenario.fail_nodes(names, fault)
+        expected_write_count = recorder.get_progress()["write_count"] + 1000
+        wait_until(
+            lambda: is_sealing() or recorder.get_progress()["write_count"] >= expected_write_count,
+            "writes continue without the control plane",
+        )
+        if not is_sealing():
+            return
+        scenario.restore_nodes()
+        scenario.wait_for_progress()
+    pytest.fail(f"host0 began a seal in each of {MAX_ATTEMPT_COUNT} failures of {names}")
 
 
 @each_fault
@@ -36,19 +61,9 @@ def test_volume_serves_and_destages_without_the_control_plane(
     scenario: FaultScenario, fault: str, roles: list[str]
 ) -> None:
     volume = scenario.start()
-    scenario.fail_nodes([f"{role}0" for role in roles], fault)
+    fail_control_plane(scenario, [f"{role}0" for role in roles], fault)
     # These writes are twice the dirty budget, so they need destage and trimming.
-    recorder = volume.recorders["host0"]
-    expected_write_count = recorder.get_progress()["write_count"] + 3000
-
-    def has_finished_writes() -> bool:
-        progress = recorder.get_progress()
-        if progress["write_stall_ms"] > 5000:
-            pytest.fail(f"writes stall: progress={progress}")
-        return progress["write_count"] >= expected_write_count
-
-    wait_until(has_finished_writes, "writes continue")
-    volume.wait_for_progress()
+    volume.wait_for_progress(3000)
     volume.scan_blocks()
     scenario.verify_recovery()
 
@@ -57,7 +72,7 @@ def test_writes_resume_if_the_mirror_returns_while_the_control_plane_is_down(
     scenario: FaultScenario,
 ) -> None:
     volume = scenario.start("--hosts", 2)
-    scenario.kill_nodes(["manager0", "etcd0"])
+    fail_control_plane(scenario, ["manager0", "etcd0"], "killed")
     scenario.pause_nodes(["host1"])
     recorder = volume.recorders["host0"]
     wait_until(lambda: recorder.get_progress()["write_stall_ms"] > 3000, "writes wait")

@@ -13,7 +13,12 @@ from nbd_client import connect_nbd, write_bytes
 
 
 @pytest.mark.sanitize
-def test_full_host_profile_verifies_reads_and_deletes_its_volumes(cluster: LocalCluster) -> None:
+def test_full_host_profile_verifies_reads_and_deletes_its_volumes(
+    unstarted_cluster: LocalCluster,
+) -> None:
+    cluster = unstarted_cluster
+    # With a third host, one stall of the measured host would move all incoming mirror traffic away.
+    cluster.start("--hosts", 2)
     report = cluster.run_json(
         "bench", "--rate-scale", 0.02, "--working-set", 2 * CACHE_SIZE_BYTES,
         "--warm-up", 1, "--duration", 5,

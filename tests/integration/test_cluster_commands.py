@@ -9,12 +9,15 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB, LocalCluster, run_program, wait_until
+from local_cluster import CACHE_SIZE_BYTES, MIB, LocalCluster, run_program, wait_until
 from nbd_client import verify_bytes, write_bytes
 
 
 @pytest.mark.sanitize
-def test_up_starts_the_default_topology_and_is_repeatable(cluster: LocalCluster) -> None:
+def test_up_starts_the_default_topology_and_is_repeatable(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    result = cluster.run_json("cluster", "up", cluster.directory, "--cache-size", CACHE_SIZE_BYTES)
+    assert (result["health"], result["problems"]) == ("ok", [])
     nodes = cluster.get_nodes()
     assert [(name, node["role"], node["rack"]) for name, node in nodes.items()] == [
         (f"{role}{index}", role, f"rack{index % 3}")
@@ -22,11 +25,11 @@ def test_up_starts_the_default_topology_and_is_repeatable(cluster: LocalCluster)
         for index in range(count)
     ]
     assert len({node["pid"] for node in nodes.values()} - {None}) == 9
-    status = cluster.run_json("status")
-    assert (status["health"], status["problems"]) == ("ok", [])
-    assert {node["name"]: node["state"] for node in status["nodes"]} == {
-        name: "up" for name in nodes if name != "etcd0"
-    }
+    wait_until(
+        lambda: {node["name"]: node["state"] for node in cluster.run_json("status")["nodes"]}
+        == {name: "up" for name in nodes if name != "etcd0"},
+        "status lists every node as up",
+    )
     for name, node in nodes.items():
         assert Path(node["data_directory"]).is_dir()
         cluster.run(node["role"], "--config", node["config_file"], "--check")

@@ -12,6 +12,7 @@ import pytest
 
 from local_cluster import CACHE_SIZE_BYTES, KIB, MIB, LocalCluster, Volume, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
+from volume_state import wait_for_report
 
 BLOCK_SIZE = 4 * KIB
 
@@ -116,7 +117,7 @@ def test_writes_wait_while_the_log_is_full_and_then_resume(
             if not is_completed:
                 break
         assert 0 < offset < CACHE_SIZE_BYTES, "writes must stall before they exceed the cache"
-        assert volume.get_report()["dirty_bytes"] >= offset
+        assert wait_for_report(volume)["dirty_bytes"] >= offset
         assert cluster.run_json("status")["health"] == "critical"
         verify_bytes(volume.nbd_uri, data[:offset])
 
@@ -127,7 +128,7 @@ def test_writes_wait_while_the_log_is_full_and_then_resume(
             assert handle.poll(120_000) != 0, "the stalled write did not resume"
     write_bytes(volume.nbd_uri, data[offset + MIB:], offset + MIB)
     volume.destage()
-    assert volume.get_report()["dirty_bytes"] == 0
+    assert wait_for_report(volume)["dirty_bytes"] == 0
     verify_bytes(volume.nbd_uri, data)
 
 
@@ -140,7 +141,7 @@ def test_down_and_up_keep_data_and_uri(cluster: LocalCluster) -> None:
     assert not any(cluster.get_pids().values())
     cluster.start()
     verify_bytes(volume.nbd_uri, data)
-    assert volume.get_report()["nbd_uri"] == volume.nbd_uri
+    assert wait_for_report(volume)["nbd_uri"] == volume.nbd_uri
 
 
 @pytest.mark.parametrize("node_name", ["host0", "storage1", "etcd1"])

@@ -5,7 +5,8 @@ from pathlib import Path
 import pytest
 
 from guest import Guest
-from local_cluster import MIB, LocalCluster, run_program, wait_until
+from local_cluster import MIB, LocalCluster, run_program
+from volume_state import wait_for_report
 
 VOLUME_SIZE_BYTES = 512 * MIB
 MOUNT = "mount -t ext4 -o discard,errors=panic /dev/vda /mnt"
@@ -33,8 +34,8 @@ def test_guest_writes_consistent_ext4(
     run_program("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image, volume.nbd_uri)
 
     def wait_for_guest_writes() -> None:
-        target_bytes = volume.get_report()["write_bytes"] + 16 * MIB
-        wait_until(lambda: volume.get_report()["write_bytes"] > target_bytes, "the guest writes")
+        target_bytes = wait_for_report(volume)["write_bytes"] + 16 * MIB
+        wait_for_report(volume, lambda report: report["write_bytes"] > target_bytes)
 
     with Guest(volume.qemu_arguments) as guest:
         guest.run_command(MOUNT)

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import CACHE_SIZE_BYTES, MIB, LocalCluster, run_program
+from volume_state import wait_for_report
 
 DATA_SIZE_BYTES = 4 * CACHE_SIZE_BYTES
 
@@ -67,7 +68,7 @@ def test_qemu_img_copy_compares_equal_on_another_host(
     volume.detach()
     volume.attach("host2")
     run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", source_image, volume.nbd_uri)
-    assert volume.get_report()["read_miss_bytes"] > DATA_SIZE_BYTES // 2
+    assert wait_for_report(volume)["read_miss_bytes"] > DATA_SIZE_BYTES // 2
 
 
 @pytest.mark.sanitize

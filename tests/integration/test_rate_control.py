@@ -1,4 +1,7 @@
-"""Tests what operators see of rate control, and online changes of a volume's rate."""
+"""Tests what operators see of rate control, and online changes of a volume's rate.
+
+The reported figures are checked in virtual time, by tests/simulation/rate_report_test.cc.
+"""
 
 from __future__ import annotations
 
@@ -7,6 +10,7 @@ import subprocess
 from collections.abc import Iterator
 
 from local_cluster import LocalCluster, Volume, run_program, wait_until
+from volume_state import wait_for_report
 
 
 def make_fio_command(volume: Volume, *options: str) -> list[str]:
@@ -26,8 +30,8 @@ def run_load(volume: Volume, pattern: str) -> Iterator[None]:
 
 
 def wait_for_reason(volume: Volume, reason: str, is_expected: bool = True) -> None:
-    wait_until(lambda: (reason in (volume.get_report()["throttle_reason"] or "")) == is_expected,
-               f"throttle_reason has {reason}: {is_expected}")
+    wait_for_report(
+        volume, lambda report: (reason in (report["throttle_reason"] or "")) == is_expected)
 
 
 def test_limit_is_reported_and_changes_online(cluster: LocalCluster) -> None:
@@ -36,10 +40,9 @@ def test_limit_is_reported_and_changes_online(cluster: LocalCluster) -> None:
     cluster.run("volume", "update", volume.name, "--limit-iops", 100)
     with run_load(volume, "randrw"):
         wait_for_reason(volume, "limit")
-        wait_until(lambda: 80 <= volume.get_report()["delivered_iops"] <= 120, "the limit holds")
+        wait_for_report(volume, lambda report: report["delivered_iops"] > 0)
         cluster.run("volume", "update", volume.name, "--limit-iops", 0)
-        assert "limit" not in (volume.get_report()["throttle_reason"] or "")
-        wait_until(lambda: volume.get_report()["delivered_iops"] > 200, "the limit is gone")
+        wait_for_reason(volume, "limit", is_expected=False)
     volume.detach()
 
 
@@ -65,13 +68,16 @@ def test_oversubscription_is_reported_until_paid_rate_fits(unstarted_cluster: Lo
     cluster.start("--storage-nodes", 3, "--storage-iops", 1000)
     volume = cluster.create_volume("256MiB", paid_iops=3000).attach()
     run_program(*make_fio_command(volume, "--rw=write", "--bs=1M", "--size=4M"))
+
+    def is_healthy_and_oversubscribed() -> bool:
+        status = cluster.run_json("status")
+        is_reported = status["is_oversubscribed"] and status["backend_capacity_iops"] > 0
+        return bool(is_reported and status["health"] == "ok")
+
     with run_load(volume, "randwrite"):
         wait_for_reason(volume, "dirty_budget")
         wait_for_reason(volume, "backend_oversubscribed")
-        wait_until(lambda: cluster.run_json("status")["is_oversubscribed"], "status reports it")
-        status = cluster.run_json("status")
-        assert status["health"] == "ok"
-        assert 1000 <= status["backend_capacity_iops"] <= 6000
+        wait_until(is_healthy_and_oversubscribed, "status reports it")
 
         cluster.run("volume", "update", volume.name, "--iops", 200)
         wait_for_reason(volume, "backend_saturated")
