@@ -215,6 +215,38 @@ bool CacheIndex::move_start_offset(std::uint64_t offset) {
   return group_count_ == target_count;
 }
 
+void CacheIndex::visit_set(
+    std::uint64_t set_index,
+    absl::FunctionRef<void(TenantId, std::uint64_t slot, const CacheSet::Entry&)> visit) const {
+  const CacheSet& set = sets_[set_index];
+  for (std::uint32_t way = 0; way < set.get_allocated_way_count(); ++way) {
+    if (const CacheSet::Entry entry = set.get_entry(way); entry.tag != 0) {
+      visit(get_tenant_id(entry.tag), get_slot(set_index, way), entry);
+    }
+  }
+}
+
+bool CacheIndex::restore_tenant(TenantId tenant_id) {
+  const std::uint32_t id = to_integer(tenant_id);
+  if (id == 0 || id > std::numeric_limits<std::uint32_t>::max() >> quotient_bit_count_) {
+    return false;
+  }
+  tenants_.resize(std::max<std::size_t>(tenants_.size(), id));
+  return !std::exchange(get_tenant(tenant_id).is_in_use, true);
+}
+
+void CacheIndex::restore_entry(std::uint64_t set_index, const CacheSet::Entry& entry) {
+  const TenantId tenant_id = get_tenant_id(entry.tag);
+  if (set_index >= sets_.size() || entry.way >= get_way_count(set_index) ||
+      to_integer(tenant_id) - 1 >= tenants_.size() || !get_tenant(tenant_id).is_in_use) {
+    return;
+  }
+  CacheSet& set = sets_[set_index];
+  set_heap_size_bytes_ -= set.get_heap_size_bytes();
+  get_tenant(tenant_id).entry_count += set.restore_entry(entry) ? 1 : 0;
+  set_heap_size_bytes_ += set.get_heap_size_bytes();
+}
+
 std::uint64_t CacheIndex::get_size_bytes() const {
   return sets_.size() * sizeof(CacheSet) + set_heap_size_bytes_ +
          tenants_.capacity() * sizeof(Tenant);

@@ -71,6 +71,14 @@ class CacheIndex {
   // Does a bounded amount of work. Returns true once the cache uses the space from `offset` on.
   bool move_start_offset(std::uint64_t offset);
 
+  // Saving and loading. What does not fit this index is not restored.
+  void visit_set(
+      std::uint64_t set_index,
+      absl::FunctionRef<void(TenantId, std::uint64_t slot, const CacheSet::Entry&)> visit) const;
+  bool restore_tenant(TenantId tenant_id);
+  void restore_entry(std::uint64_t set_index, const CacheSet::Entry& entry);
+
+  std::uint64_t get_start_offset() const { return (end_slot_ - get_slot_count()) * kBlockSize; }
   std::uint64_t get_set_count() const { return sets_.size(); }
   std::uint64_t get_slot_count() const { return group_count_ * kLineBlockCount; }
   std::uint64_t get_size_bytes() const;

@@ -68,6 +68,32 @@ void CacheSet::remove_entry(std::uint32_t way) {
   --entry_count_;
 }
 
+CacheSet::Entry CacheSet::get_entry(std::uint32_t way) const {
+  const State state = states_[way];
+  return {way, words_[way], get_checksum(way),
+          static_cast<std::uint8_t>(state.line_offset | state.read_count << 4 |
+                                    to_integer(state.queue) << 6)};
+}
+
+bool CacheSet::restore_entry(const Entry& entry) {
+  while (entry.way >= get_allocated_way_count()) {
+    double_capacity();
+  }
+  const auto queue = static_cast<Queue>(entry.state >> 6);
+  if (words_[entry.way] != 0 || queue > Queue::kMain) {
+    return false;
+  }
+  words_[entry.way] = entry.tag;
+  set_checksum(entry.way, entry.checksum);
+  State& state = states_[entry.way];
+  state.line_offset = entry.state % kLineBlockCount;
+  state.read_count = entry.state >> 4 & kMaxReadCount;
+  state.queue = Queue::kProbation;
+  ++entry_count_;
+  set_queue(entry.way, queue);
+  return true;
+}
+
 std::optional<std::uint32_t> CacheSet::choose_stream_victim(Targets targets) {
   while (stream_count_ > targets.stream_count) {
     const State state = states_[find_oldest_way(Queue::kStream)];

@@ -37,6 +37,14 @@ class CacheSet {
     std::uint32_t line_offset = 0;
   };
 
+  // An entry as it is saved. docs/formats/saved-cache.md has the bits of `state`.
+  struct Entry {
+    std::uint32_t way = 0;
+    std::uint32_t tag = 0;
+    std::uint32_t checksum = 0;
+    std::uint8_t state = 0;
+  };
+
   static constexpr std::uint64_t kEntrySizeBytes = 9;
   static constexpr std::uint64_t kMaxHeapSizeBytes =
       kMaxWayCount * kEntrySizeBytes + sizeof(GhostLists);
@@ -64,6 +72,10 @@ class CacheSet {
   // Requires get_entry_count() < kMaxWayCount.
   std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced);
   void remove_entry(std::uint32_t way);
+
+  Entry get_entry(std::uint32_t way) const;
+  // Returns false if the way is in use or the state is invalid. The way is below kMaxWayCount.
+  bool restore_entry(const Entry& entry);
 
   // Chooses the entry to evict; the caller removes it. Returns nothing if
   // `is_protected` holds for the tag of every candidate.

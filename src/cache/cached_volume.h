@@ -19,7 +19,7 @@
 namespace twinblk {
 
 // The view that ReadCache::wrap_volume() returns.
-class CachedVolume final : public BackendVolume {
+class CachedVolume final : public CacheView {
  public:
   CachedVolume(CacheState& cache, std::unique_ptr<BackendVolume> backend,
                std::uint64_t volume_size_bytes, ReadStatistics& statistics);
@@ -28,10 +28,15 @@ class CachedVolume final : public BackendVolume {
   Future<Result<std::vector<Extent>>> read(BlockRange range) override;
   Future<Status> write(std::vector<Extent> extents) override;
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return backend_->find_written_ranges(range);
+  }
   void set_rate(const VolumeRate& rate) override;
   Future<BackendThrottling> wait_for_throttling() override {
     return backend_->wait_for_throttling();
   }
+  void adopt_kept_blocks(const CacheStamp& stamp) override;
+  void keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> stale_ranges) override;
 
  private:
   using ReadResult = Result<std::vector<Extent>>;

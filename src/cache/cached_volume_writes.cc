@@ -5,6 +5,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
 #include "cache/cached_volume.h"
 
@@ -16,8 +17,16 @@ constexpr std::uint64_t kRemovalStepsPerPermit = 16;
 // While this many blocks wait for the device, writes evict the blocks that they would update.
 constexpr std::uint64_t kMaxPendingUpdateCount = 48 * kMiB / kBlockSize;
 
+Future<> remove_tenant(CacheState& cache, TenantId tenant_id, BlockRange volume_range) {
+  cache.index.set_weight(tenant_id, 0);
+  co_await remove_tenant_blocks(cache, tenant_id, volume_range);
+  cache.index.remove_tenant(tenant_id);
+}
+
+}  // namespace
+
 // Searches the sets of the range's lines, or every set once if that is less work.
-Future<> remove_range(CacheState& cache, TenantId tenant_id, BlockRange range) {
+Future<> remove_tenant_blocks(CacheState& cache, TenantId tenant_id, BlockRange range) {
   CacheIndex& index = cache.index;
   const std::uint64_t line_count = divide_rounding_up(range.count, kLineBlockCount);
   const std::uint64_t step_count = std::min(line_count, index.get_set_count());
@@ -42,18 +51,45 @@ Future<> remove_range(CacheState& cache, TenantId tenant_id, BlockRange range) {
   }
 }
 
-Future<> remove_tenant(CacheState& cache, TenantId tenant_id, BlockRange volume_range) {
-  cache.index.set_weight(tenant_id, 0);
-  co_await remove_range(cache, tenant_id, volume_range);
-  cache.index.remove_tenant(tenant_id);
+void start_tenant_removal(CacheState& cache, TenantId tenant_id, BlockRange volume_range) {
+  cache.tenant_removals.add_task(remove_tenant(cache, tenant_id, volume_range));
 }
-
-}  // namespace
 
 CachedVolume::~CachedVolume() {
   tasks_.cancel_all();
+  if (tenant_id_ && !cache_.kept_tenants.contains(*tenant_id_)) {
+    start_tenant_removal(cache_, *tenant_id_, volume_range_);
+  }
+}
+
+void CachedVolume::adopt_kept_blocks(const CacheStamp& stamp) {
+  const auto entry = std::ranges::find_if(cache_.kept_tenants, [&](const auto& candidate) {
+    const CacheStamp& kept = candidate.second.stamp;
+    return kept.object_id == stamp.object_id && kept.partition_index == stamp.partition_index;
+  });
+  if (entry == cache_.kept_tenants.end()) {
+    return;
+  }
+  const auto [kept_id, kept] = *entry;
+  cache_.kept_tenants.erase(entry);
+  if (kept.stamp.version != stamp.version || kept.stamp.sequence > stamp.sequence ||
+      kept.volume_range.count > volume_range_.count) {
+    COUNT_PROBE("cache.kept_blocks_outdated");
+    start_tenant_removal(cache_, kept_id, kept.volume_range);
+    return;
+  }
+  COUNT_PROBE("cache.kept_blocks_adopted");
   if (tenant_id_) {
-    cache_.tenant_removals.add_task(remove_tenant(cache_, *tenant_id_, volume_range_));
+    start_tenant_removal(cache_, *tenant_id_, volume_range_);
+  }
+  tenant_id_ = kept_id;
+  cache_.index.set_weight(kept_id, 1);
+}
+
+void CachedVolume::keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> stale_ranges) {
+  if (tenant_id_) {
+    cache_.kept_tenants[*tenant_id_] = {
+        stamp, volume_range_, clip_ranges(merge_ranges(std::move(stale_ranges)), volume_range_)};
   }
 }
 
@@ -71,7 +107,7 @@ Future<Status> CachedVolume::write(std::vector<Extent> extents) {
   }
   for (const Extent& extent : extents) {
     if (extent.is_zero() && extent.range.overlaps(volume_range_)) {
-      co_await remove_range(cache_, *tenant_id_, extent.range.intersect(volume_range_));
+      co_await remove_tenant_blocks(cache_, *tenant_id_, extent.range.intersect(volume_range_));
     }
   }
   Future<> update = apply_data_extents(std::move(extents));

@@ -4,18 +4,22 @@
 
 #include "cache/cache_state.h"
 #include "cache/cached_volume.h"
+#include "cache/saved_cache.h"
 
 namespace twinblk {
 namespace {
+
+// Kept blocks that no view has adopted by then belong to a volume that is now elsewhere.
+constexpr Duration kAdoptionTimeout = std::chrono::minutes(10);
 
 class DeviceReadCache final : public ReadCache {
  public:
   DeviceReadCache(EventLoop& loop, Device& device, std::uint64_t min_start_offset)
       : state_(loop, device, min_start_offset) {}
 
-  std::unique_ptr<BackendVolume> wrap_volume(std::unique_ptr<BackendVolume> backend,
-                                             std::uint64_t volume_size_bytes,
-                                             ReadStatistics& statistics) override {
+  std::unique_ptr<CacheView> wrap_volume(std::unique_ptr<BackendVolume> backend,
+                                         std::uint64_t volume_size_bytes,
+                                         ReadStatistics& statistics) override {
     return std::make_unique<CachedVolume>(state_, std::move(backend), volume_size_bytes,
                                           statistics);
   }
@@ -29,8 +33,27 @@ class DeviceReadCache final : public ReadCache {
 
   std::uint64_t get_index_size_bytes() const override { return state_.index.get_size_bytes(); }
 
+  Future<Status> save_index(Device& device, std::uint64_t format_id) override {
+    expiry_ = {};
+    return save_cache_index(state_, device, format_id);
+  }
+
+  Future<Status> load_index(Device& device, std::uint64_t format_id) override {
+    const Status status = co_await load_cache_index(state_, device, format_id);
+    expiry_ = drop_kept_blocks_later();
+    co_return status;
+  }
+
  private:
+  Future<> drop_kept_blocks_later() {
+    co_await state_.loop.sleep_for(kAdoptionTimeout);
+    for (const auto& [tenant_id, kept] : std::exchange(state_.kept_tenants, {})) {
+      start_tenant_removal(state_, tenant_id, kept.volume_range);
+    }
+  }
+
   CacheState state_;
+  Future<> expiry_;
 };
 
 }  // namespace

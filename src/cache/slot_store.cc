@@ -80,6 +80,13 @@ Future<> SlotStore::release_slots(std::uint64_t end_slot) {
   }
 }
 
+Future<> SlotStore::complete_writes() {
+  submit_writes();
+  while (!pending_writes_.empty()) {
+    co_await write_completed_.wait();
+  }
+}
+
 void SlotStore::mark_conflicting_reads(BlockRange slots) {
   for (PendingRead& read : pending_reads_) {
     read.has_conflict |= read.slots.overlaps(slots);

@@ -34,6 +34,8 @@ class SlotStore {
 
   // Drops the queued writes below `end_slot`, and completes when none is in flight there.
   Future<> release_slots(std::uint64_t end_slot);
+  // Completes when every write has reached the device or failed.
+  Future<> complete_writes();
 
  private:
   struct PendingWrite {
