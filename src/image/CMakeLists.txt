@@ -1,0 +1,1 @@
+add_component(image LIBRARIES twinblk_backend TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,205 @@
+#include "image/image_layout.h"
+
+#include <algorithm>
+#include <bitset>
+#include <deque>
+#include <utility>
+
+#include "backend/extents.h"
+#include "base/block_ranges.h"
+
+namespace twinblk {
+namespace {
+
+// The default chunk size. With another one the mapping is as correct, but spreads differently.
+constexpr std::uint64_t kStripesPerChunk = 4 * kMiB / kBlockSize / kStripeBlockCount;
+constexpr std::uint64_t kStripesPerRegion = kStripeRegionBlockCount / kStripeBlockCount;
+constexpr std::uint8_t kMaxExponent = 6;
+static_assert(kStripesPerChunk << kMaxExponent == kStripesPerRegion);
+// The exponents are part of each clone's record.
+constexpr std::uint64_t kMaxStripedRegionCount = 1024;
+// Every boot starts in the first region, so it may take this many chunks however little it holds.
+constexpr std::size_t kFirstRegionChunkCount = 16;
+constexpr std::size_t kMaxConcurrentReadCount = 64;
+
+using StripeMap = std::function<std::uint64_t(std::uint64_t)>;
+
+// Blocks that are consecutive both before and after a mapping.
+struct Piece {
+  BlockRange range;
+  std::uint64_t mapped_first = 0;
+
+  BlockRange get_mapped_range() const { return {mapped_first, range.count}; }
+};
+
+std::vector<Piece> split_into_pieces(const StripeMap& map_stripe, BlockRange range) {
+  std::vector<Piece> pieces;
+  for (std::uint64_t block = range.first; block < range.get_end();) {
+    const std::uint64_t offset = block % kStripeBlockCount;
+    const std::uint64_t count = std::min(kStripeBlockCount - offset, range.get_end() - block);
+    const std::uint64_t mapped = map_stripe(block / kStripeBlockCount) * kStripeBlockCount + offset;
+    if (pieces.empty() || pieces.back().get_mapped_range().get_end() != mapped) {
+      pieces.push_back({{block, 0}, mapped});
+    }
+    pieces.back().range.count += count;
+    block += count;
+  }
+  return pieces;
+}
+
+void append_mapped_extents(const StripeMap& map_stripe, const Extent& extent,
+                           std::vector<Extent>& extents) {
+  for (const Piece& piece : split_into_pieces(map_stripe, extent.range)) {
+    extents.emplace_back(slice_extent(extent, piece.range)).range = piece.get_mapped_range();
+  }
+}
+
+std::uint64_t rotate_stripe(std::uint64_t stripe, std::uint8_t exponent) {
+  const std::uint64_t width = std::uint64_t{1} << std::min(exponent, kMaxExponent);
+  const std::uint64_t offset = stripe % (width * kStripesPerChunk);
+  return stripe - offset + offset % width * kStripesPerChunk + offset / width;
+}
+
+std::size_t count_used_chunks(const std::vector<BlockRange>& allocated, std::uint8_t exponent) {
+  std::bitset<kStripesPerRegion / kStripesPerChunk> chunks;
+  for (const BlockRange& range : allocated) {
+    for (std::uint64_t stripe = range.first / kStripeBlockCount;
+         stripe * kStripeBlockCount < range.get_end(); ++stripe) {
+      chunks.set(rotate_stripe(stripe, exponent) % kStripesPerRegion / kStripesPerChunk);
+    }
+  }
+  return chunks.count();
+}
+
+class RemappedVolume final : public BackendVolume {
+ public:
+  RemappedVolume(std::shared_ptr<BackendVolume> backend, StripeMap map_stripe)
+      : backend_(std::move(backend)), map_stripe_(std::move(map_stripe)) {}
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    const std::vector<Piece> pieces = split_into_pieces(map_stripe_, range);
+    std::deque<Future<Result<std::vector<Extent>>>> reads;
+    std::vector<Extent> extents;
+    for (std::size_t index = 0; index < pieces.size(); ++index) {
+      while (reads.size() < std::min(kMaxConcurrentReadCount, pieces.size() - index)) {
+        reads.push_back(backend_->read(pieces[index + reads.size()].get_mapped_range()));
+      }
+      Result<std::vector<Extent>> result = co_await reads.front();
+      CO_RETURN_IF_ERROR(result);
+      reads.pop_front();
+      for (Extent& extent : *result) {
+        extent.range.first += pieces[index].range.first - pieces[index].mapped_first;
+        extents.push_back(std::move(extent));
+      }
+    }
+    co_return std::move(extents);
+  }
+
+  Future<Status> write(std::vector<Extent> extents) override {
+    std::vector<Extent> mapped;
+    for (const Extent& extent : extents) {
+      append_mapped_extents(map_stripe_, extent, mapped);
+    }
+    sort_extents(mapped);
+    return backend_->write(std::move(mapped));
+  }
+
+  // One query covers all pieces, since they are close together.
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    const std::vector<Piece> pieces = split_into_pieces(map_stripe_, range);
+    std::uint64_t first = kMaxVolumeSizeBytes / kBlockSize;
+    std::uint64_t end = 0;
+    for (const Piece& piece : pieces) {
+      first = std::min(first, piece.mapped_first);
+      end = std::max(end, piece.get_mapped_range().get_end());
+    }
+    end = std::clamp(end, first, kMaxVolumeSizeBytes / kBlockSize);
+    const BlockRange query{first, end - first};
+    const Result<std::vector<BlockRange>> mapped = co_await backend_->find_allocated_ranges(query);
+    CO_RETURN_IF_ERROR(mapped);
+    std::vector<BlockRange> allocated;
+    for (const Piece& piece : pieces) {
+      for (const BlockRange& part : clip_ranges(*mapped, piece.get_mapped_range())) {
+        allocated.push_back({part.first + piece.range.first - piece.mapped_first, part.count});
+      }
+    }
+    co_return merge_ranges(std::move(allocated));
+  }
+
+  void set_rate(const VolumeRate& rate) override { backend_->set_rate(rate); }
+  Future<BackendThrottling> wait_for_throttling() override {
+    return backend_->wait_for_throttling();
+  }
+
+ private:
+  std::shared_ptr<BackendVolume> backend_;
+  StripeMap map_stripe_;
+};
+
+StripeMap make_stripe_map(ImagePartition partition) {
+  return [partition](std::uint64_t stripe) { return stripe * partition.count + partition.index; };
+}
+
+}  // namespace
+
+std::uint64_t map_image_stripe(const std::string& exponents, std::uint64_t stripe) {
+  const std::uint64_t region = stripe / kStripesPerRegion;
+  return region < exponents.size()
+             ? rotate_stripe(stripe, static_cast<std::uint8_t>(exponents[region]))
+             : stripe;
+}
+
+// A chunk takes its whole slot from its first block on, so striping a sparse region wastes space.
+std::uint8_t choose_stripe_exponent(const std::vector<BlockRange>& allocated,
+                                    bool is_first_region) {
+  const std::size_t max_chunk_count = std::max(count_used_chunks(allocated, 0) * 3 / 2,
+                                               is_first_region ? kFirstRegionChunkCount : 0);
+  std::uint8_t exponent = allocated.empty() ? 0 : kMaxExponent;
+  while (count_used_chunks(allocated, exponent) > max_chunk_count) {
+    --exponent;
+  }
+  return exponent;
+}
+
+Future<Result<std::string>> choose_stripe_exponents(AllocationQuery find_allocated_ranges,
+                                                    std::uint64_t block_count) {
+  std::string exponents;
+  for (std::uint64_t first = 0; first < block_count && exponents.size() < kMaxStripedRegionCount;
+       first += kStripeRegionBlockCount) {
+    const BlockRange region{first, std::min(kStripeRegionBlockCount, block_count - first)};
+    const Result<std::vector<BlockRange>> allocated = co_await find_allocated_ranges(region);
+    CO_RETURN_IF_ERROR(allocated);
+    exponents.push_back(static_cast<char>(choose_stripe_exponent(*allocated, first == 0)));
+  }
+  exponents.erase(exponents.find_last_not_of('\0') + 1);
+  co_return std::move(exponents);
+}
+
+std::unique_ptr<BackendVolume> create_striped_view(std::shared_ptr<BackendVolume> object,
+                                                   std::string exponents) {
+  return std::make_unique<RemappedVolume>(std::move(object),
+                                          std::bind_front(map_image_stripe, std::move(exponents)));
+}
+
+BlockRange ImagePartition::select_range(BlockRange image_range) const {
+  const auto count_earlier_blocks = [this](std::uint64_t block) {
+    const std::uint64_t period = count * kStripeBlockCount;
+    const std::uint64_t start = index * kStripeBlockCount;
+    return block / period * kStripeBlockCount +
+           std::clamp(block % period, start, start + kStripeBlockCount) - start;
+  };
+  const std::uint64_t first = count_earlier_blocks(image_range.first);
+  return {first, count_earlier_blocks(image_range.get_end()) - first};
+}
+
+void ImagePartition::append_image_extents(const Extent& extent,
+                                          std::vector<Extent>& extents) const {
+  append_mapped_extents(make_stripe_map(*this), extent, extents);
+}
+
+std::unique_ptr<BackendVolume> ImagePartition::create_view(
+    std::shared_ptr<BackendVolume> image) const {
+  return std::make_unique<RemappedVolume>(std::move(image), make_stripe_map(*this));
+}
+
+}  // namespace twinblk
