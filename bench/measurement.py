@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import argparse
 import contextlib
 import json
 import os
@@ -19,6 +20,9 @@ from local_cluster import LocalCluster, run_program, run_twinblk  # noqa: E402
 
 Figures = dict[str, Any]
 
+CPUS = sorted(os.sched_getaffinity(0))
+CONTROL_CPUS, CLIENT_CPUS, NODE_CPUS = CPUS[:2], CPUS[2:len(CPUS) // 4], CPUS[len(CPUS) // 4:]
+
 
 @dataclass(frozen=True)
 class Settings:
@@ -32,11 +36,8 @@ class Settings:
     bench_options: list[str]
     is_pinned: bool = False
 
-    def get_cpu_options(self, is_client: bool) -> tuple[str, ...]:
-        """A quarter of the CPUs is for the client, and the rest for the cluster."""
-        cpus = sorted(os.sched_getaffinity(0))
-        selected = cpus[1:len(cpus) // 4] if is_client else cpus[len(cpus) // 4:]
-        return ("--cpus", ",".join(map(str, selected))) if self.is_pinned else ()
+    def get_cpu_options(self, cpus: list[int]) -> tuple[str, ...]:
+        return ("--cpus", ",".join(map(str, cpus))) if self.is_pinned else ()
 
     def get_cache_directory(self) -> Path:
         return self.tmpfs_directory if self.medium == "tmpfs" else self.disk_directory
@@ -69,10 +70,23 @@ def start_cluster(settings: Settings, *options: object) -> Iterator[LocalCluster
         # The shards of one storage node would share the inode lock of its file.
         if "--storage-nodes" not in options:
             options += ("--storage-nodes", 6, "--storage-shards", 1)
-        options += settings.get_cpu_options(is_client=False)
+        options += settings.get_cpu_options(NODE_CPUS)
         cluster.start("--storage-directory", storage_directory,
                       *merge_options(options, settings.cluster_options))
-        yield cluster
+        if settings.is_pinned:
+            for node in [*cluster.get_nodes("manager"), *cluster.get_nodes("etcd")]:
+                run_program("taskset", "--all-tasks", "--cpu-list", "--pid",
+                            ",".join(map(str, CONTROL_CPUS)), cluster.get_pids()[node])
+            os.sched_setaffinity(0, CONTROL_CPUS)
+        try:
+            yield cluster
+        finally:
+            os.sched_setaffinity(0, CPUS)
+
+
+def add_pin_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--pin", action=argparse.BooleanOptionalAction, default=len(CPUS) >= 24,
+                        help="pin the threads to CPUs, by default if there are at least 24")
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -128,7 +142,7 @@ def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Fi
     with CpuSampler(cluster) as sampler:
         report = cluster.run_json(
             "bench", "--duration", settings.duration_seconds,
-            *merge_options(options + settings.get_cpu_options(is_client=True),
+            *merge_options(options + settings.get_cpu_options(CLIENT_CPUS),
                            settings.bench_options))
     cores = sampler.compute_cores(*report["interval_unix_seconds"])
     group = report["groups"][0]

@@ -13,7 +13,7 @@ import shlex
 import tempfile
 from pathlib import Path
 
-from measurement import Figures, Settings, start_cluster
+from measurement import CLIENT_CPUS, Figures, Settings, add_pin_option, start_cluster
 
 from local_cluster import KIB, MIB, LocalCluster
 
@@ -98,13 +98,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cluster-options", type=shlex.split, default=[],
                         help="more options for `twinblk cluster up`")
     parser.add_argument("--plot", type=Path, help="an SVG file for the rates over time")
+    add_pin_option(parser)
     return parser.parse_args()
 
 
 def run_benchmark() -> None:
     arguments = parse_arguments()
     settings = Settings(arguments.medium, arguments.disk_directory, arguments.tmpfs_directory,
-                        arguments.duration, arguments.cluster_options, [])
+                        arguments.duration, arguments.cluster_options, [], arguments.pin)
+    cpu_options = settings.get_cpu_options(CLIENT_CPUS)
     is_writer = arguments.heavy == "writer"
     # One shard per host makes every neighbour share the heavy tenant's threads.
     with start_cluster(settings, "--hosts", 2, "--host-shards", 1, "--cache-size", "4GiB",
@@ -115,10 +117,10 @@ def run_benchmark() -> None:
             "requests_per_second": OFFERED_BYTES_PER_SECOND / HEAVY_REQUEST_BYTES,
             "write_fraction": int(is_writer),
             "working_set_bytes": (2048 if is_writer else 128) * MIB}
-        quiet = run_workloads(cluster, neighbours, "--no-prefill", "--warm-up", 1,
+        quiet = run_workloads(cluster, neighbours, *cpu_options, "--no-prefill", "--warm-up", 1,
                               "--duration", max(1, arguments.duration // 4))
         noisy = run_workloads(
-            cluster, [*neighbours, heavy], "--duration", arguments.duration,
+            cluster, [*neighbours, heavy], *cpu_options, "--duration", arguments.duration,
             "--warm-up", arguments.warm_up, *(["--no-prefill"] if is_writer else []))
     print(json.dumps(summarize_runs(quiet, noisy)))
     if arguments.plot:

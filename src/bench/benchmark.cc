@@ -151,9 +151,9 @@ class BenchmarkRun {
         std::min(static_cast<std::uint64_t>(std::ceil(total_rate / kRequestRatePerThread)),
                  std::max<std::uint64_t>(core_count / kCoresPerThread, 1));
     const CpuList& cpus = options_.cpus;
-    threads_ = std::vector<LoadThread>(
-        std::min<std::uint64_t>({options_.thread_count > 0 ? options_.thread_count : default_count,
-                                 drivers_.size(), cpus.empty() ? UINT64_MAX : cpus.size()}));
+    const std::uint64_t requested_count = cpus.empty() ? options_.thread_count : cpus.size();
+    threads_ = std::vector<LoadThread>(std::min<std::uint64_t>(
+        requested_count > 0 ? requested_count : default_count, drivers_.size()));
     is_polling_ = !cpus.empty() || 2 * threads_.size() < core_count;
     for (std::size_t index = 0; index < std::min(threads_.size(), cpus.size()); ++index) {
       threads_[index].cpu = cpus[index];

@@ -204,7 +204,7 @@ void add_benchmark_command(Command root) {
                     make_real_parser(0.001, 1000), options.rate_scale);
   command.add_value({"--threads", "N", "Of the generator (default: by rate and cores)"},
                     make_integer_parser(1, 256), options.thread_count);
-  command.add_value({"--cpus", "LIST", "Pin each thread to one of these CPUs, as in 1-6"},
+  command.add_value({"--cpus", "LIST", "Instead, run one thread on each of these CPUs, as in 2-7"},
                     parse_cpu_list, options.cpus);
   command.add_value({"--seed", "N", "Of arrivals, sizes and offsets (default: 1)"},
                     make_integer_parser(0, UINT64_MAX), options.seed);
