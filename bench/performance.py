@@ -68,6 +68,13 @@ def measure_sequential_burst(settings: Settings) -> Figures:
                          "--warm-up", 0)
 
 
+def measure_single_write(settings: Settings) -> Figures:
+    """Like depth-1, but with `twinblk bench`, which has a driver for each protocol."""
+    with start_cluster(settings, "--cache-size", "4GiB") as cluster:
+        return run_bench(cluster, settings, "--profile", "simple", "--working-set", "2GiB",
+                         "--no-prefill", "--warm-up", 1)
+
+
 def measure_burst(settings: Settings) -> Figures:
     with start_cluster(settings, "--cache-size", "4GiB") as cluster:
         return run_bench(cluster, settings, "--profile", "simple", "--volumes", 16, "--rate", 18750,
@@ -107,6 +114,7 @@ SCENARIOS: dict[str, Callable[[Settings], Figures]] = {
     "full-host": measure_full_host,
     "mirror-failure": measure_mirror_failure,
     "sequential-burst": measure_sequential_burst,
+    "single-write": measure_single_write,
     "burst": measure_burst,
     "efficiency": measure_efficiency,
     "idle": measure_idle,
@@ -126,6 +134,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="more options for `twinblk cluster up`")
     parser.add_argument("--bench-options", type=shlex.split, default=[],
                         help="more options for `twinblk bench`")
+    parser.add_argument("--protocol", choices=["nbd", "vhost-user"], default="nbd",
+                        help="of `twinblk bench`; fio always uses NBD")
     parser.add_argument("--pin", action=argparse.BooleanOptionalAction,
                         default=len(os.sched_getaffinity(0)) >= 24,
                         help="pin the threads to CPUs, by default if there are at least 24")
@@ -137,8 +147,8 @@ def parse_arguments() -> argparse.Namespace:
 def run_scenarios() -> None:
     arguments = parse_arguments()
     settings = Settings(arguments.medium, arguments.disk_directory, arguments.tmpfs_directory,
-                        arguments.duration, arguments.cluster_options, arguments.bench_options,
-                        arguments.pin)
+                        arguments.duration, arguments.cluster_options,
+                        ["--protocol", arguments.protocol, *arguments.bench_options], arguments.pin)
     for name in arguments.scenarios:
         labels = {"scenario": name, "medium": settings.medium}
         if name in SCENARIOS:

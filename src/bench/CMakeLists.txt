@@ -1,2 +1,2 @@
-add_component(bench LIBRARIES twinblk_io PkgConfig::nbd nlohmann_json::nlohmann_json
+add_component(bench LIBRARIES twinblk_frontend PkgConfig::nbd nlohmann_json::nlohmann_json
   Threads::Threads)

@@ -7,6 +7,8 @@
 #include <random>
 
 #include "bench/load_thread.h"
+#include "bench/nbd_connection.h"
+#include "bench/vhost_user_connection.h"
 #include "bench/volume_driver.h"
 #include "bench/workload.h"
 
@@ -117,18 +119,22 @@ class BenchmarkRun {
     std::random_device entropy;
     const std::uint64_t run_key = std::uniform_int_distribution<std::uint64_t>()(entropy);
     for (const BenchmarkVolume& volume : options_.volumes) {
-      Result<NbdConnection> connection =
-          NbdConnection::connect_to_uri(volume.nbd_uri, options_.stall_timeout);
+      const bool is_nbd = options_.protocol == BenchmarkProtocol::kNbd;
+      const std::string& address = is_nbd ? volume.nbd_uri : volume.vhost_user_socket;
+      const std::string_view name = is_nbd ? "nbd_uri" : "vhost_user_socket";
+      auto connection =
+          (is_nbd ? connect_over_nbd : connect_over_vhost_user)(address, options_.stall_timeout);
       if (!connection.is_ok()) {
-        return make_error(connection.get_status().get_code(), "cannot use nbd_uri={}: {}",
-                          volume.nbd_uri, connection.get_status());
+        return make_error(connection.get_status().get_code(), "cannot use {}={}: {}", name, address,
+                          connection.get_status());
       }
-      const std::uint64_t block_count = std::min(compute_block_count(options_, volume),
-                                                 connection->get_size_bytes() / kBlockSize);
+      const std::uint64_t size_bytes = (*connection)->get_size_bytes();
+      const std::uint64_t block_count =
+          std::min(compute_block_count(options_, volume), size_bytes / kBlockSize);
       if (block_count < get_max_request_block_count(options_, volume)) {
         return make_error(ErrorCode::kFailedPrecondition,
-                          "nbd_uri={} has size_bytes={}, which is less than one request",
-                          volume.nbd_uri, connection->get_size_bytes());
+                          "{}={} has size_bytes={}, which is less than one request", name, address,
+                          size_bytes);
       }
       drivers_.push_back(std::make_unique<VolumeDriver>(options_, drivers_.size(),
                                                         std::move(*connection), block_count,

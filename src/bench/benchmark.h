@@ -1,7 +1,7 @@
 #pragma once
 
-// A load generator for any NBD server. It overwrites the volumes and verifies every read.
-// docs/benchmark.md describes the method.
+// A load generator for NBD and vhost-user servers. It overwrites the volumes and verifies every
+// read. docs/benchmark.md describes the method.
 
 #include <atomic>
 #include <cstdint>
@@ -22,6 +22,8 @@ enum class BenchmarkProfile : std::uint8_t {
   kFullHost,  // Mixed sizes, 70% writes, Zipf offsets, Poisson arrivals at the paid rates.
   kSimple,    // As SimpleWorkload specifies.
 };
+
+enum class BenchmarkProtocol : std::uint8_t { kNbd, kVhostUser };
 
 // Groups are reported separately.
 enum class VolumeGroup : std::uint8_t {
@@ -45,12 +47,14 @@ struct BenchmarkVolume {
       0;  // The size to create. The run uses the size that the server reports.
   std::uint64_t paid_iops = 0;
   std::string nbd_uri;                     // Set by the caller.
+  std::string vhost_user_socket;           // Likewise.
   std::optional<SimpleWorkload> workload;  // Replaces BenchmarkOptions::simple.
   std::uint64_t working_set_bytes = 0;     // Zero selects a share of the group's working set.
 };
 
 struct BenchmarkOptions {
   BenchmarkProfile profile = BenchmarkProfile::kFullHost;
+  BenchmarkProtocol protocol = BenchmarkProtocol::kNbd;
   SimpleWorkload simple;
   std::vector<BenchmarkVolume> volumes;
   double rate_scale = 1.0;  // Multiplies every open-loop rate.

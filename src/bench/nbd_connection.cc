@@ -17,14 +17,30 @@ Status make_nbd_error() {
 }
 
 int complete_request(void* context, int* error_number) {
-  auto& request = *static_cast<NbdRequest*>(context);
+  auto& request = *static_cast<LoadRequest*>(context);
   request.completed_time = get_current_time();
   request.error_number = *error_number;
   request.is_complete = true;
   return 1;  // Retires the command.
 }
 
-}  // namespace
+class NbdConnection final : public BlockConnection {
+ public:
+  Status connect_to_uri(const std::string& nbd_uri, Duration timeout);
+
+  std::uint64_t get_size_bytes() const override;
+  Status send_request(LoadRequest& request) override;
+  pollfd get_poll_descriptor() const override;
+  Status process_events(const pollfd& descriptor) override;
+
+ private:
+  struct HandleDeleter {
+    void operator()(nbd_handle* handle) const;
+  };
+
+  std::unique_ptr<nbd_handle, HandleDeleter> handle_;
+  int socket_ = -1;
+};
 
 void NbdConnection::HandleDeleter::operator()(nbd_handle* handle) const {
   // The server logs an error for a connection that closes without this request.
@@ -34,10 +50,9 @@ void NbdConnection::HandleDeleter::operator()(nbd_handle* handle) const {
   nbd_close(handle);
 }
 
-Result<NbdConnection> NbdConnection::connect_to_uri(const std::string& nbd_uri, Duration timeout) {
-  NbdConnection connection;
-  connection.handle_.reset(nbd_create());
-  nbd_handle* handle = connection.handle_.get();
+Status NbdConnection::connect_to_uri(const std::string& nbd_uri, Duration timeout) {
+  handle_.reset(nbd_create());
+  nbd_handle* handle = handle_.get();
   // A simple reply takes fewer system calls, and always fills the whole buffer.
   if (handle == nullptr || nbd_set_request_structured_replies(handle, false) != 0 ||
       nbd_set_pread_initialize(handle, false) != 0 ||
@@ -59,17 +74,16 @@ Result<NbdConnection> NbdConnection::connect_to_uri(const std::string& nbd_uri, 
   if (nbd_is_read_only(handle) != 0) {
     return Status(ErrorCode::kFailedPrecondition, "the export is read-only");
   }
-  connection.socket_ = nbd_aio_get_fd(handle);
-  setsockopt(connection.socket_, SOL_SOCKET, SO_SNDBUF, &kSendBufferSizeBytes,
-             sizeof(kSendBufferSizeBytes));
-  return connection;
+  socket_ = nbd_aio_get_fd(handle);
+  setsockopt(socket_, SOL_SOCKET, SO_SNDBUF, &kSendBufferSizeBytes, sizeof(kSendBufferSizeBytes));
+  return {};
 }
 
 std::uint64_t NbdConnection::get_size_bytes() const {
   return static_cast<std::uint64_t>(std::max<std::int64_t>(nbd_get_size(handle_.get()), 0));
 }
 
-Status NbdConnection::send_request(NbdRequest& request) {
+Status NbdConnection::send_request(LoadRequest& request) {
   const nbd_completion_callback callback{.callback = complete_request, .user_data = &request};
   const std::span<std::byte> data = request.data.get_mutable_bytes();
   const std::uint64_t offset = request.range.first * kBlockSize;
@@ -102,6 +116,15 @@ Status NbdConnection::process_events(const pollfd& descriptor) {
     return Status(ErrorCode::kUnavailable, "the server closed the connection");
   }
   return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BlockConnection>> connect_over_nbd(const std::string& nbd_uri,
+                                                          Duration timeout) {
+  auto connection = std::make_unique<NbdConnection>();
+  RETURN_IF_ERROR(connection->connect_to_uri(nbd_uri, timeout));
+  return connection;
 }
 
 }  // namespace twinblk

@@ -16,12 +16,13 @@ constexpr std::uint64_t kMaxOpenLoopInFlightBytes = 64 * kMiB;
 // How long after the end of the load a delayed arrival is still sent.
 constexpr Duration kBacklogTimeout = std::chrono::seconds(1);
 
+constexpr Duration kConnectionCheckDelay = std::chrono::milliseconds(200);
 constexpr std::size_t kMaxFailureCount = 3;
 
 }  // namespace
 
 VolumeDriver::VolumeDriver(const BenchmarkOptions& options, std::size_t volume_index,
-                           NbdConnection connection, std::uint64_t block_count,
+                           std::unique_ptr<BlockConnection> connection, std::uint64_t block_count,
                            std::uint64_t volume_key)
     : options_(options),
       volume_(options.volumes[volume_index]),
@@ -77,6 +78,9 @@ Status VolumeDriver::send_due_request(TimePoint now) {
                       requests_.front().range.first * kBlockSize,
                       options_.stall_timeout / std::chrono::milliseconds(1));
   }
+  if (!requests_.empty() && now - requests_.front().sent_time > kConnectionCheckDelay) {
+    RETURN_IF_ERROR(connection_->check_connection());
+  }
   if (is_open_loop() && now >= end_time_ + kBacklogTimeout) {
     discard_unsent_requests(now);
   } else if (!is_open_loop() && phase_ == BenchmarkPhase::kLoad && now >= end_time_) {
@@ -85,7 +89,7 @@ Status VolumeDriver::send_due_request(TimePoint now) {
   if (now < get_next_send_time()) {
     return {};
   }
-  NbdRequest& request = requests_.emplace_back();
+  LoadRequest& request = requests_.emplace_back();
   request.range = next_request_.range;
   request.is_write = next_request_.is_write;
   request.data = Buffer::allocate(request.range.get_size_bytes());
@@ -95,7 +99,7 @@ Status VolumeDriver::send_due_request(TimePoint now) {
   } else {
     verifier_.start_read(request.operation, request.range);
   }
-  RETURN_IF_ERROR(connection_.send_request(request));
+  RETURN_IF_ERROR(connection_->send_request(request));
   request.scheduled_time =
       is_open_loop() ? start_time_ + next_request_.arrival_time : request.sent_time;
   if (phase_ == BenchmarkPhase::kLoad && request.scheduled_time >= measurement_start_time_) {
@@ -119,7 +123,7 @@ void VolumeDriver::discard_unsent_requests(TimePoint now) {
 }
 
 Status VolumeDriver::process_events(const pollfd& descriptor) {
-  RETURN_IF_ERROR(connection_.process_events(descriptor));
+  RETURN_IF_ERROR(connection_->process_events(descriptor));
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (request->is_complete) {
       finish_request(*request);
@@ -131,7 +135,7 @@ Status VolumeDriver::process_events(const pollfd& descriptor) {
   return {};
 }
 
-void VolumeDriver::finish_request(NbdRequest& request) {
+void VolumeDriver::finish_request(LoadRequest& request) {
   const bool is_successful = request.error_number == 0;
   in_flight_bytes_ -= request.data.get_size();
   ReadVerdict verdict;

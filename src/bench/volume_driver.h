@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "bench/benchmark.h"
+#include "bench/block_connection.h"
 #include "bench/measurements.h"
-#include "bench/nbd_connection.h"
 #include "bench/read_verifier.h"
 #include "bench/workload.h"
 
@@ -20,8 +20,9 @@ enum class BenchmarkPhase : std::uint8_t { kPrefill, kLoad, kVerification };
 class VolumeDriver {
  public:
   // `options` outlives the driver.
-  VolumeDriver(const BenchmarkOptions& options, std::size_t volume_index, NbdConnection connection,
-               std::uint64_t block_count, std::uint64_t volume_key);
+  VolumeDriver(const BenchmarkOptions& options, std::size_t volume_index,
+               std::unique_ptr<BlockConnection> connection, std::uint64_t block_count,
+               std::uint64_t volume_key);
 
   void start_phase(BenchmarkPhase phase, TimePoint start_time);
   bool is_phase_complete() const { return !has_next_request_ && requests_.empty(); }
@@ -31,7 +32,7 @@ class VolumeDriver {
   // When send_due_request() has work next, unless a reply arrives first.
   TimePoint get_next_send_time() const;
 
-  pollfd get_poll_descriptor() const { return connection_.get_poll_descriptor(); }
+  pollfd get_poll_descriptor() const { return connection_->get_poll_descriptor(); }
   Status process_events(const pollfd& descriptor);
 
   const BenchmarkVolume& get_volume() const { return volume_; }
@@ -43,7 +44,7 @@ class VolumeDriver {
   bool has_free_queue_slot() const;
   void select_next_request();
   void discard_unsent_requests(TimePoint now);
-  void finish_request(NbdRequest& request);
+  void finish_request(LoadRequest& request);
   void record_latency(BlockRange range, bool is_write, TimePoint scheduled_time, TimePoint now);
   void record_failure(std::string_view description);
 
@@ -63,9 +64,9 @@ class VolumeDriver {
   // Arrivals are generated one at a time, so a backlog takes no memory.
   bool has_next_request_ = false;
   WorkloadRequest next_request_;
-  std::list<NbdRequest> requests_;  // In flight, oldest first.
+  std::list<LoadRequest> requests_;  // In flight, oldest first.
   std::uint64_t in_flight_bytes_ = 0;
-  NbdConnection connection_;  // Refers to requests_.
+  std::unique_ptr<BlockConnection> connection_;  // Refers to requests_.
 };
 
 }  // namespace twinblk

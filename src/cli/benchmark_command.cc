@@ -126,6 +126,9 @@ Status run_command(const Invocation& invocation, const BenchmarkArguments& argum
   } else {
     options.volumes = make_volumes_from_uris(options.profile, arguments.nbd_uris);
   }
+  if (!options.volumes.empty() && options.protocol != BenchmarkProtocol::kNbd) {
+    return make_error(ErrorCode::kInvalidArgument, "--uri and --workloads require --protocol nbd");
+  }
   raise_file_limit();
   install_signal_handlers();
   std::optional<ProgressLine> progress("connecting");
@@ -181,6 +184,11 @@ void add_benchmark_command(Command root) {
                        make_choice_parser({"full-host", "simple"}), [&](const std::string& name) {
                          options.profile = name == "simple" ? BenchmarkProfile::kSimple
                                                             : BenchmarkProfile::kFullHost;
+                       });
+  command.add_callback({"--protocol", "PROTOCOL", "nbd (the default) or, on a cluster, vhost-user"},
+                       make_choice_parser({"nbd", "vhost-user"}), [&](const std::string& name) {
+                         options.protocol = name == "nbd" ? BenchmarkProtocol::kNbd
+                                                          : BenchmarkProtocol::kVhostUser;
                        });
   command.add_text_list({"--uri", "URI", "OVERWRITE these NBD exports instead of using a cluster"},
                         arguments->nbd_uris);

@@ -38,6 +38,7 @@ Status BenchmarkVolumes::create_volume(BenchmarkVolume& volume, const std::strin
   const auto response = client_.call<AttachVolumeResponse>(attach, timeout_);
   RETURN_IF_ERROR(response);
   volume.nbd_uri = response->nbd_uri();
+  volume.vhost_user_socket = response->vhost_user_socket();
   return {};
 }
 

@@ -1,11 +1,6 @@
-#include <absl/strings/str_replace.h>
-
-#include <charconv>
-#include <span>
-
-#include "base/checksum.h"
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/hypervisor_settings.h"
 #include "daemon/config.h"
 
 namespace twinblk {
@@ -42,6 +37,7 @@ Json convert_to_json(const Volume& volume) {
           {"throttle_reason",
            make_nullable(fmt::format("{}", fmt::join(volume.throttle_reasons(), ",")))},
           {"nbd_uri", make_nullable(volume.nbd_uri())},
+          {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
           {"salvaged_from", make_nullable(volume.salvaged_from())},
           {"problem", make_nullable(volume.problem())}};
 }
@@ -51,35 +47,6 @@ Result<std::uint64_t> parse_volume_size(std::string_view text) {
   const Result<std::uint64_t> size_bytes = make_size_parser(1, kMaxVolumeSizeBytes)(text);
   RETURN_IF_ERROR(size_bytes);
   return divide_rounding_up(*size_bytes, 512) * 512;
-}
-
-std::string extract_socket_path(std::string_view nbd_uri) {
-  constexpr std::string_view kParameter = "?socket=";
-  const std::string_view encoded = nbd_uri.substr(nbd_uri.find(kParameter) + kParameter.size());
-  std::string path;
-  for (std::size_t index = 0; index < encoded.size(); ++index) {
-    auto byte = static_cast<unsigned char>(encoded[index]);
-    if (byte == '%' && index + 2 < encoded.size()) {
-      std::from_chars(&encoded[index + 1], &encoded[index + 1] + 2, byte, 16);
-      index += 2;
-    }
-    path.push_back(static_cast<char>(byte));
-  }
-  return path;
-}
-
-// With reconnect-delay a restart of the host stalls the guest, and with werror and rerror a longer
-// outage pauses it; neither gives it an I/O error.
-std::vector<std::string> make_qemu_arguments(const std::string& name, const std::string& nbd_uri) {
-  const std::string path = absl::StrReplaceAll(extract_socket_path(nbd_uri), {{",", ",,"}});
-  // QEMU limits node names to 31 characters, and volume names are longer.
-  const std::string node_name =
-      fmt::format("twinblk-{:08x}", compute_crc32c(std::as_bytes(std::span(name))));
-  return {"-blockdev",
-          fmt::format("driver=nbd,node-name={},server.type=unix,server.path={},export={},"
-                      "reconnect-delay=60,cache.direct=on,discard=unmap",
-                      node_name, path, name),
-          "-device", fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", node_name)};
 }
 
 // Prints `summary` on success.
@@ -101,15 +68,9 @@ Status attach_volume(const Invocation& invocation, const AttachVolumeRequest& re
   const auto response = call_cluster<AttachVolumeResponse>(
       invocation, request, fmt::format("attaching {} to {}", request.name(), request.host()));
   RETURN_IF_ERROR(response);
-  const std::vector<std::string> qemu = make_qemu_arguments(request.name(), response->nbd_uri());
-  return print_result(invocation,
-                      {{"nbd_uri", response->nbd_uri()},
-                       {"vhost_user_socket", make_nullable(response->vhost_user_socket())},
-                       {"qemu_arguments", qemu}},
-                      fmt::format("Attached {} to {}.\nNBD URI: {}\nQEMU arguments:\n"
-                                  "  {} {} \\\n  {} {}\n",
-                                  request.name(), request.host(), response->nbd_uri(), qemu[0],
-                                  quote_for_shell(qemu[1]), qemu[2], qemu[3]));
+  return print_hypervisor_settings(
+      invocation, fmt::format("Attached {} to {}.", request.name(), request.host()), request.name(),
+      response->nbd_uri(), response->vhost_user_socket());
 }
 
 Status detach_volume(const Invocation& invocation, const DetachVolumeRequest& request) {
@@ -208,7 +169,7 @@ void add_volume_commands(Command root) {
 
   const auto [attach, attach_request] = add_request_command(
       group,
-      {"attach", "Export a volume on a host, and print its NBD URI and QEMU arguments",
+      {"attach", "Export a volume on a host, and print its sockets and hypervisor settings",
        "volume attach vm1 --host host0"},
       attach_volume);
   attach
@@ -228,11 +189,9 @@ void add_volume_commands(Command root) {
                        "volume destage vm1", kCopyTimeout},
                       destage_volume);
 
-  const auto [update, update_request] =
-      add_request_command(group,
-                          {"update", "Change a volume's rates, or grow a detached volume",
-                           "volume update vm1 --iops 5000"},
-                          update_volume);
+  const auto [update, update_request] = add_request_command(
+      group, {"update", "Change a volume's rates, or grow it", "volume update vm1 --iops 5000"},
+      update_volume);
   add_volume_parameters(update, update_request, false);
 
   add_request_command(group,

@@ -7,32 +7,51 @@
 
 #include "daemon/value_parsers.h"
 #include "frontend/nbd/nbd_server.h"
+#include "frontend/vhost_user/vhost_user_server.h"
 #include "io/unix_socket.h"
 
 namespace twinblk {
+namespace {
 
-std::string make_socket_path(const std::filesystem::path& directory,
-                             const std::string& volume_name) {
+struct CombinedExport final : Export {
+  std::unique_ptr<Export> nbd;
+  std::unique_ptr<Export> vhost_user;
+};
+
+}  // namespace
+
+std::string make_socket_path(const std::filesystem::path& directory, const std::string& volume_name,
+                             SocketSuffixes suffixes) {
   constexpr std::size_t kMaxPathBytes = 107;
   constexpr std::size_t kHashBytes = 12;
   static_assert(kMaxSocketDirectoryBytes + 2 * kHashBytes + std::string_view("/.nbd").size() <=
                 kMaxPathBytes);
-  std::string path = directory / (volume_name + ".sock");
+  std::string path = directory / (volume_name + std::string(suffixes.after_name));
   if (path.size() <= kMaxPathBytes && parse_name(volume_name).is_ok()) {
     return path;
   }
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   ::SHA256(reinterpret_cast<const unsigned char*>(volume_name.data()), volume_name.size(),
            hash.data());
-  return directory /
-         fmt::format("{:02x}.nbd", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""));
+  return directory / fmt::format("{:02x}{}", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""),
+                                 suffixes.after_hash);
 }
 
 Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const std::string& volume_name,
                                                                    BlockVolume& volume) {
   auto listener = listen_on_unix_socket(loop_, get_nbd_socket_path(volume_name));
   RETURN_IF_ERROR(listener);
-  return create_nbd_server(loop_, *std::move(listener), volume_name, volume);
+  auto vhost_user =
+      create_vhost_user_server(loop_, get_vhost_user_socket_path(volume_name), volume_name, volume);
+  RETURN_IF_ERROR(vhost_user);
+  auto result = std::make_unique<CombinedExport>();
+  result->nbd = create_nbd_server(loop_, *std::move(listener), volume_name, volume);
+  result->vhost_user = *std::move(vhost_user);
+  return result;
+}
+
+std::string SocketExportFactory::get_vhost_user_socket_path(const std::string& volume_name) const {
+  return make_socket_path(directory_, volume_name, kVhostUserSuffixes);
 }
 
 std::string SocketExportFactory::get_nbd_socket_path(const std::string& volume_name) const {

@@ -12,12 +12,19 @@ namespace twinblk {
 // Leaves space for a hashed file name within the 107 bytes of a Unix socket path.
 inline constexpr std::size_t kMaxSocketDirectoryBytes = 78;
 
-// Returns DIRECTORY/NAME.sock, or DIRECTORY/HASH.nbd if that is too long or NAME is not a plain
-// file name. Distinct names give distinct paths.
-std::string make_socket_path(const std::filesystem::path& directory,
-                             const std::string& volume_name);
+struct SocketSuffixes {
+  std::string_view after_name;
+  std::string_view after_hash;
+};
+inline constexpr SocketSuffixes kNbdSuffixes{".sock", ".nbd"};
+inline constexpr SocketSuffixes kVhostUserSuffixes{".vhost", ".vhu"};
 
-// Serves each volume over NBD on its own Unix socket, on the thread of `loop`.
+// Returns DIRECTORY/NAME with a suffix, or DIRECTORY/HASH with another if that is too long or NAME
+// is not a plain file name. Distinct names give distinct paths.
+std::string make_socket_path(const std::filesystem::path& directory, const std::string& volume_name,
+                             SocketSuffixes suffixes = kNbdSuffixes);
+
+// Serves each volume over NBD and vhost-user, on a Unix socket for each, on the thread of `loop`.
 class SocketExportFactory final : public ExportFactory {
  public:
   SocketExportFactory(UringEventLoop& loop, std::filesystem::path directory)
@@ -26,6 +33,7 @@ class SocketExportFactory final : public ExportFactory {
   Result<std::unique_ptr<Export>> create_export(const std::string& volume_name,
                                                 BlockVolume& volume) override;
   std::string get_nbd_socket_path(const std::string& volume_name) const override;
+  std::string get_vhost_user_socket_path(const std::string& volume_name) const override;
 
  private:
   UringEventLoop& loop_;

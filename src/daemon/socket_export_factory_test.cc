@@ -19,10 +19,12 @@ TEST(SocketPathTest, EveryNameGivesADistinctPathInTheDirectoryWithinTheLimit) {
   }
   std::set<std::string> paths;
   for (const std::string& name : names) {
-    const std::string path = make_socket_path(directory, name);
-    EXPECT_LE(path.size(), 107U);
-    EXPECT_EQ(std::filesystem::path(path).parent_path(), directory);
-    EXPECT_TRUE(paths.insert(path).second) << name;
+    for (const SocketSuffixes& suffixes : {kNbdSuffixes, kVhostUserSuffixes}) {
+      const std::string path = make_socket_path(directory, name, suffixes);
+      EXPECT_LE(path.size(), 107U);
+      EXPECT_EQ(std::filesystem::path(path).parent_path(), directory);
+      EXPECT_TRUE(paths.insert(path).second) << name;
+    }
   }
 }
 

@@ -16,7 +16,6 @@ AttachedVolume::AttachedVolume(EventLoop& loop, VolumeMetadata& metadata)
     : loop_(loop),
       metadata_(metadata),
       generation_(metadata.get_local_generation()),
-      size_bytes_(metadata.get_record().size_bytes()),
       throttle_(loop),
       scheduler_(loop, commit_queue_, throttle_,
                  {.get_usage =

@@ -23,7 +23,8 @@ class AttachedVolume final : public BlockVolume {
   void set_error(const Status& error);
   void fill_report(proto::VolumeReport& report) const { throttle_.fill_report(report); }
 
-  std::uint64_t get_size_bytes() const override { return size_bytes_; }
+  std::uint64_t get_size_bytes() const override { return metadata_.get_record().size_bytes(); }
+  Future<> wait_for_growth() override { return metadata_.wait_for_change(); }
   Future<Result<BufferList>> read(ByteRange range) override;
   Future<Status> write(std::uint64_t offset, Buffer data) override;
   Future<Status> write_zeroes(ByteRange range) override;
@@ -50,7 +51,6 @@ class AttachedVolume final : public BlockVolume {
   EventLoop& loop_;
   VolumeMetadata& metadata_;
   std::uint64_t generation_;
-  std::uint64_t size_bytes_;
   LeaseSession* session_ = nullptr;
   Status error_;
   VolumeThrottle throttle_;

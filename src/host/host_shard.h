@@ -25,6 +25,10 @@ class ExportFactory {
   virtual Result<std::unique_ptr<Export>> create_export(const std::string& volume_name,
                                                         BlockVolume& volume) = 0;
   virtual std::string get_nbd_socket_path(const std::string& volume_name) const = 0;
+  // Empty if the exports do not serve vhost-user.
+  virtual std::string get_vhost_user_socket_path(const std::string& /*volume_name*/) const {
+    return {};
+  }
 };
 
 struct HostOptions {

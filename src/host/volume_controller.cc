@@ -221,6 +221,8 @@ Future<Result<proto::AdoptVolumeResponse>> VolumeController::wait_until_adopted(
       CO_RETURN_IF_ERROR(session_->get_refusal());
       if (session_->is_serving()) {
         response.set_nbd_socket_path(context_.export_factory.get_nbd_socket_path(name));
+        response.set_vhost_user_socket_path(
+            context_.export_factory.get_vhost_user_socket_path(name));
         co_return response;
       }
     }
@@ -276,6 +278,8 @@ proto::VolumeReport VolumeController::create_report() const {
   } else if (attached_) {
     report.set_nbd_socket_path(
         context_.export_factory.get_nbd_socket_path(metadata_.get_record().name()));
+    report.set_vhost_user_socket_path(
+        context_.export_factory.get_vhost_user_socket_path(metadata_.get_record().name()));
   }
   return report;
 }

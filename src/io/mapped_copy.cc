@@ -7,26 +7,38 @@
 #include <emmintrin.h>
 #endif
 
-#include <atomic>
-#include <csignal>
+#include <cerrno>
 #include <cstdint>
 #include <cstring>
+
+#include "base/types.h"
 
 namespace twinblk {
 namespace {
 
-thread_local volatile std::sig_atomic_t is_copying = 0;
-thread_local volatile std::sig_atomic_t has_faulted = 0;
 const auto page_size = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
 
-// Replaces the page, so that the interrupted copy can finish. Any other fault repeats with the
+// A part of a huge page cannot be replaced, which the kernel reports with EINVAL.
+bool replace_page(std::byte* address) {
+  for (const std::size_t size_bytes : {page_size, 2 * kMiB, kGiB}) {
+    std::byte* page = address - reinterpret_cast<std::uintptr_t>(address) % size_bytes;
+    if (mmap(page, size_bytes, PROT_READ | PROT_WRITE,
+             MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0) != MAP_FAILED) {
+      return true;
+    }
+    if (errno != EINVAL) {
+      break;
+    }
+  }
+  return false;
+}
+
+// Replaces the page, so that the interrupted access can finish. Any other fault repeats with the
 // default action.
 void handle_bus_error(int signal_number, siginfo_t* information, void* /*context*/) {
-  auto* address = static_cast<std::byte*>(information->si_addr);
-  std::byte* page = address - reinterpret_cast<std::uintptr_t>(address) % page_size;
-  if (is_copying != 0 && mmap(page, page_size, PROT_READ | PROT_WRITE,
-                              MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {
-    has_faulted = 1;
+  if (MappedAccess::access_count != 0 &&
+      replace_page(static_cast<std::byte*>(information->si_addr))) {
+    MappedAccess::fault_count = MappedAccess::fault_count + 1;
   } else {
     std::signal(signal_number, SIG_DFL);
   }
@@ -34,13 +46,9 @@ void handle_bus_error(int signal_number, siginfo_t* information, void* /*context
 
 template <typename Copy>
 bool catch_bus_error(Copy copy) {
-  has_faulted = 0;
-  is_copying = 1;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  const MappedAccess access;
   copy();
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  is_copying = 0;
-  return has_faulted == 0;
+  return !access.has_faulted();
 }
 
 }  // namespace

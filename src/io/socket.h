@@ -60,6 +60,8 @@ class Socket final : private Reactor::EventHandler {
   std::function<void(std::uint32_t)> event_callback_;
 };
 
+using SocketHandler = std::function<void(std::unique_ptr<Socket>)>;
+
 // Returns a non-blocking stream socket. Connections accepted from it inherit its TCP options.
 Result<FileDescriptor> open_stream_socket(int family);
 

@@ -19,12 +19,13 @@ constexpr Duration kMinLogInterval = std::chrono::seconds(1);
 
 SocketListener::SocketListener(UringEventLoop& loop, std::unique_ptr<Socket> socket,
                                std::string description, TlsContext tls_context,
-                               Duration handshake_timeout)
+                               Duration handshake_timeout, SocketHandler socket_handler)
     : loop_(loop),
       socket_(std::move(socket)),
       description_(std::move(description)),
       tls_context_(std::move(tls_context)),
       handshake_timeout_(handshake_timeout),
+      socket_handler_(std::move(socket_handler)),
       accept_task_(accept_connections()) {}
 
 Future<std::unique_ptr<Stream>> SocketListener::accept() {
@@ -62,6 +63,8 @@ void SocketListener::start_stream(FileDescriptor descriptor, const SocketAddress
       Socket::create(loop_.get_reactor(), std::move(descriptor));
   if (!socket.is_ok()) {
     log_rejection(socket.get_status());
+  } else if (socket_handler_) {
+    socket_handler_(*std::move(socket));
   } else if (!tls_context_) {
     deliver_stream(
         std::make_unique<SocketStream>(*std::move(socket), nullptr, "a client of " + description_));

@@ -15,9 +15,11 @@ namespace twinblk {
 // Accepts connections in the background and runs their TLS handshakes concurrently.
 class SocketListener : public Listener {
  public:
-  // A null `tls_context` disables TLS. `description` names the socket in errors.
+  // A null `tls_context` disables TLS. `description` names the socket in errors. If there is a
+  // `socket_handler`, it receives the connections instead of accept().
   SocketListener(UringEventLoop& loop, std::unique_ptr<Socket> socket, std::string description,
-                 TlsContext tls_context = nullptr, Duration handshake_timeout = {});
+                 TlsContext tls_context = nullptr, Duration handshake_timeout = {},
+                 SocketHandler socket_handler = nullptr);
 
   Future<std::unique_ptr<Stream>> accept() override;
 
@@ -33,6 +35,7 @@ class SocketListener : public Listener {
   std::string description_;
   TlsContext tls_context_;
   Duration handshake_timeout_;
+  SocketHandler socket_handler_;
   TimePoint next_log_time_;
   std::deque<std::unique_ptr<Stream>> established_streams_;
   Promise<std::unique_ptr<Stream>> accept_promise_;

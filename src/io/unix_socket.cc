@@ -12,20 +12,6 @@
 namespace twinblk {
 namespace {
 
-Result<SocketAddress> make_unix_address(const std::string& path) {
-  sockaddr_un unix_address{.sun_family = AF_UNIX};
-  const std::size_t max_length = sizeof(unix_address.sun_path) - 1;
-  if (path.empty() || path.size() > max_length) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the Unix socket path \"{}\" has {} bytes, but must have 1 to {}", path,
-                      path.size(), max_length);
-  }
-  path.copy(unix_address.sun_path, max_length);
-  SocketAddress address{.size_bytes = sizeof(unix_address)};
-  std::memcpy(&address.storage, &unix_address, sizeof(unix_address));
-  return address;
-}
-
 Status remove_stale_socket(const std::string& path, const SocketAddress& address) {
   struct stat file_status{};
   if (lstat(path.c_str(), &file_status) != 0) {
@@ -47,8 +33,11 @@ Status remove_stale_socket(const std::string& path, const SocketAddress& address
 
 class UnixListener final : public SocketListener {
  public:
-  UnixListener(UringEventLoop& loop, std::unique_ptr<Socket> socket, const std::string& path)
-      : SocketListener(loop, std::move(socket), path), path_(path), inode_(get_inode()) {}
+  UnixListener(UringEventLoop& loop, std::unique_ptr<Socket> socket, const std::string& path,
+               SocketHandler socket_handler)
+      : SocketListener(loop, std::move(socket), path, nullptr, {}, std::move(socket_handler)),
+        path_(path),
+        inode_(get_inode()) {}
 
   ~UnixListener() override {
     // The path may have been removed and bound by another listener since.
@@ -76,8 +65,23 @@ Future<Result<std::unique_ptr<Stream>>> create_plain_stream(
 
 }  // namespace
 
+Result<SocketAddress> make_unix_address(const std::string& path) {
+  sockaddr_un unix_address{.sun_family = AF_UNIX};
+  const std::size_t max_length = sizeof(unix_address.sun_path) - 1;
+  if (path.empty() || path.size() > max_length) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the Unix socket path \"{}\" has {} bytes, but must have 1 to {}", path,
+                      path.size(), max_length);
+  }
+  path.copy(unix_address.sun_path, max_length);
+  SocketAddress address{.size_bytes = sizeof(unix_address)};
+  std::memcpy(&address.storage, &unix_address, sizeof(unix_address));
+  return address;
+}
+
 Result<std::unique_ptr<Listener>> listen_on_unix_socket(UringEventLoop& loop,
-                                                        const std::filesystem::path& path) {
+                                                        const std::filesystem::path& path,
+                                                        SocketHandler socket_handler) {
   const Result<SocketAddress> address = make_unix_address(path);
   RETURN_IF_ERROR(address);
   RETURN_IF_ERROR(remove_stale_socket(path, *address));
@@ -92,7 +96,7 @@ Result<std::unique_ptr<Listener>> listen_on_unix_socket(UringEventLoop& loop,
   Result<std::unique_ptr<Socket>> socket =
       Socket::create(loop.get_reactor(), *std::move(descriptor));
   RETURN_IF_ERROR(socket);
-  return std::make_unique<UnixListener>(loop, *std::move(socket), path);
+  return std::make_unique<UnixListener>(loop, *std::move(socket), path, std::move(socket_handler));
 }
 
 Future<Result<std::unique_ptr<Stream>>> connect_to_unix_socket(UringEventLoop& loop,

@@ -7,14 +7,19 @@
 #include <string>
 
 #include "io/network.h"
+#include "io/socket.h"
 #include "io/uring_event_loop.h"
 
 namespace twinblk {
 
+Result<SocketAddress> make_unix_address(const std::string& path);
+
 // Creates a socket file with mode 0600, which the Listener removes on destruction. Replaces a
 // socket file that has no listener; returns kAlreadyExists if it has one or `path` is not a socket.
+// If there is a `socket_handler`, it receives the connections instead of Listener::accept().
 Result<std::unique_ptr<Listener>> listen_on_unix_socket(UringEventLoop& loop,
-                                                        const std::filesystem::path& path);
+                                                        const std::filesystem::path& path,
+                                                        SocketHandler socket_handler = nullptr);
 
 Future<Result<std::unique_ptr<Stream>>> connect_to_unix_socket(UringEventLoop& loop,
                                                                std::filesystem::path path);

@@ -228,6 +228,7 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
   CO_RETURN_IF_ERROR(adopted);
   admin::v1::AttachVolumeResponse response;
   response.set_nbd_uri(make_nbd_uri(request.name(), adopted->nbd_socket_path()));
+  response.set_vhost_user_socket(adopted->vhost_user_socket_path());
   co_return std::move(response);
 }
 

@@ -76,7 +76,6 @@ Status apply_update(proto::VolumeRecord& volume, const admin::v1::UpdateVolumeRe
                         "volume {} cannot shrink from size_bytes={} to {}", volume.name(),
                         volume.size_bytes(), request.size_bytes());
     }
-    RETURN_IF_ERROR(require_detached(volume, "grow"));
     volume.set_size_bytes(request.size_bytes());
   }
   return validate_parameters(volume);
@@ -205,6 +204,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   *volume.mutable_throttle_reasons() = report.throttle_reasons();
   if (record.attachment().host() == record.lease().host() && !report.nbd_socket_path().empty()) {
     volume.set_nbd_uri(make_nbd_uri(record.name(), report.nbd_socket_path()));
+    volume.set_vhost_user_socket(report.vhost_user_socket_path());
   }
   return volume;
 }

@@ -179,7 +179,7 @@ TEST_F(VolumeCommandsTest, DestageFollowsTheLease) {
               ::testing::Each(hosts[1]->destage_operation_ids.at(0)));
 }
 
-TEST_F(VolumeCommandsTest, UpdateGrowsOnlyDetachedVolume) {
+TEST_F(VolumeCommandsTest, UpdateGrowsVolumeAndNeverShrinksIt) {
   create_volume("a");
   auto request = make_named_request<api::UpdateVolumeRequest>("a");
   const auto update = [&] { return wait_for(get_manager().update_volume(request, kTestTimeout)); };
@@ -196,7 +196,7 @@ TEST_F(VolumeCommandsTest, UpdateGrowsOnlyDetachedVolume) {
   request.set_paid_iops(3000);
   EXPECT_EQ(update()->weight(), 7U);
   request.set_size_bytes(9 * kGiB);
-  EXPECT_EQ(get_code(update()), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(update()->size_bytes(), 9 * kGiB);
 }
 
 TEST_F(VolumeCommandsTest, ManagerWithoutStoreGivesUpSoThatClientFailsOver) {

@@ -11,6 +11,8 @@ import time
 from local_cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY
 
 GUEST_DIRECTORY = REPOSITORY / "build/guest"
+# The emulator of QEMU 7.2 loses dirty pages in a migration if this is a multiple of 256 KiB.
+MEMORY_SIZE = "262152K"
 EXIT_CODE_PATTERN = re.compile(rb"guest exit_code=(\d+)\r?\n")
 
 
@@ -24,7 +26,9 @@ class Guest:
 
     def __enter__(self) -> Guest:
         self._process = subprocess.Popen(
-            ["qemu-system-x86_64", "-M", "q35", "-accel", "tcg", "-m", "256M", "-nodefaults",
+            ["qemu-system-x86_64", "-M", "q35", "-accel", "tcg", "-nodefaults",
+             "-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on",
+             "-machine", "memory-backend=memory", "-m", MEMORY_SIZE,
              "-nic", "none", "-display", "none", "-no-reboot", "-serial", "stdio",
              "-kernel", str(GUEST_DIRECTORY / "vmlinuz"),
              "-initrd", str(GUEST_DIRECTORY / "initrd.cpio"),

@@ -160,11 +160,13 @@ class Volume:
         self.name = name
         self.nbd_uri = ""
         self.qemu_arguments: list[str] = []
+        self.qemu_vhost_user_arguments: list[str] = []
 
     def attach(self, host: str = "host0", *options: str) -> Volume:
         result = self.cluster.run_json("volume", "attach", self.name, "--host", host, *options)
         self.nbd_uri = result["nbd_uri"]
         self.qemu_arguments = result["qemu_arguments"]
+        self.qemu_vhost_user_arguments = result["qemu_vhost_user_arguments"]
         return self
 
     def detach(self) -> None:

@@ -25,9 +25,8 @@ def test_volume_life_cycle_is_safe_to_retry(shared_cluster: LocalCluster) -> Non
     assert volume.get_report().items() > expected.items()
 
     attachment = shared_cluster.run_json("volume", "attach", volume.name, "--host", "host1")
-    assert (attachment["nbd_uri"], attachment["vhost_user_socket"]) == (
-        volume.attach("host1").nbd_uri, None
-    )
+    assert attachment["nbd_uri"] == volume.attach("host1").nbd_uri
+    assert attachment["vhost_user_socket"].endswith(f"/{volume.name}.vhost")
     write_bytes(volume.nbd_uri, os.urandom(MIB))
     volume.destage()
     report = volume.get_report()
@@ -67,7 +66,7 @@ def test_refused_operations_name_the_cause(volume: Volume) -> None:
         (f"volume attach {volume.name} --host host1", 1, "--force"),
         (f"volume create {volume.name} --size 1G --iops 5", 1, volume.name),
         (f"volume delete {volume.name}", 1, "detach"),
-        (f"volume update {volume.name} --size 1G", 1, "detach"),
+        (f"volume update {volume.name} --size 1M", 2, "shrink"),
         (f"volume salvage {volume.name}", 1, "refused"),
         ("volume create ../escape --size 1G --iops 5", 2, "name"),
         ("node drain host9", 1, "host9"),

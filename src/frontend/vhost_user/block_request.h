@@ -1,0 +1,47 @@
+#pragma once
+
+// The virtio-blk device: its configuration space and its requests.
+
+#include <cstdint>
+#include <string_view>
+
+#include "frontend/vhost_user/device_state.h"
+#include "frontend/vhost_user/split_ring.h"
+
+namespace twinblk::vhost_user {
+
+virtio_blk_config make_block_config(std::uint64_t size_bytes);
+
+// The VIRTIO_BLK_ID_BYTES of the disk's serial number: the name, abbreviated if it is longer.
+Buffer make_serial_number(std::string_view volume_name);
+
+struct BlockRequest {
+  enum class Operation : std::uint8_t { kNone, kRead, kWrite, kWriteZeroes, kGetId };
+
+  // Decodes `chain`, and reduces it to the data. Returns an error if the request cannot be
+  // answered; one that can only be refused gets kNone and `status`. Requires a MappedAccess.
+  Status decode_chain(std::uint64_t volume_size_bytes);
+
+  // The memory that executing it takes.
+  std::uint64_t get_buffer_bytes() const {
+    return operation == Operation::kWriteZeroes ? 0 : range.size_bytes;
+  }
+
+  // Stores `status` for the guest, and returns the length for the used ring. Requires a
+  // MappedAccess.
+  std::uint32_t store_status(const DirtyLog& log) const;
+
+  DescriptorChain chain;
+  Segment status_segment;
+  Operation operation = Operation::kNone;
+  ByteRange range;
+  Status status;
+};
+
+// These copy as many bytes as the buffers have, which the segments must cover. A large copy
+// alternates with the shard's other work. Check `device.failure` afterwards. The arguments outlive
+// the result.
+Future<> copy_from_guest(DeviceState& device, const SegmentList& segments, BufferList& buffers);
+Future<> copy_to_guest(DeviceState& device, const SegmentList& segments, BufferList& buffers);
+
+}  // namespace twinblk::vhost_user

@@ -1,0 +1,104 @@
+#pragma once
+
+// Memory that is shared with the frontend. It can change or be truncated at any moment, so read
+// each value once, and access it only while a MappedAccess exists.
+
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/status.h"
+#include "frontend/vhost_user/protocol.h"
+#include "io/file_descriptor.h"
+
+namespace twinblk::vhost_user {
+
+// `address` must be aligned for T.
+template <typename T>
+T load_shared(std::byte* address) {
+  return std::atomic_ref(*reinterpret_cast<T*>(address)).load(std::memory_order_acquire);
+}
+template <typename T>
+void store_shared(std::byte* address, T value) {
+  std::atomic_ref(*reinterpret_cast<T*>(address)).store(value, std::memory_order_release);
+}
+
+// Returns a zero-filled memfd.
+Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes);
+
+class SharedMapping {
+ public:
+  static Result<std::shared_ptr<SharedMapping>> map_file(int descriptor, FileRange range);
+
+  SharedMapping(std::span<std::byte> mapped_bytes, std::span<std::byte> bytes)
+      : mapped_bytes_(mapped_bytes), bytes_(bytes) {}
+  SharedMapping(const SharedMapping&) = delete;
+  SharedMapping& operator=(const SharedMapping&) = delete;
+  ~SharedMapping();
+
+  std::span<std::byte> get_bytes() const { return bytes_; }
+
+ private:
+  std::span<std::byte> mapped_bytes_;  // Whole pages.
+  std::span<std::byte> bytes_;
+};
+
+// The frontend's memory table. Copies share the mappings, so a request that holds the table of its
+// start keeps its buffers mapped while the frontend replaces regions.
+class GuestMemory {
+ public:
+  Status add_region(const MemoryRegion& region, int descriptor);
+  Status remove_region(const MemoryRegion& region);
+
+  // These return the bytes from `address` to the end of its region; none if it has no region.
+  std::span<std::byte> find_guest_bytes(std::uint64_t address) const {
+    return find_bytes(&MemoryRegion::guest_address, address);
+  }
+  std::span<std::byte> find_frontend_bytes(std::uint64_t address) const {
+    return find_bytes(&MemoryRegion::frontend_address, address);
+  }
+
+ private:
+  struct MappedRegion {
+    MemoryRegion region;
+    std::byte* data;
+    std::shared_ptr<SharedMapping> mapping;
+  };
+
+  std::span<std::byte> find_bytes(std::uint64_t MemoryRegion::* start,
+                                  std::uint64_t address) const {
+    for (const MappedRegion& mapped : regions_) {
+      const std::uint64_t offset = address - mapped.region.*start;
+      if (offset < mapped.region.size_bytes) {
+        return {mapped.data + offset, mapped.region.size_bytes - offset};
+      }
+    }
+    return {};
+  }
+
+  std::vector<MappedRegion> regions_;
+};
+
+// The bitmap of guest pages that the server has written, which a migration sends again.
+class DirtyLog {
+ public:
+  void set_mapping(std::shared_ptr<SharedMapping> mapping) { mapping_ = std::move(mapping); }
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+
+  // Call it after the write. Pages beyond the bitmap are no longer guest memory, and are ignored.
+  void mark_written(std::uint64_t guest_address, std::uint64_t size_bytes) const {
+    if (is_enabled_) [[unlikely]] {
+      set_bits(guest_address, size_bytes);
+    }
+  }
+
+ private:
+  void set_bits(std::uint64_t guest_address, std::uint64_t size_bytes) const;
+
+  std::shared_ptr<SharedMapping> mapping_;
+  bool is_enabled_ = false;
+};
+
+}  // namespace twinblk::vhost_user

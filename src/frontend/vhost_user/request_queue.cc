@@ -1,0 +1,304 @@
+#include "frontend/vhost_user/request_queue.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/eventfd.h>
+
+#include "base/probe.h"
+
+namespace twinblk::vhost_user {
+namespace {
+
+using Operation = BlockRequest::Operation;
+
+// Charging small requests this much also bounds the number of requests.
+constexpr std::uint64_t kMinRequestCostBytes = 16 * kKiB;
+// Per iteration of the event loop, so that one full ring does not delay the other volumes.
+constexpr std::size_t kMaxFetchCount = 16;
+// On a shard that never sleeps, an idle ring returns to notifications after this many iterations.
+constexpr std::size_t kMaxEmptyPollCount = 16384;
+
+void signal_event(const FileDescriptor& descriptor) {
+  if (descriptor.is_valid()) {
+    eventfd_write(descriptor.get(), 1);
+  }
+}
+
+}  // namespace
+
+RequestQueue::RequestQueue(DeviceState& device, std::uint32_t index)
+    : device_(device),
+      shared_(device.shared),
+      reactor_(*shared_.loop.get_reactor()),
+      index_(index) {}
+
+RequestQueue::~RequestQueue() { release_export(); }
+
+void RequestQueue::set_addresses(const RingAddresses& addresses) {
+  options_.addresses = addresses;
+  update_mapping();
+}
+
+void RequestQueue::set_enabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  start_polling();
+}
+
+void RequestQueue::set_call_descriptor(FileDescriptor descriptor) {
+  call_ = std::move(descriptor);
+  // An interrupt may have gone to the previous eventfd, which the frontend no longer reads.
+  if (is_started()) {
+    signal_event(call_);
+  }
+}
+
+void RequestQueue::update_mapping() {
+  if (!is_served_) {
+    return;
+  }
+  Status status;
+  device_.access_memory([&] {
+    if (ring_) {
+      status = ring_->set_addresses(options_.addresses, device_.memory);
+      return;
+    }
+    Result<SplitRing> ring = SplitRing::start_ring(
+        options_, device_.memory, device_.log, InflightTracker(device_.inflight_region, index_));
+    status = ring.get_status();
+    if (ring.is_ok()) {
+      ring_ = *std::move(ring);
+      requests_.resize(options_.size);
+    }
+  });
+  is_halted_ = false;
+  if (status.is_ok()) {
+    start_polling();
+  } else {
+    halt_queue(status);
+  }
+}
+
+Status RequestQueue::start_queue(FileDescriptor kick_descriptor) {
+  auto kick = Socket::create(shared_.loop.get_reactor(), std::move(kick_descriptor));
+  RETURN_IF_ERROR(kick);
+  // Each write to an eventfd causes an edge-triggered event, so it is never read.
+  (*kick)->set_event_callback([this](std::uint32_t /*epoll_events*/) { start_polling(); });
+  if (std::exchange(kick_, *std::move(kick)) != nullptr) {
+    start_polling();
+    return {};
+  }
+  shared_.volume.notify_guest_start();
+  options_.features = device_.features;
+  acquire_export();
+  if (!is_served_) {
+    COUNT_PROBE("vhost_user.waited_for_other_connection");
+    shared_.log_error("a ring waits", {ErrorCode::kConflict,
+                                       "another connection to the volume has started its rings"});
+  }
+  unblock_task_ = wait_until_unblocked();
+  // A previous process may have ended between a completion and its interrupt.
+  signal_event(call_);
+  return {};
+}
+
+// The ring and the inflight region are read only after the previous connection has left them.
+Future<> RequestQueue::wait_until_unblocked() {
+  while (!is_served_) {
+    co_await shared_.unblocked.wait();
+    acquire_export();
+  }
+  update_mapping();
+  while (shared_.abandoned_count > 0) {
+    COUNT_PROBE("vhost_user.waited_for_abandoned_modification");
+    co_await shared_.unblocked.wait();
+  }
+  start_polling();
+}
+
+void RequestQueue::acquire_export() {
+  if (shared_.served_ring_count == 0 || shared_.served_device == &device_) {
+    shared_.served_device = &device_;
+    ++shared_.served_ring_count;
+    is_served_ = true;
+  }
+}
+
+void RequestQueue::release_export() {
+  if (std::exchange(is_served_, false) && --shared_.served_ring_count == 0) {
+    shared_.unblocked.notify_all();
+  }
+}
+
+Future<std::uint16_t> RequestQueue::stop_queue() {
+  is_stopping_ = true;
+  // The position in the available ring cannot describe requests that an earlier process fetched.
+  start_polling();
+  while (inflight_count_ > 0 || (ring_ && ring_->has_resubmissions() && !is_halted_)) {
+    co_await progress_.get_future();
+  }
+  if (ring_) {
+    publish_completions();
+    device_.access_memory([this] { ring_->set_notifications_enabled(true); });
+    options_.base = ring_->get_base();
+  }
+  poller_.unlink();
+  unblock_task_ = {};
+  ring_.reset();
+  kick_.reset();
+  release_export();
+  is_stopping_ = false;
+  co_return options_.base;
+}
+
+void RequestQueue::halt_queue(const Status& error) {
+  COUNT_PROBE("vhost_user.queue_halted");
+  is_halted_ = true;
+  shared_.log_error(fmt::format("queue_index={} is halted", index_), error);
+  signal_event(error_);
+  progress_.set_value();
+}
+
+bool RequestQueue::may_fetch() const {
+  return ring_ && (is_stopping_ ? ring_->has_resubmissions() : is_enabled_) && !is_halted_ &&
+         !is_waiting_for_budget_ && shared_.abandoned_count == 0;
+}
+
+void RequestQueue::start_polling() {
+  if (!poller_.is_linked() && may_fetch() &&
+      device_.access_memory([this] { ring_->set_notifications_enabled(false); })) {
+    empty_poll_count_ = 0;
+    reactor_.get_pollers().add_poller(poller_);
+  }
+}
+
+bool RequestQueue::has_request() {
+  bool has_request = false;
+  return may_fetch() && device_.access_memory([&] { has_request = ring_->has_request(); }) &&
+         has_request;
+}
+
+// A queue that may not fetch needs no notification: whatever unblocks it calls start_polling().
+bool RequestQueue::enable_notifications() {
+  if (!may_fetch() || !device_.access_memory([this] { ring_->set_notifications_enabled(true); })) {
+    return true;
+  }
+  if (!has_request()) {
+    return true;
+  }
+  device_.access_memory([this] { ring_->set_notifications_enabled(false); });
+  return false;
+}
+
+bool RequestQueue::fetch_requests() {
+  if (!has_request()) {
+    if (++empty_poll_count_ >= kMaxEmptyPollCount && enable_notifications()) {
+      poller_.unlink();
+    }
+    return false;
+  }
+  empty_poll_count_ = 0;
+  is_fetching_ = true;
+  for (std::size_t count = 1; fetch_request() && count < kMaxFetchCount && has_request(); ++count) {
+  }
+  is_fetching_ = false;
+  publish_completions();
+  return true;
+}
+
+bool RequestQueue::fetch_request() {
+  BlockRequest request;
+  Status status;
+  const bool is_intact = device_.access_memory([&] {
+    status = ring_->read_request(device_.memory, request.chain);
+    if (status.is_ok()) {
+      status = request.decode_chain(shared_.volume.get_size_bytes());
+    }
+    if (status.is_ok()) {
+      ring_->consume_request(request.chain.head);
+    }
+  });
+  if (is_intact && !status.is_ok()) {
+    halt_queue(status);
+  }
+  if (!is_intact || !status.is_ok()) {
+    return false;
+  }
+  ++inflight_count_;
+  Future<>& task = requests_[request.chain.head];
+  task = serve_request(std::move(request));
+  return true;
+}
+
+Future<> RequestQueue::serve_request(BlockRequest request) {
+  Future<Semaphore::Permit> permit =
+      shared_.budget.acquire(std::max(kMinRequestCostBytes, request.get_buffer_bytes()));
+  if (!permit.is_ready()) {
+    COUNT_PROBE("vhost_user.waited_for_budget");
+    is_waiting_for_budget_ = true;
+    co_await wait_for_any(permit);
+    is_waiting_for_budget_ = false;
+    start_polling();
+  }
+  BufferList data;
+  if (request.operation == Operation::kRead) {
+    Result<BufferList> result = co_await shared_.volume.read(request.range);
+    request.status = result.get_status();
+    if (result.is_ok()) {
+      data = *std::move(result);
+      CHECK(get_total_size(data) == request.range.size_bytes);
+      co_await copy_to_guest(device_, request.chain.writable, data);
+    }
+  } else if (request.operation == Operation::kGetId) {
+    data.push_back(make_serial_number(shared_.volume_name).get_slice(0, request.range.size_bytes));
+    co_await copy_to_guest(device_, request.chain.writable, data);
+  } else if (request.operation != Operation::kNone) {
+    if (request.operation == Operation::kWrite) {
+      data.push_back(Buffer::allocate(request.range.size_bytes));
+      co_await copy_from_guest(device_, request.chain.readable, data);
+    }
+    if (!device_.failure.is_ok()) {
+      co_return;
+    }
+    Future<Status> modification =
+        data.empty() ? shared_.volume.write_zeroes(request.range)
+                     : shared_.volume.write(request.range.offset, std::move(data.front()));
+    const absl::Cleanup abandon_if_cancelled = [&] {
+      if (!modification.is_ready()) {
+        shared_.abandon_modification(std::move(modification));
+      }
+    };
+    request.status = co_await modification;
+  }
+  complete_request(request);
+}
+
+void RequestQueue::complete_request(const BlockRequest& request) {
+  if (!request.status.is_ok()) [[unlikely]] {
+    shared_.log_error(fmt::format("a request of queue_index={} failed", index_), request.status);
+  }
+  std::uint32_t written_bytes = 0;
+  if (device_.access_memory([&] { written_bytes = request.store_status(device_.log); })) {
+    device_.access_memory([&] { ring_->add_completion(request.chain.head, written_bytes); });
+  }
+  --inflight_count_;
+  progress_.set_value();
+  if (is_fetching_) {
+    return;
+  }
+  // The guest is likely to answer a completion with a request.
+  start_polling();
+  if (inflight_count_ == 0) {
+    publish_completions();
+  } else {
+    reactor_.schedule_task(publish_task_);
+  }
+}
+
+void RequestQueue::publish_completions() {
+  bool needs_interrupt = false;
+  if (ring_ && device_.access_memory([&] { needs_interrupt = ring_->publish_completions(); }) &&
+      needs_interrupt) {
+    signal_event(call_);
+  }
+}
+
+}  // namespace twinblk::vhost_user

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "frontend/vhost_user/block_request.h"
+#include "io/poller.h"
+#include "io/socket.h"
+
+namespace twinblk::vhost_user {
+
+// Serves one virtqueue on the volume's shard. A malformed ring or descriptor chain halts it until
+// the memory table changes or it is restarted. Destruction leaves guest memory as a crash does.
+class RequestQueue final {
+ public:
+  // `device` outlives the queue.
+  RequestQueue(DeviceState& device, std::uint32_t index);
+  RequestQueue(const RequestQueue&) = delete;
+  RequestQueue& operator=(const RequestQueue&) = delete;
+  ~RequestQueue();
+
+  bool is_started() const { return kick_ != nullptr; }
+
+  // These two require a stopped queue.
+  void set_size(std::uint32_t size) { options_.size = size; }
+  void set_base(std::uint16_t base) { options_.base = base; }
+
+  void set_addresses(const RingAddresses& addresses);
+  void set_enabled(bool is_enabled);
+  void set_call_descriptor(FileDescriptor descriptor);
+  void set_error_descriptor(FileDescriptor descriptor) { error_ = std::move(descriptor); }
+  // Call it after `device.memory` has changed.
+  void update_mapping();
+
+  // Starts the queue, or replaces the eventfd of a started one.
+  Status start_queue(FileDescriptor kick_descriptor);
+  // Completes every fetched request, and returns the position of the first one that was not
+  // fetched. After that the queue does not access guest memory.
+  Future<std::uint16_t> stop_queue();
+
+ private:
+  // Forward the event loop's calls.
+  struct RingPoller final : Poller {
+    explicit RingPoller(RequestQueue& owner) : queue(owner) {}
+    bool poll_memory() override { return queue.fetch_requests(); }
+    bool enable_notifications() override { return queue.enable_notifications(); }
+    RequestQueue& queue;
+  };
+  struct PublishTask final : Reactor::Task {
+    explicit PublishTask(RequestQueue& owner) : queue(owner) {}
+    std::size_t get_transfer_bytes() const override { return 0; }
+    bool run_slice() override {
+      queue.publish_completions();
+      return false;
+    }
+    RequestQueue& queue;
+  };
+
+  Future<> wait_until_unblocked();
+  void acquire_export();
+  void release_export();
+  void halt_queue(const Status& error);
+  bool may_fetch() const;
+  void start_polling();
+  bool enable_notifications();
+  bool has_request();
+  bool fetch_requests();
+  bool fetch_request();
+  Future<> serve_request(BlockRequest request);
+  void complete_request(const BlockRequest& request);
+  void publish_completions();
+
+  DeviceState& device_;
+  ExportState& shared_;
+  Reactor& reactor_;
+  std::uint32_t index_;
+  RingOptions options_;
+  std::optional<SplitRing> ring_;
+  std::unique_ptr<Socket> kick_;
+  FileDescriptor call_;
+  FileDescriptor error_;
+  bool is_enabled_ = false;
+  bool is_halted_ = false;
+  bool is_stopping_ = false;
+  bool is_served_ = false;  // It counts in ExportState::served_ring_count.
+  bool is_waiting_for_budget_ = false;
+  bool is_fetching_ = false;
+  std::size_t inflight_count_ = 0;
+  std::size_t empty_poll_count_ = 0;
+  Promise<void> progress_;  // For stop_queue().
+  RingPoller poller_{*this};
+  PublishTask publish_task_{*this};
+  std::vector<Future<>> requests_;  // By head.
+  Future<> unblock_task_;
+};
+
+}  // namespace twinblk::vhost_user

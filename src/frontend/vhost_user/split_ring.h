@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "frontend/vhost_user/guest_memory.h"
+#include "frontend/vhost_user/inflight_tracker.h"
+
+namespace twinblk::vhost_user {
+
+// Validated, non-empty guest memory.
+struct Segment {
+  std::span<std::byte> bytes;
+  std::uint64_t guest_address = 0;
+};
+using SegmentList = absl::InlinedVector<Segment, 2>;
+
+// The buffers of one request.
+struct DescriptorChain {
+  std::uint16_t head = 0;
+  SegmentList readable;
+  SegmentList writable;
+  std::shared_ptr<const GuestMemory> memory;  // Keeps the segments mapped.
+};
+
+struct RingOptions {
+  std::uint32_t size = 0;
+  std::uint16_t base = 0;  // The position in the available ring at which fetching starts.
+  std::uint64_t features = 0;
+  RingAddresses addresses;
+};
+
+// The device's side of a split virtqueue. It trusts nothing in guest memory, and makes no system
+// calls. Call every function while a MappedAccess exists.
+class SplitRing {
+ public:
+  // `log` outlives the ring. The requests that `tracker` lists are fetched again first.
+  static Result<SplitRing> start_ring(const RingOptions& options,
+                                      std::shared_ptr<const GuestMemory> memory,
+                                      const DirtyLog& log, InflightTracker tracker);
+
+  // After an error the ring stays at its previous addresses.
+  Status set_addresses(const RingAddresses& addresses, std::shared_ptr<const GuestMemory> memory);
+
+  bool has_resubmissions() const { return !resubmissions_.empty(); }
+  bool has_request() {
+    if (next_available_ == available_index_) {
+      available_index_ = load_shared<std::uint16_t>(available_ + kRingIndexOffset);
+    }
+    return next_available_ != available_index_ || has_resubmissions();
+  }
+  // Requires has_request(). Fills the empty `chain`; the request stays in the ring.
+  Status read_request(const std::shared_ptr<const GuestMemory>& memory, DescriptorChain& chain);
+  // Removes the request that was read last.
+  void consume_request(std::uint16_t head);
+
+  // The guest sees it after publish_completions().
+  void add_completion(std::uint16_t head, std::uint32_t written_bytes);
+  // Returns true if the guest expects an interrupt.
+  bool publish_completions();
+
+  // Check has_request() after enabling them.
+  void set_notifications_enabled(bool is_enabled);
+
+  // The `base` for a later start, once every fetched request is published.
+  std::uint16_t get_base() const {
+    return static_cast<std::uint16_t>(next_available_ - resubmissions_.size());
+  }
+
+ private:
+  SplitRing(const RingOptions& options, const DirtyLog& log, InflightTracker tracker);
+
+  Status read_chain(DescriptorChain& chain) const;
+  template <typename T>
+  void store_used(std::size_t offset, T value);
+
+  std::uint16_t size_;
+  std::uint64_t features_;
+  const DirtyLog* log_;
+  RingAddresses addresses_;
+  std::shared_ptr<const GuestMemory> memory_;  // Keeps the following three mapped.
+  std::byte* descriptors_ = nullptr;
+  std::byte* available_ = nullptr;
+  std::byte* used_ = nullptr;
+  std::uint16_t next_available_;
+  std::uint16_t available_index_ = 0;  // As last read.
+  std::uint16_t used_index_ = 0;       // As published.
+  std::vector<bool> is_inflight_;      // By head.
+  std::vector<std::uint16_t> unpublished_heads_;
+  std::vector<std::uint16_t> resubmissions_;  // The next one is last.
+  InflightTracker tracker_;
+};
+
+}  // namespace twinblk::vhost_user

@@ -1,0 +1,65 @@
+#include "frontend/vhost_user/vhost_user_server.h"
+
+#include "frontend/vhost_user/session.h"
+#include "io/unix_socket.h"
+
+namespace twinblk::vhost_user {
+namespace {
+
+// A migration within one host needs two.
+constexpr std::size_t kMaxConnectionCount = 8;
+
+class Server final : public Export {
+ public:
+  Server(UringEventLoop& loop, std::string volume_name, BlockVolume& volume)
+      : shared_{.loop = loop, .volume = volume, .volume_name = std::move(volume_name)} {}
+
+  Status start_listening(const std::filesystem::path& socket_path) {
+    auto listener =
+        listen_on_unix_socket(shared_.loop, socket_path, [this](std::unique_ptr<Socket> socket) {
+          connections_.add_task(serve_connection(std::move(socket)));
+        });
+    RETURN_IF_ERROR(listener);
+    listener_ = *std::move(listener);
+    return {};
+  }
+
+ private:
+  Future<> serve_connection(std::unique_ptr<Socket> socket) {
+    if (connection_count_ == kMaxConnectionCount) {
+      shared_.log_error("refusing a connection",
+                        make_error(ErrorCode::kUnavailable, "connection_count={} is the limit",
+                                   connection_count_));
+      co_return;
+    }
+    ++connection_count_;
+    Future<Status> session = serve_session(shared_, std::move(socket));
+    const Status status = co_await session;
+    --connection_count_;
+    if (status.get_code() != ErrorCode::kUnavailable) {
+      shared_.log_error("closing a connection", status);
+    }
+  }
+
+  ExportState shared_;
+  std::size_t connection_count_ = 0;
+  TaskSet connections_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+}  // namespace twinblk::vhost_user
+
+namespace twinblk {
+
+Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
+                                                         const std::filesystem::path& socket_path,
+                                                         std::string volume_name,
+                                                         BlockVolume& volume) {
+  install_mapped_copy_handler();
+  auto server = std::make_unique<vhost_user::Server>(loop, std::move(volume_name), volume);
+  RETURN_IF_ERROR(server->start_listening(socket_path));
+  return server;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "frontend/block_volume.h"
+#include "io/uring_event_loop.h"
+
+namespace twinblk {
+
+// Serves `volume` as a vhost-user-blk device on a new Unix socket; see docs/vhost-user.md. `volume`
+// must outlive the result. Destroying the result closes all connections without completing
+// outstanding requests, which the next server finds in the frontend's inflight region.
+Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
+                                                         const std::filesystem::path& socket_path,
+                                                         std::string volume_name,
+                                                         BlockVolume& volume);
+
+}  // namespace twinblk
