@@ -9,6 +9,7 @@ void add_certificate_commands(Command root);
 void add_cluster_commands(Command root);
 void add_daemon_commands(Command root);
 void add_fleet_commands(Command root);
+void add_metadata_commands(Command root);
 void add_floor_command(Command root);
 void add_volume_commands(Command root);
 

@@ -10,8 +10,6 @@
 #include <sstream>
 #include <thread>
 
-#include "io/atomic_file.h"
-
 namespace twinblk {
 
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
@@ -45,19 +43,6 @@ std::string read_file(const std::filesystem::path& path, std::uint64_t offset) {
   std::ostringstream contents;
   contents << stream.rdbuf();
   return contents.str();
-}
-
-Status replace_file(const std::filesystem::path& path, std::string_view contents) {
-  return create_file_atomically(path, S_IRUSR | S_IWUSR, ExistingFile::kReplace, [&](int file) {
-    while (!contents.empty()) {
-      const ssize_t written_bytes = ::write(file, contents.data(), contents.size());
-      if (written_bytes < 0) {
-        return make_file_error("write", path.native());
-      }
-      contents.remove_prefix(static_cast<std::size_t>(written_bytes));
-    }
-    return Status();
-  });
 }
 
 Result<std::filesystem::path> create_runtime_directory() {

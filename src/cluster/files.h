@@ -12,6 +12,7 @@
 #include "base/types.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
+#include "io/whole_file.h"
 
 namespace twinblk {
 
@@ -25,9 +26,6 @@ Result<FileDescriptor> lock_directory(const std::filesystem::path& directory, Ti
 
 // Returns the contents from `offset` on, or an empty string if the file is unreadable.
 std::string read_file(const std::filesystem::path& path, std::uint64_t offset = 0);
-
-// A crash leaves the old or the new contents.
-Status replace_file(const std::filesystem::path& path, std::string_view contents);
 
 // Creates and returns /tmp/twinblk-UID, which only this user can access.
 Result<std::filesystem::path> create_runtime_directory();

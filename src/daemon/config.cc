@@ -132,6 +132,10 @@ ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& 
   }
   node.device = read_device(root, node.shard_count, default_file_name);
   read_override(root, "cpus", node.threads.cpus, parse_cpu_list);
+  const auto path_parser = root.make_path_parser();
+  node.state_directory =
+      root.read_optional("data_directory", path_parser).value_or(*path_parser("state"));
+  read_override(root, "state_directory", node.state_directory, path_parser);
   // A polling thread delays the threads that it waits for unless they have cores of their own.
   if (node.threads.cpus.size() > node.shard_count ||
       count_available_cores() >= 2 * std::uint64_t{node.shard_count} + 2) {

@@ -44,7 +44,8 @@ struct NodeConfig {
 struct ShardedNodeConfig : NodeConfig {
   std::vector<Endpoint> managers;
   DeviceFileOptions device;
-  std::uint32_t shard_count = 1;  // A labelled device keeps its own count.
+  std::filesystem::path state_directory;  // Holds the metadata journals.
+  std::uint32_t shard_count = 1;          // A labelled device keeps its own count.
   ShardThreadOptions threads;
 };
 

@@ -10,6 +10,7 @@
 
 #include "admin/admin_server.h"
 #include "backend/replicated_backend.h"
+#include "daemon/disk_journal_file.h"
 #include "daemon/node_device.h"
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
@@ -57,7 +58,13 @@ class ShardedNode {
     return device_.create_shard_device(loop, shard_index);
   }
 
-  ShardOptions make_shard_options(std::uint32_t shard_index) const {
+  Result<std::unique_ptr<JournalFile>> open_journal(UringEventLoop& loop,
+                                                    std::uint32_t shard_index) const {
+    return open_journal_file(
+        loop, config_.state_directory / fmt::format("metadata-{}.journal", shard_index));
+  }
+
+  ShardOptions make_shard_options(std::uint32_t shard_index, JournalFile& journal_file) const {
     return {.node_name = config_.name,
             .rack = config_.rack,
             .shard_index = shard_index,
@@ -65,7 +72,8 @@ class ShardedNode {
             .incarnation = incarnation_,
             .listen_address = config_.listen_address.format_address(shard_index),
             .advertised_address = config_.advertised_address.format_address(shard_index),
-            .managers = config_.managers};
+            .managers = config_.managers,
+            .journal_file = &journal_file};
   }
 
  private:
@@ -100,7 +108,9 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   const std::unique_ptr<Device> device = node.create_device(loop, shard_index);
   SocketExportFactory export_factory(loop, config.socket_directory);
   HostOptions options = config.options;
-  options.shard = node.make_shard_options(shard_index);
+  const auto journal_file = node.open_journal(loop, shard_index);
+  CO_RETURN_IF_ERROR(journal_file);
+  options.shard = node.make_shard_options(shard_index, **journal_file);
   options.shard.max_paid_iops = config.max_paid_iops;
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
   BackendFactory factory = std::bind_front(connect_host_to_backend, std::cref(config.node));
@@ -144,7 +154,9 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
     device = std::move(throttled);
   }
   StorageOptions options = config.options;
-  options.shard = node.make_shard_options(shard_index);
+  const auto journal_file = node.open_journal(loop, shard_index);
+  CO_RETURN_IF_ERROR(journal_file);
+  options.shard = node.make_shard_options(shard_index, **journal_file);
   options.table_cache_bytes = node.divide_among_shards(options.table_cache_bytes);
   const auto shard = co_await start_storage_shard(loop, **network, *device, options);
   CO_RETURN_IF_ERROR(shard);

@@ -20,12 +20,26 @@ class RunningHostShard final : public HostShard {
         options_(std::move(options)),
         device_(std::move(device)),
         rpc_client_(loop, network),
-        manager_(loop, rpc_client_, options_.shard.managers),
+        journal_(loop, rpc_client_, options_.shard,
+                 {.list_log_epochs = [this] { return list_log_epochs(); }}),
+        manager_(loop, rpc_client_, options_.shard.managers, &journal_),
         backend_(backend),
         server_(loop),
         startup_(register_and_serve(export_factory, std::move(listener))) {}
 
  private:
+  std::map<std::uint64_t, std::uint64_t> list_log_epochs() const {
+    std::map<std::uint64_t, std::uint64_t> epochs;
+    if (const Result<WriteLog*> log = device_->get_log(); log.is_ok()) {
+      for (const VolumeId volume_id : (*log)->list_volumes()) {
+        for (const FragmentContents& fragment : (*log)->list_fragments(volume_id)) {
+          epochs[to_integer(volume_id)] = to_integer(fragment.epoch);
+        }
+      }
+    }
+    return epochs;
+  }
+
   // I9: no copy is offered before the managers have compared the device with its high-water mark.
   Future<> register_and_serve(ExportFactory& export_factory, std::unique_ptr<Listener> listener) {
     const Result<WriteLog*> log = device_->get_log();
@@ -76,6 +90,7 @@ class RunningHostShard final : public HostShard {
   HostOptions options_;
   std::unique_ptr<CacheDevice> device_;
   RpcClient rpc_client_;
+  NodeJournal journal_;
   ManagerClient manager_;
   Backend& backend_;
   HostDirectory directory_;

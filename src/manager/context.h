@@ -2,6 +2,7 @@
 
 #include "base/types.h"
 #include "io/event_loop.h"
+#include "manager/guarded_store.h"
 #include "manager/metadata_cache.h"
 #include "manager/record_store.h"
 #include "proto/control.pb.h"
@@ -13,7 +14,7 @@ namespace twinblk {
 struct ManagerContext {
   ManagerContext(EventLoop& event_loop, Network& network, MetadataStore& metadata_store)
       : loop(event_loop),
-        store(metadata_store),
+        store(loop, metadata_store),
         rpc_client(loop, network),
         cache(loop, store),
         records(store, cache) {}
@@ -46,7 +47,7 @@ struct ManagerContext {
   }
 
   EventLoop& loop;
-  MetadataStore& store;
+  GuardedStore store;
   RpcClient rpc_client;
   MetadataCache cache;
   RecordStore records;

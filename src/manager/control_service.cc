@@ -24,22 +24,33 @@ Status validate_caller(const PeerIdentity& peer, const std::string& claimed_name
   return {};
 }
 
-template <typename Response>
-Future<Result<Message<Response>>> wrap_response(Future<Result<Response>> pending_body) {
-  Result<Response> body = co_await pending_body;
+template <typename Request, typename Response>
+using Method = Future<Result<Response>> (ControlService::*)(const PeerIdentity&, Request);
+
+// The payloads are positions in the history of the metadata (I21).
+template <typename Request, typename Response>
+Future<Result<Message<Response>>> call_method(ControlService* service, GuardedStore* store,
+                                              Method<Request, Response> method,
+                                              const PeerIdentity& peer, Message<Request> request) {
+  proto::MetadataPosition position;
+  if (!decode_payload(request.payload, position)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the payload is not a metadata position");
+  }
+  Status status = co_await store->verify_position(peer.name, position);
+  if (!status.is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "{}", status);
+  }
+  const std::uint64_t restore_id = store->get_position().restore_id();
+  Result<Response> body = co_await (service->*method)(peer, std::move(request.body));
   CO_RETURN_IF_ERROR(body);
+  position = store->get_position();
+  if (position.restore_id() != restore_id || !store->check_state().is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "the metadata was superseded during the call");
+  }
   Message<Response> message;
   message.body = *std::move(body);
+  message.payload = encode_payload(position);
   co_return std::move(message);
-}
-
-template <typename Request, typename Response>
-void add_method(RpcServer& server, std::vector<std::string> roles, ControlService* service,
-                Future<Result<Response>> (ControlService::*method)(const PeerIdentity&, Request)) {
-  server.register_method<Request, Response>(
-      std::move(roles), [service, method](const PeerIdentity& peer, Message<Request> request) {
-        return wrap_response((service->*method)(peer, std::move(request.body)));
-      });
 }
 
 template <typename Map, typename Key>
@@ -92,11 +103,17 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
 }  // namespace
 
 void ControlService::register_methods(RpcServer& server) {
-  add_method(server, {"host", "storage"}, this, &ControlService::register_shard);
-  add_method(server, {"host"}, this, &ControlService::sync_host);
-  add_method(server, {"host", "storage"}, this, &ControlService::find_deleted_volumes);
-  add_method(server, {"host"}, this, &ControlService::get_volume);
-  add_method(server, {"host"}, this, &ControlService::update_volume_lease);
+  const auto add_method = [&]<typename Request, typename Response>(
+                              std::vector<std::string> roles, Method<Request, Response> method) {
+    server.register_method<Request, Response>(
+        std::move(roles),
+        std::bind_front(call_method<Request, Response>, this, &context_.store, method));
+  };
+  add_method({"host", "storage"}, &ControlService::register_shard);
+  add_method({"host"}, &ControlService::sync_host);
+  add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
+  add_method({"host"}, &ControlService::get_volume);
+  add_method({"host"}, &ControlService::update_volume_lease);
 }
 
 Future<Result<proto::RegisterShardResponse>> ControlService::register_shard(

@@ -10,6 +10,7 @@
 #include "manager/attachment.h"
 #include "manager/cluster_status.h"
 #include "manager/control_service.h"
+#include "manager/metadata_restorer.h"
 #include "manager/node_commands.h"
 #include "manager/salvage.h"
 #include "manager/volume_catalog.h"
@@ -30,14 +31,16 @@ class ActiveManager final : public Manager {
       : context_(loop, network, store),
         registry_(context_),
         control_service_(context_, registry_),
+        restorer_(context_),
         own_client_(loop, context_.rpc_client, {{options.node_name, options.advertised_address}}),
         backend_(create_replicated_backend(loop, context_.rpc_client, own_client_)),
         rpc_server_(std::in_place, loop),
         placement_(
-            loop, store, context_.rpc_client, *rpc_server_, [this] { return list_storage_nodes(); },
-            options.placement),
+            loop, context_.store, context_.rpc_client, *rpc_server_,
+            [this] { return list_storage_nodes(); }, options.placement),
         services_{context_, placement_, *backend_} {
     control_service_.register_methods(*rpc_server_);
+    restorer_.register_methods(*rpc_server_);
     rpc_server_->start(std::move(listener));
     registration_ = register_manager(options);
   }
@@ -95,6 +98,14 @@ class ActiveManager final : public Manager {
                                                 Duration timeout) override {
     return limit_duration(context_.loop, timeout, collect_cluster_status(services_));
   }
+  Future<Result<api::BackupMetadataResponse>> back_up_metadata(
+      api::BackupMetadataRequest /*request*/, Duration timeout) override {
+    return limit_duration(context_.loop, timeout, restorer_.back_up_metadata());
+  }
+  Future<Result<api::RestoreMetadataResponse>> restore_metadata(api::RestoreMetadataRequest request,
+                                                                Duration timeout) override {
+    return restorer_.restore_metadata(std::move(request), timeout);
+  }
 
  private:
   std::vector<proto::NodeRecord> list_storage_nodes() const {
@@ -137,6 +148,7 @@ class ActiveManager final : public Manager {
   ManagerContext context_;
   NodeRegistry registry_;
   ControlService control_service_;
+  MetadataRestorer restorer_;
   // Salvage reaches the placement map as a host does.
   ManagerClient own_client_;
   std::unique_ptr<Backend> backend_;

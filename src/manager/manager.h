@@ -12,6 +12,7 @@
 #include "metadata/metadata_store.h"
 #include "placement/placement_controller.h"
 #include "proto/admin.pb.h"
+#include "proto/admin_backup.pb.h"
 
 namespace twinblk {
 
@@ -60,6 +61,10 @@ class Manager {
                                                        Duration timeout) = 0;
   virtual Future<Result<admin::v1::Node>> remove_node(admin::v1::RemoveNodeRequest request,
                                                       Duration timeout) = 0;
+  virtual Future<Result<admin::v1::BackupMetadataResponse>> back_up_metadata(
+      admin::v1::BackupMetadataRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
+      admin::v1::RestoreMetadataRequest request, Duration timeout) = 0;
   // Takes at most a few seconds, and also answers while the metadata store is unavailable.
   virtual Future<Result<admin::v1::ClusterStatus>> get_status(admin::v1::GetStatusRequest request,
                                                               Duration timeout) = 0;

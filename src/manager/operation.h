@@ -61,7 +61,9 @@ template <typename Request, typename Response>
 Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, Response> attempt,
                                         const Request& request) {
   while (true) {
-    Status status = co_await operation.context.cache.wait_until_loaded();
+    Status status = co_await operation.context.store.confirm_state();
+    CO_RETURN_IF_ERROR(status);
+    status = co_await operation.context.cache.wait_until_loaded();
     if (status.is_ok()) {
       Result<Response> response = co_await attempt(operation, request);
       if (response.is_ok()) {

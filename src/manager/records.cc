@@ -17,16 +17,8 @@ bool is_name_character(char character) {
 
 }  // namespace
 
-std::string make_volume_key(std::uint64_t volume_id) {
-  return fmt::format("{}{:016x}", kVolumeKeyPrefix, volume_id);
-}
-
 std::string make_name_key(std::string_view volume_name) {
   return fmt::format("{}{}", kNameKeyPrefix, volume_name);
-}
-
-std::string make_node_key(std::string_view node_name) {
-  return fmt::format("{}{}", kNodeKeyPrefix, node_name);
 }
 
 std::string make_mark_key(std::string_view node_name, std::uint32_t shard_index) {
@@ -60,7 +52,12 @@ std::string_view get_role_name(proto::NodeRole role) {
 }
 
 bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t volume_id) {
-  return volume_id >= cluster.first_volume_id() && volume_id < cluster.next_volume_id();
+  return volume_id >= cluster.first_volume_id() && volume_id < cluster.next_volume_id() &&
+         std::ranges::none_of(
+             cluster.skipped_ranges(),
+             [volume_id](const auto& range) {
+               return volume_id >= range.first_id() && volume_id < range.end_id();
+             });
 }
 
 std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume) {

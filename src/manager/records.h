@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "io/network.h"
 #include "metadata/metadata_store.h"
+#include "metadata/record_keys.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
 
@@ -20,14 +21,10 @@ inline constexpr std::size_t kMaxTransactionKeyCount = 100;
 inline constexpr int kVolumeCounterBits = 40;
 
 inline constexpr std::string_view kClusterKey = "cluster";
-inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kNameKeyPrefix = "names/";
-inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kMarkKeyPrefix = "marks/";
 
-std::string make_volume_key(std::uint64_t volume_id);
 std::string make_name_key(std::string_view volume_name);
-std::string make_node_key(std::string_view node_name);
 std::string make_mark_key(std::string_view node_name, std::uint32_t shard_index);
 
 // Accepts only names that need no escaping in a path, URI, key or metric label. `kind` names the
@@ -38,6 +35,12 @@ Status validate_name(std::string_view kind, std::string_view name);
 std::string_view get_role_name(proto::NodeRole role);
 
 bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t volume_id);
+
+// True if a restore could not prove that the record is current (I22). Such a volume is never
+// attached.
+inline bool is_unproven(const proto::VolumeRecord& volume) {
+  return volume.epoch() == 0 && !volume.refusal().empty();
+}
 
 // These require a node with at least one shard.
 std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume);

@@ -37,10 +37,12 @@ proto::RegisterShardRequest make_registration(const ShardOptions& shard, proto::
 
 }  // namespace
 
-ManagerClient::ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector<Endpoint> managers)
+ManagerClient::ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector<Endpoint> managers,
+                             NodeJournal* journal)
     : loop_(loop),
       rpc_client_(rpc_client),
       managers_(std::move(managers)),
+      journal_(journal),
       current_index_(managers_.empty() ? 0 : loop.generate_random() % managers_.size()) {}
 
 Status ManagerClient::record_failure(std::size_t index, bool was_sent_before, const Status& error) {

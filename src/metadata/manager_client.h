@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "metadata/node_journal.h"
 #include "metadata/shard_options.h"
 #include "proto/control.pb.h"
 #include "rpc/rpc_client.h"
@@ -19,7 +20,9 @@ namespace twinblk {
 // until a call times out or returns kUnavailable. It must outlive the Futures that it returns.
 class ManagerClient {
  public:
-  ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector<Endpoint> managers);
+  // `journal`, if present, sees every response and outlives this object.
+  ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector<Endpoint> managers,
+                NodeJournal* journal = nullptr);
 
   // After kUnavailable it sends the request to each other manager within `timeout`, so a request
   // may run more than once. kConflict, kFenced and kFailedPrecondition mean that it had no effect.
@@ -41,8 +44,16 @@ class ManagerClient {
     for (std::size_t attempt = 0; attempt < managers_.size(); ++attempt) {
       const std::size_t index = (first_index + attempt) % managers_.size();
       const CallOptions options{.timeout = deadline - loop_.get_time()};
-      Result<Message<Response>> result =
-          co_await rpc_client_.call<Response>(managers_[index], request, options);
+      BufferList position = journal_ != nullptr ? journal_->encode_position() : BufferList();
+      Result<Message<Response>> result = co_await rpc_client_.call<Response>(
+          managers_[index], request, options, std::move(position));
+      if (result.is_ok() && journal_ != nullptr) {
+        const Status status =
+            co_await journal_->accept_response(managers_[index], result->body, result->payload);
+        if (!status.is_ok()) {
+          result = status;
+        }
+      }
       if (result.is_ok()) {
         co_return std::move(result->body);
       }
@@ -61,6 +72,7 @@ class ManagerClient {
   EventLoop& loop_;
   RpcClient& rpc_client_;
   std::vector<Endpoint> managers_;
+  NodeJournal* journal_;
   std::size_t current_index_;
 };
 

@@ -8,6 +8,8 @@
 
 namespace twinblk {
 
+class JournalFile;
+
 // The identity and addresses of one shard of a host or storage node.
 struct ShardOptions {
   std::string node_name;
@@ -21,6 +23,7 @@ struct ShardOptions {
   std::vector<Endpoint> managers;
   // Limits the sum of the paid rates that are attached to the whole host. Zero is unlimited.
   std::uint64_t max_paid_iops = 0;
+  JournalFile* journal_file = nullptr;  // See NodeJournal. It outlives the shard.
 };
 
 }  // namespace twinblk

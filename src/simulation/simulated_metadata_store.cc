@@ -6,7 +6,7 @@
 namespace twinblk {
 namespace {
 
-constexpr std::size_t kMaxOperationCount = 100;
+constexpr std::size_t kMaxOperationCount = 128;  // As in etcd.
 
 Status validate_transaction(const Transaction& transaction) {
   if (std::max(transaction.comparisons.size(), transaction.mutations.size()) > kMaxOperationCount) {
@@ -64,6 +64,15 @@ Result<Revision> SimulatedMetadataServer::commit(const Transaction& transaction)
   return revision_;
 }
 
+void SimulatedMetadataServer::replace_contents(const KeyValueList& snapshot) {
+  entries_.clear();
+  for (const KeyValue& entry : snapshot.entries) {
+    entries_[entry.key] = entry;
+  }
+  revision_ = snapshot.revision;
+  compact_history();
+}
+
 void SimulatedMetadataServer::compact_history() {
   history_.clear();
   compacted_revision_ = revision_;
@@ -71,9 +80,9 @@ void SimulatedMetadataServer::compact_history() {
 
 Result<KeyValueList> SimulatedMetadataServer::list_changes(const std::string& prefix,
                                                            Revision revision) const {
-  if (revision < compacted_revision_) {
-    return make_error(ErrorCode::kNotFound, "revision={} is below compacted_revision={}", revision,
-                      compacted_revision_);
+  if (revision < compacted_revision_ || revision > revision_) {
+    return make_error(ErrorCode::kNotFound, "revision={} is not from {} to {}", revision,
+                      compacted_revision_, revision_);
   }
   KeyValueList list{.revision = std::max(revision, revision_)};
   std::copy_if(std::ranges::upper_bound(history_, revision, {}, &KeyValue::revision),

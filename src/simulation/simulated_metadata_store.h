@@ -65,6 +65,8 @@ class SimulatedMetadataServer {
   void set_available(bool is_available) { is_available_ = is_available; }
   // Discards all history, so that wait_for_changes() from an older revision returns kNotFound.
   void compact_history();
+  // Like `etcdctl snapshot restore` of a result of read_prefix(""). Call it during an outage.
+  void replace_contents(const KeyValueList& snapshot);
 
  private:
   friend class SimulatedMetadataStore;

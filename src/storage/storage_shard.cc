@@ -24,7 +24,10 @@ class RunningShard final : public StorageShard {
         options_(std::move(options)),
         session_id_(loop.generate_random() | 1),
         rpc_client_(loop, network),
-        manager_client_(loop, rpc_client_, options_.shard.managers),
+        journal_(loop, rpc_client_, options_.shard,
+                 {.keeps_replica = options_.shard.shard_index == 0,
+                  .on_restore = [this] { restart_catch_up(); }}),
+        manager_client_(loop, rpc_client_, options_.shard.managers, &journal_),
         placement_(loop, rpc_client_, manager_client_, [this] { apply_map(); }),
         rpc_server_(loop) {}
 
@@ -49,6 +52,7 @@ class RunningShard final : public StorageShard {
   Future<Status> prepare_store(proto::PlacementShard entry);
   void apply_map();
   void record_loss(std::uint32_t group_index);
+  void restart_catch_up();
 
   EventLoop& loop_;
   Device& device_;
@@ -57,6 +61,7 @@ class RunningShard final : public StorageShard {
   storage::Superblock superblock_;
   Status startup_error_;
   RpcClient rpc_client_;
+  NodeJournal journal_;
   ManagerClient manager_client_;
   placement::PlacementCache placement_;
   std::unique_ptr<ChunkStore> store_;     // Null until the device has a geometry.
@@ -243,6 +248,13 @@ Future<Status> RunningShard::prepare_store(proto::PlacementShard entry) {
 void RunningShard::apply_map() {
   if (replicas_) {
     replicas_->apply_map();
+  }
+}
+
+// A restored map may lack the eviction of this shard, so it compares with the others again (I15).
+void RunningShard::restart_catch_up() {
+  for (const proto::PlacementGroup& group : placement_.get_map().groups()) {
+    record_loss(group.index());
   }
 }
 

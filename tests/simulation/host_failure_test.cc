@@ -39,7 +39,7 @@ INSTANTIATE_TEST_SUITE_P(Faults, MirrorFailureTest,
 TEST_P(OwnerFailureTest, ForcedAttachServesWithin2Seconds) {
   options.cluster.destage_delay = 30s;
   start_scenario();
-  ASSERT_GT(show_volume().dirty_bytes(), 0);
+  ASSERT_TRUE(wait_for_volume([](const auto& state) { return state.dirty_bytes() > 0; }));
   inject_fault(*owner, GetParam());
   const Duration deadline = simulator->get_elapsed_time() + 2s;
   ASSERT_OK(scenario->run_step("attach", volume->change_attachment(find_spare_host().name, 10s)));
@@ -50,7 +50,7 @@ TEST_P(OwnerFailureTest, ForcedAttachServesWithin2Seconds) {
 TEST_P(OwnerFailureTest, MirrorTakesLeaseWithin3SecondsAndDestages) {
   options.cluster.destage_delay = 30s;
   start_scenario();
-  ASSERT_GT(show_volume().dirty_bytes(), 0);
+  ASSERT_TRUE(wait_for_volume([](const auto& state) { return state.dirty_bytes() > 0; }));
   inject_fault(*owner, GetParam());
   simulator->run_for(3s);
   // The mirror releases the lease as soon as it has destaged everything.

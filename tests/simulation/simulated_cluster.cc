@@ -8,6 +8,7 @@
 #include "backend/replicated_backend.h"
 #include "base/synchronization.h"
 #include "host/host_shard.h"
+#include "simulation/simulated_journal_file.h"
 #include "storage/storage_shard.h"
 
 namespace twinblk {
@@ -55,6 +56,7 @@ struct NodeProcess final : ExportFactory {
   SimulatedCluster::ExportHandler export_handler;
   std::vector<std::function<void()>> operation_cancellers;
   Condition stopped;
+  std::vector<std::unique_ptr<JournalFile>> journal_files;
   std::vector<std::shared_ptr<Backend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
   std::vector<std::unique_ptr<StorageShard>> storage_shards;
@@ -126,6 +128,7 @@ SimulatedNode& SimulatedCluster::add_node(NodeType type, std::string rack) {
     device->get_options() =
         type == NodeType::kHost ? options_.cache_device : options_.storage_device;
   }
+  node.journals.resize(node.devices.size());
   start_node(node);
   return node;
 }
@@ -202,6 +205,10 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
   for (; shard.shard_index < shard.shard_count; ++shard.shard_index) {
     shard.listen_address = shard.advertised_address = make_address(node.name, shard.shard_index);
     Device& device = *node.devices[shard.shard_index];
+    shard.journal_file = process.journal_files
+                             .emplace_back(std::make_unique<SimulatedJournalFile>(
+                                 process.loop, node.journals[shard.shard_index]))
+                             .get();
     if (node.type == NodeType::kHost) {
       // The process owns its network, so the pointer owns nothing.
       const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
@@ -268,6 +275,7 @@ void SimulatedCluster::wipe_node(SimulatedNode& node) {
   for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
     device->wipe_contents();
   }
+  std::ranges::fill(node.journals, std::string());
   node.has_corrupt_device = false;
 }
 

@@ -54,6 +54,7 @@ struct SimulatedNode {
   bool is_decommissioned = false;                         // It never starts again.
   // While set, a failed start is followed by a device replacement and is no violation.
   bool has_corrupt_device = false;
+  std::vector<std::string> journals;     // The metadata journal of each shard.
   std::shared_ptr<NodeProcess> process;  // Null while stopped.
 };
 

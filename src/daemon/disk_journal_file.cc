@@ -1,0 +1,71 @@
+#include "daemon/disk_journal_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "daemon/worker_thread.h"
+#include "io/atomic_file.h"
+#include "io/file_descriptor.h"
+#include "io/whole_file.h"
+
+namespace twinblk {
+namespace {
+
+Status append_and_sync(const std::filesystem::path& path, std::string_view contents) {
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_DSYNC | O_CLOEXEC));
+  if (!file.is_valid()) {
+    return make_file_error("open", path.native());
+  }
+  return write_contents(file.get(), path, contents);
+}
+
+class DiskJournalFile final : public JournalFile {
+ public:
+  DiskJournalFile(std::filesystem::path path, std::string contents,
+                  std::unique_ptr<WorkerThread> worker)
+      : path_(std::move(path)), contents_(std::move(contents)), worker_(std::move(worker)) {}
+
+  std::string take_contents() override { return std::move(contents_); }
+
+  Future<Status> append_contents(std::string contents) override {
+    return run_on_worker(append_and_sync, std::move(contents));
+  }
+
+  Future<Status> replace_contents(std::string contents) override {
+    return run_on_worker(replace_file, std::move(contents));
+  }
+
+ private:
+  Future<Status> run_on_worker(Status (*write)(const std::filesystem::path&, std::string_view),
+                               std::string contents) {
+    return worker_->call<Status>([write, path = path_, contents = std::move(contents)] {
+      return Future<Status>::make_ready(write(path, contents));
+    });
+  }
+
+  std::filesystem::path path_;
+  std::string contents_;
+  std::unique_ptr<WorkerThread> worker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<JournalFile>> open_journal_file(UringEventLoop& loop,
+                                                       std::filesystem::path path) {
+  std::error_code ignored_error;
+  std::filesystem::create_directories(path.parent_path(), ignored_error);
+  if (::access(path.parent_path().c_str(), W_OK) != 0) {
+    return make_file_error("write to state_directory", path.parent_path().native());
+  }
+  Result<std::string> contents = std::string();
+  if (std::filesystem::exists(path, ignored_error)) {
+    contents = read_whole_file(path);
+  }
+  RETURN_IF_ERROR(contents);
+  Result<std::unique_ptr<WorkerThread>> worker = WorkerThread::start_thread(loop, "journal");
+  RETURN_IF_ERROR(worker);
+  return std::make_unique<DiskJournalFile>(std::move(path), *std::move(contents),
+                                           *std::move(worker));
+}
+
+}  // namespace twinblk

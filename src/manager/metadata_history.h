@@ -1,0 +1,45 @@
+#pragma once
+
+// The rules that decide whether etcd's history contains a position. They perform no I/O.
+
+#include <cstdint>
+#include <string_view>
+
+#include "metadata/metadata_store.h"
+#include "proto/restore.pb.h"
+
+namespace twinblk {
+
+inline constexpr std::string_view kHistoryKeyPrefix = "history/";
+inline constexpr const char* kGenerationKey = "history/generation";
+inline constexpr const char* kTermsKey = "history/terms";
+
+// A generation's revisions, epochs and map versions exceed get_generation_base(generation).
+inline constexpr int kGenerationShift = 40;
+inline constexpr std::uint64_t kMaxGeneration = 1023;
+
+constexpr std::uint64_t get_generation_base(std::uint64_t generation) {
+  return generation << kGenerationShift;
+}
+
+// The history records at one revision. All revisions include the generation's base.
+struct MetadataHistory {
+  // The revisions of the entries must include the base.
+  static Result<MetadataHistory> parse_entries(const KeyValue& generation_entry,
+                                               const KeyValue& terms_entry, Revision revision);
+  static Result<MetadataHistory> parse_snapshot(const proto::MetadataSnapshot& snapshot);
+
+  proto::MetadataPosition get_position() const;
+  // True if the position's revision is a part of this history.
+  bool contains_position(const proto::MetadataPosition& position) const;
+  // True unless the position certainly belongs to a history that diverged from this one.
+  bool is_compatible_with(const proto::MetadataPosition& position) const;
+  // A `first_revision` of zero stands for the revision that stores the list.
+  void append_term(std::uint64_t term_id, Revision first_revision);
+
+  proto::GenerationRecord generation;
+  proto::TermList terms;
+  Revision revision = 0;
+};
+
+}  // namespace twinblk

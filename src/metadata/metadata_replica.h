@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/buffer.h"
+#include "metadata/metadata_store.h"
+#include "proto/restore.pb.h"
+
+namespace twinblk {
+
+// Every key of the metadata at one revision, and the latest deletions. It performs no I/O.
+class MetadataReplica {
+ public:
+  // Changes must arrive in revision order, except for the entries of one snapshot.
+  void apply_entry(KeyValue entry);
+  void apply_snapshot(const proto::MetadataSnapshot& snapshot);
+
+  // A missing key gives an entry without a value.
+  KeyValue find_entry(const std::string& key) const;
+  std::size_t get_key_count() const { return entries_.size(); }
+  // The key count that apply_snapshot() would result in.
+  std::size_t count_keys_after(const proto::MetadataSnapshot& snapshot) const;
+
+  // Returns the latest state of each key that changed after `revision`, in revision order. It lacks
+  // the deletions through get_dropped_revision().
+  std::vector<KeyValue> list_changes(std::string_view prefix, Revision revision) const;
+  Revision get_dropped_revision() const { return dropped_revision_; }
+  // A `revision` of zero gives a complete snapshot.
+  proto::MetadataSnapshot make_snapshot(const proto::MetadataPosition& position,
+                                        Revision revision) const;
+
+ private:
+  using ChangeKey = std::pair<Revision, std::string>;
+
+  std::map<std::string, KeyValue> entries_;
+  std::set<ChangeKey> writes_;
+  std::set<ChangeKey> deletions_;
+  Revision dropped_revision_ = 0;
+};
+
+proto::MetadataEntry encode_entry(KeyValue entry);
+KeyValue decode_entry(const proto::MetadataEntry& entry);
+
+BufferList encode_payload(const google::protobuf::MessageLite& message);
+bool decode_payload(const BufferList& payload, google::protobuf::MessageLite& message);
+
+// Appends a checksummed frame of a backup or journal file.
+void append_file_frame(std::string& contents, const google::protobuf::MessageLite& message);
+// Removes the first frame from `contents`. Fails if it is incomplete, damaged or of another
+// version.
+Status take_file_frame(std::string_view& contents, google::protobuf::MessageLite& message);
+
+}  // namespace twinblk

@@ -1,0 +1,358 @@
+#include "metadata/node_journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/probe.h"
+#include "metadata/record_keys.h"
+#include "proto/control.pb.h"
+#include "proto/placement.pb.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSyncInterval = 1s;
+// A shard without a replica syncs only if no other response has come for this long.
+constexpr Duration kMaxSilence = 1500ms;
+constexpr CallOptions kSyncCall{.timeout = 1s};
+// A complete replica has tens of megabytes.
+constexpr CallOptions kTransferCall{.timeout = 20s, .channel = Channel::kBulk};
+constexpr Duration kMaxWriteWait = 1s;
+constexpr std::size_t kMaxRecentEntryCount = 1024;
+constexpr std::size_t kMinReplacedFileBytes = 256 * kKiB;
+constexpr std::size_t kMaxUnwrittenBytes = 16 * kMiB;
+
+template <typename Records>
+void add_node_entries(proto::JournalUpdate& update, const Records& nodes) {
+  for (const proto::NodeRecord& node : nodes) {
+    *update.add_recent_entries() =
+        encode_entry({make_node_key(node.name()), node.SerializeAsString(), node.revision()});
+  }
+}
+
+void add_volume_entry(proto::JournalUpdate& update, const proto::VolumeRecord& volume) {
+  *update.add_recent_entries() =
+      encode_entry({make_volume_key(volume.id()), volume.SerializeAsString(), volume.revision()});
+}
+
+template <typename Ids>
+void add_deletions(proto::JournalUpdate& update, const Ids& volume_ids, Revision revision) {
+  for (const std::uint64_t volume_id : volume_ids) {
+    *update.add_recent_entries() =
+        encode_entry({make_volume_key(volume_id), std::nullopt, revision});
+  }
+}
+
+proto::JournalUpdate list_response_entries(const google::protobuf::MessageLite& body,
+                                           Revision latest_revision) {
+  proto::JournalUpdate update;
+  if (const auto* view = dynamic_cast<const proto::VolumeView*>(&body)) {
+    add_volume_entry(update, view->volume());
+    add_node_entries(update, view->nodes());
+  } else if (const auto* sync = dynamic_cast<const proto::SyncHostResponse*>(&body)) {
+    for (const proto::VolumeRecord& volume : sync->volumes()) {
+      add_volume_entry(update, volume);
+    }
+    add_node_entries(update, sync->nodes());
+    add_deletions(update, sync->deleted_volume_ids(), latest_revision);
+  } else if (const auto* found = dynamic_cast<const proto::FindDeletedVolumesResponse*>(&body)) {
+    add_deletions(update, found->deleted_volume_ids(), latest_revision);
+  }
+  return update;
+}
+
+}  // namespace
+
+NodeJournal::NodeJournal(EventLoop& loop, RpcClient& rpc_client, const ShardOptions& shard,
+                         NodeJournalOptions options)
+    : loop_(loop),
+      rpc_client_(rpc_client),
+      managers_(shard.managers),
+      shard_index_(shard.shard_index),
+      file_(shard.journal_file),
+      options_(std::move(options)),
+      next_sync_time_(loop.get_time() + kSyncInterval),
+      reports_(managers_.size()) {
+  if (file_ != nullptr && !managers_.empty()) {
+    load_file();
+    write_task_ = write_continuously();
+    sync_task_ = sync_continuously();
+  }
+}
+
+void NodeJournal::load_file() {
+  const std::string contents = file_->take_contents();
+  std::string_view remainder = contents;
+  while (!remainder.empty()) {
+    proto::JournalUpdate update;
+    if (const Status status = take_file_frame(remainder, update); !status.is_ok()) {
+      COUNT_PROBE("metadata.journal_tail_dropped");
+      spdlog::warn("ignoring the last size_bytes={} of the metadata journal: {}", remainder.size(),
+                   status);
+      return;
+    }
+    apply_update(update);
+  }
+}
+
+void NodeJournal::apply_update(const proto::JournalUpdate& update) {
+  if (update.position().generation() != position_.generation()) {
+    recent_entries_.clear();
+    dropped_revision_ = 0;
+  }
+  position_ = update.position();
+  dropped_revision_ = std::max(dropped_revision_, update.dropped_revision());
+  if (update.has_replica_changes()) {
+    replica_.apply_snapshot(update.replica_changes());
+    replica_position_ = update.replica_changes().position();
+  }
+  for (const proto::MetadataEntry& entry : update.recent_entries()) {
+    recent_entries_[entry.key()] = entry;
+  }
+  while (recent_entries_.size() > kMaxRecentEntryCount) {
+    const auto oldest = std::ranges::min_element(
+        recent_entries_, {}, [](const auto& entry) { return entry.second.revision(); });
+    dropped_revision_ = std::max(dropped_revision_, oldest->second.revision());
+    recent_entries_.erase(oldest);
+  }
+}
+
+void NodeJournal::record_update(proto::JournalUpdate update) {
+  if (!update.has_position()) {
+    *update.mutable_position() = position_;
+  }
+  apply_update(update);
+  needs_replacement_ = needs_replacement_ || unwritten_frames_.size() > kMaxUnwrittenBytes;
+  if (!needs_replacement_) {
+    append_file_frame(unwritten_frames_, update);
+  }
+  ++update_count_;
+  updated_.notify_all();
+}
+
+proto::JournalUpdate NodeJournal::make_complete_update() const {
+  proto::JournalUpdate update;
+  *update.mutable_position() = position_;
+  update.set_dropped_revision(dropped_revision_);
+  if (replica_position_.revision() != 0) {
+    *update.mutable_replica_changes() = replica_.make_snapshot(replica_position_, 0);
+  }
+  for (const auto& [key, entry] : recent_entries_) {
+    *update.add_recent_entries() = entry;
+  }
+  return update;
+}
+
+Future<> NodeJournal::write_continuously() {
+  std::size_t file_bytes = 0;
+  std::size_t max_file_bytes = 0;
+  bool has_failed = false;
+  while (true) {
+    while (attempted_update_count_ == update_count_) {
+      co_await updated_.wait();
+    }
+    const std::uint64_t update_count = update_count_;
+    std::string frames = std::exchange(unwritten_frames_, {});
+    file_bytes += frames.size();
+    Future<Status> write;
+    if (std::exchange(needs_replacement_, false) || file_bytes > max_file_bytes) {
+      frames.clear();
+      append_file_frame(frames, make_complete_update());
+      file_bytes = frames.size();
+      max_file_bytes = std::max(4 * file_bytes, kMinReplacedFileBytes);
+      write = file_->replace_contents(std::move(frames));
+    } else {
+      write = file_->append_contents(std::move(frames));
+    }
+    const Status status = co_await write;
+    needs_replacement_ = needs_replacement_ || !status.is_ok();
+    if (!std::exchange(has_failed, !status.is_ok()) && has_failed) {
+      spdlog::error("cannot write the metadata journal: {}", status);
+    }
+    attempted_update_count_ = update_count;
+    written_.notify_all();
+  }
+}
+
+// Other nodes record the same facts, so a failed or stalled file does not stop this one.
+Future<> NodeJournal::wait_until_written() {
+  const std::uint64_t update_count = update_count_;
+  Future<> timer = loop_.sleep_for(kMaxWriteWait);
+  while (attempted_update_count_ < update_count && !timer.is_ready()) {
+    Future<> written = written_.wait();
+    co_await wait_for_any(written, timer);
+  }
+}
+
+Status NodeJournal::accept_position(const proto::MetadataPosition& position) {
+  const bool is_new_generation =
+      position_.cluster_id() == 0 || position.generation() > position_.generation();
+  const bool is_same_restore = position.restore_id() == position_.restore_id();
+  // The restore was not told what such a response contains.
+  if (!is_new_generation && (!is_same_restore || position.generation() < position_.generation())) {
+    COUNT_PROBE("metadata.superseded_response_dropped");
+    return make_error(ErrorCode::kUnavailable,
+                      "the manager answered from generation={}, which a restore supersedes",
+                      position.generation());
+  }
+  if (!is_same_restore && position_.cluster_id() != 0 && options_.on_restore) {
+    options_.on_restore();
+  }
+  const Revision latest_revision =
+      std::max(position.latest_revision(), position_.latest_revision());
+  const bool is_later = is_new_generation || position.revision() > position_.revision();
+  if (is_later || latest_revision > position_.latest_revision()) {
+    proto::JournalUpdate update;
+    *update.mutable_position() = is_later ? position : position_;
+    update.mutable_position()->set_latest_revision(latest_revision);
+    record_update(std::move(update));
+  }
+  if (!options_.keeps_replica) {
+    next_sync_time_ = loop_.get_time() + kMaxSilence;
+  }
+  return {};
+}
+
+Future<Status> NodeJournal::accept_response(Endpoint manager,
+                                            const google::protobuf::MessageLite& body,
+                                            BufferList payload) {
+  if (file_ == nullptr) {
+    co_return Status();
+  }
+  // A map makes the shard release data, and comes without a position.
+  if (const auto* map = dynamic_cast<const proto::PlacementMap*>(&body);
+      map != nullptr && (!map->groups().empty() || !map->shards().empty())) {
+    co_return co_await sync_with_manager(std::move(manager));
+  }
+  proto::MetadataPosition position;
+  if (payload.empty() || !decode_payload(payload, position)) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(accept_position(position));
+  proto::JournalUpdate update = list_response_entries(body, position.latest_revision());
+  auto& entries = *update.mutable_recent_entries();
+  const bool has_deletion = !std::ranges::all_of(entries, &proto::MetadataEntry::has_value);
+  const auto is_known = [this](const proto::MetadataEntry& entry) {
+    const auto known = recent_entries_.find(entry.key());
+    return known != recent_entries_.end() &&
+           (!known->second.has_value() || known->second.revision() >= entry.revision());
+  };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_known), entries.end());
+  if (!entries.empty()) {
+    record_update(std::move(update));
+  }
+  // A volume whose data was released must not return with a restore.
+  if (has_deletion) {
+    co_await wait_until_written();
+  }
+  co_return Status();
+}
+
+Future<> NodeJournal::sync_continuously() {
+  std::size_t index = loop_.generate_random() % managers_.size();
+  std::string logged_message;
+  while (true) {
+    while (loop_.get_time() < next_sync_time_) {
+      co_await loop_.sleep_until(next_sync_time_);
+    }
+    next_sync_time_ = loop_.get_time() + kSyncInterval;
+    const Status status = co_await sync_with_manager(managers_[index]);
+    if (!status.is_ok()) {
+      index = (index + 1) % managers_.size();
+    }
+    if (status.get_code() == ErrorCode::kRefused && logged_message != status.get_message()) {
+      logged_message = status.get_message();
+      spdlog::error("{}", status);
+    }
+  }
+}
+
+Future<Status> NodeJournal::sync_with_manager(Endpoint manager) {
+  proto::SyncMetadataRequest request;
+  *request.mutable_position() = position_;
+  CallOptions options = kSyncCall;
+  if (options_.keeps_replica) {
+    request.set_replica_revision(needs_complete_replica_ ? 0 : replica_position_.revision());
+    const bool is_outdated = replica_position_.generation() != position_.generation();
+    if (is_outdated || request.replica_revision() == 0) {
+      request.set_replica_revision(0);
+      options = kTransferCall;
+    }
+  }
+  const auto response =
+      co_await rpc_client_.call<proto::SyncMetadataResponse>(manager, request, options);
+  CO_RETURN_IF_ERROR(response);
+  if (response->body.is_restoring()) {
+    co_await join_restore(response->body.position().restore_id());
+    co_return make_error(ErrorCode::kUnavailable, "the metadata is being restored");
+  }
+  CO_RETURN_IF_ERROR(accept_position(response->body.position()));
+  if (response->payload.empty()) {
+    co_return Status();
+  }
+  proto::JournalUpdate update;
+  if (!decode_payload(response->payload, *update.mutable_replica_changes())) {
+    co_return make_error(ErrorCode::kCorruption, "manager={} sent an invalid replica",
+                         manager.name);
+  }
+  const proto::MetadataSnapshot& changes = update.replica_changes();
+  if (changes.position().revision() <= replica_position_.revision()) {
+    co_return Status();
+  }
+  needs_complete_replica_ = replica_.count_keys_after(changes) != response->body.key_count();
+  if (needs_complete_replica_) {
+    COUNT_PROBE("metadata.replica_missed_deletion");
+  } else {
+    record_update(std::move(update));
+  }
+  co_return Status();
+}
+
+Future<> NodeJournal::join_restore(std::uint64_t restore_id) {
+  if (position_.restore_id() != restore_id) {
+    spdlog::warn("reporting to restore_id={:x} of the metadata", restore_id);
+    proto::JournalUpdate update;
+    *update.mutable_position() = position_;
+    update.mutable_position()->set_restore_id(restore_id);
+    record_update(std::move(update));
+    if (options_.on_restore) {
+      options_.on_restore();
+    }
+  }
+  co_await wait_until_written();
+  for (std::size_t index = 0; index < managers_.size(); ++index) {
+    if (!reports_[index].is_pending()) {
+      reports_[index] = send_report(managers_[index]);
+    }
+  }
+}
+
+Future<> NodeJournal::send_report(Endpoint manager) {
+  proto::RestoreReportRequest report;
+  report.set_shard_index(shard_index_);
+  *report.mutable_position() = position_;
+  if (replica_position_.revision() != 0) {
+    *report.mutable_replica_position() = replica_position_;
+  }
+  for (const auto& [key, entry] : recent_entries_) {
+    *report.add_recent_entries() = entry;
+  }
+  report.set_dropped_revision(dropped_revision_);
+  if (options_.list_log_epochs) {
+    const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
+    report.mutable_log_epochs()->insert(epochs.begin(), epochs.end());
+  }
+  auto response =
+      co_await rpc_client_.call<proto::RestoreReportResponse>(manager, report, kSyncCall);
+  if (response.is_ok() && response->body.needs_replica()) {
+    BufferList replica = encode_payload(replica_.make_snapshot(replica_position_, 0));
+    response = co_await rpc_client_.call<proto::RestoreReportResponse>(
+        manager, report, kTransferCall, std::move(replica));
+  }
+}
+
+}  // namespace twinblk

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/synchronization.h"
+#include "io/event_loop.h"
+#include "metadata/journal_file.h"
+#include "metadata/metadata_replica.h"
+#include "metadata/shard_options.h"
+#include "rpc/rpc_client.h"
+
+namespace twinblk {
+
+struct NodeJournalOptions {
+  bool keeps_replica = false;
+  // Runs when the shard learns of a restore, before it reports to it.
+  std::function<void()> on_restore;
+  // Returns the highest epoch in the write log, by volume id.
+  std::function<std::map<std::uint64_t, std::uint64_t>()> list_log_epochs;
+};
+
+// What one shard of a host or storage node durably knows of the metadata: the latest position in
+// its history, the records that the shard received most recently and, optionally, a replica of
+// every key. Managers compare the position with etcd to detect a rollback (I21), and a restore
+// rebuilds etcd from the rest (I22). Writes to the file trail the responses, except for deletions.
+class NodeJournal {
+ public:
+  // Without shard.journal_file, as in tests of one component, it does nothing.
+  NodeJournal(EventLoop& loop, RpcClient& rpc_client, const ShardOptions& shard,
+              NodeJournalOptions options);
+
+  // The payload for a request to a manager.
+  BufferList encode_position() const { return encode_payload(position_); }
+  // Records a manager's response. If it fails, with kUnavailable, the caller must not act on the
+  // response. `body` outlives the result.
+  Future<Status> accept_response(Endpoint manager, const google::protobuf::MessageLite& body,
+                                 BufferList payload);
+
+ private:
+  void load_file();
+  Status accept_position(const proto::MetadataPosition& position);
+  void apply_update(const proto::JournalUpdate& update);
+  void record_update(proto::JournalUpdate update);
+  proto::JournalUpdate make_complete_update() const;
+  Future<> write_continuously();
+  Future<> wait_until_written();
+
+  Future<> sync_continuously();
+  Future<Status> sync_with_manager(Endpoint manager);
+  Future<> join_restore(std::uint64_t restore_id);
+  Future<> send_report(Endpoint manager);
+
+  EventLoop& loop_;
+  RpcClient& rpc_client_;
+  std::vector<Endpoint> managers_;
+  std::uint32_t shard_index_;
+  JournalFile* file_;
+  NodeJournalOptions options_;
+
+  proto::MetadataPosition position_;
+  std::map<std::string, proto::MetadataEntry> recent_entries_;
+  Revision dropped_revision_ = 0;
+  MetadataReplica replica_;
+  proto::MetadataPosition replica_position_;
+  bool needs_complete_replica_ = false;
+  TimePoint next_sync_time_;
+
+  std::string unwritten_frames_;
+  bool needs_replacement_ = true;  // The file may end with a torn frame, or frames were dropped.
+  std::uint64_t update_count_ = 0;
+  std::uint64_t attempted_update_count_ = 0;  // Those whose write has ended.
+  Condition updated_;
+  Condition written_;
+  std::vector<Future<>> reports_;  // By manager.
+  Future<> write_task_;
+  Future<> sync_task_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,370 @@
+// I21 and I22: a rolled-back etcd is refused, and a restore loses nothing that a node has seen.
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "manager/records.h"
+#include "metadata/metadata_replica.h"
+#include "simulation/scenario_fixture.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A cluster whose etcd is replaced.
+class RestoreScenario : public Scenario {
+ public:
+  RestoreScenario(std::uint64_t seed, const ScenarioOptions& options) : Scenario(seed, options) {}
+
+  template <typename Request, typename Response>
+  Result<Response> call_manager(SimulatedCluster::AdminMethod<Request, Response> method,
+                                const Request& request, Duration timeout = kProgressTimeout) {
+    return simulator.run_until_ready(cluster.call_manager_with_retries(method, request, timeout));
+  }
+
+  void take_backups() {
+    backup = call_manager(&Manager::back_up_metadata, api::BackupMetadataRequest())->contents();
+    etcd_snapshot = cluster.get_metadata_server().read_prefix("");
+  }
+
+  Result<api::RestoreMetadataResponse> restore_backup(std::vector<std::string> lost_nodes = {}) {
+    api::RestoreMetadataRequest request;
+    request.set_contents(backup);
+    request.mutable_lost_nodes()->Add(lost_nodes.begin(), lost_nodes.end());
+    return call_manager(&Manager::restore_metadata, request);
+  }
+
+  Result<api::Volume> show_volume(const std::string& name) {
+    api::ShowVolumeRequest request;
+    request.set_name(name);
+    return call_manager(&Manager::show_volume, request);
+  }
+
+  Status delete_volume(const std::string& name) {
+    api::DeleteVolumeRequest request;
+    request.set_name(name);
+    return call_manager(&Manager::delete_volume, request).get_status();
+  }
+
+  Status change_attachment(std::size_t index, const std::string& host) {
+    return run_step("attach", get_volumes()[index]->change_attachment(host, kProgressTimeout));
+  }
+
+  void crash_nodes(NodeType type) {
+    for (SimulatedNode* node : cluster.list_nodes(type)) {
+      cluster.crash_node(*node, CrashMode::kPowerLoss);
+    }
+  }
+
+  void start_nodes(NodeType type) {
+    for (SimulatedNode* node : cluster.list_nodes(type)) {
+      cluster.start_node(*node);
+    }
+  }
+
+  // etcd stops, the nodes of `crashed_types` lose power, and then everything returns.
+  void replace_etcd(const KeyValueList& contents, std::initializer_list<NodeType> crashed_types) {
+    cluster.get_metadata_server().set_available(false);
+    // A volume may be refused if its host loses power before the journal has its latest record.
+    simulator.run_for(20ms);
+    std::ranges::for_each(crashed_types, std::bind_front(&RestoreScenario::crash_nodes, this));
+    simulator.run_for(8s);
+    cluster.get_metadata_server().replace_contents(contents);
+    cluster.get_metadata_server().set_available(true);
+    std::ranges::for_each(crashed_types, std::bind_front(&RestoreScenario::start_nodes, this));
+  }
+
+  Status verify_data() {
+    const Status progress = verify_recovery();
+    RETURN_IF_ERROR(check_histories());
+    return progress;
+  }
+
+  Simulator& simulator = get_simulator();
+  SimulatedCluster& cluster = get_cluster();
+  std::string backup;
+  KeyValueList etcd_snapshot;
+};
+
+const KeyValueList kEmptyEtcd{.revision = 1};
+constexpr std::initializer_list<NodeType> kAllTypes{NodeType::kManager, NodeType::kStorage,
+                                                    NodeType::kHost};
+
+void configure_log() {
+  spdlog::set_level(spdlog::level::off);
+  spdlog::cfg::load_env_levels();
+}
+
+// One change that a backup does not know. The last one often follows the nodes' latest sync.
+Status make_random_change(RestoreScenario& scenario) {
+  RandomSource& random = scenario.simulator.get_random();
+  SimulatedCluster& cluster = scenario.cluster;
+  const std::vector<SimulatedNode*> hosts = cluster.list_nodes(NodeType::kHost);
+  const std::size_t index = random.generate_between(0, scenario.get_volumes().size() - 1);
+  const std::uint64_t choice = random.generate_between(0, 5);
+  if (choice <= 1) {
+    return scenario.change_attachment(index, choice == 0 ? "" : random.choose_element(hosts)->name);
+  }
+  if (choice == 2) {
+    cluster.add_node(NodeType::kStorage, fmt::format("rack{}", random.generate_between(0, 2)));
+    scenario.simulator.run_for(random.generate_duration(500ms, 4s));
+    return {};
+  }
+  const std::vector<SimulatedNode*> nodes =
+      choice == 3 ? cluster.list_nodes(NodeType::kStorage) : hosts;
+  SimulatedNode& node = *random.choose_element(nodes);
+  if (random.generate_bool(0.5)) {
+    cluster.crash_node(node, CrashMode::kPowerLoss);
+  } else {
+    cluster.get_fabric().set_isolated(node.name, true);
+  }
+  scenario.simulator.run_for(random.generate_duration(200ms, 5s));
+  cluster.get_fabric().set_isolated(node.name, false);
+  cluster.start_node(node);
+  scenario.simulator.run_for(choice == 3 ? 0s : 2s);
+  return {};
+}
+
+// The operator has not noticed the rollback, and attaches a volume.
+void try_attachment(RestoreScenario& scenario) {
+  VolumeWorkload& volume = *scenario.get_volumes().front();
+  std::ignore = scenario.simulator.run_until_ready(volume.change_attachment("host0", 4s));
+  scenario.simulator.run_for(4s);
+}
+
+Status run_random_restore(std::uint64_t seed) {
+  RandomSource random(~seed);
+  ScenarioOptions options{.volumes{3, {.size_bytes = 256 * kKiB, .max_think_time = 300ms}}};
+  options.cluster.max_shard_count = 2;
+  options.cluster.destage_delay = random.generate_bool(0.5) ? 200ms : 3s;
+  RestoreScenario scenario(seed, options);
+  RETURN_IF_ERROR(scenario.start_volumes());
+  scenario.simulator.run_for(1s);
+  scenario.take_backups();
+  for (std::uint64_t round = random.generate_between(1, 2); round > 0; --round) {
+    for (std::uint64_t count = random.generate_between(1, 6); count > 0; --count) {
+      RETURN_IF_ERROR(make_random_change(scenario));
+    }
+    const KeyValueList contents = random.generate_bool(0.5) ? scenario.etcd_snapshot : kEmptyEtcd;
+    if (random.generate_bool(0.4)) {
+      scenario.replace_etcd(contents, kAllTypes);
+    } else if (random.generate_bool(0.6)) {
+      scenario.replace_etcd(contents, {NodeType::kManager});
+    } else {
+      scenario.replace_etcd(contents, {});
+    }
+    if (random.generate_bool(0.5)) {
+      try_attachment(scenario);
+    }
+    if (random.generate_bool(0.3)) {
+      api::RestoreMetadataRequest request;
+      const auto interrupted =
+          scenario.cluster.call_manager(&Manager::restore_metadata, request, 9s);
+      scenario.simulator.run_for(random.generate_duration(3000ms, 3050ms));
+      scenario.crash_nodes(NodeType::kManager);
+      scenario.start_nodes(NodeType::kManager);
+    }
+    const Result<api::RestoreMetadataResponse> response = scenario.restore_backup();
+    RETURN_IF_ERROR(response);
+    if (response->volume_count() != 3 || !response->refused_volumes().empty()) {
+      return make_error(ErrorCode::kRefused, "unexpected result: {}", response->ShortDebugString());
+    }
+    scenario.simulator.run_for(3s);
+  }
+  return scenario.verify_data();
+}
+
+std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return text != nullptr ? std::stoull(text) : default_value;
+}
+
+TEST(RandomRestoreTest, OldBackupUnderLoadLosesNoAcknowledgedWrite) {
+  configure_log();
+  const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 30);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const Status status = run_random_restore(seed);
+    EXPECT_TRUE(status.is_ok()) << "seed=" << seed << ": " << status.get_message();
+  }
+}
+
+// Volumes 0 and 1 are attached to host0 and host1 when the backups are taken.
+class RestoreTest : public testing::Test, public RestoreScenario {
+ protected:
+  RestoreTest() : RestoreScenario(1, make_options()) {
+    CHECK(start_volumes().is_ok());
+    simulator.run_for(1s);
+    take_backups();
+  }
+
+  static ScenarioOptions make_options() {
+    configure_log();
+    return {.volumes{2, {.max_think_time = 200ms}}};
+  }
+
+  std::uint64_t create_spare_volume(const std::string& name) {
+    api::CreateVolumeRequest request;
+    request.set_name(name);
+    request.set_size_bytes(kMiB);
+    request.set_paid_iops(100);
+    return call_manager(&Manager::create_volume, request)->id();
+  }
+
+  // The storage nodes' replicas miss what happens from now on.
+  void freeze_replicas(bool is_frozen) {
+    for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+      cluster.set_paused(*node, is_frozen);
+    }
+  }
+
+  void expect_rollback_reported() {
+    const Status status = show_volume("volume0").get_status();
+    EXPECT_EQ(status.get_code(), ErrorCode::kRefused);
+    EXPECT_THAT(std::string(status.get_message()), HasSubstr("twinblk metadata restore"));
+  }
+};
+
+TEST_F(RestoreTest, RollbackIsDetectedAfterPowerLossAlthoughEtcdHasOvertakenTheLostRevisions) {
+  ASSERT_OK(change_attachment(0, "host2"));
+  simulator.run_for(3s);
+  const Revision lost_revision = cluster.get_metadata_server().get_revision();
+  crash_nodes(NodeType::kHost);
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  for (int index = 0; cluster.get_metadata_server().get_revision() <= lost_revision; ++index) {
+    create_spare_volume(fmt::format("spare{}", index));
+  }
+  start_nodes(NodeType::kStorage);
+  start_nodes(NodeType::kHost);
+  simulator.run_for(5s);
+  expect_rollback_reported();
+  EXPECT_EQ(get_volumes()[0]->count_pending_requests(), 0);
+
+  ASSERT_OK(get_status(restore_backup()));
+  EXPECT_EQ(show_volume("volume0")->attached_host(), "host2");
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, AttachedVolumesKeepServingWhileTheRollbackIsRefused) {
+  ASSERT_OK(change_attachment(0, "host2"));
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  simulator.run_for(3s);
+  expect_rollback_reported();
+  ASSERT_OK(wait_for_requests(*get_volumes()[0]));
+  ASSERT_OK(check_histories());
+}
+
+TEST_F(RestoreTest, CreationsAndDeletionsAfterTheBackupSurviveAndIdsAreNotReused) {
+  const std::uint64_t deleted_id = create_spare_volume("reused");
+  create_spare_volume("deleted");
+  take_backups();
+  ASSERT_OK(delete_volume("reused"));
+  ASSERT_OK(delete_volume("deleted"));
+  const std::uint64_t second_id = create_spare_volume("reused");
+  simulator.run_for(2s);
+  freeze_replicas(true);
+  const std::uint64_t lost_id = create_spare_volume("lost");
+  replace_etcd(kEmptyEtcd, kAllTypes);
+
+  ASSERT_OK(get_status(restore_backup()));
+  EXPECT_EQ(show_volume("reused")->id(), second_id);
+  EXPECT_EQ(show_volume("deleted").get_status().get_code(), ErrorCode::kNotFound);
+  EXPECT_GT(create_spare_volume("new"), lost_id);
+  const auto record = parse_record<proto::ClusterRecord>(
+      cluster.get_metadata_server().read_key(std::string(kClusterKey)));
+  EXPECT_TRUE(is_volume_id_allocated(*record, deleted_id));
+  EXPECT_FALSE(is_volume_id_allocated(*record, lost_id)) << "its data would be released";
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, MoveThatNoReplicaHasSeenIsRebuiltFromTheHosts) {
+  simulator.run_for(2s);
+  freeze_replicas(true);
+  ASSERT_OK(change_attachment(0, "host2"));
+  simulator.run_for(1s);
+  replace_etcd(kEmptyEtcd, kAllTypes);
+
+  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  EXPECT_EQ(show_volume("volume0")->attached_host(), "host2");
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvaged) {
+  simulator.run_for(2s);
+  freeze_replicas(true);
+  ASSERT_OK(change_attachment(0, "host2"));
+  simulator.run_for(1s);
+  crash_nodes(NodeType::kHost);
+  for (SimulatedNode* host : cluster.list_nodes(NodeType::kHost)) {
+    host->journals = {""};
+  }
+  replace_etcd(kEmptyEtcd, kAllTypes);
+
+  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("volume0"));
+  EXPECT_EQ(show_volume("volume0")->state(), "refused");
+  api::SalvageVolumeRequest salvage;
+  salvage.set_name("volume0");
+  salvage.set_target_name("copy");
+  ASSERT_OK(get_status(call_manager(&Manager::salvage_volume, salvage)));
+  ASSERT_OK(wait_for_requests(*get_volumes()[1]));
+  ASSERT_OK(check_histories());
+}
+
+TEST_F(RestoreTest, BackupAloneProvesNothing) {
+  ASSERT_OK(change_attachment(0, ""));
+  simulator.run_for(3s);
+  for (SimulatedNode* node : cluster.list_nodes()) {
+    cluster.crash_node(*node, CrashMode::kPowerLoss);
+    std::ranges::fill(node->journals, "");
+  }
+  cluster.get_metadata_server().replace_contents(kEmptyEtcd);
+  start_nodes(NodeType::kManager);
+  EXPECT_EQ(restore_backup().get_status().get_code(), ErrorCode::kTimeout);
+  start_nodes(NodeType::kStorage);
+  start_nodes(NodeType::kHost);
+  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("volume0", "volume1"));
+}
+
+TEST_F(RestoreTest, WaitsForANodeThatTheBackupDoesNotListUnlessItIsDeclaredLost) {
+  SimulatedNode& added = cluster.add_node(NodeType::kHost, "rack0");
+  simulator.run_for(3s);
+  cluster.crash_node(added, CrashMode::kPowerLoss);
+  replace_etcd(kEmptyEtcd, {NodeType::kManager});
+  simulator.run_for(1s);
+
+  api::RestoreMetadataRequest request;
+  const auto response =
+      simulator.run_until_ready(cluster.call_manager(&Manager::restore_metadata, request, 10s));
+  EXPECT_THAT(std::string(response.get_status().get_message()), HasSubstr(added.name));
+  ASSERT_OK(get_status(restore_backup({added.name})));
+  cluster.wipe_node(added);
+  cluster.start_node(added);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, DamagedOrForeignBackupChangesNothing) {
+  const std::string own_backup = backup;
+  backup.back() ^= 1;
+  EXPECT_THAT(std::string(restore_backup().get_status().get_message()), HasSubstr("checksum"));
+  proto::MetadataSnapshot foreign;
+  foreign.set_is_complete(true);
+  foreign.mutable_position()->set_cluster_id(2);
+  backup.clear();
+  append_file_frame(backup, foreign);
+  EXPECT_THAT(std::string(restore_backup().get_status().get_message()), HasSubstr("cluster_id"));
+  ASSERT_OK(get_status(show_volume("volume0")));
+
+  backup = own_backup;
+  EXPECT_EQ(restore_backup()->generation(), 1);
+  EXPECT_GT(show_volume("volume0")->epoch(), std::uint64_t{1} << 39);
+  ASSERT_OK(verify_data());
+}
+
+}  // namespace
+}  // namespace twinblk
