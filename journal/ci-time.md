@@ -41,6 +41,20 @@ ctest's 592 release tests summed to 388 s. A process start takes about 20 ms, or
 process per test stays: it isolates the probe counters. The etcd tests take 5 to 16 s each, but wait
 for elections and overlap with other tests, so their timeouts are unchanged.
 
+## Idle cores
+
+A run on 32 cores took 797 s, and about 900 s (summed) of real-process tests were still to come.
+
+| Stage | Time | Finding |
+|---|---|---|
+| Builds and lint | 259 s | They use every core |
+| ASan unit and simulation tests | 116 s | One backend test ran 40 seeds in 122 s; the next longest took 40 s. It is now 8 tests, and its branch count runs only in the release build |
+| Real-process tests, 8 workers | 374 s | pytest-xdist hands out runs of consecutive tests, and the longest came last in a run. `even_scheduling.py` queues two tests for a worker and starts those with clusters first |
+
+Not chosen: more workers, or the ASan build and lint at low priority beside the real-process tests. The
+overlap would save up to 160 s. The tests do pass beside builds, but the build writes to the disk whose
+stalls had just failed a test, and a few passing runs cannot show that a rare failure stays as rare.
+
 ## ThreadSanitizer
 
 The worker thread and event loop tests are clean, and build in 95 CPU-seconds as `thread_test`. The

@@ -122,6 +122,41 @@ A wrong guess: `the socket already has a listener` after an upgrade looked like 
 upgrade had crossed the commit that changed which shard holds a volume, so two shards served it. That
 run was discarded and repeated from empty disks.
 
+## Tests that assumed a quiet machine
+
+`test_one_restarted_copy_is_not_believed_alone` failed once: the attach succeeded. A stall of 150 ms
+had moved both copies away from the owner, and the test killed the owner and one of them. A temporary
+patch that delays the local copy of the 267th record by 400 ms reproduced it. The attach was right, but
+the product had two faults.
+
+**`volume show` named one of the two remote copies.** It now has `open_fragment_hosts` and `copy_hosts`.
+
+**The volume stayed remote for 30 s,** with twice the network traffic.
+
+| Option | One brief stall | A device that stays slow, over 120 s |
+|---|---|---|
+| A longer stall timeout for the local copy (not built) | No move | Writes wait beyond the 300 ms that a slow mirror may cost |
+| Retry after 30 s | Remote for 30 s | 4 delayed writes (calculated) |
+| Retry after 2 s (not built) | Remote for 2 s | About 55 (calculated) |
+| Chosen: after 2 s, doubling to 30 s | Remote for 2 s | 7 (simulated) |
+
+The test had paused the manager to keep the copies fixed. That is not enough, since a resumed manager
+commits the requests in its sockets. It now kills the manager, pauses the hosts, commits a write to
+etcd, reads the copies, and starts again unless they are the owner and one mirror. With
+`find_open_fragment_end` changed to believe one restarted copy, both of its cases fail.
+
+Reading the other tests found more assumptions, none of which had failed yet:
+
+| Assumption | Broken by |
+|---|---|
+| The owner and the mirror have every copy (8 tests) | A local stall |
+| A write stays dirty under `--destage-delay 1h` (3 tests) | Any seal, which starts a destage |
+| No seal is in progress when the control plane fails (7 tests) | A stall just before; writes then wait for a manager (I8) |
+| A replica is still in sync after a destage | An eviction, after a second of silence |
+| The measured host of `bench` keeps incoming mirror traffic | One stall: remote owners leave it and have no reason to return |
+| A report has statistics, and `health` is `ok` at a given instant | A node that does not answer for 1 s |
+| Delivered IOPS and backend capacity are in a range | Any load. `rate_report_test.cc` checks both in virtual time, with narrower ranges |
+
 ## Delays that remain
 
 | Fault | Observed |
