@@ -24,6 +24,8 @@ Json convert_to_json(const Volume& volume) {
           {"attached_host", make_nullable(volume.attached_host())},
           {"lease_holder", make_nullable(volume.lease_holder())},
           {"mirror_host", make_nullable(volume.mirror_host())},
+          {"open_fragment_hosts", Json(volume.open_fragment_hosts())},
+          {"copy_hosts", Json(volume.copy_hosts())},
           {"epoch", volume.epoch()},
           {"fragment_count", volume.fragment_count()},
           {"dirty_bytes", make_statistic(volume.dirty_bytes())},

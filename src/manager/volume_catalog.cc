@@ -96,6 +96,18 @@ std::string encode_uri_text(std::string_view text) {
   return encoded;
 }
 
+void describe_copies(const proto::VolumeRecord& record, admin::v1::Volume& volume) {
+  const proto::Fragment* open = find_open_fragment(record);
+  for (const std::string& host : list_volume_hosts(record)) {
+    if (has_copy_on_host(record, host)) {
+      volume.add_copy_hosts(host);
+    }
+    if (open != nullptr && has_copy_on_host(*open, host)) {
+      volume.add_open_fragment_hosts(host);
+    }
+  }
+}
+
 }  // namespace
 
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name) {
@@ -190,6 +202,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   if (health.is_refused) {
     volume.set_state("refused");
   }
+  describe_copies(record, volume);
   const proto::VolumeReport& report = health.holder_report;
   volume.set_problem(health.problem);
   volume.set_has_statistics(health.has_holder_report || record.fragments().empty());

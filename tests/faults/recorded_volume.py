@@ -16,6 +16,7 @@ from local_cluster import (
     BINARY, CLUSTER_LIFETIME_SECONDS, COMMAND_TIMEOUT_SECONDS, LocalCluster, Volume, run_program,
     wait_until,
 )
+from volume_state import wait_for_report
 
 HISTORY_BINARY = BINARY.with_name("nbd_history")
 PROGRESS_REQUEST_COUNT = 300
@@ -144,19 +145,18 @@ class RecordedVolume(Volume):
             recorder.stop()
 
     def get_mirror(self) -> str:
-        mirror: str = self.get_report()["mirror_host"]
-        assert mirror, f"{self.name} has no mirror"
-        return mirror
+        """Returns a host with a remote copy, which the owner may replace at any time."""
+        report = wait_for_report(
+            self, lambda report: report["lease_holder"] == self.host and report["mirror_host"]
+        )
+        return str(report["mirror_host"])
 
     def wait_for_copies(self, lost_host: str) -> None:
         """Waits until the dirty data has two copies without lost_host."""
-
-        def has_two_copies() -> bool:
-            report = self.get_report()
-            hosts = (report["lease_holder"], report["mirror_host"])
-            return report["single_copy_bytes"] == 0 and lost_host not in hosts
-
-        wait_until(has_two_copies, f"{self.name} has two copies without {lost_host}")
+        wait_for_report(
+            self, lambda report: report["single_copy_bytes"] == 0
+            and lost_host not in (report["lease_holder"], *report["copy_hosts"])
+        )
 
     def _start_recorder(self, *options: str) -> Recorder:
         return Recorder(

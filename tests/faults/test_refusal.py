@@ -7,6 +7,7 @@ from fault_scenario import FaultScenario
 from local_cluster import MIB, Volume, wait_until
 from nbd_client import connect_nbd, verify_bytes
 from recorded_volume import RecordedVolume
+from volume_state import pause_copies_of_new_write, pause_owner_and_mirror
 
 pytest_plugins = ["fault_scenario"]
 
@@ -24,13 +25,8 @@ def assert_refused(scenario: FaultScenario, volume: RecordedVolume, hosts: list[
 
 
 def fail_both_copies(scenario: FaultScenario, volume: RecordedVolume) -> list[str]:
-    """Pauses the owner and its mirror. No manager runs meanwhile, so the copies cannot change."""
-    scenario.cluster.wait_until_healthy()
-    scenario.pause_nodes(["manager0"])
-    scenario.pause_nodes(scenario.cluster.get_nodes("host"))
-    scenario.resume_nodes(["manager0"])
-    hosts = [volume.host, volume.get_mirror()]
-    scenario.resume_nodes(scenario.paused_nodes - set(hosts))
+    hosts = pause_owner_and_mirror(volume)
+    scenario.paused_nodes.update(hosts)
     return hosts
 
 
@@ -89,8 +85,7 @@ def test_salvage_copies_the_backend_and_the_volume_stays_refused(scenario: Fault
         destaged_data = b"".join(
             handle.pread(MIB, offset) for offset in range(0, handle.get_size(), MIB)
         )
-        handle.pwrite(b"lost" * 1024, 0)
-    hosts = fail_both_copies(scenario, volume)
+    hosts = pause_copies_of_new_write(volume, b"lost" * 1024)
     for host in hosts:
         scenario.replace_disk(host, "empty")
     scenario.restore_nodes()

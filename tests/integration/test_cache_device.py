@@ -10,6 +10,7 @@ import pytest
 
 from local_cluster import KIB, MIB, LocalCluster, wait_until
 from nbd_client import verify_bytes, write_bytes
+from volume_state import pause_copies_of_new_write
 
 
 def get_device_path(cluster: LocalCluster, host: str) -> Path:
@@ -76,9 +77,7 @@ def test_volume_recovers_when_both_unreadable_devices_return(
     cluster.start("--destage-delay", "1h")
     data = os.urandom(MIB)
     volume = cluster.create_volume(len(data)).attach()
-    write_bytes(volume.nbd_uri, data)
-    assert volume.get_report()["dirty_bytes"] > 0
-    hosts = ["host0", volume.get_report()["mirror_host"]]
+    hosts = pause_copies_of_new_write(volume, data)
     paths = {host: get_device_path(cluster, host) for host in hosts}
     cluster.kill_nodes(cluster.get_nodes("host"))
     for host, path in paths.items():

@@ -11,6 +11,7 @@ import pytest
 
 from local_cluster import BINARY, GIB, MIB, LocalCluster, Volume, run_twinblk, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
+from volume_state import has_only_owner_and_mirror, pause_copies_of_new_write, wait_for_report
 
 
 @pytest.mark.sanitize
@@ -29,7 +30,7 @@ def test_volume_life_cycle_is_safe_to_retry(shared_cluster: LocalCluster) -> Non
     assert attachment["vhost_user_socket"].endswith(f"/{volume.name}.vhost")
     write_bytes(volume.nbd_uri, os.urandom(MIB))
     volume.destage()
-    report = volume.get_report()
+    report = wait_for_report(volume, has_only_owner_and_mirror)
     expected |= {"state": "attached", "attached_host": "host1", "lease_holder": "host1"}
     assert report["mirror_host"] in ("host0", "host2") and report["epoch"] > 0
     assert (report | {"mirror_host": None}).items() > expected.items()
@@ -144,8 +145,7 @@ def test_volume_without_both_copies_is_refused_and_can_be_salvaged(
     volume = cluster.create_volume(4 * MIB).attach()
     write_bytes(volume.nbd_uri, destaged_data)
     volume.destage()
-    write_bytes(volume.nbd_uri, os.urandom(4096))
-    lost_hosts = ["host0", volume.get_report()["mirror_host"]]
+    lost_hosts = pause_copies_of_new_write(volume, os.urandom(4096))
     cluster.kill_nodes(lost_hosts)
     result = cluster.run(
         "volume", "attach", volume.name, "--host", "host3", "--force", expected_exit_code=1
