@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "mirror/record_messages.h"
 
 namespace twinblk {
 namespace {
@@ -105,8 +106,8 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
   }
   FairShare& share = commit_queue_.get_share();
   const TimePoint now = loop_.get_time();
-  if (const auto retry_time =
-          share.find_write_delay(piece.data.get_size(), commit_queue_.get_data_bytes(), now)) {
+  if (const auto retry_time = share.find_write_delay(
+          piece.data.get_size(), commit_queue_.get_data_bytes() + sliced_bytes_, now)) {
     COUNT_PROBE("host.write_window_full");
     return retry_time;
   }
@@ -119,7 +120,9 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
     return retry_time;
   }
   share.record_write_admission(piece.data.get_size(), now);
-  if (piece.is_partial() || piece.is_interleaved ||
+  piece.is_sliced = !piece.is_partial() && share.has_write_window(now) &&
+                    piece.data.get_size() > kMaxSmallRecordBlocks * kBlockSize;
+  if (piece.is_partial() || piece.is_interleaved || piece.is_sliced ||
       find_blocked_range(piece.get_blocks(), blocked_ranges_.end()) != nullptr) {
     tasks_.add_task(merge_and_submit(std::move(piece)));
   } else {
@@ -174,6 +177,9 @@ Future<> WriteScheduler::merge_and_submit(Piece piece) {
     const Semaphore::Permit turn = co_await interleaving_turn_.acquire();
     co_await loop_.yield();
   }
+  if (piece.is_sliced) {
+    co_await compute_checksums_in_slices(piece);
+  }
   co_await wait_for_earlier_pieces(header.range, position);
   if (failure_count_ != initial_failure_count) {
     status = last_failure_;
@@ -187,6 +193,18 @@ Future<> WriteScheduler::merge_and_submit(Piece piece) {
     piece.completion.set_value(status);
   }
   commit_queue_.notify_progress();
+}
+
+Future<> WriteScheduler::compute_checksums_in_slices(Piece& piece) {
+  const std::span<const std::byte> bytes = piece.data.get_bytes();
+  sliced_bytes_ += bytes.size();
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
+    if (piece.checksums.size() % kMaxSmallRecordBlocks == 0) {
+      co_await loop_.yield_to_requests();
+    }
+    piece.checksums.push_back(compute_crc32c(bytes.subspan(offset, kBlockSize)));
+  }
+  sliced_bytes_ -= bytes.size();
 }
 
 // Only earlier pieces that cover this block delay the read. Later ones wait for the caller, so the
@@ -231,8 +249,9 @@ Future<Status> WriteScheduler::merge_partial_blocks(Piece& piece,
 
 void WriteScheduler::submit_piece(Piece piece) {
   const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
-  commit_queue_.push_record(
-      {header, BlockData::from_bytes(std::move(piece.data)), std::move(piece.completion)});
+  BlockData data = piece.is_sliced ? BlockData{std::move(piece.data), std::move(piece.checksums)}
+                                   : BlockData::from_bytes(std::move(piece.data));
+  commit_queue_.push_record({header, std::move(data), std::move(piece.completion)});
 }
 
 }  // namespace twinblk

@@ -44,6 +44,9 @@ class WriteScheduler {
     bool is_interleaved = false;
     std::uint64_t limit_position = 0;
     Promise<Status> completion;
+    // Its checksums are computed as background work, so that they do not delay other volumes.
+    bool is_sliced = false;
+    BlockChecksums checksums;
 
     BlockRange get_blocks() const;
     bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
@@ -62,6 +65,7 @@ class WriteScheduler {
   BlockedRange* find_blocked_range(BlockRange range, BlockedRanges::iterator end);
   Future<> wait_for_earlier_pieces(BlockRange range, BlockedRanges::iterator position);
   Future<> merge_and_submit(Piece piece);
+  Future<> compute_checksums_in_slices(Piece& piece);
   Future<Result<BufferList>> read_edge_block(std::uint64_t block, BlockedRanges::iterator position);
   Future<Status> merge_partial_blocks(Piece& piece, BlockedRanges::iterator position);
   void submit_piece(Piece piece);
@@ -77,6 +81,7 @@ class WriteScheduler {
   // Admitted pieces that wait for a read, their turn or an earlier one that does, in call order.
   BlockedRanges blocked_ranges_;
   std::uint64_t blocked_cost_bytes_ = 0;
+  std::uint64_t sliced_bytes_ = 0;   // Of the pieces whose checksums are being computed.
   std::uint64_t failure_count_ = 0;  // Calls of fail_waiting_writes().
   Status last_failure_;
   TaskSet tasks_;

@@ -31,6 +31,10 @@ class EventLoop {
   // runs at a time, when no request is waiting. A saturated loop gives them a share of its time.
   virtual Future<> yield_to_requests() { return yield(); }
 
+  // Reports a latency-sensitive request. For a while, bulk transfers then use smaller slices, which
+  // costs them throughput.
+  virtual void record_small_request() {}
+
   virtual std::uint64_t generate_random() = 0;
 
   Future<> sleep_for(Duration duration) { return sleep_until(get_time() + duration); }

@@ -68,6 +68,12 @@ class Reactor {
   // These return true if any task ran.
   bool run_small_tasks();
   bool run_bulk_slice();
+  // The most that the next slice of a transfer with `remaining_bytes` may move.
+  std::size_t get_slice_bytes(std::size_t remaining_bytes) const {
+    return has_small_slices_ && remaining_bytes > kBulkThresholdBytes ? kSmallSliceBytes
+                                                                      : kSliceBytes;
+  }
+  void set_small_slices(bool has_small_slices) { has_small_slices_ = has_small_slices; }
   bool has_bulk_task() const { return !bulk_tasks_.empty(); }
 
   // Returns an entry that is submitted before the next poll.
@@ -84,11 +90,16 @@ class Reactor {
   Buffer& get_receive_buffer() { return receive_buffer_; }
 
  private:
+  // With its TLS overhead, this fits in one segmentation offload packet.
+  static constexpr std::size_t kSliceBytes = 63 * kKiB;
+  static constexpr std::size_t kSmallSliceBytes = 16 * kKiB;
+
   void submit_entries();
   bool reap_completions();
 
   io_uring ring_{};
   bool has_ring_ = false;
+  bool has_small_slices_ = false;
   FileDescriptor epoll_;
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferSize);
   internal::IntrusiveList<Task> new_tasks_;

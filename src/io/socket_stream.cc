@@ -10,8 +10,6 @@
 namespace twinblk {
 namespace {
 
-// The most that one slice sends. With its TLS overhead, it fits in one segmentation offload packet.
-constexpr std::size_t kSendSliceBytes = 63 * kKiB;
 // For a smaller destination, reading ahead to the next message saves more than the copy costs.
 constexpr std::size_t kMinDirectReceiveBytes = 16 * kKiB;
 
@@ -99,6 +97,11 @@ void SocketStream::receive_slice() {
   std::span<std::byte> bytes = socket_->get_reactor().get_receive_buffer().get_mutable_bytes();
   if (!tls_ && !destination_.is_empty()) {
     bytes = destination_.get_mutable_bytes().first(std::min(bytes.size(), destination_.get_size()));
+  }
+  if (destination_.get_size() > Reactor::kBulkThresholdBytes) {
+    // The addition leaves room for the overhead of full TLS records.
+    bytes = bytes.first(std::min(
+        bytes.size(), socket_->get_reactor().get_slice_bytes(destination_.get_size()) + kKiB));
   }
   const ssize_t result = recv(socket_->get_descriptor(), bytes.data(), bytes.size(), 0);
   if (result > 0) {
@@ -241,7 +244,7 @@ void SocketStream::send_slice() {
 void SocketStream::send_plaintext() {
   std::array<iovec, 256> vectors;
   std::size_t vector_count = 0;
-  std::size_t remaining_bytes = kSendSliceBytes;
+  std::size_t remaining_bytes = socket_->get_reactor().get_slice_bytes(queued_bytes_);
   for (Buffer& buffer : queue_) {
     const std::size_t part_bytes = std::min(buffer.get_size(), remaining_bytes);
     vectors[vector_count++] = {buffer.get_mutable_bytes().data(), part_bytes};
@@ -268,9 +271,10 @@ void SocketStream::send_ciphertext() {
 // Every record but the last is full. Only a record that spans several buffers is gathered first.
 void SocketStream::encrypt_slice() {
   std::array<std::byte, TlsSession::kMaxRecordSize> gathered;
-  for (std::size_t total_bytes = 0; total_bytes < kSendSliceBytes && queued_bytes_ > 0;) {
+  const std::size_t slice_bytes = socket_->get_reactor().get_slice_bytes(queued_bytes_);
+  for (std::size_t total_bytes = 0; total_bytes < slice_bytes && queued_bytes_ > 0;) {
     const std::size_t record_bytes =
-        std::min({queued_bytes_, gathered.size(), kSendSliceBytes - total_bytes});
+        std::min({queued_bytes_, gathered.size(), slice_bytes - total_bytes});
     const std::byte* record = queue_.front().get_bytes().data();
     if (queue_.front().get_size() < record_bytes) {
       std::size_t offset = 0;

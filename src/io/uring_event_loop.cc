@@ -24,6 +24,7 @@ constexpr Duration kMaxSleepDuration = std::chrono::seconds(1);
 // After this long without an idle iteration, bulk tasks and background slices each get time in
 // proportion to what requests took, so that neither starves (journal/shard-scheduling.md).
 constexpr Duration kSaturationDelay = std::chrono::milliseconds(1);
+constexpr Duration kSmallRequestMemory = std::chrono::milliseconds(20);
 constexpr Duration kMaxShareDuration = std::chrono::microseconds(400);
 
 // Lives in a coroutine frame, so that cancellation unlinks it.
@@ -115,7 +116,9 @@ struct UringEventLoop::State {
     if (!has_bulk_task && background_promises.empty()) {
       return false;
     }
-    if (poll_time - last_idle_time > kSaturationDelay) {
+    const bool is_saturated = poll_time - last_idle_time > kSaturationDelay;
+    reactor.set_small_slices(!is_saturated && poll_time < small_slice_end_time);
+    if (is_saturated) {
       const TimePoint now = read_boot_clock();
       const Duration share = std::min(now - poll_time, kMaxShareDuration);
       while (reactor.run_bulk_slice() && read_boot_clock() < now + share) {
@@ -185,6 +188,7 @@ struct UringEventLoop::State {
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers;
   TimePoint poll_time;       // When the last poll ended.
   TimePoint last_idle_time;  // Of the last poll that found no request.
+  TimePoint small_slice_end_time;
   std::vector<Promise<void>> yield_promises;
   std::vector<Promise<void>> batch_promises;
   std::deque<Promise<void>> background_promises;
@@ -230,6 +234,10 @@ Future<> UringEventLoop::wait_for_batch() {
 
 Future<> UringEventLoop::yield_to_requests() {
   return state_->background_promises.emplace_back().get_future();
+}
+
+void UringEventLoop::record_small_request() {
+  state_->small_slice_end_time = state_->poll_time + kSmallRequestMemory;
 }
 
 std::uint64_t UringEventLoop::generate_random() { return state_->random_engine(); }

@@ -29,6 +29,7 @@ class UringEventLoop final : public EventLoop {
   Future<> yield() override;
   Future<> wait_for_batch() override;
   Future<> yield_to_requests() override;
+  void record_small_request() override;
   std::uint64_t generate_random() override;
 
   // Calls `function` on the loop's thread, in the order of the calls. Functions that have not run

@@ -13,9 +13,6 @@
 
 namespace twinblk {
 
-// Larger records use a connection of their own.
-inline constexpr std::uint64_t kMaxSmallRecordBlocks = 8;
-
 // The collaborators that every CopyClient of a shard shares.
 struct CopyTransport {
   EventLoop& loop;

@@ -103,6 +103,9 @@ CopyService::Reply<proto::EmptyResponse> CopyService::append_record(Record recor
     co_return make_error(ErrorCode::kNoSpace, "the log has reached limit_bytes={}",
                          options_.total_limit_bytes);
   }
+  if (record.data.checksums.size() <= kMaxSmallRecordBlocks) {
+    loop_.record_small_request();
+  }
   co_await options_.reserve_space(record.header.get_cost_bytes());
   const Status status = co_await (*log_)->append(std::move(record));
   CO_RETURN_IF_ERROR(status);

@@ -9,6 +9,9 @@
 
 namespace twinblk {
 
+// Larger records use a connection of their own.
+inline constexpr std::uint64_t kMaxSmallRecordBlocks = 8;
+
 template <typename Request>
 void set_record_key(Request& request, const RecordKey& key) {
   request.set_volume_id(to_integer(key.volume_id));
