@@ -102,7 +102,8 @@ Result<std::shared_ptr<Backend>> connect_host_to_backend(const ShardedNodeConfig
 }
 
 Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
-                                UringEventLoop& loop, std::uint32_t shard_index) {
+                                std::span<HostShard*> running_shards, UringEventLoop& loop,
+                                std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   const std::unique_ptr<Device> device = node.create_device(loop, shard_index);
@@ -119,6 +120,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   const auto shard =
       co_await start_host_shard(loop, **network, *device, **backend, export_factory, options);
   CO_RETURN_IF_ERROR(shard);
+  running_shards[shard_index] = shard->get();
   co_return co_await serve_until_cancelled(options.shard.listen_address);
 }
 
@@ -188,8 +190,14 @@ Status run_host_daemon(const HostConfig& config) {
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
   RETURN_IF_ERROR(node);
   RETURN_IF_ERROR(create_private_directory(config.socket_directory));
-  return run_shard_threads(node->get_shard_count(), config.node.threads,
-                           std::bind_front(serve_host_shard, std::cref(config), std::cref(*node)));
+  std::vector<HostShard*> shards(node->get_shard_count());  // Each is used by its own thread.
+  return run_shard_threads(
+      node->get_shard_count(), config.node.threads,
+      std::bind_front(serve_host_shard, std::cref(config), std::cref(*node), std::span(shards)),
+      [&shards](std::uint32_t index) {
+        return shards[index] != nullptr ? shards[index]->stop_and_save_cache()
+                                        : Future<>::make_ready();
+      });
 }
 
 Status run_storage_daemon(const StorageConfig& config) {

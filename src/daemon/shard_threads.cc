@@ -49,7 +49,8 @@ Future<Status> stop_after_completion(UringEventLoop& loop, Future<Status> shard)
 }
 
 Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options,
-                 const ShardMain& shard_main, std::uint32_t shard_index) {
+                 const ShardMain& shard_main, const ShardStop& shard_stop,
+                 std::uint32_t shard_index) {
   if (!options.cpus.empty()) {
     RETURN_IF_ERROR(set_thread_cpus({&options.cpus[shard_index], 1}));
   }
@@ -57,13 +58,16 @@ Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options
   RETURN_IF_ERROR(loop);
   Future<Status> shard = stop_after_completion(**loop, shard_main(**loop, shard_index));
   coordinator.run_loop(**loop);
+  if (shard_stop && !shard.is_ready()) {
+    (*loop)->run_until_ready(shard_stop(shard_index));
+  }
   return shard.is_ready() ? shard.take_value() : Status{};
 }
 
 }  // namespace
 
 Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
-                         const ShardMain& shard_main) {
+                         const ShardMain& shard_main, const ShardStop& shard_stop) {
   if (const std::span cpus(options.cpus); !cpus.empty()) {
     if (cpus.size() < shard_count) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -86,7 +90,7 @@ Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& op
   for (std::uint32_t index = 0; index < shard_count; ++index) {
     threads.emplace_back([&, index] {
       ::pthread_setname_np(::pthread_self(), fmt::format("shard{}", index).c_str());
-      statuses[index] = run_shard(coordinator, options, shard_main, index);
+      statuses[index] = run_shard(coordinator, options, shard_main, shard_stop, index);
       if (!statuses[index].is_ok()) {
         ::kill(::getpid(), SIGTERM);
       }

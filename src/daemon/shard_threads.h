@@ -13,6 +13,7 @@ namespace twinblk {
 // Starts one shard and owns it. It completes only if the start fails; destroying it stops the
 // shard.
 using ShardMain = std::function<Future<Status>(UringEventLoop& loop, std::uint32_t shard_index)>;
+using ShardStop = std::function<Future<>(std::uint32_t shard_index)>;
 
 struct ShardThreadOptions {
   Duration poll_duration{};
@@ -21,8 +22,9 @@ struct ShardThreadOptions {
 };
 
 // Runs each shard on its own thread and loop, until SIGTERM or SIGINT arrives or a shard fails.
+// A shard that is still running then calls `shard_stop`, if there is one, and waits for it.
 // The process must not have other threads yet.
 Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
-                         const ShardMain& shard_main);
+                         const ShardMain& shard_main, const ShardStop& shard_stop = {});
 
 }  // namespace twinblk

@@ -10,6 +10,7 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kShrinkInterval = std::chrono::seconds(30);
+constexpr Duration kSaveTimeout = std::chrono::seconds(20);
 constexpr std::uint64_t kSmallestLogBytes = 8 * kMiB;
 // The boundary moves in steps of this fraction of the device.
 constexpr std::uint64_t kStepDivisor = 16;
@@ -36,11 +37,17 @@ Future<std::unique_ptr<CacheDevice>> CacheDevice::open_device(EventLoop& loop, D
   if (!log.is_ok()) {
     spdlog::error("running without the cache device: {}", log.get_status());
   }
-  co_return std::make_unique<CacheDevice>(loop, device, std::move(log));
+  auto cache_device = std::make_unique<CacheDevice>(loop, device, std::move(log));
+  if (cache_device->log_.is_ok()) {
+    co_await cache_device->load_read_cache();
+    cache_device->task_ = cache_device->move_boundary_continuously();
+  }
+  co_return std::move(cache_device);
 }
 
 CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr<WriteLog>> log)
     : loop_(loop),
+      device_(device),
       size_bytes_(device.get_size_bytes()),
       log_(std::move(log)),
       read_cache_device_(loop, device),
@@ -48,7 +55,24 @@ CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr
   if (log_.is_ok()) {
     set_limit(std::max(get_min_limit(size_bytes_), (*log_)->get_used_end()));
     peak_cost_bytes_ = (*log_)->get_total_cost_bytes();
-    task_ = move_boundary_continuously();
+  }
+}
+
+Future<> CacheDevice::load_read_cache() {
+  const Status status = co_await read_cache_->load_index(device_, (*log_)->get_format_id());
+  if (!status.is_ok()) {
+    spdlog::warn("the saved read cache is not fully loaded: {}", status);
+  }
+}
+
+Future<> CacheDevice::save_read_cache() {
+  task_ = {};
+  if (log_.is_ok()) {
+    Future<Status> save = read_cache_->save_index(device_, (*log_)->get_format_id());
+    const Status status = co_await limit_duration(loop_, kSaveTimeout, std::move(save));
+    if (!status.is_ok()) {
+      spdlog::warn("the next start will have an empty read cache: {}", status);
+    }
   }
 }
 

@@ -31,12 +31,17 @@ class CacheDevice {
   // Completes when the log's limit leaves room for `cost_bytes` more, or cannot rise further.
   Future<> reserve_space(std::uint64_t cost_bytes);
 
+  // Ends the use of the read cache, and leaves its kept blocks for the next open_device().
+  Future<> save_read_cache();
+
  private:
+  Future<> load_read_cache();
   std::uint64_t compute_limit(std::uint64_t cost_bytes) const;
   void set_limit(std::uint64_t limit_bytes);
   Future<> move_boundary_continuously();
 
   EventLoop& loop_;
+  Device& device_;
   std::uint64_t size_bytes_;
   Result<std::unique_ptr<WriteLog>> log_;
   ReadTimeoutDevice read_cache_device_;

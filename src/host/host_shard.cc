@@ -24,8 +24,21 @@ class RunningHostShard final : public HostShard {
                  {.list_log_epochs = [this] { return list_log_epochs(); }}),
         manager_(loop, rpc_client_, options_.shard.managers, &journal_),
         backend_(backend),
-        server_(loop),
+        server_(std::in_place, loop),
         startup_(register_and_serve(export_factory, std::move(listener))) {}
+
+  Future<> stop_and_save_cache() override {
+    startup_ = {};
+    server_.reset();
+    if (registry_) {
+      registry_->keep_cached_blocks();
+      image_cache_->keep_cached_blocks();
+    }
+    registry_.reset();
+    image_cache_.reset();
+    copy_service_.reset();
+    return device_->save_read_cache();
+  }
 
  private:
   std::map<std::uint64_t, std::uint64_t> list_log_epochs() const {
@@ -48,7 +61,7 @@ class RunningHostShard final : public HostShard {
     const std::uint64_t device_generation = co_await manager_.register_shard(
         options_.shard, proto::NODE_ROLE_HOST, format_id, high_water_mark);
     start_services(export_factory, device_generation);
-    server_.start(std::move(listener));
+    server_->start(std::move(listener));
     spdlog::info("host={} shard_index={} is serving with device_generation={}",
                  options_.shard.node_name, options_.shard.shard_index, device_generation);
   }
@@ -72,6 +85,8 @@ class RunningHostShard final : public HostShard {
     identity.set_host(shard.node_name);
     identity.set_incarnation(shard.incarnation);
     identity.set_device_generation(device_generation);
+    image_cache_.emplace(loop_, shard, rpc_client_, directory_, backend_,
+                         device_->get_read_cache());
     context_.emplace(
         ShardContext{.loop = loop_,
                      .options = options_,
@@ -80,10 +95,12 @@ class RunningHostShard final : public HostShard {
                      .transport = {loop_, rpc_client_, directory_, *copy_service_, shard.node_name},
                      .backend = backend_,
                      .read_cache = device_->get_read_cache(),
+                     .image_cache = *image_cache_,
                      .export_factory = export_factory});
     registry_.emplace(*context_, *device_);
-    copy_service_->register_methods(server_);
-    registry_->register_methods(server_);
+    copy_service_->register_methods(*server_);
+    image_cache_->register_methods(*server_);
+    registry_->register_methods(*server_);
   }
 
   EventLoop& loop_;
@@ -95,9 +112,10 @@ class RunningHostShard final : public HostShard {
   Backend& backend_;
   HostDirectory directory_;
   std::optional<CopyService> copy_service_;
+  std::optional<ImageCache> image_cache_;
   std::optional<ShardContext> context_;
   std::optional<VolumeRegistry> registry_;
-  RpcServer server_;
+  std::optional<RpcServer> server_;
   Future<> startup_;
 };
 

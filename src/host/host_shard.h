@@ -46,6 +46,10 @@ struct HostOptions {
 class HostShard {
  public:
   virtual ~HostShard() = default;
+
+  // A planned stop: it ends all service at once, like destruction, and then saves the read cache.
+  // Afterwards the shard can only be destroyed.
+  virtual Future<> stop_and_save_cache() = 0;
 };
 
 // Returns once the log is replayed and the shard listens; it registers in the background. `device`

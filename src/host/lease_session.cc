@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "host/hole_cache.h"
 #include "host/log_recovery.h"
 #include "metadata/lease_transitions.h"
 #include "mirror/recovery_plan.h"
@@ -60,12 +59,11 @@ Future<> LeaseSession::run_session() {
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
                recovered.index.get_committed_sequence());
+  std::unique_ptr<BackendVolume> backend =
+      layers_.wrap_backend(scope_.context, record, recovered.index.get_committed_sequence(),
+                           std::move(recovered.backend), statistics_.reads);
   contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index),
-                    std::make_unique<HoleCache>(
-                        scope_.context.read_cache.wrap_volume(
-                            std::move(recovered.backend), record.size_bytes(), statistics_.reads),
-                        statistics_.reads.hit_bytes),
-                    statistics_.reads);
+                    std::move(backend), statistics_.reads);
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
   if (commit_queue_ != nullptr) {
     std::function<void()> on_commit = [this] { handle_commit(); };
@@ -117,6 +115,7 @@ void LeaseSession::start_background_work() {
           .get_budget_bytes =
               [this] { return get_writer() != nullptr ? get_writer()->get_budget_bytes() : 0; },
           .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); }});
+  image_builder_.emplace(scope_, *contents_, layers_.get_gate(), *destager_);
   scope_.metadata.notify_changed();
 }
 
@@ -184,6 +183,13 @@ bool LeaseSession::poll_destage(std::uint64_t operation_id) {
     destager_->request_cut(cut);
   }
   return index.get_trim_sequence() >= cut;
+}
+
+void LeaseSession::keep_cached_blocks() {
+  if (destager_ && commit_queue_ != nullptr && !is_over()) {
+    layers_.keep_cached_blocks(scope_.metadata.get_record(), contents_->get_index(),
+                               *commit_queue_);
+  }
 }
 
 std::string LeaseSession::describe_problem() const {

@@ -6,9 +6,11 @@
 #include <string>
 
 #include "host/admission.h"
+#include "host/backend_layers.h"
 #include "host/destager.h"
 #include "host/fragment_repairer.h"
 #include "host/fragment_supervisor.h"
+#include "host/image_builder.h"
 #include "host/lease_scope.h"
 #include "host/log_trimmer.h"
 #include "host/refusal_tracker.h"
@@ -18,7 +20,7 @@ namespace twinblk {
 
 // Everything that a host does with a volume under one lease: it recovers the log, destages and
 // repairs it, and serves the attachment if there is one here. Without one, it releases the lease
-// when the log is empty. Nothing is carried from one session to the next (I20).
+// when the log is empty. Only a planned stop carries cached data to the next session (I20).
 class LeaseSession {
  public:
   // `commit_queue` is the attachment's, or null, and outlives the session.
@@ -40,6 +42,10 @@ class LeaseSession {
   // true once they are on the backend and trimmed.
   bool poll_destage(std::uint64_t operation_id);
   void fill_report(proto::VolumeReport& report) const;
+  // Null until the log is recovered.
+  ImageBuilder* get_image_builder() { return image_builder_ ? &*image_builder_ : nullptr; }
+  // For a planned stop. The session must be destroyed before the caller suspends.
+  void keep_cached_blocks();
 
  private:
   Future<> run_session();
@@ -58,10 +64,12 @@ class LeaseSession {
   VolumeStatistics& statistics_;
   RefusalTracker refusal_tracker_;
   std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
+  BackendLayers layers_;
   std::optional<VolumeContents> contents_;
   std::optional<FragmentRepairer> repairer_;
   std::optional<LogTrimmer> trimmer_;
   std::optional<Destager> destager_;
+  std::optional<ImageBuilder> image_builder_;
   std::optional<FragmentSupervisor> supervisor_;
   Future<> task_;
 };

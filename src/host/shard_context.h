@@ -5,6 +5,7 @@
 #include "backend/backend.h"
 #include "cache/read_cache.h"
 #include "host/host_shard.h"
+#include "host/image_cache.h"
 #include "metadata/manager_client.h"
 #include "mirror/copy_client.h"
 #include "proto/metadata.pb.h"
@@ -20,6 +21,7 @@ struct ShardContext {
   CopyTransport transport;
   Backend& backend;
   ReadCache& read_cache;
+  ImageCache& image_cache;
   ExportFactory& export_factory;
   std::uint64_t recent_data_bytes = 0;  // In use; see HostOptions.
 };

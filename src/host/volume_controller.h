@@ -19,6 +19,8 @@ class VolumeController {
   ~VolumeController();
 
   VolumeMetadata& get_metadata() { return metadata_; }
+  // Null without the lease.
+  LeaseSession* get_session() { return session_.get(); }
   // True if the volume is exported here or this host holds its lease.
   bool is_active() const { return attached_ != nullptr || session_ != nullptr; }
   // True if the record gives this host no role and no request is waiting on the controller.

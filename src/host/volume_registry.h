@@ -19,6 +19,8 @@ class VolumeRegistry {
 
   void register_methods(RpcServer& server);
   void release_lease_below(VolumeId volume_id, Epoch epoch);
+  // See LeaseSession::keep_cached_blocks().
+  void keep_cached_blocks();
 
  private:
   template <typename Response>
@@ -34,6 +36,7 @@ class VolumeRegistry {
 
   Reply<proto::AdoptVolumeResponse> handle_request(Message<proto::AdoptVolumeRequest> request);
   Reply<proto::EmptyResponse> handle_request(Message<proto::DestageVolumeRequest> request);
+  Reply<proto::BuildImageResponse> handle_request(Message<proto::BuildImageRequest> request);
   Reply<proto::HostReport> handle_request(Message<proto::GetHostReportRequest> request);
 
   ShardContext& context_;

@@ -136,6 +136,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
     status = replace_record(records_.names, entry.key.substr(kNameKeyPrefix.size()), entry);
   } else if (entry.key.starts_with(kMarkKeyPrefix)) {
     status = replace_record(records_.marks, entry.key, entry);
+  } else if (entry.key.starts_with(kImageKeyPrefix)) {
+    status = records_.images.apply_entry(entry);
   } else if (entry.key == kClusterKey) {
     const Result<proto::ClusterRecord> cluster = parse_record<proto::ClusterRecord>(entry);
     records_.cluster = cluster.is_ok() ? *cluster : proto::ClusterRecord();
@@ -219,6 +221,7 @@ bool MetadataCache::is_volume_deleted(std::uint64_t volume_id) const {
   // One transaction allocates an id and creates its record, so no view has the first alone.
   return is_volume_id_allocated(records_.cluster, volume_id) &&
          !records_.volumes_by_id.contains(volume_id) &&
+         !records_.images.may_contain_id(volume_id) &&
          !records_.unreadable_keys.contains(make_volume_key(volume_id));
 }
 

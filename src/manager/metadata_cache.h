@@ -11,6 +11,7 @@
 
 #include "base/synchronization.h"
 #include "io/event_loop.h"
+#include "manager/image_table.h"
 #include "manager/partner_selector.h"
 #include "manager/records.h"
 #include "metadata/coalesced_read.h"
@@ -49,6 +50,7 @@ class MetadataCache {
   }
   const std::map<std::string, proto::NameRecord>& get_names() const { return records_.names; }
   const std::map<std::string, proto::NodeRecord>& get_nodes() const { return records_.nodes; }
+  const ImageTable& get_image_table() const { return records_.images; }
   const std::set<std::string>& get_unreadable_keys() const { return records_.unreadable_keys; }
   // The volumes that name `host` as attachment, lease holder or copy.
   const std::set<std::uint64_t>& get_host_volume_ids(const std::string& host) const;
@@ -56,7 +58,7 @@ class MetadataCache {
     return records_.partner_selector.select_partners(host.name(), host.rack());
   }
 
-  // True only if this cluster allocated the id and the volume was deleted since.
+  // True only if this cluster allocated the id and the volume or image was deleted since.
   bool is_volume_deleted(std::uint64_t volume_id) const;
 
  private:
@@ -71,6 +73,7 @@ class MetadataCache {
     std::map<std::string, proto::HighWaterMarkRecord> marks;  // By key.
     std::map<std::string, std::set<std::uint64_t>> volume_ids_by_host;
     std::set<std::string> unreadable_keys;
+    ImageTable images;
     PartnerSelector partner_selector;
   };
 

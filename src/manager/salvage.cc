@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "image/clone_volume.h"
 #include "manager/volume_catalog.h"
 
 namespace twinblk {
@@ -49,7 +50,8 @@ class SalvageCopier {
     CO_RETURN_IF_ERROR(status);
     operation_.pending_step = "the storage nodes are not ready";
     Backend& backend = operation_.services.backend;
-    reader_ = co_await backend.open_volume(VolumeId{source_.id()}, Epoch{source_.epoch()});
+    auto source_opening = open_stored_volume(backend, source_);
+    reader_ = co_await source_opening;
     writer_ = co_await backend.open_volume(VolumeId{target_.id()}, Epoch{target_.epoch()});
     const VolumeRate rate{source_.paid_iops(), source_.weight(), 0};
     reader_->set_rate(rate);

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "host/commit_queue.h"
+#include "host/dirty_index.h"
+#include "host/gated_volume.h"
+#include "host/shard_context.h"
+
+namespace twinblk {
+
+// Builds what lies between one lease's dirty data and the storage nodes, and refers to its parts:
+//
+//   GatedVolume -> HoleCache -> [CloneVolume ->] CacheView -> backend object
+//                                     `-> the host's ImageCache
+class BackendLayers {
+ public:
+  // Call once, before the lease opens a fragment. `last_sequence` ends the recovered log. The other
+  // methods require that the result still exists.
+  std::unique_ptr<BackendVolume> wrap_backend(ShardContext& context,
+                                              const proto::VolumeRecord& record,
+                                              Sequence last_sequence,
+                                              std::unique_ptr<BackendVolume> backend,
+                                              ReadStatistics& statistics);
+
+  GatedVolume& get_gate() { return *gate_; }
+  CacheView& get_cache() { return *cache_; }
+
+  // Keeps the cached blocks that stay current until another fragment is opened (I20): those that
+  // none of this one's records, committed or not, has yet to change on the backend.
+  void keep_cached_blocks(const proto::VolumeRecord& record, const DirtyIndex& index,
+                          const CommitQueue& commit_queue);
+
+ private:
+  GatedVolume* gate_ = nullptr;
+  CacheView* cache_ = nullptr;
+};
+
+}  // namespace twinblk
