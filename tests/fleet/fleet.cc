@@ -14,9 +14,6 @@ constexpr std::size_t kSetupConcurrency = 2000;
 constexpr std::size_t kMaxFailureCount = 20;
 
 ClusterOptions make_cluster_options(const FleetOptions& fleet) {
-  const auto get_service_time = [&](std::uint64_t operations_per_second) {
-    return Duration(std::nano::den * fleet.rate_divisor / operations_per_second);
-  };
   return {
       .host_count = fleet.host_count,
       .storage_count = fleet.storage_count,
@@ -28,13 +25,10 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
       .recent_data_bytes = 256 * kKiB,
       .scrub_interval = 7 * 24h,
       .placement = {.chunk_size_bytes = fleet.chunk_size_bytes, .group_count = fleet.group_count},
-      .network = {.rechunk_probability = 0,
-                  .link_bytes_per_second = fleet.link_bytes_per_second / fleet.rate_divisor},
+      .network = {.rechunk_probability = 0},
       .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
-      .cache_device = {.min_latency = 15us,
-                       .max_latency = 100us,
-                       .service_time = get_service_time(fleet.cache_bytes_per_second / 16 / kKiB)},
-      .storage_device = {.service_time = get_service_time(fleet.storage_iops)},
+      .cache_device = {.min_latency = 15us, .max_latency = 100us, .is_zero_elided = true},
+      .storage_device = {.is_zero_elided = true},
       .metadata = {.min_latency = 100us,
                    .max_latency = 300us,
                    .read_service_time = 50us,
@@ -43,7 +37,8 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
                    .kibibyte_service_time = 10us,
                    .commit_latency = 2ms,
                    .client_cpu_time = 60us},
-      .manager_cpu = CpuModel{.event_time = 5us, .is_measured = fleet.is_cpu_measured}};
+      .manager_cpu = CpuModel{.event_time = 5us, .is_measured = fleet.is_cpu_measured},
+ .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) { host.dirty_fraction = fraction; }};
 }
 
 }  // namespace
@@ -61,6 +56,13 @@ Future<Status> write_one_block(FleetVolume& volume) {
   return volume.run_job(&FleetGuest::write_random_block);
 }
 
+Future<Status> transfer_bytes(FleetVolume& volume, std::uint64_t size_bytes,
+                              std::uint64_t request_bytes, bool is_write) {
+  return volume.run_job([=](FleetGuest& guest) {
+    return guest.transfer_range({0, size_bytes}, request_bytes, is_write);
+  });
+}
+
 Fleet::Fleet(const FleetOptions& options)
     : options_(options),
       simulator_(options.seed),
@@ -74,6 +76,21 @@ Fleet::Fleet(const FleetOptions& options)
       hosts_(cluster_.list_nodes(NodeType::kHost)) {
   for (const SimulatedNode* host : hosts_) {
     racks_by_host_[host->name] = host->rack;
+  }
+  set_rates_divided(false);
+}
+
+void Fleet::set_rates_divided(bool is_divided) {
+  const std::uint64_t divisor = is_divided ? options_.rate_divisor : 1;
+  cluster_.get_fabric().get_options().link_bytes_per_second =
+      options_.link_bytes_per_second / divisor;
+  for (const SimulatedNode* node : cluster_.list_nodes()) {
+    const std::uint64_t iops = node->type == NodeType::kHost
+                                   ? options_.cache_bytes_per_second / (16 * kKiB)
+                                   : options_.storage_iops;
+    for (const std::unique_ptr<SimulatedDevice>& device : node->devices) {
+      device->get_options().service_time = Duration(std::nano::den * divisor / iops);
+    }
   }
 }
 
@@ -133,6 +150,14 @@ Future<Status> Fleet::create_volume(FleetVolume& volume, std::string /*image*/) 
   request.set_paid_iops(options_.paid_iops);
   const auto result =
       co_await cluster_.call_manager_with_retries(&Manager::create_volume, request, kTimeout);
+  co_return result.get_status();
+}
+
+Future<Status> Fleet::destage_volume(FleetVolume& volume) {
+  admin::v1::DestageVolumeRequest request;
+  request.set_name(volume.name);
+  const auto result =
+      co_await cluster_.call_manager_with_retries(&Manager::destage_volume, request, kTimeout);
   co_return result.get_status();
 }
 

@@ -26,6 +26,7 @@ struct FleetOptions {
   std::uint64_t chunk_size_bytes = 256 * kKiB;
   std::uint64_t cache_size_bytes = kGiB;
   std::uint64_t paid_iops = 100;
+  double dirty_fraction = 0.2;
   double background_iops = 0.05;  // Of every volume but the observed ones.
   // These run at their paid rate, on the hosts that a scenario loads most.
   std::size_t observed_volume_count = 100;
@@ -34,7 +35,7 @@ struct FleetOptions {
   std::uint64_t link_bytes_per_second = 3'125'000'000;
   std::uint64_t cache_bytes_per_second = 3'000'000'000;
   std::uint64_t storage_iops = 100'000;  // Operations of up to 16 KiB.
-  std::uint64_t rate_divisor = 1;        // Divides these three rates.
+  std::uint64_t rate_divisor = 1;        // Divides these three rates in the scenarios that move data.
   bool is_cpu_measured = false;          // See CpuModel.
   bool is_printing = false;
 };
@@ -58,10 +59,13 @@ class Fleet {
 
   // Starts the nodes, and creates and attaches the volumes.
   void start_fleet();
+  // Applies rate_divisor, or the full rates, which shorten a scenario's preparation.
+  void set_rates_divided(bool is_divided);
   // Reads back everything that was written to `volumes`, and checks every history.
   void verify_histories(const Volumes& volumes);
 
   Volumes create_volumes(std::size_t count, const std::string& image = {});
+  Future<Status> destage_volume(FleetVolume& volume);
   Future<Status> attach_volume(FleetVolume& volume, std::string host);
   // Records that the guests of other hosts than `volume.host` have lost their attachment.
   static void fence_other_guests(FleetVolume& volume);
@@ -122,5 +126,8 @@ double get_quantile(std::vector<Duration> durations, double fraction);
 
 // Jobs for Fleet::run_actions().
 Future<Status> write_one_block(FleetVolume& volume);
+// The start of the volume, in sequential requests.
+Future<Status> transfer_bytes(FleetVolume& volume, std::uint64_t size_bytes,
+                              std::uint64_t request_bytes, bool is_write);
 
 }  // namespace twinblk

@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::size_t kMaxLoadQueueDepth = 64;
 constexpr std::size_t kTransferQueueDepth = 4;
-// The load uses this many blocks in the upper half of the volume, each in another chunk.
-constexpr std::uint64_t kLoadBlockCount = 16;
 
 }  // namespace
 
@@ -101,22 +99,27 @@ Future<> FleetGuest::issue_request() {
 
 ByteRange FleetGuest::choose_block() {
   constexpr std::uint64_t kHalfBytes = FleetVolume::kSizeBytes / 2;
-  const std::uint64_t index = volume_.simulator.get_random().generate_below(kLoadBlockCount);
-  return {kHalfBytes + index * (kHalfBytes / kLoadBlockCount), kBlockSize};
+  const std::uint64_t index = volume_.simulator.get_random().generate_below(volume_.load_block_count);
+  return {kHalfBytes + index * (kHalfBytes / volume_.load_block_count), kBlockSize};
 }
 
 Future<Status> FleetGuest::read_range(ByteRange range) {
-  const RequestId request_id = volume_.history.begin_read(session_id_, range);
+  const ByteRange checked{range.offset, std::min(range.size_bytes, kBlockSize)};
+  const RequestId request_id = volume_.history.begin_read(session_id_, checked);
   const Result<BufferList> data = co_await device_.read(range);
   CO_RETURN_IF_ERROR(data);
-  volume_.history.complete_read(request_id, *data);
+  volume_.history.complete_read(request_id, slice_buffers(*data, 0, checked.size_bytes));
   co_return Status();
 }
 
 Future<Status> FleetGuest::write_range(ByteRange range) {
-  volume_.written_ranges.emplace(range.offset, range.size_bytes);
-  VolumeHistory::Write write = volume_.history.begin_write(session_id_, range);
-  const Status status = co_await device_.write(range.offset, std::move(write.data));
+  const ByteRange stamped{range.offset,
+                          range.size_bytes > kBlockSize ? kCellSize : range.size_bytes};
+  volume_.written_ranges.emplace(stamped.offset, stamped.size_bytes);
+  VolumeHistory::Write write = volume_.history.begin_write(session_id_, stamped);
+  BufferList buffers{std::move(write.data)};
+  append_zeroes(buffers, range.size_bytes - stamped.size_bytes);
+  const Status status = co_await device_.write(range.offset, concatenate_buffers(buffers));
   CO_RETURN_IF_ERROR(status);
   volume_.history.complete_modification(write.id);
   co_return Status();

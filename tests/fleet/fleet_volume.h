@@ -33,6 +33,8 @@ struct FleetVolume {
   std::string host;
   VolumeHistory history;
   double iops = 0;  // Offered in an open loop: 4 KiB requests, half of them writes.
+  // The load uses this many blocks in the upper half of the volume, each in another chunk.
+  std::uint64_t load_block_count = 16;
   std::set<std::pair<std::uint64_t, std::uint64_t>> written_ranges;  // Offset and size.
   std::uint64_t completed_count = 0;
   Status first_error;  // Of a request on `host`.
@@ -52,7 +54,9 @@ class FleetGuest final : public Export {
   const std::string& get_host() const { return host_; }
   SessionId get_session_id() const { return session_id_; }
 
+  // The history checks the first block.
   Future<Status> read_range(ByteRange range);
+  // Beyond one block, only the first cell has contents, so that the devices can elide the rest.
   Future<Status> write_range(ByteRange range);
   Future<Status> write_random_block();
   // Sequential requests of `request_bytes`, several at a time.

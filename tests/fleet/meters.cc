@@ -60,8 +60,11 @@ RateObserver::RateObserver(Fleet& fleet, Fleet::Volumes volumes)
     volume->write_latencies = &latencies_;
   }
   fleet.get_simulator().run_for(1s);
+}
+
+void RateObserver::start_measurement() {
   latencies_.clear();
-  fleet.get_simulator().run_for(1s);
+  fleet_.get_simulator().run_for(1s);
   undisturbed_p99_s_ = get_quantile(std::exchange(latencies_, {}), 0.99);
   task_ = observe_windows();
 }

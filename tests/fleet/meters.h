@@ -26,15 +26,17 @@ class ControlPlaneMeter {
   std::map<const SimulatedProcess*, Duration> start_cpu_times_;
 };
 
-// Runs some volumes at their paid rate, and measures what they receive from its construction on.
+// Runs some volumes at their paid rate, and measures what they receive.
 class RateObserver {
  public:
-  // It runs the simulator for two seconds, and measures the undisturbed latency in the second.
+  // Starts the load and runs the simulator for a second.
   RateObserver(Fleet& fleet, Fleet::Volumes volumes);
   RateObserver(const RateObserver&) = delete;
   RateObserver& operator=(const RateObserver&) = delete;
   ~RateObserver();
 
+  // Measures the undisturbed latency for a second, and then starts the one-second windows.
+  void start_measurement();
   // Waits for the end of the current window, and requires 90% of the paid rate in each one.
   void require_paid_rates();
   // The write p99 of the worst window, relative to the undisturbed one.

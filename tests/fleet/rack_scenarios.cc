@@ -1,8 +1,10 @@
 #include <algorithm>
-#include <set>
 
+#include "base/probe.h"
 #include "fleet/meters.h"
 #include "fleet/scenarios.h"
+#include "manager/records.h"
+#include "rpc/rpc_client.h"
 
 namespace twinblk {
 namespace {
@@ -10,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kFailingRack = "rack1";
+constexpr std::uint64_t kRecordBytes = 256 * kKiB;
 
 // What depends on the failing rack.
 struct RackUsage {
@@ -19,29 +22,32 @@ struct RackUsage {
   Fleet::Volumes affected_volumes;  // Both kinds.
   // They have no copy in the rack, but share a host with an affected volume.
   Fleet::Volumes neighbour_volumes;
+  std::vector<std::uint64_t> affected_ids;
+  // By partner: the affected volumes whose surviving copy it holds.
+  std::map<std::string, std::size_t> surviving_copy_counts;
 };
 
 RackUsage find_rack_usage(Fleet& fleet) {
   RackUsage usage{.hosts = fleet.get_cluster().list_nodes(NodeType::kHost)};
   std::erase_if(usage.hosts, [](const SimulatedNode* host) { return host->rack != kFailingRack; });
-  std::map<std::string, std::string> mirrors_by_volume;
+  std::map<std::string, admin::v1::Volume> listing;
   for (const admin::v1::Volume& volume : fleet.list_volumes()) {
-    mirrors_by_volume[volume.name()] = volume.mirror_host();
+    listing[volume.name()] = volume;
   }
-  std::set<std::string> partners;
   for (FleetVolume* volume : fleet.get_volumes()) {
-    const std::string& mirror = mirrors_by_volume.at(volume->name);
+    const std::string& mirror = listing.at(volume->name).mirror_host();
     const bool is_owned = fleet.get_rack(volume->host) == kFailingRack;
     if (is_owned || fleet.get_rack(mirror) == kFailingRack) {
       (is_owned ? usage.owned_volumes : usage.mirrored_volumes).push_back(volume);
       usage.affected_volumes.push_back(volume);
-      partners.insert(is_owned ? mirror : volume->host);
+      usage.affected_ids.push_back(listing.at(volume->name).id());
+++usage.surviving_copy_counts[is_owned ? mirror : volume->host];
     } else {
       usage.neighbour_volumes.push_back(volume);
     }
   }
   std::erase_if(usage.neighbour_volumes,
-                [&](const FleetVolume* volume) { return !partners.contains(volume->host); });
+                [&](const FleetVolume* volume) { return !usage.surviving_copy_counts.contains(volume->host); });
   return usage;
 }
 
@@ -51,18 +57,121 @@ Future<Status> move_and_write(Fleet& fleet, FleetVolume& volume) {
   co_return co_await write_one_block(volume);
 }
 
-// Attaches the rack's volumes elsewhere, and requires all affected ones to be writable in time.
-void fail_over_volumes(Fleet& fleet, const RackUsage& usage) {
-  const ControlPlaneMeter meter(fleet);
-  auto mirrored = fleet.start_actions(usage.mirrored_volumes, write_one_block);
-  const std::vector<Duration> owned =
-      fleet.run_actions(usage.owned_volumes, std::bind_front(move_and_write, std::ref(fleet)));
-  fleet.record_figure("owned_volume_count", static_cast<double>(owned.size()));
+// The operator restarts every other VM of the rack at once; the mirrors take over the rest.
+Fleet::Volumes select_restarted_volumes(const RackUsage& usage, std::size_t first_index) {
+  Fleet::Volumes volumes;
+  for (std::size_t index = first_index; index < usage.owned_volumes.size(); index += 2) {
+    volumes.push_back(usage.owned_volumes[index]);
+  }
+  return volumes;
+}
+
+Future<> fail_over_volumes(Fleet& fleet, Fleet::Volumes owned, Fleet::Volumes mirrored) {
+  auto writes = fleet.start_actions(std::move(mirrored), write_one_block);
+  auto moves =
+      fleet.start_actions(std::move(owned), std::bind_front(move_and_write, std::ref(fleet)));
+  const std::vector<Duration> move_durations = co_await moves;
+  const std::vector<Duration> write_durations = co_await writes;
+  fleet.require_at_most("owned_writable_s", get_quantile(move_durations, 1), 5);
+  fleet.require_at_most("mirrored_writable_s", get_quantile(write_durations, 1), 5);
+}
+
+void set_backend_paused(Fleet& fleet, bool is_paused) {
+  for (SimulatedNode* node : fleet.get_cluster().list_nodes(NodeType::kStorage)) {
+    fleet.get_cluster().set_paused(*node, is_paused);
+  }
+}
+
+// Stops the backend and writes rack_dirty_bytes. Returns each volume's part.
+std::uint64_t fill_logs(Fleet& fleet, const RackUsage& usage) {
+  const std::uint64_t volume_bytes =
+      kRecordBytes * divide_rounding_up(fleet.get_options().rack_dirty_bytes,
+                                        kRecordBytes * usage.affected_volumes.size());
+  set_backend_paused(fleet, true);
+  fleet.run_actions(usage.affected_volumes, [&](FleetVolume& volume) {
+    return transfer_bytes(volume, volume_bytes, kRecordBytes, /*is_write=*/true);
+  });
+  fleet.record_figure("owned_volume_count", static_cast<double>(usage.owned_volumes.size()));
   fleet.record_figure("mirrored_volume_count", static_cast<double>(usage.mirrored_volumes.size()));
-  fleet.require_at_most("owned_writable_s", get_quantile(owned, 1), 5);
-  fleet.require_at_most("mirrored_writable_s",
-                        get_quantile(fleet.wait_for_result(std::move(mirrored)), 1), 5);
-  meter.record_figures();
+  fleet.record_figure("dirty_bytes",
+                      static_cast<double>(volume_bytes * usage.affected_volumes.size()));
+  return volume_bytes;
+}
+
+bool has_copy_in_failing_rack(Fleet& fleet, std::uint64_t volume_id) {
+  const Result<proto::VolumeRecord> record = parse_record<proto::VolumeRecord>(
+      fleet.get_cluster().get_metadata_server().read_key(make_volume_key(volume_id)));
+  return std::ranges::any_of(record->fragments(), [&](const proto::Fragment& fragment) {
+    return std::ranges::any_of(fragment.copies(), [&](const proto::Copy& copy) {
+      return fleet.get_rack(copy.host()) == kFailingRack;
+    });
+  });
+}
+
+// Runs until etcd lists no copy in the rack, and records how the partners used their links.
+void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t volume_bytes) {
+  constexpr Duration kPollInterval = 20ms;
+  SimulatedFabric& fabric = fleet.get_cluster().get_fabric();
+  const Duration start_time = fleet.get_time();
+  std::map<std::string, std::uint64_t> sent_bytes;
+  std::map<std::string, Duration> sending_durations;
+  std::vector<std::uint64_t> pending_ids = usage.affected_ids;
+  while (!pending_ids.empty() && fleet.get_time() - start_time < Fleet::kTimeout) {
+    for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
+      const std::uint64_t total_bytes = fabric.get_link(host).outgoing.total_bytes;
+      const std::uint64_t previous_bytes = std::exchange(sent_bytes[host], total_bytes);
+      if (previous_bytes != 0 && total_bytes - previous_bytes >= kRecordBytes) {
+        sending_durations[host] += kPollInterval;
+      }
+    }
+    fleet.get_simulator().run_for(kPollInterval);
+    std::erase_if(pending_ids, [&](auto id) { return !has_copy_in_failing_rack(fleet, id); });
+  }
+  const FleetOptions& options = fleet.get_options();
+  const double duration_s = to_seconds(fleet.get_time() - start_time);
+  const auto dirty_bytes = static_cast<double>(volume_bytes * usage.affected_ids.size());
+  const auto divisor = static_cast<double>(options.rate_divisor);
+  const double rate =
+      static_cast<double>(std::min(options.link_bytes_per_second, options.cache_bytes_per_second)) /
+      divisor;
+  Duration total_sending_duration{};
+  std::size_t max_copy_count = 0;
+  for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
+    total_sending_duration += sending_durations[host];
+    max_copy_count = std::max(max_copy_count, copy_count);
+  }
+  fleet.require_at_most("single_copy_volume_count", static_cast<double>(pending_ids.size()), 0);
+  fleet.record_figure("two_copies_s", duration_s);
+  fleet.record_figure("partner_count", static_cast<double>(usage.surviving_copy_counts.size()));
+  fleet.record_figure("busiest_partner_limit_s",
+                      static_cast<double>(max_copy_count * volume_bytes) / rate);
+  if (options.rate_divisor > 1) {
+    fleet.require_at_least("sending_rate_share",
+                           dirty_bytes / rate / to_seconds(total_sending_duration), 0.7);
+    // It also stretches the time to detect the failure, so it is an upper bound.
+    fleet.require_at_most("extrapolated_40tb_s", duration_s / divisor * 40e12 / dirty_bytes, 180);
+  }
+}
+
+// What the logs of the rack's hosts hold, from their own reports.
+std::uint64_t query_log_bytes(Fleet& fleet, const RackUsage& usage) {
+  SimulatedEventLoop& loop = fleet.get_cluster().get_operator_loop();
+  SimulatedNetwork network(fleet.get_cluster().get_fabric(), loop, {"observer", "manager"});
+  RpcClient client(loop, network);
+  std::uint64_t log_bytes = 0;
+  for (const SimulatedNode* host : usage.hosts) {
+    const auto report = fleet.wait_for_result(client.call<proto::HostReport>(
+        {host->name, host->name + ":7000"}, proto::GetHostReportRequest(), {.timeout = 5s}));
+    fleet.record_failure(report.get_status());
+    log_bytes += report.is_ok() ? report->body.log_cost_bytes() : 0;
+  }
+  return log_bytes;
+}
+
+void set_rack_isolated(Fleet& fleet, const RackUsage& usage, bool is_isolated) {
+  for (const SimulatedNode* host : usage.hosts) {
+    fleet.get_cluster().get_fabric().set_isolated(host->name, is_isolated);
+  }
 }
 
 }  // namespace
@@ -70,20 +179,76 @@ void fail_over_volumes(Fleet& fleet, const RackUsage& usage) {
 void run_rack_loss(Fleet& fleet) {
   const RackUsage usage = find_rack_usage(fleet);
   RateObserver observer(fleet, select_observed_volumes(fleet, usage.neighbour_volumes));
+  const std::uint64_t volume_bytes = fill_logs(fleet, usage);
+  fleet.set_rates_divided(true);
+  observer.start_measurement();
+  const ControlPlaneMeter meter(fleet);
   for (SimulatedNode* host : usage.hosts) {
     fleet.get_cluster().crash_node(*host, CrashMode::kPowerLoss);
   }
-  fail_over_volumes(fleet, usage);
+  Future<> failover =
+      fail_over_volumes(fleet, select_restarted_volumes(usage, 0), usage.mirrored_volumes);
+  measure_remirroring(fleet, usage, volume_bytes);
+  fleet.wait_for_result(std::move(failover));
+  meter.record_figures();
   observer.require_paid_rates();
   fleet.require_at_most("write_p99_ratio", observer.get_latency_ratio(), 2);
+
+  fleet.set_rates_divided(false);
   const Duration start_time = fleet.get_time();
   fleet.get_status();
   fleet.require_at_most("status_s", to_seconds(fleet.get_time() - start_time), 2);
+  const std::vector<Duration> later_moves = fleet.run_actions(
+      select_restarted_volumes(usage, 1), std::bind_front(move_and_write, std::ref(fleet)));
+  fleet.require_at_most("writable_after_takeover_s", get_quantile(later_moves, 1), 5);
+  set_backend_paused(fleet, false);
   fleet.verify_histories(usage.affected_volumes);
   for (SimulatedNode* host : usage.hosts) {
     fleet.get_cluster().start_node(*host);
   }
   fleet.record_figure("healthy_after_return_s", to_seconds(fleet.wait_until_healthy()));
+}
+
+void run_rack_flapping(Fleet& fleet) {
+  constexpr int kCutCount = 3;
+  constexpr double kAffectedIops = 2;
+  const RackUsage usage = find_rack_usage(fleet);
+  const auto affected_count = static_cast<double>(usage.affected_volumes.size());
+  for (FleetVolume* volume : usage.affected_volumes) {
+    volume->set_load(kAffectedIops);
+  }
+  fill_logs(fleet, usage);
+  fleet.record_figure("log_bytes_before", static_cast<double>(query_log_bytes(fleet, usage)));
+  double first_key_count = 0;
+  for (int cut = 1; cut <= kCutCount; ++cut) {
+    const ControlPlaneMeter meter(fleet);
+    set_rack_isolated(fleet, usage, true);
+    set_backend_paused(fleet, false);
+    Future<> failover = cut > 1 ? Future<>::make_ready()
+                                : fail_over_volumes(fleet, select_restarted_volumes(usage, 0),
+                                                    usage.mirrored_volumes);
+    fleet.get_simulator().run_for(3s);
+    fleet.wait_for_result(std::move(failover));
+    const std::uint64_t copied_count = get_probe_counter("mirror.record_copied");
+    set_rack_isolated(fleet, usage, false);
+    fleet.get_simulator().run_for(2s);
+    fleet.record_figure(
+        fmt::format("cut{}.records_copied_after_return", cut),
+        static_cast<double>(get_probe_counter("mirror.record_copied") - copied_count));
+    const auto key_count = static_cast<double>(meter.get_written_key_count()) / affected_count;
+    first_key_count = cut == 1 ? key_count : first_key_count;
+    fleet.require_at_most(fmt::format("cut{}.etcd_keys_per_volume", cut), key_count,
+                          first_key_count);
+  }
+  for (FleetVolume* volume : usage.affected_volumes) {
+    volume->set_load(fleet.get_options().background_iops);
+  }
+  fleet.verify_histories(usage.affected_volumes);
+  fleet.record_figure("healthy_after_return_s", to_seconds(fleet.wait_until_healthy()));
+  fleet.get_simulator().run_for(2s);
+  // Less than one record of fill_logs() remains; the rest is the background load's.
+  fleet.require_at_most("log_bytes_after", static_cast<double>(query_log_bytes(fleet, usage)),
+                        kRecordBytes - 1);
 }
 
 }  // namespace twinblk

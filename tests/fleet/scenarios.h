@@ -18,6 +18,9 @@ void run_steady_state(Fleet& fleet);
 void run_attach_burst(Fleet& fleet, ControlFault fault);
 void run_fleet_restart(Fleet& fleet);
 void run_rack_loss(Fleet& fleet);
+void run_rack_flapping(Fleet& fleet);
+void run_storage_loss(Fleet& fleet, bool is_whole_rack);
+void run_boot_burst(Fleet& fleet, bool has_shared_image);
 
 // By the name that the command line uses.
 const std::map<std::string, std::function<void(Fleet&)>>& get_fleet_scenarios();

@@ -38,6 +38,7 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_size("--chunk-size", options.chunk_size_bytes, "Of the backend");
   add_size("--cache-size", options.cache_size_bytes, "Of each host");
   add_size("--rack-dirty-size", options.rack_dirty_bytes, "Dirty data with a copy in one rack");
+  add_count("--dirty-fraction", options.dirty_fraction, "As in a host's configuration");
   add_size("--boot-size", options.boot_bytes, "What each VM reads to boot");
   add_size("--link-rate", options.link_bytes_per_second, "Bytes per second in each direction");
   add_size("--cache-rate", options.cache_bytes_per_second, "Bytes per second of a cache device");
