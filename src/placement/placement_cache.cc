@@ -85,7 +85,14 @@ Future<Status> PlacementCache::fetch_from_manager(Duration timeout) {
   const Result<proto::PlacementMap> delta =
       co_await manager_client_.call<proto::PlacementMap>(request, timeout);
   CO_RETURN_IF_ERROR(delta);
-  co_return install_delta(*delta);
+  if (delta->encoded_delta().empty()) {
+    co_return install_delta(*delta);
+  }
+  proto::PlacementMap decoded_delta;
+  if (!decoded_delta.ParseFromString(delta->encoded_delta())) {
+    co_return make_error(ErrorCode::kCorruption, "the placement map's encoded_delta is malformed");
+  }
+  co_return install_delta(decoded_delta);
 }
 
 Future<> PlacementCache::fetch_from_shard(std::uint32_t shard_id) {

@@ -29,6 +29,7 @@ constexpr Duration kCreationDelay = 300ms;
 constexpr int kFastPollCount = 4;
 // In multiples of eviction_delay.
 constexpr int kMarkIntervalFactor = 10;
+constexpr std::size_t kMaxEncodedDeltaCount = 64;
 
 bool has_entry_of_latest_version(const proto::PlacementMap& map) {
   const auto is_latest = [&](const auto& entry) { return entry.version() == map.version(); };
@@ -104,6 +105,8 @@ class PlacementController::Implementation {
   placement::ShardMonitor monitor_;
   std::shared_ptr<const proto::PlacementMap> map_ = std::make_shared<proto::PlacementMap>();
   Revision revision_ = 0;
+  std::map<std::uint64_t, std::string> encoded_deltas_;  // Of map_, by known version.
+  std::uint64_t settled_input_digest_ = 0;  // The latest planner input that needed no change.
   TimePoint next_mark_time_;
   // Before the first map: the number of reachable shards, and when it last changed.
   std::size_t initial_shard_count_ = 0;
@@ -135,6 +138,7 @@ Future<Status> PlacementController::Implementation::read_map_if_changed() {
 void PlacementController::Implementation::install_map(proto::PlacementMap map, Revision revision) {
   if (revision > revision_) {
     revision_ = revision;
+    encoded_deltas_.clear();
     map_ = std::make_shared<proto::PlacementMap>(std::move(map));
   }
 }
@@ -148,7 +152,17 @@ Future<Result<Message<proto::PlacementMap>>> PlacementController::Implementation
   if (map_->version() == 0) {
     co_return make_error(ErrorCode::kNotFound, "the placement map does not exist yet");
   }
-  co_return Message<proto::PlacementMap>{placement::make_delta(*map_, known_version)};
+  known_version = std::min(known_version, map_->version());
+  if (!encoded_deltas_.contains(known_version)) {
+    if (encoded_deltas_.size() == kMaxEncodedDeltaCount) {
+      encoded_deltas_.clear();
+    }
+    encoded_deltas_[known_version] =
+        placement::make_delta(*map_, known_version).SerializeAsString();
+  }
+  Message<proto::PlacementMap> response;
+  response.body.set_encoded_delta(encoded_deltas_[known_version]);
+  co_return response;
 }
 
 Future<> PlacementController::Implementation::run_control_loop() {
@@ -200,8 +214,10 @@ Future<Result<bool>> PlacementController::Implementation::update_map() {
     if (!is_planned.is_ok() || !*is_planned) {
       co_return is_planned;
     }
-  } else {
+  } else if (const std::uint64_t digest = placement::compute_input_digest(map, observations);
+             digest != settled_input_digest_ || has_entry_of_latest_version(map)) {
     placement::update_groups(map, observations);
+    settled_input_digest_ = has_entry_of_latest_version(map) ? 0 : digest;
   }
   const bool has_changed = has_entry_of_latest_version(map);
   const bool has_new_mark = record_high_water_marks(map, observations);

@@ -391,4 +391,22 @@ void update_groups(proto::PlacementMap& map, std::span<const ShardObservation> o
   }
 }
 
+std::uint64_t compute_input_digest(const proto::PlacementMap& map,
+                                   std::span<const ShardObservation> observations) {
+  std::uint64_t digest = map.version();
+  const auto add_values = [&](auto... values) { ((digest = combine_hash(digest, values)), ...); };
+  for (const ShardObservation& shard : observations) {
+    add_values(shard.is_leaving, shard.is_removed, shard.is_overdue, shard.status.has_value());
+    if (shard.status) {
+      add_values(shard.status->size_bytes(), shard.status->is_nearly_full(),
+                 shard.status->is_out_of_space());
+      for (const proto::ReplicaStatus& replica : shard.status->replicas()) {
+        add_values(replica.group_index(), replica.group_version(), replica.is_caught_up(),
+                   replica.is_complete(), replica.has_bad_blocks());
+      }
+    }
+  }
+  return digest;
+}
+
 }  // namespace twinblk::placement

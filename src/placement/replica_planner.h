@@ -16,4 +16,9 @@ bool create_groups(proto::PlacementMap& map, std::span<const ShardObservation> o
 // Evicts, promotes, readmits, adds and removes replicas, by one step for each group.
 void update_groups(proto::PlacementMap& map, std::span<const ShardObservation> observations);
 
+// Covers the map's version and all that update_groups() reads of `observations`, at a tenth of its
+// cost.
+std::uint64_t compute_input_digest(const proto::PlacementMap& map,
+                                   std::span<const ShardObservation> observations);
+
 }  // namespace twinblk::placement

@@ -4,6 +4,7 @@
 #include "fleet/meters.h"
 #include "fleet/scenarios.h"
 #include "manager/records.h"
+#include "proto/control.pb.h"
 #include "rpc/rpc_client.h"
 
 namespace twinblk {
@@ -41,13 +42,14 @@ RackUsage find_rack_usage(Fleet& fleet) {
       (is_owned ? usage.owned_volumes : usage.mirrored_volumes).push_back(volume);
       usage.affected_volumes.push_back(volume);
       usage.affected_ids.push_back(listing.at(volume->name).id());
-++usage.surviving_copy_counts[is_owned ? mirror : volume->host];
+      ++usage.surviving_copy_counts[is_owned ? mirror : volume->host];
     } else {
       usage.neighbour_volumes.push_back(volume);
     }
   }
-  std::erase_if(usage.neighbour_volumes,
-                [&](const FleetVolume* volume) { return !usage.surviving_copy_counts.contains(volume->host); });
+  std::erase_if(usage.neighbour_volumes, [&](const FleetVolume* volume) {
+    return !usage.surviving_copy_counts.contains(volume->host);
+  });
   return usage;
 }
 
