@@ -61,22 +61,25 @@ bool is_revision_new(const Map& known_revisions, const Key& key, Revision revisi
 
 proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::NodeRecord& host,
                                            const proto::SyncHostRequest& request) {
+  const auto& known_revisions = request.known_volume_revisions();
   std::set<std::uint64_t> volume_ids;
+  for (const auto& entry : known_revisions) {
+    volume_ids.insert(entry.first);
+  }
   for (const std::uint64_t volume_id : cache.get_host_volume_ids(host.name())) {
-    if (get_shard_index(host, *cache.find_volume(volume_id)) == request.shard_index()) {
+    if (!volume_ids.contains(volume_id) &&
+        get_shard_index(host, *cache.find_volume(volume_id)) == request.shard_index()) {
       volume_ids.insert(volume_id);
     }
-  }
-  for (const auto& entry : request.known_volume_revisions()) {
-    volume_ids.insert(entry.first);
   }
 
   proto::SyncHostResponse response;
   std::set<std::string> node_names;
   for (const std::uint64_t volume_id : volume_ids) {
     if (const proto::VolumeRecord* volume = cache.find_volume(volume_id)) {
-      node_names.merge(list_volume_hosts(*volume));
-      if (is_revision_new(request.known_volume_revisions(), volume_id, volume->revision())) {
+      // The request already names the hosts of the records that the sender has.
+      if (is_revision_new(known_revisions, volume_id, volume->revision())) {
+        node_names.merge(list_volume_hosts(*volume));
         *response.add_volumes() = *volume;
       }
     } else if (cache.is_volume_deleted(volume_id)) {

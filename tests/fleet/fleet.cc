@@ -20,15 +20,14 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
       .manager_count = fleet.manager_count,
       .rack_count = divide_rounding_up(fleet.host_count, fleet.rack_host_count),
       .cache_size_bytes = fleet.cache_size_bytes,
-      .storage_size_bytes = 64 * kGiB,
+      .storage_size_bytes = fleet.node_stored_bytes / 8 * 9 / kMiB * kMiB,
       .max_clock_drift_ppm = 100,
       .recent_data_bytes = 256 * kKiB,
       .scrub_interval = 7 * 24h,
       .placement = {.chunk_size_bytes = fleet.chunk_size_bytes, .group_count = fleet.group_count},
       .network = {.rechunk_probability = 0},
       .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
-      .cache_device = {.min_latency = 15us, .max_latency = 100us, .is_zero_elided = true},
-      .storage_device = {.is_zero_elided = true},
+      .cache_device = {.min_latency = 15us, .max_latency = 100us},
       .metadata = {.min_latency = 100us,
                    .max_latency = 300us,
                    .read_service_time = 50us,
@@ -38,7 +37,9 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
                    .commit_latency = 2ms,
                    .client_cpu_time = 60us},
       .manager_cpu = CpuModel{.event_time = 5us, .is_measured = fleet.is_cpu_measured},
- .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) { host.dirty_fraction = fraction; }};
+      .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
+        host.dirty_fraction = fraction;
+      }};
 }
 
 }  // namespace
@@ -213,9 +214,12 @@ admin::v1::ClusterStatus Fleet::get_status() {
 std::vector<admin::v1::Volume> Fleet::list_volumes() {
   std::vector<admin::v1::Volume> volumes;
   admin::v1::ListVolumesRequest request;
+  request.set_include_statistics(true);
+  // Like the command, it keeps its manager.
+  Manager& manager = cluster_.get_manager(*cluster_.list_nodes(NodeType::kManager).back());
   do {
-    const Result<admin::v1::ListVolumesResponse> page = wait_for_result(
-        cluster_.call_manager_with_retries(&Manager::list_volumes, request, kTimeout));
+    const Result<admin::v1::ListVolumesResponse> page =
+        wait_for_result(manager.list_volumes(request, kTimeout));
     wait_for_manager_cpu();
     if (!page.is_ok()) {
       record_failure(page.get_status());

@@ -30,13 +30,14 @@ struct FleetOptions {
   double background_iops = 0.05;  // Of every volume but the observed ones.
   // These run at their paid rate, on the hosts that a scenario loads most.
   std::size_t observed_volume_count = 100;
-  std::uint64_t rack_dirty_bytes = 2 * kGiB;  // What the failing rack owns or mirrors.
+  std::uint64_t rack_dirty_bytes = 2 * kGiB;    // What the failing rack owns or mirrors.
+  std::uint64_t node_stored_bytes = 64 * kGiB;  // What fits on a storage node.
   std::uint64_t boot_bytes = kMiB;
   std::uint64_t link_bytes_per_second = 3'125'000'000;
   std::uint64_t cache_bytes_per_second = 3'000'000'000;
   std::uint64_t storage_iops = 100'000;  // Operations of up to 16 KiB.
-  std::uint64_t rate_divisor = 1;        // Divides these three rates in the scenarios that move data.
-  bool is_cpu_measured = false;          // See CpuModel.
+  std::uint64_t rate_divisor = 1;  // Divides these three rates in the scenarios that move data.
+  bool is_cpu_measured = false;    // See CpuModel.
   bool is_printing = false;
 };
 

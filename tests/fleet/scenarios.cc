@@ -11,10 +11,11 @@ const std::map<std::string, std::function<void(Fleet&)>>& get_fleet_scenarios() 
       {"attach-etcd-loss", std::bind(run_attach_burst, _1, ControlFault::kEtcdLeader)},
       {"restart", run_fleet_restart},
       {"rack-loss", run_rack_loss},
-{"rack-flap", run_rack_flapping},
-{"storage-loss", std::bind(run_storage_loss, _1, false)},
-{"storage-rack-loss", std::bind(run_storage_loss, _1, true)},
-{"boot-private", std::bind(run_boot_burst, _1, false)}};
+      {"storage-restart", run_storage_restart},
+      {"rack-flap", run_rack_flapping},
+      {"storage-loss", std::bind(run_storage_loss, _1, false)},
+      {"storage-rack-loss", std::bind(run_storage_loss, _1, true)},
+      {"boot-private", std::bind(run_boot_burst, _1, false)}};
   return scenarios;
 }
 

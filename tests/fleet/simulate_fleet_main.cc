@@ -39,6 +39,7 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_size("--cache-size", options.cache_size_bytes, "Of each host");
   add_size("--rack-dirty-size", options.rack_dirty_bytes, "Dirty data with a copy in one rack");
   add_count("--dirty-fraction", options.dirty_fraction, "As in a host's configuration");
+  add_size("--storage-size", options.node_stored_bytes, "What fits on a storage node");
   add_size("--boot-size", options.boot_bytes, "What each VM reads to boot");
   add_size("--link-rate", options.link_bytes_per_second, "Bytes per second in each direction");
   add_size("--cache-rate", options.cache_bytes_per_second, "Bytes per second of a cache device");
@@ -61,8 +62,8 @@ int run_simulation(int argument_count, char** argument_values) {
   app.add_flag("-v,--verbose", verbosity, "Log warnings; twice, all events");
   CLI11_PARSE(app, argument_count, argument_values);
   if (options.host_count < 3 * options.rack_host_count ||
-      options.storage_count < 4 * options.rack_storage_count) {
-    fmt::print(stderr, "the scenarios need at least 3 racks of hosts and 4 of storage nodes\n");
+      options.storage_count < 3 * options.rack_storage_count) {
+    fmt::print(stderr, "the scenarios need at least 3 racks of hosts and 3 of storage nodes\n");
     return 2;
   }
   constexpr std::array kLevels{spdlog::level::off, spdlog::level::warn, spdlog::level::debug};

@@ -93,6 +93,10 @@ SimulatedNode& SimulatedCluster::get_node(const std::string& name) {
   return **node;
 }
 
+Manager& SimulatedCluster::get_manager(const SimulatedNode& node) const {
+  return *node.process->manager;
+}
+
 const SimulatedProcess& SimulatedCluster::get_process(const SimulatedNode& node) const {
   return node.process->loop.get_process();
 }

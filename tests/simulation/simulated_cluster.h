@@ -81,7 +81,8 @@ class SimulatedCluster {
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
 
   SimulatedNode& get_node(const std::string& name);
-  // Requires that the node is running.
+  // These require that the node is running.
+  Manager& get_manager(const SimulatedNode& node) const;
   const SimulatedProcess& get_process(const SimulatedNode& node) const;
   // These omit decommissioned nodes.
   std::vector<SimulatedNode*> list_nodes();
