@@ -1,13 +1,12 @@
 """Failures of managers, etcd members and the whole cluster under recorded load."""
 
 import json
-import re
 
 import pytest
 
 from fault_scenario import FaultScenario
 from local_cluster import wait_until
-from volume_state import MAX_ATTEMPT_COUNT
+from volume_state import MAX_ATTEMPT_COUNT, list_fragment_events
 
 pytest_plugins = ["fault_scenario"]
 
@@ -18,11 +17,9 @@ each_fault = pytest.mark.parametrize("fault", ["killed", "paused"])
 def fail_control_plane(scenario: FaultScenario, names: list[str], fault: str) -> None:
     """Repeats the fault if it interrupts a seal, since only the control plane can finish one."""
     recorder = scenario.volumes[0].recorders["host0"]
-    log_path = scenario.cluster.directory / "host0/node.log"
 
     def is_sealing() -> bool:
-        events = re.findall("sealing the open fragment|opened fragment", log_path.read_text())
-        return bool(events[-1] != "opened fragment")
+        return list_fragment_events(scenario.cluster, "host0")[-1] == "sealing"
 
     for _ in range(MAX_ATTEMPT_COUNT):
         scenario.fail_nodes(names, fault)

@@ -4,6 +4,7 @@ A stall of 150 ms makes an owner move its write log to other hosts, and a report
 if the lease holder does not answer within a second.
 """
 
+import re
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -30,6 +31,12 @@ def wait_for_report(
     except AssertionError as error:
         raise AssertionError(f"last report={report}") from error
     return report
+
+
+def list_fragment_events(cluster: LocalCluster, host: str) -> list[str]:
+    """Returns "sealing" or "opened" for each such log line. etcd does not show a seal's start."""
+    log = (cluster.directory / host / "node.log").read_text()
+    return re.findall(r"(sealing|opened) (?:the open )?fragment", log)
 
 
 def pause_and_wait(cluster: LocalCluster, names: list[str]) -> None:
@@ -89,13 +96,16 @@ def pause_copies_of_new_write(volume: Volume, data: bytes) -> list[str]:
     with connect_nbd(volume.nbd_uri) as handle:
         old_data = handle.pread(len(data), 0)
     for _ in range(MAX_ATTEMPT_COUNT):
-        epoch = wait_for_report(volume, has_only_owner_and_mirror)["epoch"]
+        report = wait_for_report(volume, has_only_owner_and_mirror)
+        events = list_fragment_events(volume.cluster, report["attached_host"])
         write_bytes(volume.nbd_uri, data)
+        is_dirty = wait_for_report(volume)["dirty_bytes"] >= len(data)
         hosts = pause_owner_and_mirror(volume)
-        if volume.get_report()["epoch"] == epoch:
+        if (is_dirty and volume.get_report()["epoch"] == report["epoch"]
+                and list_fragment_events(volume.cluster, hosts[0]) == events):
             return hosts
-        # A change of fragment starts a destage, so the backend may have received `data`.
+        # Even the start of a seal starts a destage, so the backend may have received `data`.
         volume.cluster.signal_nodes(hosts, signal.SIGCONT)
         write_bytes(volume.nbd_uri, old_data)
         volume.destage()
-    raise AssertionError(f"the epoch of {volume.name} changed in {MAX_ATTEMPT_COUNT} attempts")
+    raise AssertionError(f"{volume.name} did not stay dirty in {MAX_ATTEMPT_COUNT} attempts")
