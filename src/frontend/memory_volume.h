@@ -62,6 +62,13 @@ class MemoryVolume final : public BlockVolume {
     return complete_request<Result<std::vector<ByteRange>>>(find_stored_parts(range));
   }
 
+  void notify_guest_start() override { ++guest_start_count_; }
+  Future<> wait_for_growth() override { return grown_.wait(); }
+
+  void grow_volume(std::uint64_t size_bytes) {
+    size_bytes_ = size_bytes;
+    grown_.notify_all();
+  }
   void set_stalled(bool is_stalled) {
     is_stalled_ = is_stalled;
     stall_changed_.notify_all();
@@ -70,6 +77,7 @@ class MemoryVolume final : public BlockVolume {
   void set_error(Status error) { error_ = std::move(error); }
   const Buffer& get_last_written_buffer() const { return last_written_buffer_; }
   std::uint64_t get_request_count() const { return request_count_; }
+  std::uint64_t get_guest_start_count() const { return guest_start_count_; }
 
  private:
   void validate_range(ByteRange range, std::uint64_t max_size_bytes) const {
@@ -109,9 +117,11 @@ class MemoryVolume final : public BlockVolume {
   std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
   Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;
+  std::uint64_t guest_start_count_ = 0;
   Status error_;
   bool is_stalled_ = false;
   Condition stall_changed_;
+  Condition grown_;
 };
 
 }  // namespace twinblk

@@ -17,6 +17,8 @@ struct FuzzTarget {
 };
 
 FuzzTarget create_nbd_server_target();
+FuzzTarget create_vhost_user_ring_target();
+FuzzTarget create_vhost_user_message_target();
 FuzzTarget create_rpc_server_target();
 FuzzTarget create_rpc_client_target();
 FuzzTarget create_mirror_target();
@@ -25,9 +27,11 @@ FuzzTarget create_placement_map_target();
 FuzzTarget create_storage_device_target();
 
 inline std::vector<FuzzTarget> create_fuzz_targets() {
-  return {create_nbd_server_target(),    create_rpc_server_target(), create_rpc_client_target(),
-          create_mirror_target(),        create_storage_target(),    create_placement_map_target(),
-          create_storage_device_target()};
+  return {create_nbd_server_target(),        create_rpc_server_target(),
+          create_rpc_client_target(),        create_mirror_target(),
+          create_storage_target(),           create_placement_map_target(),
+          create_storage_device_target(),    create_vhost_user_ring_target(),
+          create_vhost_user_message_target()};
 }
 
 }  // namespace twinblk

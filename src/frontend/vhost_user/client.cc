@@ -116,7 +116,7 @@ Status Client::share_inflight_region() {
   return send_command(MessageType::kSetInflightRegion, inflight_description_, inflight_file_.get());
 }
 
-Status Client::start_ring(std::uint32_t index) {
+Status Client::start_ring(std::uint32_t index, bool should_enable) {
   const DriverRing& ring = rings_[index];
   const auto send_state = [&](MessageType type, std::uint32_t value) {
     return send_command(type, encode_payload(RingState{index, value}));
@@ -131,10 +131,10 @@ Status Client::start_ring(std::uint32_t index) {
       send_command(MessageType::kSetRingKick, index_payload, ring.get_kick_descriptor().get()));
   RETURN_IF_ERROR(
       send_command(MessageType::kSetRingCall, index_payload, ring.get_call_descriptor().get()));
-  return send_state(MessageType::kSetRingEnable, 1);
+  return send_state(MessageType::kSetRingEnable, should_enable ? 1 : 0);
 }
 
-Status Client::start_device() {
+Status Client::start_device(bool should_enable) {
   RETURN_IF_ERROR(send_command(MessageType::kSetFeatures, encode_payload(options_.features)));
   RETURN_IF_ERROR(share_inflight_region());
   RETURN_IF_ERROR(send_command(
@@ -142,7 +142,7 @@ Status Client::start_device() {
       encode_payload(MemoryTableHeader{.region_count = 1}) + encode_payload(get_memory_region()),
       memory_file_.get()));
   for (std::uint32_t index = 0; index < rings_.size(); ++index) {
-    RETURN_IF_ERROR(start_ring(index));
+    RETURN_IF_ERROR(start_ring(index, should_enable));
   }
   return {};
 }

@@ -29,8 +29,8 @@ class Client {
   // guest memory and the inflight region.
   Status connect_to_server(const std::string& socket_path);
   void close_connection() { socket_ = {}; }
-  // Starts and enables every ring at its used index.
-  Status start_device();
+  // Starts every ring at its used index.
+  Status start_device(bool should_enable = true);
 
   Status send_request(MessageType type, std::string_view payload,
                       std::span<const int> descriptors = {});
@@ -52,7 +52,7 @@ class Client {
  private:
   Status require_features(MessageType type, std::uint64_t features);
   Status share_inflight_region();
-  Status start_ring(std::uint32_t index);
+  Status start_ring(std::uint32_t index, bool should_enable);
 
   ClientOptions options_;
   FileDescriptor memory_file_;
