@@ -26,6 +26,11 @@ class Device {
   // Only the total size must be whole blocks, but block-aligned buffers avoid a copy.
   virtual Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) = 0;
   virtual Future<Status> sync() = 0;
+  // Frees the space of a range, whose contents become unspecified. An error does not fail the
+  // device.
+  virtual Future<Status> discard(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) {
+    return Future<Status>::make_ready(Status(ErrorCode::kUnsupported, "the device cannot discard"));
+  }
 };
 
 }  // namespace twinblk

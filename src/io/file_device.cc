@@ -1,5 +1,6 @@
 #include "io/file_device.h"
 
+#include <linux/falloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
@@ -139,6 +140,9 @@ class FileDevice final : public Device {
         size_bytes_(size_bytes) {}
 
   ~FileDevice() override {
+    while (discard_count_ > 0) {
+      reactor_->wait_for_completion();
+    }
     while (submitted_count_ > 0) {
       if (file_->is_memory_backed) {
         reactor_->run_small_tasks();
@@ -172,7 +176,36 @@ class FileDevice final : public Device {
 
   Future<Status> sync() override { return start<Status>(Transfer(OperationKind::kSync, 0, {}, 0)); }
 
+  Future<Status> discard(std::uint64_t offset, std::uint64_t size_bytes) override {
+    if (Status status = validate_range(offset, size_bytes); !status.is_ok()) {
+      return Future<Status>::make_ready(std::move(status));
+    }
+    auto* submission = new DiscardSubmission(*this);
+    ++discard_count_;
+    io_uring_prep_fallocate(reactor_->allocate_submission(*submission), file_->descriptor.get(),
+                            FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                            static_cast<off_t>(base_offset_ + offset),
+                            static_cast<off_t>(size_bytes));
+    return submission->promise.get_future();
+  }
+
  private:
+  // Deletes itself on completion.
+  struct DiscardSubmission final : Reactor::CompletionHandler {
+    explicit DiscardSubmission(FileDevice& owner) : device(owner) {}
+
+    void handle_completion(int result) override {
+      promise.set_value(result < 0 ? make_system_error(ErrorCode::kIoError, "discard",
+                                                       device.file_->path, -result)
+                                   : Status());
+      --device.discard_count_;
+      delete this;
+    }
+
+    FileDevice& device;
+    Promise<Status> promise;
+  };
+
   // Owns the buffers while the kernel uses them, and deletes itself on completion.
   template <typename T>
   struct Submission final : Reactor::CompletionHandler, Reactor::Task {
@@ -299,6 +332,7 @@ class FileDevice final : public Device {
   std::uint64_t base_offset_;
   std::uint64_t size_bytes_;
   std::uint64_t submitted_count_ = 0;
+  std::uint64_t discard_count_ = 0;
   std::uint64_t inline_bytes_ = 0;
 };
 

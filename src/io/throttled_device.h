@@ -27,6 +27,9 @@ class ThrottledDevice final : public Device {
   std::uint64_t get_size_bytes() const override { return device_->get_size_bytes(); }
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override;
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override;
+  Future<Status> discard(std::uint64_t offset, std::uint64_t size_bytes) override {
+    return device_->discard(offset, size_bytes);
+  }
   Future<Status> sync() override;
 
  private:

@@ -39,6 +39,7 @@ ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMet
     : loop_(loop),
       device_(loop, device),
       background_pacer_(loop, device_),
+      reclaimer_(loop, device),
       metadata_(std::move(metadata)),
       on_loss_(std::move(on_loss)) {
   metadata_->tables.set_device(device_);
@@ -219,6 +220,9 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   if (!writes.empty()) {
     const TimePoint deadline =
         std::ranges::min_element(queue_, {}, &Submission::deadline)->deadline;
+    for (const DataWrite& write : writes) {
+      co_await reclaimer_.claim_range(write.offset, write.size_bytes);
+    }
     WritePipeline pipeline;
     for (DataWrite& write : writes) {
       Future<> turn =
@@ -232,6 +236,9 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   }
   status = co_await metadata_->journal.append_entry(payload);
   CO_RETURN_IF_ERROR(status);
+  for (const BlockRange& range : round.list_freed_ranges()) {
+    reclaimer_.add_free_range(range.first * kBlockSize, range.get_size_bytes());
+  }
   round.apply_changes();
   const Duration round_time = loop_.get_time() - round_start_time_;
   operation_time_ +=

@@ -9,6 +9,7 @@
 #include "qos/background_pacer.h"
 #include "qos/device_scheduler.h"
 #include "storage/chunk_update.h"
+#include "storage/space_reclaimer.h"
 #include "storage/store_loader.h"
 
 namespace twinblk::storage {
@@ -83,6 +84,7 @@ class ChunkStore {
   EventLoop& loop_;
   qos::DeviceScheduler device_;
   qos::BackgroundPacer background_pacer_;
+  SpaceReclaimer reclaimer_;
   std::unique_ptr<StoreMetadata> metadata_;
   std::function<void(std::uint32_t)> on_loss_;
   std::deque<Submission> queue_;

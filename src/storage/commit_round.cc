@@ -1,5 +1,6 @@
 #include "storage/commit_round.h"
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
 
 namespace twinblk::storage {
@@ -283,6 +284,26 @@ std::vector<DataWrite> CommitRound::list_data_writes() const {
     }
   }
   return writes;
+}
+
+std::vector<BlockRange> CommitRound::list_freed_ranges() const {
+  const DeviceLayout& layout = index_.get_layout();
+  const auto get_first_block = [&layout](std::uint32_t slot_index) {
+    return (layout.slots_offset + slot_index * layout.slot_bytes) / kBlockSize;
+  };
+  std::vector<BlockRange> ranges;
+  for (const std::uint32_t slot_index : released_slots_) {
+    ranges.push_back({get_first_block(slot_index), layout.slot_bytes / kBlockSize});
+  }
+  for (const auto& [key, chunk] : chunks_) {
+    for (const auto& [block_index, block] : chunk.blocks) {
+      if (!block.entry.has_data() && chunk.record.has_slot() && chunk.table &&
+          chunk.table->entries[block_index].has_data()) {
+        ranges.push_back({get_first_block(chunk.record.slot_index.value()) + block_index, 1});
+      }
+    }
+  }
+  return merge_ranges(std::move(ranges));
 }
 
 void CommitRound::apply_changes() {

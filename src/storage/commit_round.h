@@ -57,6 +57,8 @@ class CommitRound {
   // Call these once each, in this order, after the last update.
   std::vector<std::byte> encode_journal_payload();
   std::vector<DataWrite> list_data_writes() const;
+  // The data blocks and whole slots that the round frees, in device blocks.
+  std::vector<BlockRange> list_freed_ranges() const;
   void apply_changes();
 
  private:
