@@ -5,9 +5,10 @@
 
 // Read by jemalloc. By default it returns each buffer of 8 MiB or more to the kernel when it is
 // freed, so a large request faults in all of its pages (journal/partial-writes.md). Its default
-// slab for 4 KiB holds one buffer, and its thread cache omits large ones
-// (journal/write-path-cpu.md).
-const char* malloc_conf = "oversize_threshold:0,slab_sizes:4096-14336:64,tcache_max:262144";
+// slab for 4 KiB holds one buffer, and its thread cache omits large ones. Huge pages halve the cost
+// of a cache miss in a virtual machine (journal/shard-scheduling.md).
+const char* malloc_conf =
+    "oversize_threshold:0,slab_sizes:4096-14336:64,tcache_max:262144,thp:always";
 
 int main(int argument_count, char** arguments) {
   // gRPC's own resolver waits for DNS even if /etc/hosts has the name, and then exceeds every RPC
