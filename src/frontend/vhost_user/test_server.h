@@ -8,6 +8,7 @@
 #include "frontend/memory_volume.h"
 #include "frontend/vhost_user/client.h"
 #include "frontend/vhost_user/vhost_user_server.h"
+#include "io/reactor.h"
 
 namespace twinblk::vhost_user {
 
