@@ -155,6 +155,7 @@ Reading the other tests found more assumptions, none of which had failed yet:
 | A replica is still in sync after a destage | An eviction, after a second of silence |
 | The measured host of `bench` keeps incoming mirror traffic | One stall: remote owners leave it and have no reason to return |
 | A report has statistics, and `health` is `ok` at a given instant | A node that does not answer for 1 s |
+| The checker's defective server damages a block that no concurrent or final write explains | The interleaving, in an estimated 1 of 1,000 runs |
 | Delivered IOPS and backend capacity are in a range | Any load. `rate_report_test.cc` checks both in virtual time, with narrower ranges |
 
 ## Delays that remain

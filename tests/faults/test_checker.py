@@ -14,6 +14,8 @@ from recorded_volume import Recorder, check_histories
 
 SIZE_MIB = 64
 DEFECT_WRITE_NUMBER = 500
+# More than a recorder has in flight, so a write that this many follow was acknowledged.
+SETTLING_WRITE_COUNT = 50
 READ, WRITE, DISCONNECT = 0, 1, 2
 # HAS_FLAGS, SEND_TRIM and SEND_WRITE_ZEROES.
 EXPORT_FLAGS = 1 | 1 << 5 | 1 << 6
@@ -27,6 +29,12 @@ class DefectiveDisk:
         self.data = bytearray(SIZE_MIB * MIB)
         self.write_count = 0
         self.damaged_range: tuple[int, int] | None = None
+        self._damaged_write_number = 0
+        self._written_blocks: set[int] = set()
+
+    def has_acknowledged_damage(self) -> bool:
+        later_write_count = self.write_count - self._damaged_write_number
+        return self.damaged_range is not None and later_write_count >= SETTLING_WRITE_COUNT
 
     def write_bytes(self, offset: int, payload: bytes) -> None:
         end = offset + len(payload)
@@ -36,8 +44,12 @@ class DefectiveDisk:
         is_affected = (
             self.damaged_range is None and self.write_count >= DEFECT_WRITE_NUMBER
             and offset >= 2 * MIB and offset % 4096 == 0 and len(payload) == 4096 and any(payload)
+            # An earlier write of the block may be concurrent, and so explain its old contents.
+            and offset // 4096 not in self._written_blocks
         )
+        self._written_blocks.update(range(offset // 4096, (end + 4095) // 4096))
         if is_affected:
+            self._damaged_write_number = self.write_count
             self.damaged_range = (offset, end)
             old_data = bytes(self.data[offset:end])
             payload = {
@@ -86,6 +98,15 @@ def serve_disk(disk: DefectiveDisk, socket_path: Path) -> Iterator[str]:
             server.shutdown()
 
 
+def record_writes(directory: Path, uri: str) -> Recorder:
+    recorder = Recorder(directory, "volume", "host", uri, "--size-mib", SIZE_MIB)
+    try:
+        recorder.wait_for_progress(2 * DEFECT_WRITE_NUMBER)
+    finally:
+        recorder.stop()
+    return recorder
+
+
 @pytest.mark.sanitize
 @pytest.mark.parametrize(
     "defect, expected_message",
@@ -104,12 +125,10 @@ def test_one_mishandled_write_fails_the_check(
     directory = tmp_path_factory.mktemp("history")
     disk = DefectiveDisk(defect)
     with serve_disk(disk, directory / "socket") as uri:
-        recorder = Recorder(directory, "volume", "host", uri, "--size-mib", SIZE_MIB)
-        try:
-            recorder.wait_for_progress(2 * DEFECT_WRITE_NUMBER)
-        finally:
-            recorder.stop()
-        assert recorder.get_progress()["connection_count"] == 2
+        assert record_writes(directory, uri).get_progress()["connection_count"] == 2
+        # One of the last writes may have replaced the damaged block.
+        while not disk.has_acknowledged_damage():
+            record_writes(directory, uri)
         disk.restart()
         Recorder(directory, "volume", "host", uri, "--size-mib", SIZE_MIB, "--scan").wait_for_exit()
     result = check_histories(directory, expected_exit_code=1 if expected_message else 0)

@@ -10,6 +10,7 @@ import pytest
 from guest import Guest
 from local_cluster import GIB, MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
+from volume_state import wait_for_report
 
 QUEUE_COUNT = 4
 # Each vCPU has a queue. Its writer overwrites the MiB with its index in requests of its own size
@@ -53,7 +54,7 @@ def test_attach_prints_a_private_socket_and_libvirt_xml(volume: Volume) -> None:
     assert stat.filemode(Path(result["vhost_user_socket"]).stat().st_mode) == "srw-------"
     source = ElementTree.fromstring(result["libvirt_xml"]).find("source")
     assert source is not None and source.get("path") == result["vhost_user_socket"]
-    assert volume.get_report()["vhost_user_socket"] == result["vhost_user_socket"]
+    assert wait_for_report(volume)["vhost_user_socket"] == result["vhost_user_socket"]
 
 
 def test_load_generator_verifies_the_full_host_profile(shared_cluster: LocalCluster) -> None:
