@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/file_descriptor.h"
+#include "io/staging_device.h"
 
 namespace twinblk {
 namespace {
@@ -77,7 +78,11 @@ std::unique_ptr<Device> NodeDevice::create_shard_device(UringEventLoop& loop,
     return std::make_unique<FailedDevice>(file_.get_status());
   }
   const ShardExtent& extent = layout_.shards[shard_index];
-  return file_->create_device(loop, extent.offset, extent.size_bytes);
+  std::unique_ptr<Device> device = file_->create_device(loop, extent.offset, extent.size_bytes);
+  if (file_->is_memory_backed()) {
+    return device;
+  }
+  return std::make_unique<StagingDevice>(loop, std::move(device));
 }
 
 }  // namespace twinblk

@@ -4,16 +4,15 @@
 
 #include <algorithm>
 
-#include "base/block_ranges.h"
 #include "base/probe.h"
 #include "host/volume_throttle.h"
 
 namespace twinblk {
 namespace {
 
-constexpr std::uint64_t kMaxRoundBytes = 4 * kMiB;
 // A throttled round must outlast the latency of a saturated shard, even at a high paid rate.
-constexpr std::uint64_t kMaxThrottledRoundBytes = 16 * kMiB;
+constexpr std::uint64_t kMaxRoundBytes = 16 * kMiB;
+constexpr std::uint64_t kMaxUnthrottledRoundIoCount = 1024;
 constexpr std::uint64_t kMaxRoundZeroBlocks = 16 * kMaxRecordZeroBlocks;
 constexpr std::uint64_t kMaxRoundRecords = 8192;
 // A round frees its space only at its end, so admission is smooth only if rounds are short.
@@ -21,9 +20,7 @@ constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMinRoundCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
-constexpr std::uint64_t kItemsPerSlice = 16;
-// A read of the log costs a copy and a checksum, so a slice also has a limit in bytes.
-constexpr std::uint64_t kSliceLogBytes = 32 * kKiB;
+constexpr std::uint64_t kRecordsPerSlice = 32;
 constexpr std::uint64_t kPressureDivisor = 4;
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
@@ -70,7 +67,7 @@ std::optional<BackendThrottling> Destager::get_throttling() const {
 std::uint64_t Destager::get_max_round_io_count() const {
   const std::optional<BackendThrottling> throttling = get_throttling();
   if (!throttling) {
-    return UINT64_MAX;
+    return kMaxUnthrottledRoundIoCount;
   }
   const auto paid_iops = static_cast<double>(scope_.metadata.get_rate().paid_iops);
   const double iops = std::max(throttling->iops, throttling->is_oversubscribed ? 0 : paid_iops);
@@ -135,23 +132,21 @@ Future<> Destager::destage_continuously() {
   }
 }
 
-Future<Destager::Round> Destager::plan_round(Sequence target) {
+Future<Sequence> Destager::plan_round(Sequence target, RoundContents& round) {
   const Sequence start = index_.get_destaged_sequence();
   target = std::min(target, start + kMaxRoundRecords);
-  Round round{.last_sequence = start};
+  Sequence sequence = start;
   std::uint64_t data_bytes = 0;
   std::uint64_t zero_blocks = 0;
   std::uint64_t io_count = 0;
   const std::uint64_t max_io_count = get_max_round_io_count();
-  const std::uint64_t max_data_bytes = get_throttling() ? kMaxThrottledRoundBytes : kMaxRoundBytes;
   const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
   const std::uint64_t max_cost_bytes =
       budget_bytes == 0 ? UINT64_MAX
                         : std::max(kMinRoundCostBytes, budget_bytes / kPressureDivisor);
-  while (round.last_sequence < target && data_bytes < max_data_bytes && io_count < max_io_count &&
+  while (sequence < target && data_bytes < kMaxRoundBytes && io_count < max_io_count &&
          data_bytes + io_count * kBlockSize < max_cost_bytes && zero_blocks < kMaxRoundZeroBlocks) {
-    const Sequence sequence = ++round.last_sequence;
-    const auto next_cut = cuts_.lower_bound(sequence);
+    const auto next_cut = cuts_.lower_bound(++sequence);
     for (const DirtyExtent& extent : index_.find_extents(index_.get_header(sequence).range)) {
       // I13 and I18. A later record stands in for this one only if it has two copies and does not
       // lie beyond a cut; otherwise its contents are written early.
@@ -160,7 +155,7 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
           callbacks_.has_two_copies(extent.sequence)) {
         continue;
       }
-      round.ranges.push_back(extent.range);
+      round.add_extent(extent);
       if (index_.get_header(extent.sequence).is_zero) {
         zero_blocks += extent.range.count;
       } else {
@@ -168,53 +163,17 @@ Future<Destager::Round> Destager::plan_round(Sequence target) {
         io_count += count_paid_ios(extent.range.get_size_bytes());
       }
     }
-    if ((sequence - start) % kItemsPerSlice == 0) {
+    if ((sequence - start) % kRecordsPerSlice == 0) {
       co_await loop_.yield_to_requests();
     }
   }
-  co_return round;
-}
-
-Future<Result<std::vector<Extent>>> Destager::read_latest_contents(std::vector<BlockRange> ranges) {
-  std::vector<Future<Result<Extent>>> reads;
-  reads.reserve(ranges.size());
-  std::uint64_t log_bytes = 0;
-  const auto is_slice_full = [&] {
-    return reads.size() % kItemsPerSlice == 0 || log_bytes >= kSliceLogBytes;
-  };
-  for (const BlockRange& range : ranges) {
-    for (std::uint64_t next_block = range.first; next_block < range.get_end();) {
-      // The index changes at each yield, so the rest of the range is looked up again.
-      for (const DirtyExtent& extent :
-           index_.find_extents({next_block, range.get_end() - next_block})) {
-        CHECK(extent.range.first == next_block, "block={} is no longer dirty", next_block);
-        reads.push_back(contents_.read_dirty_extent(extent));
-        next_block = extent.range.get_end();
-        log_bytes += contents_.is_in_memory(extent.sequence) ? 0 : extent.range.get_size_bytes();
-        if (is_slice_full()) {
-          break;
-        }
-      }
-      if (is_slice_full()) {
-        co_await loop_.yield_to_requests();
-        log_bytes = 0;
-      }
-    }
-  }
-  std::vector<Extent> extents;
-  extents.reserve(reads.size());
-  for (Future<Result<Extent>>& read : reads) {
-    Result<Extent> extent = co_await read;
-    CO_RETURN_IF_ERROR(extent);
-    extents.push_back(std::move(*extent));
-  }
-  co_return std::move(extents);
+  co_return sequence;
 }
 
 Future<Status> Destager::run_round(Sequence target) {
-  Round round = co_await plan_round(target);
-  Result<std::vector<Extent>> extents =
-      co_await read_latest_contents(merge_ranges(std::move(round.ranges)));
+  RoundContents round(scope_, contents_);
+  const Sequence last_sequence = co_await plan_round(target, round);
+  Result<std::vector<Extent>> extents = co_await round.read_extents();
   CO_RETURN_IF_ERROR(extents);
   if (!extents->empty()) {
     std::uint64_t size_bytes = 0;
@@ -232,9 +191,9 @@ Future<Status> Destager::run_round(Sequence target) {
     }
     statistics_.destaged_bytes += size_bytes;
   }
-  while (index_.get_destaged_sequence() < round.last_sequence) {
+  while (index_.get_destaged_sequence() < last_sequence) {
     contents_.mark_next_destaged();
-    if (to_integer(index_.get_destaged_sequence()) % kItemsPerSlice == 0) {
+    if (to_integer(index_.get_destaged_sequence()) % kRecordsPerSlice == 0) {
       co_await loop_.yield_to_requests();
     }
   }

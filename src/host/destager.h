@@ -5,10 +5,10 @@
 #include <optional>
 #include <set>
 #include <utility>
-#include <vector>
 
 #include "base/synchronization.h"
 #include "host/lease_scope.h"
+#include "host/round_contents.h"
 #include "host/volume_contents.h"
 
 namespace twinblk {
@@ -40,18 +40,13 @@ class Destager {
   Status get_status() const;
 
  private:
-  struct Round {
-    Sequence last_sequence{};
-    std::vector<BlockRange> ranges;
-  };
-
   Future<> destage_continuously();
   bool is_under_pressure() const;
   Future<> follow_throttling();
   std::uint64_t get_max_round_io_count() const;
   Sequence find_due_sequence();
-  Future<Round> plan_round(Sequence target);
-  Future<Result<std::vector<Extent>>> read_latest_contents(std::vector<BlockRange> ranges);
+  // Adds the next records' live extents to `round`, and returns the last sequence that it covers.
+  Future<Sequence> plan_round(Sequence target, RoundContents& round);
   Future<Status> run_round(Sequence target);
 
   LeaseScope& scope_;

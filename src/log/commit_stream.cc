@@ -105,9 +105,7 @@ void CommitStream::append_group(BufferList& pages, std::uint64_t mark,
     entry.slot.header_distance = (entry.slot.page - header_page) & 1023;
     encode_entry(header_body_, entry);
     if (page_count > 0) {
-      for (const std::uint32_t checksum : data.checksums) {
-        header_body_.write_uint32(checksum);
-      }
+      header_body_.write_bytes(std::as_bytes(std::span(data.checksums)));
       pages.push_back(std::move(data.bytes));
       segment.next_page += page_count;
     }
@@ -166,6 +164,7 @@ void CommitStream::close_segment() {
 
 // Replay trusts a summary without reading the data, so it is written after every batch is durable.
 Future<> CommitStream::seal_segment(std::shared_ptr<OpenSegment> segment) {
+  co_await state_.loop.yield_to_requests();
   if (state_.device_status.is_ok() &&
       state_.segments.get_segment(segment->index).live_cost_pages > 0) {
     Future<Status> write =

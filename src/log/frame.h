@@ -22,6 +22,7 @@ class ByteWriter {
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
   }
   std::span<const std::byte> get_bytes() const { return bytes_; }
+  void reserve_bytes(std::size_t size_bytes) { bytes_.reserve(size_bytes); }
   void clear() { bytes_.clear(); }
 
  private:

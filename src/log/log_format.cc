@@ -1,6 +1,7 @@
 #include "log/log_format.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 namespace twinblk::log_internal {
@@ -137,14 +138,17 @@ std::uint32_t compute_digest(std::span<const std::uint32_t> block_checksums) {
 
 void encode_entry(ByteWriter& writer, const LogEntry& entry) {
   const RecordSlot& slot = entry.slot;
-  writer.write_uint64(to_integer(entry.key.volume_id));
-  writer.write_uint64(to_integer(entry.key.epoch));
-  writer.write_uint64(to_integer(entry.key.sequence));
-  writer.write_uint32(slot.first_block);
-  writer.write_uint32(slot.page);
-  writer.write_uint32(slot.digest);
-  writer.write_uint32(std::uint32_t{slot.block_count} | std::uint32_t{slot.header_distance} << 19 |
-                      to_integer(slot.type) << 30);
+  const auto join_words = [](std::uint64_t first, std::uint64_t second) {
+    return first | second << 32;
+  };
+  const std::uint32_t packed_fields = std::uint32_t{slot.block_count} |
+                                      std::uint32_t{slot.header_distance} << 19 |
+                                      to_integer(slot.type) << 30;
+  static_assert(std::endian::native == std::endian::little);
+  const std::array<std::uint64_t, kEntrySize / sizeof(std::uint64_t)> words{
+      to_integer(entry.key.volume_id), to_integer(entry.key.epoch), to_integer(entry.key.sequence),
+      join_words(slot.first_block, slot.page), join_words(slot.digest, packed_fields)};
+  writer.write_bytes(std::as_bytes(std::span(words)));
 }
 
 Result<EntryList> decode_batch_header(std::span<const std::byte> bytes,
@@ -179,6 +183,7 @@ std::uint64_t get_summary_page_count(std::uint64_t entry_count) {
 BufferList encode_summary(std::span<const LogEntry> entries, const SegmentIdentity& segment,
                           std::uint64_t high_water_mark) {
   ByteWriter body;
+  body.reserve_bytes(entries.size() * kEntrySize);
   for (const LogEntry& entry : entries) {
     encode_entry(body, entry);
   }

@@ -11,9 +11,9 @@
 #include "base/task_set.h"
 #include "log/checkpoint_io.h"
 #include "log/commit_stream.h"
+#include "log/record_reader.h"
 #include "log/relocator.h"
 #include "log/replay.h"
-#include "log/segment_io.h"
 
 namespace twinblk {
 namespace log_internal {
@@ -45,11 +45,6 @@ RecordSlot make_slot(const Record& record) {
   slot.type = record.header.is_zero ? EntryType::kZero : EntryType::kData;
   slot.digest = record.header.is_zero ? 0 : compute_digest(record.data.checksums);
   return slot;
-}
-
-Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view cause) {
-  return make_error(code, "write log record volume_id={} epoch={} sequence={}: {}", key.volume_id,
-                    key.epoch, key.sequence, cause);
 }
 
 Status check_duplicate(const LogEntry& duplicate, const RecordSlot& original) {
@@ -166,7 +161,14 @@ class SegmentedWriteLog final : public WriteLog {
     }
     Promise<Result<BlockData>> promise;
     Future<Result<BlockData>> future = promise.get_future();
-    tasks_.add_task(read_record({key, *slot}, range, std::move(promise)));
+    tasks_.add_task(read_record(*state_, {key, *slot}, range, std::move(promise)));
+    return future;
+  }
+
+  Future<std::vector<BlockData>> read_records(std::vector<RecordKey> keys) override {
+    Promise<std::vector<BlockData>> promise;
+    Future<std::vector<BlockData>> future = promise.get_future();
+    tasks_.add_task(read_whole_records(*state_, std::move(keys), std::move(promise)));
     return future;
   }
 
@@ -366,25 +368,6 @@ class SegmentedWriteLog final : public WriteLog {
     while (!pending_trims_.empty()) {
       complete_trims({pending_trims_.begin()->first.first, kLastSequence}, state_->device_status);
     }
-  }
-
-  // The pin lets the read finish even if the record is freed or relocated meanwhile.
-  Future<> read_record(LogEntry entry, BlockRange range, Promise<Result<BlockData>> promise) {
-    const std::uint32_t index = state_->geometry.get_segment_index(entry.slot.page);
-    const SegmentIdentity identity = state_->segments.get_identity(index);
-    state_->segments.pin_segment(index);
-    Result<BlockData> data = co_await read_record_data(state_->device, identity, entry.slot, range);
-    state_->segments.unpin_segment(index);
-    if (!data.is_ok()) {
-      const RecordSlot* slot = state_->index.find_slot(entry.key);
-      if (slot != nullptr && slot->page == entry.slot.page) {
-        COUNT_PROBE("log.record_damaged");
-        state_->index.mark_damaged(entry.key);
-      }
-      const Status& status = data.get_status();
-      data = make_record_error(status.get_code(), entry.key, status.get_message());
-    }
-    promise.set_value(std::move(data));
   }
 
   const std::unique_ptr<LogState> state_;

@@ -64,6 +64,9 @@ class WriteLog {
   // volume blocks. Fails with kNotFound, kInvalidArgument, kIoError or kCorruption; the last two
   // mark the record as damaged. Freeing the record does not affect a read that has started.
   virtual Future<Result<BlockData>> read(RecordKey key, BlockRange range) = 0;
+  // Returns the verified data of each whole record, or no bytes if it cannot; read() then names the
+  // cause. Consecutive keys whose records are close on the device share one device read.
+  virtual Future<std::vector<BlockData>> read_records(std::vector<RecordKey> keys) = 0;
 
   // The sum of get_cost_bytes() over the live and pending records of one volume, or of all.
   virtual std::uint64_t get_cost_bytes(VolumeId volume_id) const = 0;

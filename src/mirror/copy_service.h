@@ -72,6 +72,8 @@ class CopyService {
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
+  // Null if the device could not be opened.
+  WriteLog* find_log() const { return log_.is_ok() ? *log_ : nullptr; }
   bool can_store_records() const { return get_device_status().is_ok() && !is_full(); }
 
  private:

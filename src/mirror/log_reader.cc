@@ -11,8 +11,6 @@
 namespace twinblk {
 namespace {
 
-// A silent copy costs a read this long when there is another copy to try.
-constexpr Duration kFailoverTimeout = std::chrono::milliseconds(200);
 constexpr Duration kCallTimeout = std::chrono::seconds(2);
 constexpr Duration kFailureMemory = std::chrono::seconds(5);
 constexpr std::uint64_t kCopyBatchRecords = 1024;
@@ -31,6 +29,19 @@ void LogReader::record_silent_hosts(const std::set<std::string>& hosts,
       record_failure(host);
     }
   }
+}
+
+std::optional<RecordKey> LogReader::find_local_key(Sequence sequence) const {
+  const std::string& host = client_.get_local_host();
+  const proto::Fragment* fragment = find_fragment(record_, sequence);
+  const auto failure = failure_times_.find(host);
+  if (fragment == nullptr ||
+      std::ranges::count(fragment->copies(), host, &proto::Copy::host) == 0 ||
+      (failure != failure_times_.end() &&
+       client_.get_loop().get_time() < failure->second + kFailureMemory)) {
+    return std::nullopt;
+  }
+  return RecordKey{client_.get_volume_id(), Epoch{fragment->epoch()}, sequence};
 }
 
 std::vector<std::string> LogReader::order_copies(const proto::Fragment& fragment) const {

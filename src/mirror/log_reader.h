@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace twinblk {
 // copy reports a device error or corruption, and with kUnavailable otherwise.
 class LogReader {
  public:
+  // A silent copy costs a read this long when there is another copy to try.
+  static constexpr Duration kFailoverTimeout = std::chrono::milliseconds(200);
+
   // `record` is consulted at each call and outlives the reader.
   LogReader(const CopyClient& client, const proto::VolumeRecord& record)
       : client_(client), record_(record) {}
@@ -28,11 +32,15 @@ class LogReader {
   Future<Status> copy_records(Epoch epoch, SequenceSet sequences, std::string host,
                               const Sequence& trim_sequence);
 
+  // Nothing unless this host has a copy of the record's fragment and has not failed recently.
+  std::optional<RecordKey> find_local_key(Sequence sequence) const;
+
+  // `host` is tried last for a while.
+  void record_failure(const std::string& host);
   // Those of `hosts` that have no report are tried last for a while.
   void record_silent_hosts(const std::set<std::string>& hosts, const CopyReports& reports);
 
  private:
-  void record_failure(const std::string& host);
   std::vector<std::string> order_copies(const proto::Fragment& fragment) const;
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> call_any_copy(Sequence sequence, Message<Request> request,

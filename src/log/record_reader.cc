@@ -1,0 +1,105 @@
+#include "log/record_reader.h"
+
+#include <utility>
+
+#include "base/probe.h"
+#include "log/segment_io.h"
+
+namespace twinblk::log_internal {
+namespace {
+
+// Reading this many pages in vain costs less than another device read.
+constexpr std::uint64_t kMaxGapPages = 2;
+
+struct RequestedRecord {
+  std::size_t output_index;
+  RecordSlot slot;
+};
+
+// Records of one segment that one device read covers.
+struct RecordRun {
+  std::uint32_t segment_index;
+  BlockRange pages;
+  absl::InlinedVector<RequestedRecord, 1> records;
+  Future<Result<Buffer>> bytes;
+};
+
+std::vector<RecordRun> find_runs(const LogState& state, const std::vector<RecordKey>& keys) {
+  std::vector<RecordRun> runs;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const RecordSlot* slot = state.index.find_slot(keys[index]);
+    if (slot == nullptr || slot->type != EntryType::kData) {
+      continue;
+    }
+    const std::uint32_t segment_index = state.geometry.get_segment_index(slot->page);
+    if (runs.empty() || runs.back().segment_index != segment_index ||
+        slot->page < runs.back().pages.get_end() ||
+        slot->page > runs.back().pages.get_end() + kMaxGapPages) {
+      runs.push_back({segment_index, {slot->page, 0}});
+    }
+    RecordRun& run = runs.back();
+    run.pages.count = slot->page + slot->get_data_page_count() - run.pages.first;
+    run.records.push_back({index, *slot});
+  }
+  return runs;
+}
+
+void extract_intact_records(const RecordRun& run, const Buffer& bytes,
+                            std::vector<BlockData>& output) {
+  for (const auto& [output_index, slot] : run.records) {
+    BlockData data = BlockData::from_bytes(bytes.get_slice(
+        (slot.page - run.pages.first) * kBlockSize, slot.get_data_page_count() * kBlockSize));
+    if (compute_digest(data.checksums) == slot.digest) {
+      output[output_index] = std::move(data);
+    }
+  }
+}
+
+}  // namespace
+
+Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view cause) {
+  return make_error(code, "write log record volume_id={} epoch={} sequence={}: {}", key.volume_id,
+                    key.epoch, key.sequence, cause);
+}
+
+Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
+                     Promise<Result<BlockData>> result) {
+  const std::uint32_t index = state.geometry.get_segment_index(entry.slot.page);
+  const SegmentIdentity identity = state.segments.get_identity(index);
+  state.segments.pin_segment(index);
+  Result<BlockData> data = co_await read_record_data(state.device, identity, entry.slot, range);
+  state.segments.unpin_segment(index);
+  if (!data.is_ok()) {
+    const RecordSlot* slot = state.index.find_slot(entry.key);
+    if (slot != nullptr && slot->page == entry.slot.page) {
+      COUNT_PROBE("log.record_damaged");
+      state.index.mark_damaged(entry.key);
+    }
+    const Status& status = data.get_status();
+    data = make_record_error(status.get_code(), entry.key, status.get_message());
+  }
+  result.set_value(std::move(data));
+}
+
+Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
+                            Promise<std::vector<BlockData>> result) {
+  std::vector<RecordRun> runs = find_runs(state, keys);
+  for (RecordRun& run : runs) {
+    state.segments.pin_segment(run.segment_index);
+    run.bytes = state.device.read(run.pages.first * kBlockSize, run.pages.get_size_bytes());
+  }
+  for (RecordRun& run : runs) {
+    co_await wait_for_any(run.bytes);
+    state.segments.unpin_segment(run.segment_index);
+  }
+  co_await state.loop.yield_to_requests();
+  std::vector<BlockData> output(keys.size());
+  for (RecordRun& run : runs) {
+    if (const Result<Buffer>& bytes = run.bytes.get_value(); bytes.is_ok()) {
+      extract_intact_records(run, *bytes, output);
+    }
+  }
+  result.set_value(std::move(output));
+}
+
+}  // namespace twinblk::log_internal
