@@ -1,6 +1,6 @@
 add_component(cache LIBRARIES twinblk_backend absl::function_ref TEST_LIBRARIES twinblk_simulation)
 
-foreach(subject cpu memory trace)
+foreach(subject cpu trace)
   add_executable(cache_${subject}_benchmark ${subject}_benchmark_main.cc)
   target_link_libraries(cache_${subject}_benchmark PRIVATE twinblk_cache)
   if(NOT TWINBLK_SANITIZED)

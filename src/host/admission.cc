@@ -6,8 +6,12 @@
 namespace twinblk {
 namespace {
 
-// Bounds the index's memory and the time that a failover takes to load it.
-constexpr double kMaxDirtyRecords = 1.5 * (1 << 20);
+// Bounds the time that a failover takes to load the index.
+constexpr std::uint64_t kMaxRecordLimit = 3 << 19;
+// With a 2 TB device, this keeps the indexes of own and mirrored records near 0.5 GB.
+constexpr std::uint64_t kBudgetBytesPerRecord = 64 * kKiB;
+constexpr std::uint64_t kMinRecordLimit = 1 << 16;
+constexpr std::uint64_t kMinRecordsPerPaidIops = 10;
 // Fractions of the budget. At the second, a writer is paced to its destage rate.
 constexpr double kPacingThreshold = 0.5;
 constexpr double kSteadyFraction = 0.7;
@@ -29,6 +33,12 @@ double interpolate_rate(double fill_fraction, double entry_rate, double destage_
 
 }  // namespace
 
+std::uint64_t compute_record_limit(std::uint64_t budget_bytes, std::uint64_t paid_iops) {
+  return std::clamp(
+      std::max(budget_bytes / kBudgetBytesPerRecord, paid_iops * kMinRecordsPerPaidIops),
+      kMinRecordLimit, kMaxRecordLimit);
+}
+
 std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
                                                         std::uint64_t paid_iops, Write write,
                                                         TimePoint now) {
@@ -38,7 +48,8 @@ std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
   expected_cost_bytes_ = usage.cost_bytes;
   const double fill_fraction =
       std::max(static_cast<double>(usage.cost_bytes) / static_cast<double>(usage.budget_bytes + 1),
-               static_cast<double>(usage.record_count) / kMaxDirtyRecords);
+               static_cast<double>(usage.record_count) /
+                   static_cast<double>(compute_record_limit(usage.budget_bytes, paid_iops)));
   // An empty log takes a record, so that even a budget smaller than one record makes progress.
   if (fill_fraction <= kPacingThreshold) {
     entry_rate_.reset();

@@ -15,6 +15,10 @@ struct DirtyUsage {
   std::uint64_t record_count = 0;
 };
 
+// The number of records that fills a volume's budget, however small they are. It bounds the memory
+// of the indexes on both copies.
+std::uint64_t compute_record_limit(std::uint64_t budget_bytes, std::uint64_t paid_iops);
+
 // Slows a volume's writes as its dirty budget fills. They are not delayed below half of it. From
 // there the rate falls steadily from the writer's own to the destage rate, and reaches zero when
 // the budget is full. It stays at the paid rate or above while destage delivers that. It performs

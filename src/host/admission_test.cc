@@ -70,6 +70,14 @@ TEST(WritePacerTest, FirstRecordIsAdmittedWithoutBudget) {
   EXPECT_EQ(WritePacer().get_admission_time({}, kPaidIops, kWrite, kStartTime), TimePoint());
 }
 
+TEST(WritePacerTest, RecordLimitStopsSmallWritesWithinTheBudget) {
+  DirtyUsage usage{.budget_bytes = 64 * kGiB, .record_count = 1 << 20};
+  usage.cost_bytes = usage.record_count * kWrite.cost_bytes;
+  EXPECT_EQ(WritePacer().get_admission_time(usage, kPaidIops, kWrite, kStartTime), std::nullopt);
+  usage.record_count /= 2;
+  EXPECT_EQ(WritePacer().get_admission_time(usage, kPaidIops, kWrite, kStartTime), TimePoint());
+}
+
 TEST(RateLimiterTest, SpacesRequestsByTheirPaidSize) {
   RateLimiter limiter;
   limiter.set_limit(1000, kStartTime);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "host/admission.h"
 #include "host/volume_throttle.h"
 
 namespace twinblk {
@@ -48,8 +49,12 @@ Status Destager::get_status() const {
 }
 
 bool Destager::is_under_pressure() const {
-  return index_.get_cost_bytes(index_.get_destaged_sequence(), index_.get_committed_sequence()) >
-         callbacks_.get_budget_bytes() / kPressureDivisor;
+  const Sequence destaged = index_.get_destaged_sequence();
+  const Sequence committed = index_.get_committed_sequence();
+  const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
+  return index_.get_cost_bytes(destaged, committed) > budget_bytes / kPressureDivisor ||
+         committed - destaged >
+             compute_record_limit(budget_bytes, rate_.paid_iops) / kPressureDivisor;
 }
 
 Future<> Destager::follow_throttling() {

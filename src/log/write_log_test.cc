@@ -56,6 +56,32 @@ TEST_F(WriteLogTest, EveryAppendTakesOneDeviceLatencyAcrossSegments) {
   }
 }
 
+TEST_F(WriteLogTest, NeighbouringRecordsShareOneRead) {
+  ASSERT_TRUE(is_ok(append_records(1, 1, 8, 2)));
+  std::vector<RecordKey> keys;
+  for (std::uint64_t sequence = 1; sequence <= 8; ++sequence) {
+    keys.push_back(make_key(1, sequence));
+  }
+  const std::uint64_t read_count = device.get_counters().read_count;
+  const std::vector<BlockData> records = simulator.run_until_ready(log->read_records(keys));
+  EXPECT_EQ(device.get_counters().read_count, read_count + 1);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    EXPECT_TRUE(are_equal(records.at(index), make_record(keys[index], 2).data)) << index;
+  }
+}
+
+TEST_F(WriteLogTest, ReadOfSeveralRecordsOmitsCorruptUnreadableAndMissingOnes) {
+  ASSERT_TRUE(is_ok(append_records(1, 1, 9)));
+  corrupt_page(find_data_page(make_key(1, 2)));
+  interceptor.unreadable_pages = {find_data_page(make_key(1, 9))};
+  const std::vector<RecordKey> keys{make_key(1, 1), make_key(1, 2), make_key(1, 9), make_key(2, 1)};
+  const std::vector<BlockData> records = simulator.run_until_ready(log->read_records(keys));
+  EXPECT_TRUE(are_equal(records.at(0), make_record(keys[0]).data));
+  for (std::size_t index = 1; index < keys.size(); ++index) {
+    EXPECT_TRUE(records.at(index).bytes.is_empty()) << index;
+  }
+}
+
 TEST_F(WriteLogTest, SmallAppendDoesNotWaitForBulkAppends) {
   device.get_options().min_latency = device.get_options().max_latency;
   Future<Status> last_bulk_append;
