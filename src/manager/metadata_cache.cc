@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/probe.h"
+#include "manager/replica_keepers.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -184,6 +185,9 @@ Status MetadataCache::apply_node(const KeyValue& entry) {
   }
   Status status = replace_record(records_.nodes, name, entry);
   node = find_node(name);
+  if (node == nullptr || node->role() == proto::NODE_ROLE_STORAGE) {
+    records_.replica_keepers.reset();
+  }
   if (node != nullptr && node->role() == proto::NODE_ROLE_HOST && !node->is_draining() &&
       !node->is_removed() && is_fully_registered(*node)) {
     records_.partner_selector.add_candidate(name, node->rack());
@@ -215,6 +219,23 @@ const std::set<std::uint64_t>& MetadataCache::get_host_volume_ids(const std::str
   static const std::set<std::uint64_t> no_ids;
   const std::set<std::uint64_t>* ids = find_value(records_.volume_ids_by_host, host);
   return ids != nullptr ? *ids : no_ids;
+}
+
+std::vector<proto::NodeRecord> MetadataCache::list_storage_nodes() const {
+  std::vector<proto::NodeRecord> nodes;
+  for (const auto& [name, node] : records_.nodes) {
+    if (node.role() == proto::NODE_ROLE_STORAGE) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+bool MetadataCache::is_replica_keeper(const std::string& name) {
+  if (!records_.replica_keepers) {
+    records_.replica_keepers = select_replica_keepers(list_storage_nodes());
+  }
+  return records_.replica_keepers->contains(name);
 }
 
 bool MetadataCache::is_volume_deleted(std::uint64_t volume_id) const {

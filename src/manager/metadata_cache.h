@@ -58,6 +58,9 @@ class MetadataCache {
     return records_.partner_selector.select_partners(host.name(), host.rack());
   }
 
+  std::vector<proto::NodeRecord> list_storage_nodes() const;
+  // See select_replica_keepers().
+  bool is_replica_keeper(const std::string& name);
   // True only if this cluster allocated the id and the volume or image was deleted since.
   bool is_volume_deleted(std::uint64_t volume_id) const;
 
@@ -75,6 +78,7 @@ class MetadataCache {
     std::set<std::string> unreadable_keys;
     ImageTable images;
     PartnerSelector partner_selector;
+    std::optional<std::set<std::string>> replica_keepers;  // Computed on demand.
   };
 
   Future<Status> wait_for_store_revision();

@@ -225,7 +225,8 @@ Future<Status> NodeJournal::accept_response(Endpoint manager,
   }
   // A map makes the shard release data, and comes without a position.
   if (const auto* map = dynamic_cast<const proto::PlacementMap*>(&body);
-      map != nullptr && (!map->groups().empty() || !map->shards().empty())) {
+      map != nullptr &&
+      (!map->groups().empty() || !map->shards().empty() || !map->encoded_delta().empty())) {
     co_return co_await sync_with_manager(std::move(manager));
   }
   proto::MetadataPosition position;

@@ -152,7 +152,9 @@ Future<Result<Message<proto::PlacementMap>>> PlacementController::Implementation
   if (map_->version() == 0) {
     co_return make_error(ErrorCode::kNotFound, "the placement map does not exist yet");
   }
-  known_version = std::min(known_version, map_->version());
+  if (known_version >= map_->version()) {
+    co_return Message<proto::PlacementMap>{placement::make_delta(*map_, known_version)};
+  }
   if (!encoded_deltas_.contains(known_version)) {
     if (encoded_deltas_.size() == kMaxEncodedDeltaCount) {
       encoded_deltas_.clear();

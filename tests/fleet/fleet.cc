@@ -27,7 +27,6 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
       .placement = {.chunk_size_bytes = fleet.chunk_size_bytes, .group_count = fleet.group_count},
       .network = {.rechunk_probability = 0},
       .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
-      .cache_device = {.min_latency = 15us, .max_latency = 100us},
       .metadata = {.min_latency = 100us,
                    .max_latency = 300us,
                    .read_service_time = 50us,
@@ -83,13 +82,17 @@ Fleet::Fleet(const FleetOptions& options)
 
 void Fleet::set_rates_divided(bool is_divided) {
   const std::uint64_t divisor = is_divided ? options_.rate_divisor : 1;
-  cluster_.get_fabric().get_options().link_bytes_per_second =
-      options_.link_bytes_per_second / divisor;
+  SimulatedNetworkOptions& network = cluster_.get_fabric().get_options();
+  network.link_bytes_per_second = options_.link_bytes_per_second / divisor;
+  network.min_latency = 20us * divisor;
+  network.max_latency = 100us * divisor;
   for (const SimulatedNode* node : cluster_.list_nodes()) {
     const std::uint64_t iops = node->type == NodeType::kHost
                                    ? options_.cache_bytes_per_second / (16 * kKiB)
                                    : options_.storage_iops;
     for (const std::unique_ptr<SimulatedDevice>& device : node->devices) {
+      device->get_options().min_latency = 15us * divisor;
+      device->get_options().max_latency = 100us * divisor;
       device->get_options().service_time = Duration(std::nano::den * divisor / iops);
     }
   }

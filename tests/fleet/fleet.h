@@ -36,8 +36,9 @@ struct FleetOptions {
   std::uint64_t link_bytes_per_second = 3'125'000'000;
   std::uint64_t cache_bytes_per_second = 3'000'000'000;
   std::uint64_t storage_iops = 100'000;  // Operations of up to 16 KiB.
-  std::uint64_t rate_divisor = 1;  // Divides these three rates in the scenarios that move data.
-  bool is_cpu_measured = false;    // See CpuModel.
+  std::uint64_t rate_divisor =
+      1;  // Divides these rates, and multiplies the latencies, while data moves.
+  bool is_cpu_measured = false;  // See CpuModel.
   bool is_printing = false;
 };
 

@@ -81,12 +81,14 @@ Future<> RateObserver::observe_windows() {
     for (FleetVolume* volume : volumes_) {
       volume->completed_count = 0;
     }
-    co_await fleet_.get_cluster().get_operator_loop().sleep_for(1s);
+    for (int part = 0; part < 10; ++part) {
+      co_await fleet_.get_cluster().get_operator_loop().sleep_for(100ms);
+      max_latency_s_ = std::max(max_latency_s_, get_quantile(latencies_, 1));
+      worst_p99_s_ = std::max(worst_p99_s_, get_quantile(std::exchange(latencies_, {}), 0.99));
+    }
     for (const FleetVolume* volume : volumes_) {
       min_window_request_count_ = std::min(min_window_request_count_, volume->completed_count);
     }
-    max_latency_s_ = std::max(max_latency_s_, get_quantile(latencies_, 1));
-    worst_p99_s_ = std::max(worst_p99_s_, get_quantile(std::exchange(latencies_, {}), 0.99));
     window_ended_.notify_all();
   }
 }

@@ -39,7 +39,7 @@ class RateObserver {
   void start_measurement();
   // Waits for the end of the current window, and requires 90% of the paid rate in each one.
   void require_paid_rates();
-  // The write p99 of the worst window, relative to the undisturbed one.
+  // The write p99 of the worst 100 ms, relative to the undisturbed one.
   double get_latency_ratio() const { return worst_p99_s_ / undisturbed_p99_s_; }
   double get_max_write_latency_s() const { return max_latency_s_; }
 

@@ -112,7 +112,7 @@ bool has_copy_in_failing_rack(Fleet& fleet, std::uint64_t volume_id) {
 
 // Runs until etcd lists no copy in the rack, and records how the partners used their links.
 void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t volume_bytes) {
-  constexpr Duration kPollInterval = 20ms;
+  constexpr Duration kPollInterval = 10ms;
   SimulatedFabric& fabric = fleet.get_cluster().get_fabric();
   const Duration start_time = fleet.get_time();
   std::map<std::string, std::uint64_t> sent_bytes;
@@ -137,9 +137,11 @@ void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t vol
       static_cast<double>(std::min(options.link_bytes_per_second, options.cache_bytes_per_second)) /
       divisor;
   Duration total_sending_duration{};
+  Duration max_sending_duration{};
   std::size_t max_copy_count = 0;
   for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
     total_sending_duration += sending_durations[host];
+    max_sending_duration = std::max(max_sending_duration, sending_durations[host]);
     max_copy_count = std::max(max_copy_count, copy_count);
   }
   fleet.require_at_most("single_copy_volume_count", static_cast<double>(pending_ids.size()), 0);
@@ -147,11 +149,13 @@ void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t vol
   fleet.record_figure("partner_count", static_cast<double>(usage.surviving_copy_counts.size()));
   fleet.record_figure("busiest_partner_limit_s",
                       static_cast<double>(max_copy_count * volume_bytes) / rate);
+  fleet.record_figure("busiest_partner_sending_s", to_seconds(max_sending_duration));
   if (options.rate_divisor > 1) {
     fleet.require_at_least("sending_rate_share",
                            dirty_bytes / rate / to_seconds(total_sending_duration), 0.7);
-    // It also stretches the time to detect the failure, so it is an upper bound.
-    fleet.require_at_most("extrapolated_40tb_s", duration_s / divisor * 40e12 / dirty_bytes, 180);
+    // Failure detection takes the same time at any size; only the transfer is stretched.
+    const double transfer_s = to_seconds(max_sending_duration) / divisor * 40e12 / dirty_bytes;
+    fleet.require_at_most("extrapolated_40tb_s", duration_s + transfer_s, 180);
   }
 }
 
