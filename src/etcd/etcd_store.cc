@@ -187,7 +187,36 @@ class EtcdStore final : public MetadataStore {
     co_return std::move(errors);
   }
 
+  // An existing connection would show the certificate from before a rotation.
+  Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
+    std::map<std::string, std::chrono::seconds> lifetimes;
+    std::vector<Future<>> probes;
+    probes.reserve(members_.size());
+    for (const Endpoint& member : members_) {
+      probes.push_back(read_certificate_lifetime(member, lifetimes));
+    }
+    for (Future<>& probe : probes) {
+      co_await probe;
+    }
+    co_return std::move(lifetimes);
+  }
+
  private:
+  Future<> read_certificate_lifetime(const Endpoint& member,
+                                     std::map<std::string, std::chrono::seconds>& lifetimes) {
+    const auto call = std::make_shared<UnaryCall<api::RangeResponse>>();
+    set_grpc_timeout(call->context, 2 * kReadTimeout);
+    api::KV::Stub stub(create_grpc_channel(credentials_, member));
+    call->reader = stub.AsyncRange(&call->context, make_quorum_probe(), dispatcher_.get_queue());
+    Future<bool> completion;
+    call->reader->Finish(&call->response, &call->status, dispatcher_.create_tag(call, completion));
+    const CallGuard guard(&call->context);
+    co_await completion;
+    if (const auto lifetime = get_server_certificate_lifetime(call->context)) {
+      lifetimes[member.name] = *lifetime;
+    }
+  }
+
   template <typename Request, typename Response>
   using UnaryMethod = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (api::KV::Stub::*)(
       grpc::ClientContext*, const Request&, grpc::CompletionQueue*);

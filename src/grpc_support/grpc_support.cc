@@ -3,15 +3,12 @@
 #include <grpc/grpc_security_constants.h>
 #include <grpc/support/log.h>
 #include <openssl/crypto.h>
-#include <openssl/pem.h>
 #include <spdlog/spdlog.h>
 
 #include <chrono>
-#include <fstream>
-#include <sstream>
 
-#include "io/file_descriptor.h"
 #include "io/openssl_support.h"
+#include "io/tls_session.h"
 
 namespace twinblk {
 namespace {
@@ -21,17 +18,16 @@ namespace {
 [[maybe_unused]] const int is_openssl_initialized =
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
+constexpr unsigned kFileCheckIntervalSeconds = 1;
 constexpr int kConnectTimeoutMs = 2000;
 constexpr int kReconnectDelayMs = 100;
 
-Result<std::string> read_text_file(const std::filesystem::path& path) {
-  const std::ifstream file(path);
-  if (!file) {
-    return make_file_error("open", path.string());
-  }
-  std::ostringstream contents;
-  contents << file.rdbuf();
-  return contents.str();
+CertificatePointer find_peer_certificate(const grpc::AuthContext* context) {
+  const auto certificates = context != nullptr
+                                ? context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)
+                                : std::vector<grpc::string_ref>();
+  return certificates.empty() ? nullptr
+                              : parse_certificate({certificates[0].data(), certificates[0].size()});
 }
 
 void forward_log_message(gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", entry->message); }
@@ -40,26 +36,21 @@ void forward_log_message(gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", e
 
 Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls) {
   gpr_set_log_function(forward_log_message);
-  RETURN_IF_ERROR(read_certificate_identity(tls.certificate_path));
-  const Result<std::string> authority = read_text_file(tls.ca_certificate_path);
-  RETURN_IF_ERROR(authority);
-  const Result<std::string> certificate = read_text_file(tls.certificate_path);
-  RETURN_IF_ERROR(certificate);
-  const Result<std::string> private_key = read_text_file(tls.private_key_path);
-  RETURN_IF_ERROR(private_key);
-  // gRPC takes an empty authority to mean the system's, and an empty key to mean no certificate.
-  if (authority->empty() || private_key->empty()) {
-    return make_error(
-        ErrorCode::kInvalidArgument, "{} is empty",
-        (authority->empty() ? tls.ca_certificate_path : tls.private_key_path).string());
-  }
-
-  grpc::SslServerCredentialsOptions server_options(
-      GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  server_options.pem_root_certs = *authority;
-  server_options.pem_key_cert_pairs.push_back({*private_key, *certificate});
-  return GrpcCredentials{grpc::SslCredentials({*authority, *private_key, *certificate}),
-                         grpc::SslServerCredentials(server_options)};
+  // gRPC reports invalid files only as failed connections.
+  RETURN_IF_ERROR(create_tls_context(tls));
+  const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+      tls.private_key_path, tls.certificate_path, tls.ca_certificate_path,
+      kFileCheckIntervalSeconds);
+  grpc::experimental::TlsChannelCredentialsOptions client_options;
+  client_options.set_certificate_provider(provider);
+  client_options.watch_root_certs();
+  client_options.watch_identity_key_cert_pairs();
+  grpc::experimental::TlsServerCredentialsOptions server_options(provider);
+  server_options.watch_root_certs();
+  server_options.watch_identity_key_cert_pairs();
+  server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  return GrpcCredentials{grpc::experimental::TlsCredentials(client_options),
+                         grpc::experimental::TlsServerCredentials(server_options)};
 }
 
 std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& credentials,
@@ -92,15 +83,14 @@ Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& c
 }
 
 PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context) {
-  const auto certificates =
-      context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  if (certificates.empty()) {
-    return {};
-  }
-  const BioPointer input(
-      BIO_new_mem_buf(certificates[0].data(), static_cast<int>(certificates[0].size())));
-  const CertificatePointer certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
+  const CertificatePointer certificate = find_peer_certificate(context.auth_context().get());
   return certificate ? get_certificate_identity(*certificate) : PeerIdentity();
+}
+
+std::optional<std::chrono::seconds> get_server_certificate_lifetime(
+    const grpc::ClientContext& context) {
+  const CertificatePointer certificate = find_peer_certificate(context.auth_context().get());
+  return certificate ? std::optional(get_remaining_lifetime(*certificate)) : std::nullopt;
 }
 
 void set_grpc_timeout(grpc::ClientContext& context, Duration timeout) {

@@ -4,7 +4,9 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -19,6 +21,7 @@ struct GrpcCredentials {
   std::shared_ptr<grpc::ServerCredentials> server;  // Requires a client certificate.
 };
 
+// New connections follow changes of the files within a second.
 // Also redirects gRPC's log to spdlog's debug level, since its failures are returned as errors.
 Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls);
 
@@ -34,6 +37,10 @@ Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& c
 
 // The name and role in the client's certificate; empty if it has none.
 PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context);
+
+// Call it after the call has ended. Empty if the call did not reach the server.
+std::optional<std::chrono::seconds> get_server_certificate_lifetime(
+    const grpc::ClientContext& context);
 
 void set_grpc_timeout(grpc::ClientContext& context, Duration timeout);
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/buffer.h"
 #include "base/future.h"
@@ -70,6 +73,18 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
   // Has no timeout of its own; destroy the Future to abandon the attempt.
   virtual Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) = 0;
+
+  // Signs with this node's key, so that every node can verify it without asking another.
+  virtual Result<std::string> sign_message(std::string_view /*message*/) {
+    return Status(ErrorCode::kUnsupported, "this network has no key");
+  }
+  // Returns the signer. A signature stays valid when the signer's certificate expires.
+  virtual Result<PeerIdentity> verify_signature(std::string_view /*message*/,
+                                                std::string_view /*signature*/) {
+    return Status(ErrorCode::kUnsupported, "this network has no certificate authority");
+  }
+  // The time until this node's certificate or its issuer's expires, if it has one.
+  virtual std::optional<std::chrono::seconds> get_certificate_lifetime() { return std::nullopt; }
 };
 
 }  // namespace twinblk

@@ -43,6 +43,18 @@ Result<CertificatePointer> read_certificate(const std::filesystem::path& path) {
   return certificate;
 }
 
+CertificatePointer parse_certificate(std::string_view pem) {
+  const BioPointer input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  return CertificatePointer(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
+}
+
+std::chrono::seconds get_remaining_lifetime(const X509& certificate) {
+  int day_count = 0;
+  int second_count = 0;
+  ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(&certificate));
+  return std::chrono::days(day_count) + std::chrono::seconds(second_count);
+}
+
 PeerIdentity get_certificate_identity(const X509& certificate) {
   return {.name = get_subject_field(certificate, NID_commonName),
           .role = get_subject_field(certificate, NID_organizationalUnitName)};

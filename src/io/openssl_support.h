@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string_view>
@@ -28,6 +29,12 @@ using CertificatePointer = OpensslPointer<X509, X509_free>;
 Status make_openssl_error(ErrorCode code, std::string_view action, std::string_view object);
 
 Result<CertificatePointer> read_certificate(const std::filesystem::path& path);
+
+// Returns null if `pem` does not begin with a certificate.
+CertificatePointer parse_certificate(std::string_view pem);
+
+// Negative if the certificate has expired.
+std::chrono::seconds get_remaining_lifetime(const X509& certificate);
 
 // Returns the subject's CN and OU; a missing one is empty.
 PeerIdentity get_certificate_identity(const X509& certificate);

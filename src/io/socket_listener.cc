@@ -18,12 +18,12 @@ constexpr Duration kMinLogInterval = std::chrono::seconds(1);
 }  // namespace
 
 SocketListener::SocketListener(UringEventLoop& loop, std::unique_ptr<Socket> socket,
-                               std::string description, TlsContext tls_context,
+                               std::string description, std::shared_ptr<TlsCredentials> credentials,
                                Duration handshake_timeout, SocketHandler socket_handler)
     : loop_(loop),
       socket_(std::move(socket)),
       description_(std::move(description)),
-      tls_context_(std::move(tls_context)),
+      credentials_(std::move(credentials)),
       handshake_timeout_(handshake_timeout),
       socket_handler_(std::move(socket_handler)),
       accept_task_(accept_connections()) {}
@@ -65,7 +65,7 @@ void SocketListener::start_stream(FileDescriptor descriptor, const SocketAddress
     log_rejection(socket.get_status());
   } else if (socket_handler_) {
     socket_handler_(*std::move(socket));
-  } else if (!tls_context_) {
+  } else if (!credentials_) {
     deliver_stream(
         std::make_unique<SocketStream>(*std::move(socket), nullptr, "a client of " + description_));
   } else {
@@ -81,7 +81,8 @@ void SocketListener::start_stream(FileDescriptor descriptor, const SocketAddress
 Future<> SocketListener::run_handshake(std::unique_ptr<Socket> socket,
                                        std::string peer_description) {
   auto stream = std::make_unique<SocketStream>(
-      std::move(socket), std::make_unique<TlsSession>(tls_context_, TlsSession::Side::kServer),
+      std::move(socket),
+      std::make_unique<TlsSession>(credentials_->get_context(), TlsSession::Side::kServer),
       peer_description);
   Future<Status> handshake =
       limit_duration(loop_, handshake_timeout_, stream->complete_handshake());

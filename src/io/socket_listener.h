@@ -7,7 +7,7 @@
 
 #include "io/network.h"
 #include "io/socket.h"
-#include "io/tls_session.h"
+#include "io/tls_credentials.h"
 #include "io/uring_event_loop.h"
 
 namespace twinblk {
@@ -15,11 +15,11 @@ namespace twinblk {
 // Accepts connections in the background and runs their TLS handshakes concurrently.
 class SocketListener : public Listener {
  public:
-  // A null `tls_context` disables TLS. `description` names the socket in errors. If there is a
+  // Null `credentials` disable TLS. `description` names the socket in errors. If there is a
   // `socket_handler`, it receives the connections instead of accept().
   SocketListener(UringEventLoop& loop, std::unique_ptr<Socket> socket, std::string description,
-                 TlsContext tls_context = nullptr, Duration handshake_timeout = {},
-                 SocketHandler socket_handler = nullptr);
+                 std::shared_ptr<TlsCredentials> credentials = nullptr,
+                 Duration handshake_timeout = {}, SocketHandler socket_handler = nullptr);
 
   Future<std::unique_ptr<Stream>> accept() override;
 
@@ -33,7 +33,7 @@ class SocketListener : public Listener {
   UringEventLoop& loop_;
   std::unique_ptr<Socket> socket_;
   std::string description_;
-  TlsContext tls_context_;
+  std::shared_ptr<TlsCredentials> credentials_;
   Duration handshake_timeout_;
   SocketHandler socket_handler_;
   TimePoint next_log_time_;

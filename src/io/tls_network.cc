@@ -3,7 +3,7 @@
 #include "io/socket_listener.h"
 #include "io/socket_stream.h"
 #include "io/tcp_socket.h"
-#include "io/tls_session.h"
+#include "io/tls_credentials.h"
 
 namespace twinblk {
 namespace {
@@ -28,8 +28,10 @@ Future<Result<std::unique_ptr<Stream>>> connect_with_tls(std::shared_ptr<Reactor
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(UringEventLoop& loop, TlsContext context, Duration handshake_timeout)
-      : loop_(loop), context_(std::move(context)), handshake_timeout_(handshake_timeout) {}
+  TlsNetwork(UringEventLoop& loop, const TlsOptions& options, TlsContext context)
+      : loop_(loop),
+        credentials_(std::make_shared<TlsCredentials>(options, std::move(context))),
+        handshake_timeout_(options.handshake_timeout) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
     Result<FileDescriptor> descriptor = listen_on_tcp_socket(address);
@@ -37,17 +39,30 @@ class TlsNetwork final : public Network {
     Result<std::unique_ptr<Socket>> socket =
         Socket::create(loop_.get_reactor(), *std::move(descriptor));
     RETURN_IF_ERROR(socket);
-    return std::make_unique<SocketListener>(loop_, *std::move(socket), address, context_,
+    return std::make_unique<SocketListener>(loop_, *std::move(socket), address, credentials_,
                                             handshake_timeout_);
   }
 
   Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override {
-    return connect_with_tls(loop_.get_reactor(), context_, std::move(endpoint));
+    return connect_with_tls(loop_.get_reactor(), credentials_->get_context(), std::move(endpoint));
+  }
+
+  Result<std::string> sign_message(std::string_view message) override {
+    return credentials_->sign_message(message);
+  }
+
+  Result<PeerIdentity> verify_signature(std::string_view message,
+                                        std::string_view signature) override {
+    return credentials_->verify_signature(message, signature);
+  }
+
+  std::optional<std::chrono::seconds> get_certificate_lifetime() override {
+    return credentials_->get_certificate_lifetime();
   }
 
  private:
   UringEventLoop& loop_;
-  TlsContext context_;
+  std::shared_ptr<TlsCredentials> credentials_;
   Duration handshake_timeout_;
 };
 
@@ -57,7 +72,7 @@ Result<std::unique_ptr<Network>> create_tls_network(UringEventLoop& loop,
                                                     const TlsOptions& options) {
   Result<TlsContext> context = create_tls_context(options);
   RETURN_IF_ERROR(context);
-  return std::make_unique<TlsNetwork>(loop, *std::move(context), options.handshake_timeout);
+  return std::make_unique<TlsNetwork>(loop, options, *std::move(context));
 }
 
 Result<PeerIdentity> read_certificate_identity(const std::filesystem::path& certificate_path) {

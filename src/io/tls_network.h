@@ -20,7 +20,8 @@ struct TlsOptions {
 
 // Returns a Network of mutual TLS 1.3 connections for use on the thread of `loop`. Listeners and
 // streams may outlive it. Addresses are HOST:PORT, or [HOST]:PORT for an IPv6 literal. connect()
-// returns kPermissionDenied if the peer's certificate is invalid or has another name.
+// returns kPermissionDenied if the peer's certificate is invalid or has another name. New
+// connections follow changes of the files.
 Result<std::unique_ptr<Network>> create_tls_network(UringEventLoop& loop,
                                                     const TlsOptions& options);
 

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "manager/certificate_expiry.h"
 #include "manager/fleet_survey.h"
 #include "manager/host_capacity.h"
 #include "manager/node_commands.h"
@@ -127,10 +128,12 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   Future<std::vector<Status>> member_check = context.store.list_member_errors();
   const Status store_status =
       co_await limit_duration(context.loop, kStoreTimeout, context.cache.synchronize());
+  Future<std::vector<std::string>> certificate_check = list_expiring_certificates(context);
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
   const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
   const RedundancyReport backend = co_await backend_check;
   const std::vector<Status> member_errors = co_await member_check;
+  const std::vector<std::string> expiring_certificates = co_await certificate_check;
 
   admin::v1::ClusterStatus status;
   std::vector<Problem> problems;
@@ -142,6 +145,9 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   }
   for (const Status& error : member_errors) {
     problems.push_back({.description = fmt::format("an etcd member does not vote: {}", error)});
+  }
+  for (const std::string& description : expiring_certificates) {
+    problems.push_back({.description = description});
   }
   for (const std::string& key : cache.get_unreadable_keys()) {
     problems.push_back({RedundancyLevel::kCritical, fmt::format("etcd key {} is unreadable", key)});

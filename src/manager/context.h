@@ -12,8 +12,9 @@ namespace twinblk {
 
 // What every part of a manager uses. It outlives them.
 struct ManagerContext {
-  ManagerContext(EventLoop& event_loop, Network& network, MetadataStore& metadata_store)
+  ManagerContext(EventLoop& event_loop, Network& node_network, MetadataStore& metadata_store)
       : loop(event_loop),
+        network(node_network),
         store(loop, metadata_store),
         rpc_client(loop, network),
         cache(loop, store),
@@ -47,6 +48,7 @@ struct ManagerContext {
   }
 
   EventLoop& loop;
+  Network& network;
   GuardedStore store;
   RpcClient rpc_client;
   MetadataCache cache;

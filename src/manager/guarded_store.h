@@ -26,6 +26,9 @@ class GuardedStore final : public MetadataStore {
   Future<std::vector<Status>> list_member_errors() override {
     return raw_store_.list_member_errors();
   }
+  Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
+    return raw_store_.list_certificate_lifetimes();
+  }
 
   // Fails with kRefused, naming the next step, if the metadata is rolled back or being restored.
   Status check_state() const;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -54,6 +56,10 @@ class MetadataStore {
   virtual Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) = 0;
   // Returns an error that names the member for each one that is unreachable or does not vote.
   virtual Future<std::vector<Status>> list_member_errors() { co_return std::vector<Status>(); }
+  // Returns the time until the certificate of each reachable member expires.
+  virtual Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() {
+    co_return std::map<std::string, std::chrono::seconds>();
+  }
 };
 
 }  // namespace twinblk

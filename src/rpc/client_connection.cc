@@ -23,8 +23,8 @@ constexpr Duration kPingDelay = 1s;
 constexpr Duration kPingTimeout = 2s;
 // Transmitting this much during kPingTimeout shows that the ping is only queued behind bulk data.
 constexpr std::uint64_t kMinProgressBytes = 256 * kKiB;
-// No call has this identifier, so the response to a ping is ignored.
-constexpr std::uint64_t kPingCallId = 0;
+// No call has this identifier, so the response to a ping or a capability is ignored.
+constexpr std::uint64_t kIgnoredCallId = 0;
 
 constexpr std::size_t kMaxUnsentBytes = 4 * kMiB;
 constexpr std::size_t kMaxCallCount = 262144;
@@ -37,8 +37,9 @@ ClientConnection::PendingCall::~PendingCall() {
   }
 }
 
-ClientConnection::ClientConnection(EventLoop& loop, Network& network, Endpoint endpoint)
-    : loop_(loop), network_(network), endpoint_(std::move(endpoint)) {}
+ClientConnection::ClientConnection(EventLoop& loop, Network& network, Endpoint endpoint,
+                                   CapabilityStore& capabilities)
+    : loop_(loop), network_(network), endpoint_(std::move(endpoint)), capabilities_(capabilities) {}
 
 ClientConnection::~ClientConnection() {
   fail_calls(make_error(ErrorCode::kUnavailable, "the RPC client was destroyed"));
@@ -46,7 +47,8 @@ ClientConnection::~ClientConnection() {
 
 Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
                                                     const google::protobuf::MessageLite& request,
-                                                    BufferList payload, Duration timeout) {
+                                                    BufferList payload, Duration timeout,
+                                                    std::uint64_t object_id) {
   if (calls_.size() >= kMaxCallCount) {
     co_return make_error(ErrorCode::kUnavailable, "peer={} already has call_count={} outstanding",
                          endpoint_.name, calls_.size());
@@ -58,6 +60,7 @@ Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
 
   PendingCall call;
   call.call_id = next_call_id_++;
+  call.object_id = object_id;
   call.deadline = last_call_time_ + std::min(timeout, TimePoint::max() - last_call_time_);
   call.request = *std::move(frame);
   Future<Result<Frame>> response = call.response.get_future();
@@ -108,7 +111,24 @@ void ClientConnection::fail_calls(const Status& cause) {
   calls_.clear();
 }
 
+void ClientConnection::present_capability(std::uint64_t object_id) {
+  const CapabilityStore::Entry* entry = capabilities_.find_entry(object_id);
+  if (entry == nullptr || std::exchange(presented_capabilities_[object_id], entry->serial_number) ==
+                              entry->serial_number) {
+    return;
+  }
+  Result<EncodedFrame> frame =
+      encode_frame(FrameKind::kRequest, kIgnoredCallId, get_method_id<proto::SignedCapability>(),
+                   entry->capability, {});
+  if (frame.is_ok()) {
+    queued_bytes_ += send_frame(*stream_, *std::move(frame));
+  }
+}
+
 void ClientConnection::send_request(PendingCall& call) {
+  if (call.object_id != 0) {
+    present_capability(call.object_id);
+  }
   first_unsent_call_id_ = call.call_id + 1;
   queued_bytes_ += send_frame(*stream_, std::move(call.request));
 }
@@ -146,6 +166,12 @@ Future<Status> ClientConnection::receive_responses() {
     calls_.erase(entry);
     call.connection = nullptr;
     if (Status error = frame->get_error(); !error.is_ok()) {
+      const ErrorCode code = error.get_code();
+      if (call.object_id != 0 && capabilities_.on_denial &&
+          (code == ErrorCode::kPermissionDenied || code == ErrorCode::kFenced)) {
+        presented_capabilities_.erase(call.object_id);
+        capabilities_.on_denial(call.object_id);
+      }
       call.response.set_value(std::move(error));
     } else {
       call.response.set_value(std::move(frame));
@@ -214,8 +240,8 @@ Future<bool> ClientConnection::probe_stream() {
     co_return true;
   }
   queued_bytes_ += send_frame(
-      *stream_, *encode_frame(FrameKind::kRequest, kPingCallId, get_method_id<proto::PingRequest>(),
-                              proto::PingRequest(), {}));
+      *stream_, *encode_frame(FrameKind::kRequest, kIgnoredCallId,
+                              get_method_id<proto::PingRequest>(), proto::PingRequest(), {}));
   std::uint64_t transmitted_bytes = 0;
   do {
     transmitted_bytes = get_transmitted_bytes();
@@ -239,6 +265,7 @@ void ClientConnection::close_stream(const Status& cause) {
   receive_task_ = {};
   reader_.reset();
   stream_.reset();
+  presented_capabilities_.clear();
   needs_probe_ = false;
   fail_calls(cause);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <memory>
@@ -11,6 +12,7 @@
 #include "io/event_loop.h"
 #include "io/network.h"
 #include "io/stream_reader.h"
+#include "rpc/access_control.h"
 #include "rpc/frame.h"
 
 namespace twinblk::rpc {
@@ -18,16 +20,18 @@ namespace twinblk::rpc {
 // One channel of an RpcClient to one endpoint: its outstanding calls and its successive streams.
 class ClientConnection {
  public:
-  ClientConnection(EventLoop& loop, Network& network, Endpoint endpoint);
+  ClientConnection(EventLoop& loop, Network& network, Endpoint endpoint,
+                   CapabilityStore& capabilities);
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection();
 
   // Returns a response frame without an error code. `request` is consumed before the first
-  // suspension. The Future may outlive the connection.
+  // suspension. The Future may outlive the connection. The capability for `object_id`, if there is
+  // one, precedes the request unless the stream has already carried it.
   Future<Result<Frame>> call_method(std::uint32_t method_id,
                                     const google::protobuf::MessageLite& request,
-                                    BufferList payload, Duration timeout);
+                                    BufferList payload, Duration timeout, std::uint64_t object_id);
 
   // False if the object has no stream, no calls and no reconnect delay to enforce.
   bool is_active() const { return connect_task_.is_pending(); }
@@ -42,6 +46,7 @@ class ClientConnection {
 
     ClientConnection* connection = nullptr;  // Null unless the call is in calls_.
     std::uint64_t call_id = 0;
+    std::uint64_t object_id = 0;
     TimePoint deadline;
     EncodedFrame request;
     Promise<Result<Frame>> response;
@@ -51,6 +56,7 @@ class ClientConnection {
   void abandon_call(const PendingCall& call);
   void fail_calls(const Status& cause);
 
+  void present_capability(std::uint64_t object_id);
   void send_request(PendingCall& call);
   Future<> send_queued_requests();
   Future<Status> receive_responses();
@@ -64,6 +70,7 @@ class ClientConnection {
   EventLoop& loop_;
   Network& network_;
   const Endpoint endpoint_;
+  CapabilityStore& capabilities_;
 
   absl::btree_map<std::uint64_t, PendingCall*> calls_;
   std::uint64_t next_call_id_ = 1;
@@ -76,6 +83,8 @@ class ClientConnection {
   std::unique_ptr<Stream> stream_;
   std::optional<StreamReader> reader_;
   std::uint64_t queued_bytes_ = 0;  // The total passed to stream_.
+  // The serial numbers of the capabilities that stream_ has carried, by object id.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> presented_capabilities_;
 
   Future<> send_task_;
   Future<Status> receive_task_;

@@ -12,7 +12,8 @@ RpcClient::~RpcClient() = default;
 
 Future<Result<rpc::Frame>> RpcClient::start_call(const Endpoint& endpoint, std::uint32_t method_id,
                                                  const google::protobuf::MessageLite& request,
-                                                 CallOptions options, BufferList payload) {
+                                                 CallOptions options, BufferList payload,
+                                                 std::uint64_t object_id) {
   auto entry = connections_.find(endpoint);
   if (entry == connections_.end()) {
     erase_inactive_endpoints();
@@ -20,9 +21,10 @@ Future<Result<rpc::Frame>> RpcClient::start_call(const Endpoint& endpoint, std::
   }
   std::unique_ptr<rpc::ClientConnection>& connection = entry->second[to_integer(options.channel)];
   if (connection == nullptr) {
-    connection = std::make_unique<rpc::ClientConnection>(loop_, network_, endpoint);
+    connection = std::make_unique<rpc::ClientConnection>(loop_, network_, endpoint, capabilities_);
   }
-  return connection->call_method(method_id, request, std::move(payload), options.timeout);
+  return connection->call_method(method_id, request, std::move(payload), options.timeout,
+                                 object_id);
 }
 
 void RpcClient::erase_inactive_endpoints() {

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "rpc/access_control.h"
 #include "rpc/frame.h"
 #include "rpc/message.h"
 
@@ -26,6 +27,7 @@ enum class Channel : std::uint8_t { kControl, kSmallWrites, kBulk };
 struct CallOptions {
   Duration timeout;
   Channel channel = Channel::kControl;
+  bool presents_capability = true;  // If the request names a volume.
 };
 
 // Calls methods of RpcServers from one thread. Connections open on demand and close when idle.
@@ -46,8 +48,10 @@ class RpcClient {
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> call(const Endpoint& endpoint, const Request& request,
                                          CallOptions options, BufferList payload) {
-    return parse_response<Response>(
-        start_call(endpoint, rpc::get_method_id<Request>(), request, options, std::move(payload)));
+    const std::uint64_t object_id =
+        options.presents_capability ? get_required_access(request).object_id : 0;
+    return parse_response<Response>(start_call(endpoint, rpc::get_method_id<Request>(), request,
+                                               options, std::move(payload), object_id));
   }
 
   // An overload instead of a default argument, which would be a temporary in the caller's co_await.
@@ -56,6 +60,8 @@ class RpcClient {
                                          CallOptions options) {
     return call<Response>(endpoint, request, options, BufferList());
   }
+
+  CapabilityStore& get_capabilities() { return capabilities_; }
 
  private:
   static constexpr std::size_t kChannelCount = 3;
@@ -73,11 +79,13 @@ class RpcClient {
 
   Future<Result<rpc::Frame>> start_call(const Endpoint& endpoint, std::uint32_t method_id,
                                         const google::protobuf::MessageLite& request,
-                                        CallOptions options, BufferList payload);
+                                        CallOptions options, BufferList payload,
+                                        std::uint64_t object_id);
   void erase_inactive_endpoints();
 
   EventLoop& loop_;
   Network& network_;
+  CapabilityStore capabilities_;
   std::map<Endpoint, ChannelConnections> connections_;
   std::size_t next_scan_size_ = 0;
 };

@@ -64,6 +64,11 @@ std::uint64_t RpcServer::IncomingCall::get_memory_bytes() const {
 
 const PeerIdentity& RpcServer::IncomingCall::get_peer() const { return connection_->peer; }
 
+Status RpcServer::IncomingCall::check_access(AccessRequest request) const {
+  const std::optional<AccessTable>& table = connection_->server.access_table_;
+  return table ? table->check_access(connection_->peer, request) : Status();
+}
+
 void RpcServer::IncomingCall::send_response(const google::protobuf::MessageLite& body,
                                             BufferList payload) {
   if (connection_->stream == nullptr) {
@@ -93,6 +98,29 @@ RpcServer::~RpcServer() = default;
 
 void RpcServer::start(std::unique_ptr<Listener> listener) {
   tasks_.add_task(accept_connections(std::move(listener)));
+}
+
+// The handler does not suspend, so the capability applies to the connection's next request.
+void RpcServer::require_capabilities(Network& network) {
+  using Response = Result<Message<proto::EmptyResponse>>;
+  AccessTable& table = access_table_.emplace(network);
+  register_method<proto::SignedCapability, proto::EmptyResponse>(
+      {"host"}, [&table](const PeerIdentity& peer, const auto& request) {
+        const Status status = table.add_capability(peer, request.body);
+        return Future<Response>::make_ready(
+            status.is_ok() ? Response(Message<proto::EmptyResponse>()) : Response(status));
+      });
+}
+
+void RpcServer::report_certificate_lifetime(Network& network) {
+  register_method<proto::GetCertificateLifetimeRequest, proto::CertificateLifetime>(
+      {"manager"}, [&network](const PeerIdentity& /*peer*/, const auto& /*request*/) {
+        Message<proto::CertificateLifetime> response;
+        if (const auto lifetime = network.get_certificate_lifetime()) {
+          response.body.set_remaining_seconds(lifetime->count());
+        }
+        return Future<Result<Message<proto::CertificateLifetime>>>::make_ready(std::move(response));
+      });
 }
 
 void RpcServer::add_method(Method method) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "base/task_set.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "rpc/access_control.h"
 #include "rpc/frame.h"
 #include "rpc/message.h"
 
@@ -37,6 +39,11 @@ class RpcServer {
   // Accepts connections until the server is destroyed.
   void start(std::unique_ptr<Listener> listener);
 
+  // Requires a capability for each request of a host that names a volume (I23).
+  void require_capabilities(Network& network);
+  // Answers a manager's GetCertificateLifetimeRequest.
+  void report_certificate_lifetime(Network& network);
+
   // A peer whose role is not in `allowed_roles` gets kPermissionDenied. A request type may be
   // registered once; one that is not registered gets kUnsupported.
   template <typename Request, typename Response>
@@ -59,6 +66,7 @@ class RpcServer {
     ~IncomingCall();
 
     const PeerIdentity& get_peer() const;
+    Status check_access(AccessRequest request) const;
     rpc::Frame& get_frame() { return frame_; }
     void send_response(const google::protobuf::MessageLite& body, BufferList payload);
     void send_error(const Status& error);
@@ -79,7 +87,10 @@ class RpcServer {
   template <typename Request, typename Response>
   static Future<> run_handler(const Handler<Request, Response>& handler, IncomingCall call) {
     Message<Request> request;
-    const Status status = call.get_frame().take_message(request.body, request.payload);
+    Status status = call.get_frame().take_message(request.body, request.payload);
+    if (status.is_ok()) {
+      status = call.check_access(get_required_access(request.body));
+    }
     if (!status.is_ok()) {
       call.send_error(status);
       co_return;
@@ -101,6 +112,7 @@ class RpcServer {
 
   EventLoop& loop_;
   std::map<std::uint32_t, Method> methods_;
+  std::optional<AccessTable> access_table_;
   std::size_t connection_count_ = 0;
   // The memory of all requests in progress, including those of closed connections.
   std::uint64_t request_bytes_ = 0;

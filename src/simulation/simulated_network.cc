@@ -1,7 +1,10 @@
 #include "simulation/simulated_network.h"
 
+#include <absl/strings/str_split.h>
+
 #include <deque>
 
+#include "base/checksum.h"
 #include "simulation/simulated_connection.h"
 
 namespace twinblk {
@@ -249,6 +252,21 @@ Future<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(Endpoint endpo
                          endpoint.address);
   }
   co_return entry->second->add_connection(endpoint, {identity_, &process_});
+}
+
+Result<std::string> SimulatedNetwork::sign_message(std::string_view message) {
+  return fmt::format("{} {} {}", identity_.name, identity_.role,
+                     compute_crc32c(std::as_bytes(std::span(message))));
+}
+
+Result<PeerIdentity> SimulatedNetwork::verify_signature(std::string_view message,
+                                                        std::string_view signature) {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(signature), ' ');
+  if (fields.size() != 3 ||
+      fields[2] != std::to_string(compute_crc32c(std::as_bytes(std::span(message))))) {
+    return make_error(ErrorCode::kPermissionDenied, "the signature is invalid");
+  }
+  return PeerIdentity{fields[0], fields[1]};
 }
 
 }  // namespace twinblk

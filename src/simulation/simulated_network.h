@@ -128,6 +128,10 @@ class SimulatedNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
   // Returns kUnavailable if nothing listens, and kPermissionDenied if another node does.
   Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override;
+  // A signature is the signer's identity and a checksum, so it resists mistakes only.
+  Result<std::string> sign_message(std::string_view message) override;
+  Result<PeerIdentity> verify_signature(std::string_view message,
+                                        std::string_view signature) override;
 
  private:
   Future<> wait_for_packet(const std::string& source, const std::string& destination);

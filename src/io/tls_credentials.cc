@@ -1,0 +1,152 @@
+#include "io/tls_credentials.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "io/whole_file.h"
+
+namespace twinblk {
+namespace {
+
+constexpr auto kCheckInterval = std::chrono::milliseconds(100);
+
+using DigestPointer = OpensslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
+using VerificationPointer = OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free>;
+
+const unsigned char* get_bytes(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+// Returns null unless a trusted authority issued the certificate. It ignores expiry.
+VerificationPointer verify_issuer(const TlsContext& context, X509* certificate) {
+  VerificationPointer verification(X509_STORE_CTX_new());
+  if (!verification ||
+      X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context.get()), certificate,
+                          nullptr) != 1) {
+    return nullptr;
+  }
+  X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
+  return X509_verify_cert(verification.get()) == 1 ? std::move(verification) : nullptr;
+}
+
+PeerIdentity get_own_identity(const TlsContext& context) {
+  return get_certificate_identity(*SSL_CTX_get0_certificate(context.get()));
+}
+
+Status validate_replacement(const TlsContext& current, const TlsContext& replacement) {
+  const PeerIdentity expected = get_own_identity(current);
+  const PeerIdentity actual = get_own_identity(replacement);
+  if (actual.name != expected.name || actual.role != expected.role) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the certificate has name={} role={}, expected name={} role={}", actual.name,
+                      actual.role, expected.name, expected.role);
+  }
+  if (!verify_issuer(replacement, SSL_CTX_get0_certificate(replacement.get()))) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ca_certificate does not contain the issuer of the certificate");
+  }
+  return {};
+}
+
+}  // namespace
+
+TlsCredentials::TlsCredentials(TlsOptions options, TlsContext context)
+    : options_(std::move(options)), context_(std::move(context)) {
+  if (Result<std::string> contents = read_files(); contents.is_ok()) {
+    examined_contents_ = *std::move(contents);
+  }
+}
+
+Result<std::string> TlsCredentials::read_files() const {
+  std::string all_contents;
+  for (const std::filesystem::path* path :
+       {&options_.ca_certificate_path, &options_.certificate_path, &options_.private_key_path}) {
+    const Result<std::string> contents = read_whole_file(*path);
+    RETURN_IF_ERROR(contents);
+    all_contents += *contents;
+  }
+  return all_contents;
+}
+
+const TlsContext& TlsCredentials::get_context() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_check_time_) {
+    return context_;
+  }
+  next_check_time_ = now + kCheckInterval;
+  Result<std::string> contents = read_files();
+  if (!contents.is_ok() || *contents == examined_contents_) {
+    return context_;
+  }
+  examined_contents_ = *std::move(contents);
+  Result<TlsContext> replacement = create_tls_context(options_);
+  const Status status =
+      replacement.is_ok() ? validate_replacement(context_, *replacement) : replacement.get_status();
+  if (status.is_ok()) {
+    context_ = *std::move(replacement);
+    spdlog::info("loaded the changed TLS files of certificate={}",
+                 options_.certificate_path.native());
+  } else {
+    spdlog::warn("keeping the previous TLS files: {}", status);
+  }
+  return context_;
+}
+
+// The signature is the signer's certificate in DER, followed by the signature of its key.
+Result<std::string> TlsCredentials::sign_message(std::string_view message) {
+  SSL_CTX* context = get_context().get();
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(context);
+  const X509* certificate = SSL_CTX_get0_certificate(context);
+  const auto certificate_bytes = static_cast<std::size_t>(i2d_X509(certificate, nullptr));
+  auto signature_bytes = static_cast<std::size_t>(EVP_PKEY_get_size(key));
+  std::string result(certificate_bytes + signature_bytes, '\0');
+  auto* output = reinterpret_cast<unsigned char*>(result.data());
+  const DigestPointer digest(EVP_MD_CTX_new());
+  if (!digest || i2d_X509(certificate, &output) <= 0 ||
+      EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
+      EVP_DigestSign(digest.get(), output, &signature_bytes, get_bytes(message), message.size()) !=
+          1) {
+    return make_openssl_error(ErrorCode::kInternal, "sign with",
+                              options_.private_key_path.native());
+  }
+  result.resize(certificate_bytes + signature_bytes);
+  return result;
+}
+
+Result<PeerIdentity> TlsCredentials::verify_signature(std::string_view message,
+                                                      std::string_view signature) {
+  const unsigned char* input = get_bytes(signature);
+  const CertificatePointer certificate(
+      d2i_X509(nullptr, &input, static_cast<long>(signature.size())));
+  const auto remaining_bytes =
+      static_cast<std::size_t>(get_bytes(signature) + signature.size() - input);
+  const DigestPointer digest(EVP_MD_CTX_new());
+  if (!certificate || !digest || !verify_issuer(get_context(), certificate.get()) ||
+      EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr,
+                           X509_get0_pubkey(certificate.get())) != 1 ||
+      EVP_DigestVerify(digest.get(), input, remaining_bytes, get_bytes(message), message.size()) !=
+          1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the signature is invalid, or its certificate has no trusted issuer");
+  }
+  return get_certificate_identity(*certificate);
+}
+
+std::chrono::seconds TlsCredentials::get_certificate_lifetime() {
+  const TlsContext& context = get_context();
+  X509* certificate = SSL_CTX_get0_certificate(context.get());
+  std::chrono::seconds lifetime = get_remaining_lifetime(*certificate);
+  if (const VerificationPointer verification = verify_issuer(context, certificate)) {
+    const auto* chain = X509_STORE_CTX_get0_chain(verification.get());
+    for (int index = 0; index < sk_X509_num(chain); ++index) {
+      lifetime = std::min(lifetime, get_remaining_lifetime(*sk_X509_value(chain, index)));
+    }
+  }
+  return lifetime;
+}
+
+}  // namespace twinblk

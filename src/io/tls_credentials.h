@@ -1,0 +1,36 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "io/tls_session.h"
+
+namespace twinblk {
+
+// A node's certificate, key and trusted authorities, which follow their files. Used by one thread.
+class TlsCredentials {
+ public:
+  // `context` was created from `options`.
+  TlsCredentials(TlsOptions options, TlsContext context);
+
+  // Loads the files again if they have changed; it looks at most every 100 ms. While they are
+  // invalid, do not match each other or name another node, it keeps the previous contents.
+  const TlsContext& get_context();
+
+  // These implement the methods of Network.
+  Result<std::string> sign_message(std::string_view message);
+  Result<PeerIdentity> verify_signature(std::string_view message, std::string_view signature);
+  std::chrono::seconds get_certificate_lifetime();
+
+ private:
+  Result<std::string> read_files() const;
+
+  TlsOptions options_;
+  TlsContext context_;
+  std::string examined_contents_;  // Of the files, at the latest attempt to load them.
+  std::chrono::steady_clock::time_point next_check_time_;
+};
+
+}  // namespace twinblk

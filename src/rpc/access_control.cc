@@ -1,0 +1,109 @@
+#include "rpc/access_control.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+// The signer uses the same key for TLS. The context is longer than the 64 random bytes with which
+// TLS 1.2 begins a signed message, and differs from the padding of TLS 1.3.
+constexpr std::string_view kSignatureContext =
+    "twinblk capability, version 1: a manager lets one host access one volume or image\n";
+
+std::string make_signed_message(const std::string& encoded_capability) {
+  return std::string(kSignatureContext) + encoded_capability;
+}
+
+}  // namespace
+
+Result<proto::SignedCapability> sign_capability(Network& network,
+                                                const proto::Capability& capability) {
+  proto::SignedCapability result;
+  result.set_capability(capability.SerializeAsString());
+  Result<std::string> signature = network.sign_message(make_signed_message(result.capability()));
+  RETURN_IF_ERROR(signature);
+  result.set_signature(*std::move(signature));
+  return result;
+}
+
+const AccessTable::Grant* AccessTable::find_grant(std::uint64_t object_id,
+                                                  const std::string& host) const {
+  const auto object = objects_.find(object_id);
+  if (object == objects_.end()) {
+    return nullptr;
+  }
+  const auto& grants = object->second.by_host;
+  const auto grant = std::ranges::lower_bound(grants, host, {}, &Grant::host);
+  return grant != grants.end() && grant->host == host ? &*grant : nullptr;
+}
+
+Status AccessTable::add_capability(const PeerIdentity& peer,
+                                   const proto::SignedCapability& presented) {
+  proto::Capability capability;
+  if (!capability.ParseFromString(presented.capability()) || capability.host() != peer.name) {
+    return make_error(ErrorCode::kPermissionDenied, "the capability was not issued to peer={}",
+                      peer.name);
+  }
+  if (const auto known = objects_.find(capability.object_id()); known != objects_.end()) {
+    const Grant* grant = find_grant(capability.object_id(), peer.name);
+    const bool is_granted = grant != nullptr && grant->is_read_only == capability.is_read_only();
+    if (capability.version() < known->second.version ||
+        (capability.version() == known->second.version && is_granted)) {
+      return {};
+    }
+  }
+  const Result<PeerIdentity> signer =
+      network_.verify_signature(make_signed_message(presented.capability()), presented.signature());
+  RETURN_IF_ERROR(signer);
+  if (signer->role != "manager") {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the capability was signed by name={} with role={}, not by a manager",
+                      signer->name, signer->role);
+  }
+  Grants& grants = objects_[capability.object_id()];
+  if (std::exchange(grants.version, capability.version()) < capability.version()) {
+    grants.by_host.clear();
+  }
+  auto* grant = std::ranges::lower_bound(grants.by_host, peer.name, {}, &Grant::host);
+  if (grant == grants.by_host.end() || grant->host != peer.name) {
+    grant = grants.by_host.insert(grant, {peer.name});
+  }
+  grant->is_read_only = capability.is_read_only();
+  return {};
+}
+
+Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request) const {
+  if (request.object_id == 0) {
+    return {};
+  }
+  const Grant* grant = find_grant(request.object_id, peer.name);
+  if ((grant != nullptr && (request.is_read_only || !grant->is_read_only)) || peer.role != "host") {
+    return {};
+  }
+  COUNT_PROBE("rpc.access_denied");
+  const auto object = objects_.find(request.object_id);
+  const std::uint64_t version = object != objects_.end() ? object->second.version : 0;
+  return make_error(version != 0 ? ErrorCode::kFenced : ErrorCode::kPermissionDenied,
+                    "host={} has no capability to {} volume_id={} at lease_epoch={}", peer.name,
+                    request.is_read_only ? "read" : "use", request.object_id, version);
+}
+
+void CapabilityStore::store_capability(const proto::SignedCapability& capability) {
+  proto::Capability contents;
+  if (!contents.ParseFromString(capability.capability()) || contents.object_id() == 0) {
+    return;
+  }
+  Entry& entry = entries_[contents.object_id()];
+  if (contents.version() >= entry.version) {
+    entry = {capability, contents.version(), ++last_serial_number_};
+  }
+}
+
+const CapabilityStore::Entry* CapabilityStore::find_entry(std::uint64_t object_id) const {
+  const auto entry = entries_.find(object_id);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,95 @@
+#pragma once
+
+// Capabilities: which host may call a method about which volume (I23).
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <type_traits>
+
+#include "base/status.h"
+#include "io/network.h"
+#include "proto/security.pb.h"
+
+namespace twinblk {
+namespace proto {
+class FindAllocatedRequest;
+class InspectCopyRequest;
+class ReadBlocksRequest;
+}  // namespace proto
+
+// What a host's request needs. An object_id of zero names no object, and needs nothing.
+struct AccessRequest {
+  std::uint64_t object_id = 0;
+  bool is_read_only = false;
+};
+
+// Every request with a volume_id needs full access, unless it is listed here.
+template <typename Request>
+AccessRequest get_required_access(const Request& request) {
+  if constexpr (std::is_same_v<Request, proto::InspectCopyRequest>) {
+    // Without a lease it only asks whether the receiver has room for a mirror.
+    return {request.lease_epoch() == 0 ? 0 : request.volume_id()};
+  } else if constexpr (requires { request.volume_id(); }) {
+    return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
+                                     std::is_same_v<Request, proto::FindAllocatedRequest>};
+  } else {
+    return {};
+  }
+}
+
+Result<proto::SignedCapability> sign_capability(Network& network,
+                                                const proto::Capability& capability);
+
+// The capabilities that hosts have presented to one server. They last as long as the process.
+class AccessTable {
+ public:
+  explicit AccessTable(Network& network) : network_(network) {}
+
+  Status add_capability(const PeerIdentity& peer, const proto::SignedCapability& presented);
+  // Fails with kFenced if only another host has presented the latest version, and otherwise with
+  // kPermissionDenied. It restricts only the role "host", and does not allocate if it succeeds.
+  Status check_access(const PeerIdentity& peer, AccessRequest request) const;
+
+ private:
+  struct Grant {
+    std::string host;
+    bool is_read_only = false;
+  };
+  struct Grants {
+    std::uint64_t version = 0;
+    absl::InlinedVector<Grant, 1> by_host;  // Sorted.
+  };
+
+  const Grant* find_grant(std::uint64_t object_id, const std::string& host) const;
+
+  Network& network_;
+  absl::flat_hash_map<std::uint64_t, Grants> objects_;
+};
+
+// The capabilities that one client presents.
+class CapabilityStore {
+ public:
+  struct Entry {
+    proto::SignedCapability capability;
+    std::uint64_t version = 0;
+    std::uint64_t serial_number = 0;  // Differs for each stored capability, and is not zero.
+  };
+
+  // Ignores a capability that is invalid, or older than the stored one.
+  void store_capability(const proto::SignedCapability& capability);
+  // Returns null if there is none.
+  const Entry* find_entry(std::uint64_t object_id) const;
+
+  // Called when a server refuses a request about the object.
+  std::function<void(std::uint64_t object_id)> on_denial;
+
+ private:
+  absl::flat_hash_map<std::uint64_t, Entry> entries_;
+  std::uint64_t last_serial_number_ = 0;
+};
+
+}  // namespace twinblk
