@@ -33,6 +33,10 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::Node>>, undrain_node, (api::UndrainNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, remove_node, (api::RemoveNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::ClusterStatus>>, get_status, (api::GetStatusRequest, Duration));
+  MOCK_METHOD(Future<Result<api::BackupMetadataResponse>>, back_up_metadata,
+              (api::BackupMetadataRequest, Duration));
+  MOCK_METHOD(Future<Result<api::RestoreMetadataResponse>>, restore_metadata,
+              (api::RestoreMetadataRequest, Duration));
 };
 
 Future<VolumeResult> echo_name(api::ShowVolumeRequest request, Duration /*timeout*/) {
