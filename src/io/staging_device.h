@@ -27,6 +27,9 @@ class StagingDevice final : public Device {
   }
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override;
   Future<Status> sync() override { return device_->sync(); }
+  Future<Status> discard(std::uint64_t offset, std::uint64_t size_bytes) override {
+    return device_->discard(offset, size_bytes);
+  }
 
  private:
   struct StagedWrite {
