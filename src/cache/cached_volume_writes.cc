@@ -94,6 +94,10 @@ void CachedVolume::keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> 
 }
 
 Future<Status> CachedVolume::write(std::vector<Extent> extents) {
+  // The volume may have grown. All data beyond its former size passes through here.
+  if (!extents.empty()) {
+    volume_range_.count = std::max(volume_range_.count, extents.back().range.get_end());
+  }
   Future<Status> backend_write = backend_->write(extents);
   Status status = co_await backend_write;
   if (!status.is_ok() || !tenant_id_) {

@@ -130,6 +130,15 @@ TEST_F(ReadCacheTest, WrittenBlockStaysCachedWithNewContents) {
   }
 }
 
+TEST_F(ReadCacheTest, DataBeyondTheInitialVolumeSizeIsCached) {
+  const BlockRange range{2 * kVolumeSizeBytes / kBlockSize, 4};
+  for (std::uint64_t version = 1; version < 3; ++version) {
+    write_extent(make_stamped_extent(volume.id, range, version));
+    cache_range(range);
+    EXPECT_TRUE(read_range(range));
+  }
+}
+
 TEST_F(ReadCacheTest, WrittenBlocksAreAdmittedOnlyInProportionToReadMisses) {
   write_extent(make_stamped_extent(volume.id, {0, 64}, 1));
   EXPECT_EQ(device.get_counters().write_count, 0);

@@ -6,6 +6,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
@@ -145,7 +146,11 @@ def test_any_directory_name_gives_working_sockets(
         cluster.start()
         verify_bytes(volume.nbd_uri, data)
         run_program("qemu-system-x86_64", "-S", "-nodefaults", "-display", "none",
-                    "-monitor", "stdio", *volume.qemu_arguments, input="quit\n")
+                    "-monitor", "stdio", *volume.qemu_arguments,
+                    *volume.qemu_vhost_user_arguments, input="quit\n")
+        result = cluster.run_json("volume", "attach", volume.name, "--host", "host0")
+        source = ElementTree.fromstring(result["libvirt_xml"])[1]
+        assert source.get("path") == result["vhost_user_socket"]
 
 
 def test_throttled_storage_stores_data(unstarted_cluster: LocalCluster) -> None:
