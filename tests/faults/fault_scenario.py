@@ -113,7 +113,7 @@ class FaultScenario:
         return Path(self.cluster.get_nodes()[name]["data_directory"])
 
     def get_device_path(self, name: str) -> Path:
-        (path,) = self.get_data_directory(name).iterdir()
+        (path,) = self.get_data_directory(name).glob("*.device")
         return path
 
     def save_disk(self, name: str) -> None:

@@ -14,8 +14,7 @@ from volume_state import pause_copies_of_new_write
 
 
 def get_device_path(cluster: LocalCluster, host: str) -> Path:
-    data_directory = Path(cluster.get_nodes()[host]["data_directory"])
-    return max(data_directory.iterdir(), key=lambda path: path.stat().st_size)
+    return Path(cluster.get_nodes()[host]["data_directory"]) / "cache.device"
 
 
 def overwrite_start(path: Path, size_bytes: int) -> None:

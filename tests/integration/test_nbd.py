@@ -125,7 +125,7 @@ def test_last_sector_of_a_partial_block_is_stored(shared_cluster: LocalCluster) 
 def test_500_gb_volume_is_thin(cluster: LocalCluster) -> None:
     def count_allocated_bytes() -> int:
         directories = [node["data_directory"] for node in cluster.get_nodes("storage").values()]
-        return sum(512 * file.stat().st_blocks for d in directories for file in Path(d).iterdir())
+        return sum(512 * Path(d, "storage.device").stat().st_blocks for d in directories)
 
     initial_bytes = count_allocated_bytes()
     size_bytes = 500 * 10**9
