@@ -21,6 +21,11 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::AttachVolumeResponse>>, attach_volume,
               (api::AttachVolumeRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, detach_volume, (api::DetachVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::AttachVolumeResponse>>, migrate_volume,
+              (api::MigrateVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Volume>>, commit_migration,
+              (api::CommitMigrationRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Volume>>, abort_migration, (api::AbortMigrationRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, show_volume, (api::ShowVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::ListVolumesResponse>>, list_volumes,
               (api::ListVolumesRequest, Duration));

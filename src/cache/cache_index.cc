@@ -194,6 +194,19 @@ void CacheIndex::remove_blocks_in_set(TenantId tenant_id, BlockRange range,
   }
 }
 
+std::vector<std::uint64_t> CacheIndex::list_blocks_in_set(TenantId tenant_id,
+                                                          std::uint64_t set_index,
+                                                          CacheSet::Queue queue) const {
+  std::vector<std::uint64_t> blocks;
+  const CacheSet& set = sets_[set_index];
+  for (std::uint32_t way = 0; way < set.get_allocated_way_count(); ++way) {
+    if (get_tenant_id(set.get_key(way).tag) == tenant_id && set.get_queue(way) == queue) {
+      blocks.push_back(get_block(set_index, set.get_key(way)));
+    }
+  }
+  return blocks;
+}
+
 bool CacheIndex::move_start_offset(std::uint64_t offset) {
   const std::uint64_t first_slot = std::min(divide_rounding_up(offset, kBlockSize), end_slot_);
   const std::uint64_t target_count =
@@ -329,6 +342,9 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
   }
   tenant.write_credit = static_cast<std::uint16_t>(
       std::min(tenant.write_credit + kWriteCreditPerMiss, kMaxWriteCredit));
+  if (cause == FillCause::kFrequentImport) {
+    return Insertion{kMain, true};
+  }
   // One lookup in 300 is a fingerprint collision, which over a long scan would add up to a large
   // part of the cache. A stream therefore needs consecutive matches.
   const bool is_sequential = cause != FillCause::kRandomRead;

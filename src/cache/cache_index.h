@@ -18,7 +18,13 @@ enum class TenantId : std::uint32_t {};
 inline constexpr std::uint64_t kNoSlot = std::numeric_limits<std::uint64_t>::max();
 
 // Why a block is inserted.
-enum class FillCause : std::uint8_t { kRandomRead, kSequentialRead, kReadAhead, kWrite };
+enum class FillCause : std::uint8_t {
+  kRandomRead,
+  kSequentialRead,
+  kReadAhead,
+  kWrite,
+  kFrequentImport
+};
 
 struct BlockLocation {
   std::uint64_t slot = kNoSlot;
@@ -67,6 +73,9 @@ class CacheIndex {
   // The first searches one set for each line of `range`. The second searches only the given set.
   void remove_blocks(TenantId tenant_id, BlockRange range);
   void remove_blocks_in_set(TenantId tenant_id, BlockRange range, std::uint64_t set_index);
+
+  std::vector<std::uint64_t> list_blocks_in_set(TenantId tenant_id, std::uint64_t set_index,
+                                                CacheSet::Queue queue) const;
 
   // Does a bounded amount of work. Returns true once the cache uses the space from `offset` on.
   bool move_start_offset(std::uint64_t offset);

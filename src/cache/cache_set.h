@@ -59,6 +59,7 @@ class CacheSet {
   std::uint32_t find_tag(std::uint32_t tag, std::uint32_t first_way) const;
 
   Key get_key(std::uint32_t way) const { return {words_[way], states_[way].line_offset}; }
+  Queue get_queue(std::uint32_t way) const { return states_[way].queue; }
   std::uint32_t get_checksum(std::uint32_t way) const {
     return words_[get_allocated_way_count() + way];
   }

@@ -37,6 +37,10 @@ class CachedVolume final : public CacheView {
   }
   void adopt_kept_blocks(const CacheStamp& stamp) override;
   void keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> stale_ranges) override;
+  HotSet get_hot_set() override { return {cache_, tenant_id_, volume_range_}; }
+  void set_backend(std::unique_ptr<BackendVolume> backend) override {
+    backend_ = std::move(backend);
+  }
 
  private:
   using ReadResult = Result<std::vector<Extent>>;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "backend/backend.h"
+#include "cache/hot_set.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 
@@ -32,6 +33,11 @@ class CacheView : public BackendVolume {
   // Leaves the blocks outside `stale_ranges` to ReadCache::save_index(). The view must be destroyed
   // before the caller suspends.
   virtual void keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> stale_ranges) = 0;
+
+  virtual HotSet get_hot_set() = 0;
+  // A view that was created without a backend offers only its hot set until this call. The caller
+  // ensures that those blocks are current or shadowed by dirty data (I20).
+  virtual void set_backend(std::unique_ptr<BackendVolume> backend) = 0;
 };
 
 // One shard's cache of clean data, at the end of the shard's device. Used by one thread. It is a

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <array>
+
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/hypervisor_settings.h"
@@ -26,6 +29,9 @@ Json convert_to_json(const Volume& volume) {
           {"mirror_host", make_nullable(volume.mirror_host())},
           {"open_fragment_hosts", Json(volume.open_fragment_hosts())},
           {"copy_hosts", Json(volume.copy_hosts())},
+          {"migration_phase", make_nullable(volume.migration_phase())},
+          {"migration_source", make_nullable(volume.migration_source())},
+          {"migration_destination", make_nullable(volume.migration_destination())},
           {"epoch", volume.epoch()},
           {"fragment_count", volume.fragment_count()},
           {"dirty_bytes", make_statistic(volume.dirty_bytes())},
@@ -73,6 +79,62 @@ Status attach_volume(const Invocation& invocation, const AttachVolumeRequest& re
   return print_hypervisor_settings(
       invocation, fmt::format("Attached {} to {}.", request.name(), request.host()), request.name(),
       response->nbd_uri(), response->vhost_user_socket());
+}
+
+struct MigrateOptions {
+  std::string name;
+  std::string host;
+  bool should_commit = false;
+  bool should_abort = false;
+};
+
+Status migrate_volume(const Invocation& invocation, const MigrateOptions& options) {
+  const std::string& name = options.name;
+  if (std::ranges::count(
+          std::array{!options.host.empty(), options.should_commit, options.should_abort}, true) !=
+      1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pass exactly one of --to, --commit and --abort");
+  }
+  if (options.should_commit) {
+    CommitMigrationRequest request;
+    request.set_name(name);
+    return change_volume(invocation, request, "moving " + name,
+                         fmt::format("Moved {} to its destination.", name));
+  }
+  if (options.should_abort) {
+    AbortMigrationRequest request;
+    request.set_name(name);
+    return change_volume(invocation, request, "aborting the migration of " + name,
+                         fmt::format("{} is not migrating.", name));
+  }
+  MigrateVolumeRequest request;
+  request.set_name(name);
+  request.set_host(options.host);
+  const auto response = call_cluster<AttachVolumeResponse>(
+      invocation, request, fmt::format("preparing {} for {}", options.host, name));
+  RETURN_IF_ERROR(response);
+  return print_hypervisor_settings(
+      invocation,
+      fmt::format("{} moves to {} when the guest starts there, or with --commit.", name,
+                  options.host),
+      name, response->nbd_uri(), response->vhost_user_socket());
+}
+
+void add_migrate_command(Command group) {
+  const auto options = std::make_shared<MigrateOptions>();
+  const Command command = group.add_command(
+      {"migrate", "Prepare, commit or abort the live migration of an attached volume",
+       "volume migrate vm1 --to host1"},
+      [options](const Invocation& invocation) { return migrate_volume(invocation, *options); });
+  command.add_value({"NAME", "", "The name of the volume"}, parse_api_name, options->name)
+      .set_required();
+  command.add_value({"--to", "HOST", "Export it on this host too, and warm that host's cache"},
+                    parse_api_name, options->host);
+  command.add_flag("--commit", "Move it now, without waiting for the destination's guest",
+                   options->should_commit);
+  command.add_flag("--abort", "Keep it on the source, unless the destination has written",
+                   options->should_abort);
 }
 
 Status detach_volume(const Invocation& invocation, const DetachVolumeRequest& request) {
@@ -181,6 +243,7 @@ void add_volume_commands(Command root) {
   attach.add_flag_callback("--force", "Fence the host that the volume is attached to",
                            std::bind_front(&AttachVolumeRequest::set_force, attach_request, true));
 
+  add_migrate_command(group);
   add_request_command(group, {"detach", "Stop exporting a volume", "volume detach vm1"},
                       detach_volume);
   add_request_command(group, {"show", "Print a volume's state and counters", "volume show vm1"},

@@ -14,6 +14,8 @@ namespace twinblk {
 namespace {
 
 struct CombinedExport final : Export {
+  bool has_connections() const override { return nbd->has_connections(); }
+
   std::unique_ptr<Export> nbd;
   std::unique_ptr<Export> vhost_user;
 };

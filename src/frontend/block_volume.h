@@ -57,6 +57,9 @@ class BlockVolume {
 class Export {
  public:
   virtual ~Export() = default;
+
+  // True while a client is connected that would wait for the export to return if it ended.
+  virtual bool has_connections() const { return false; }
 };
 
 }  // namespace twinblk

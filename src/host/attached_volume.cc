@@ -10,20 +10,26 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
 
+template <typename T>
+Future<> deliver_result(Future<T> operation, Promise<T> promise) {
+  T result = co_await operation;
+  promise.set_value(std::move(result));
+}
+
 }  // namespace
 
-AttachedVolume::AttachedVolume(EventLoop& loop, VolumeMetadata& metadata)
-    : loop_(loop),
+AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
+                               std::function<void()> on_guest_start)
+    : loop_(context.loop),
       metadata_(metadata),
-      generation_(metadata.get_local_generation()),
-      throttle_(loop),
-      scheduler_(loop, commit_queue_, throttle_,
+      link_(context, metadata),
+      on_guest_start_(std::move(on_guest_start)),
+      export_id_(metadata.get_local_export_id()),
+      throttle_(loop_),
+      scheduler_(loop_, commit_queue_, throttle_,
                  {.get_usage =
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
-                  .read_blocks =
-                      [this](BlockRange range) {
-                        return query_under_lease(&VolumeContents::read_blocks, range);
-                      }}),
+                  .read_blocks = [this](BlockRange range) { return read_blocks(range); }}),
       rate_updates_(follow_rate()) {}
 
 void AttachedVolume::cancel_queries() {
@@ -53,10 +59,18 @@ void AttachedVolume::set_error(const Status& error) {
 }
 
 template <typename T>
-Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, BlockRange range) {
+Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQuery<T> forward,
+                                                    BlockRange range) {
   for (bool is_retry = false;; is_retry = true) {
     while (error_.is_ok() && (session_ == nullptr || !session_->is_serving())) {
-      co_await metadata_.wait_for_change();
+      if (forward == nullptr || !link_.should_forward_reads()) {
+        co_await metadata_.wait_for_change();
+        continue;
+      }
+      Result<T> forwarded = co_await std::invoke(forward, link_, range);
+      if (error_.is_ok() && forwarded.get_status().get_code() != ErrorCode::kUnavailable) {
+        co_return forwarded;
+      }
     }
     CO_RETURN_IF_ERROR(error_);
     Future<Result<T>> result = std::invoke(query, session_->get_contents(), range);
@@ -86,6 +100,30 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, BlockRange r
   }
 }
 
+Future<Result<BufferList>> AttachedVolume::read_blocks(BlockRange range) {
+  return query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks, range);
+}
+
+// This object owns the query, so after its destruction the caller gets only the timeout.
+template <typename T>
+Future<Result<T>> AttachedVolume::query_for_peer(Query<T> query, BlockRange range) {
+  Promise<Result<T>> promise;
+  Future<Result<T>> result = promise.get_future();
+  peer_queries_.add_task(deliver_result(limit_duration(loop_, MigrationLink::kForwardTimeout,
+                                                       query_under_lease<T>(query, nullptr, range)),
+                                        std::move(promise)));
+  return limit_duration(loop_, MigrationLink::kForwardTimeout, std::move(result));
+}
+
+Future<Result<BufferList>> AttachedVolume::read_for_peer(BlockRange range) {
+  return query_for_peer(&VolumeContents::read_blocks, range);
+}
+
+Future<Result<std::vector<BlockRange>>> AttachedVolume::find_allocated_ranges_for_peer(
+    BlockRange range) {
+  return query_for_peer(&VolumeContents::find_allocated_ranges, range);
+}
+
 Future<> AttachedVolume::follow_rate() {
   while (true) {
     const VolumeRate rate = metadata_.get_rate();
@@ -103,8 +141,7 @@ Future<Result<BufferList>> AttachedVolume::read_within_share(BlockRange range,
   const TimePoint now = loop_.get_time();
   share.record_request(size_bytes, /*is_write=*/false, now);
   const std::optional<FairShare::ReadSchedule> schedule = share.schedule_read(size_bytes, now);
-  return schedule ? read_in_slices(range, *schedule)
-                  : query_under_lease(&VolumeContents::read_blocks, range);
+  return schedule ? read_in_slices(range, *schedule) : read_blocks(range);
 }
 
 Future<Result<BufferList>> AttachedVolume::read_in_slices(BlockRange range,
@@ -115,8 +152,7 @@ Future<Result<BufferList>> AttachedVolume::read_in_slices(BlockRange range,
   for (std::uint64_t first = range.first; first < range.get_end(); first += kSliceBlockCount) {
     co_await loop_.sleep_until(schedule.start_time);
     schedule.start_time += schedule.slice_interval;
-    reads.push_back(query_under_lease(&VolumeContents::read_blocks,
-                                      range.intersect({first, kSliceBlockCount})));
+    reads.push_back(read_blocks(range.intersect({first, kSliceBlockCount})));
   }
   BufferList buffers;
   for (Future<Result<BufferList>>& read : reads) {
@@ -132,6 +168,9 @@ Future<Result<BufferList>> AttachedVolume::read(ByteRange range) {
   const BlockRange blocks = get_covering_blocks(range);
   Result<BufferList> buffers = co_await read_within_share(blocks, range.size_bytes);
   throttle_.record_read(range.size_bytes);
+  if (session_ != nullptr) {
+    session_->record_read(blocks);
+  }
   if (!buffers.is_ok() || blocks.get_size_bytes() == range.size_bytes) {
     co_return buffers;
   }
@@ -141,6 +180,10 @@ Future<Result<BufferList>> AttachedVolume::read(ByteRange range) {
 Future<Status> AttachedVolume::modify_range(ByteRange range, Buffer data) {
   if (!error_.is_ok()) {
     return Future<Status>::make_ready(error_);
+  }
+  if (session_ == nullptr) {
+    // A waiting write moves a migrating volume to this host.
+    metadata_.notify_changed();
   }
   return scheduler_.modify_range(range, std::move(data));
 }
@@ -153,8 +196,9 @@ Future<Status> AttachedVolume::write(std::uint64_t offset, Buffer data) {
 Future<Status> AttachedVolume::write_zeroes(ByteRange range) { return modify_range(range, {}); }
 
 Future<Result<std::vector<ByteRange>>> AttachedVolume::find_allocated_ranges(ByteRange range) {
-  const auto allocated = co_await query_under_lease(&VolumeContents::find_allocated_ranges,
-                                                    get_covering_blocks(range));
+  const auto allocated =
+      co_await query_under_lease(&VolumeContents::find_allocated_ranges,
+                                 &MigrationLink::find_allocated_ranges, get_covering_blocks(range));
   CO_RETURN_IF_ERROR(allocated);
   std::vector<ByteRange> result;
   for (const BlockRange& blocks : *allocated) {

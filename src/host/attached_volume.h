@@ -9,19 +9,28 @@
 
 namespace twinblk {
 
-// One attachment of a volume to this host. Guest requests wait in it while the lease is elsewhere
-// or being recovered, so the guest sees only a delay.
+// One export of a volume on this host. Guest requests wait in it while the lease is elsewhere or
+// being recovered, so the guest sees only a delay. While the other host of a migration has the
+// attachment, reads are forwarded there and writes wait for the attachment to move.
 class AttachedVolume final : public BlockVolume {
  public:
-  AttachedVolume(EventLoop& loop, VolumeMetadata& metadata);
+  AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
+                 std::function<void()> on_guest_start);
 
-  std::uint64_t get_generation() const { return generation_; }
+  std::uint64_t get_export_id() const { return export_id_; }
   CommitQueue& get_commit_queue() { return commit_queue_; }
   // Call with null before a session is destroyed. Reads in progress start again under the next one.
   void set_session(LeaseSession* session);
   // Fails waiting and new requests, until it is called with success.
   void set_error(const Status& error);
   void fill_report(proto::VolumeReport& report) const { throttle_.fill_report(report); }
+  bool has_pending_writes() const {
+    return commit_queue_.get_record_count() > 0 || scheduler_.has_waiting_writes();
+  }
+
+  // These serve the other host of a migration. They never forward, and may outlive this object.
+  Future<Result<BufferList>> read_for_peer(BlockRange range);
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_peer(BlockRange range);
 
   std::uint64_t get_size_bytes() const override { return metadata_.get_record().size_bytes(); }
   Future<> wait_for_growth() override { return metadata_.wait_for_change(); }
@@ -29,6 +38,7 @@ class AttachedVolume final : public BlockVolume {
   Future<Status> write(std::uint64_t offset, Buffer data) override;
   Future<Status> write_zeroes(ByteRange range) override;
   Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override;
+  void notify_guest_start() override { on_guest_start_(); }
 
  private:
   // A query that uses the session, and the means to cancel it.
@@ -40,7 +50,14 @@ class AttachedVolume final : public BlockVolume {
   using Query = Future<Result<T>> (VolumeContents::*)(BlockRange);
 
   template <typename T>
-  Future<Result<T>> query_under_lease(Query<T> query, BlockRange range);
+  using ForwardedQuery = Future<Result<T>> (MigrationLink::*)(BlockRange) const;
+
+  // `forward` is null for a query that must be answered here.
+  template <typename T>
+  Future<Result<T>> query_under_lease(Query<T> query, ForwardedQuery<T> forward, BlockRange range);
+  template <typename T>
+  Future<Result<T>> query_for_peer(Query<T> query, BlockRange range);
+  Future<Result<BufferList>> read_blocks(BlockRange range);
   // `size_bytes` is what the guest asked for.
   Future<Result<BufferList>> read_within_share(BlockRange range, std::uint64_t size_bytes);
   Future<Result<BufferList>> read_in_slices(BlockRange range, FairShare::ReadSchedule schedule);
@@ -50,7 +67,9 @@ class AttachedVolume final : public BlockVolume {
 
   EventLoop& loop_;
   VolumeMetadata& metadata_;
-  std::uint64_t generation_;
+  MigrationLink link_;
+  std::function<void()> on_guest_start_;
+  std::uint64_t export_id_;
   LeaseSession* session_ = nullptr;
   Status error_;
   VolumeThrottle throttle_;
@@ -58,6 +77,7 @@ class AttachedVolume final : public BlockVolume {
   CommitQueue commit_queue_;
   WriteScheduler scheduler_;
   Future<> rate_updates_;
+  TaskSet peer_queries_;
 };
 
 }  // namespace twinblk

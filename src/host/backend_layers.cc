@@ -20,13 +20,16 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
                                                            const proto::VolumeRecord& record,
                                                            Sequence last_sequence,
                                                            std::unique_ptr<BackendVolume> backend,
+                                                           std::unique_ptr<CacheView> cache,
                                                            ReadStatistics& statistics) {
-  std::unique_ptr<CacheView> cache =
-      context.read_cache.wrap_volume(std::move(backend), record.size_bytes(), statistics);
-  // A holder without the attachment serves no read, and would only discard the blocks.
-  if (record.attachment().host() == context.identity.host()) {
-    cache->adopt_kept_blocks(make_stamp(record, last_sequence));
+  if (!cache) {
+    cache = context.read_cache.wrap_volume(nullptr, record.size_bytes(), statistics);
+    // A holder without the attachment serves no read, and would only discard the blocks.
+    if (record.attachment().host() == context.identity.host()) {
+      cache->adopt_kept_blocks(make_stamp(record, last_sequence));
+    }
   }
+  cache->set_backend(std::move(backend));
   cache_ = cache.get();
   backend = std::move(cache);
   if (record.has_image()) {

@@ -15,12 +15,14 @@ namespace twinblk {
 //                                     `-> the host's ImageCache
 class BackendLayers {
  public:
-  // Call once, before the lease opens a fragment. `last_sequence` ends the recovered log. The other
-  // methods require that the result still exists.
+  // Call once, before the lease opens a fragment. `last_sequence` ends the recovered log. `cache`
+  // is the view that a migration has filled, or null. The other methods require that the result
+  // still exists.
   std::unique_ptr<BackendVolume> wrap_backend(ShardContext& context,
                                               const proto::VolumeRecord& record,
                                               Sequence last_sequence,
                                               std::unique_ptr<BackendVolume> backend,
+                                              std::unique_ptr<CacheView> cache,
                                               ReadStatistics& statistics);
 
   GatedVolume& get_gate() { return *gate_; }

@@ -73,6 +73,11 @@ bool FragmentSupervisor::is_local_retry_due() const {
 }
 
 Future<> FragmentSupervisor::supervise_fragments() {
+  // A migration opens the first fragment in the transaction that grants the lease.
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  if (open != nullptr && open->epoch() == to_integer(scope_.copies.get_lease_epoch()) + 1) {
+    start_writer(*open);
+  }
   Duration retry_interval = kRetryInterval;
   while (true) {
     if (!needs_new_fragment()) {

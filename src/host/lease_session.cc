@@ -18,12 +18,13 @@ constexpr std::size_t kMaxDestageCuts = 64;
 }  // namespace
 
 LeaseSession::LeaseSession(ShardContext& context, VolumeMetadata& metadata, Epoch lease_epoch,
-                           CommitQueue* commit_queue, VolumeStatistics& statistics)
+                           CommitQueue* commit_queue, VolumeStatistics& statistics,
+                           std::optional<Handover> handover)
     : scope_(context, metadata, lease_epoch),
       commit_queue_(commit_queue),
       statistics_(statistics),
       refusal_tracker_(scope_),
-      task_(run_session()) {}
+      task_(run_session(std::move(handover))) {}
 
 bool LeaseSession::is_over() const {
   return scope_.is_ended || scope_.metadata.is_deleted() ||
@@ -51,17 +52,24 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
                     committed - trimmed};
 }
 
-Future<> LeaseSession::run_session() {
+Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   // The owner stores the session before a fence or a callback can reach it.
   co_await scope_.context.loop.yield();
-  RecoveredLog recovered = co_await recover_log(scope_, refusal_tracker_);
+  RecoveredLog recovered;
+  if (handover) {
+    recovered.index = std::move(handover->index);
+    recovered.backend = co_await handover->backend;
+  } else {
+    recovered = co_await recover_log(scope_, refusal_tracker_);
+  }
   const proto::VolumeRecord& record = scope_.metadata.get_record();
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
                recovered.index.get_committed_sequence());
   std::unique_ptr<BackendVolume> backend =
       layers_.wrap_backend(scope_.context, record, recovered.index.get_committed_sequence(),
-                           std::move(recovered.backend), statistics_.reads);
+                           std::move(recovered.backend),
+                           handover ? std::move(handover->cache_view) : nullptr, statistics_.reads);
   contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index),
                     std::move(backend), statistics_.reads);
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
@@ -149,12 +157,37 @@ void LeaseSession::handle_commit() {
   statistics_.write_bytes += entry.data.bytes.get_size();
   contents_->add_record(entry.header, std::move(entry.data));
   entry.completion.set_value(Status());
+  has_written_ = true;
+  if (feed_) {
+    feed_->record_commit(entry.header);
+  }
   if (destager_) {
     destager_->handle_new_work();
   }
   if (was_resending && !commit_queue_->is_resending()) {
     scope_.metadata.notify_changed();
   }
+}
+
+bool LeaseSession::can_hand_over() const {
+  return get_writer() != nullptr && destager_ && !is_over();
+}
+
+MigrationFeed& LeaseSession::open_feed(std::uint64_t stream_id) {
+  if (!feed_ || feed_->get_stream_id() != stream_id) {
+    feed_.emplace(scope_, *contents_, layers_.get_cache().get_hot_set(), stream_id);
+  }
+  return *feed_;
+}
+
+void LeaseSession::stop_activity() {
+  task_ = {};
+  feed_.reset();
+  supervisor_.reset();
+  image_builder_.reset();
+  destager_.reset();
+  trimmer_.reset();
+  repairer_.reset();
 }
 
 bool LeaseSession::is_redundant(const proto::Fragment& fragment) const {

@@ -13,6 +13,8 @@
 #include "host/image_builder.h"
 #include "host/lease_scope.h"
 #include "host/log_trimmer.h"
+#include "host/migration_feed.h"
+#include "host/migration_replica.h"
 #include "host/refusal_tracker.h"
 #include "host/volume_contents.h"
 
@@ -20,12 +22,15 @@ namespace twinblk {
 
 // Everything that a host does with a volume under one lease: it recovers the log, destages and
 // repairs it, and serves the attachment if there is one here. Without one, it releases the lease
-// when the log is empty. Only a planned stop carries cached data to the next session (I20).
+// when the log is empty. Only a planned stop or a Handover carries cached data to the next session
+// (I20).
 class LeaseSession {
  public:
-  // `commit_queue` is the attachment's, or null, and outlives the session.
+  // `commit_queue` is the attachment's, or null, and outlives the session. A handover replaces the
+  // recovery of the log.
   LeaseSession(ShardContext& context, VolumeMetadata& metadata, Epoch lease_epoch,
-               CommitQueue* commit_queue, VolumeStatistics& statistics);
+               CommitQueue* commit_queue, VolumeStatistics& statistics,
+               std::optional<Handover> handover);
 
   Epoch get_lease_epoch() const { return scope_.copies.get_lease_epoch(); }
   // True if the session must be destroyed.
@@ -47,8 +52,23 @@ class LeaseSession {
   // For a planned stop. The session must be destroyed before the caller suspends.
   void keep_cached_blocks();
 
+  // True once a guest's record has committed under this lease.
+  bool has_written() const { return has_written_; }
+  // True if this session's fragment is open, so that the index ends at the last acknowledged write.
+  bool can_hand_over() const;
+  // Requires can_hand_over(). Replaces a feed with another id.
+  MigrationFeed& open_feed(std::uint64_t stream_id);
+  void record_read(BlockRange range) {
+    if (feed_) {
+      feed_->record_read(range);
+    }
+  }
+  void close_feed() { feed_.reset(); }
+  // Has the effect of destruction, except that it frees no index. Only destruction may follow.
+  void stop_activity();
+
  private:
-  Future<> run_session();
+  Future<> run_session(std::optional<Handover> handover);
   Future<> seal_recovered_fragment();
   void start_background_work();
   Future<> follow_rate();
@@ -71,6 +91,8 @@ class LeaseSession {
   std::optional<Destager> destager_;
   std::optional<ImageBuilder> image_builder_;
   std::optional<FragmentSupervisor> supervisor_;
+  std::optional<MigrationFeed> feed_;
+  bool has_written_ = false;
   Future<> task_;
 };
 

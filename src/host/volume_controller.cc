@@ -1,6 +1,5 @@
 #include "host/volume_controller.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -23,19 +22,29 @@ constexpr Duration kMinRetryInterval = milliseconds(20);
 constexpr Duration kMaxRetryInterval = milliseconds(500);
 // Lets the frontend send the errors of the last requests before their connections close.
 constexpr Duration kExportDrainTime = milliseconds(10);
+constexpr Duration kConnectionPollInterval = milliseconds(200);
 constexpr Duration kAdoptTimeout = seconds(15);
 constexpr Duration kDestageTimeout = seconds(3);
+constexpr Duration kRetiredSessionLifetime = milliseconds(500);
+
+Future<> destroy_session_later(EventLoop& loop, std::unique_ptr<LeaseSession> session) {
+  co_await loop.sleep_for(kRetiredSessionLifetime);
+  session.reset();
+}
 
 }  // namespace
 
 VolumeController::VolumeController(ShardContext& context, proto::VolumeRecord record)
     : context_(context), metadata_(context, std::move(record)) {
+  migration_.emplace(context, *this, statistics_.reads);
   tasks_.add_task(follow_record());
   tasks_.add_task(acquire_lease_when_due());
 }
 
 VolumeController::~VolumeController() {
   tasks_.cancel_all();
+  ended_export_ = {};
+  migration_.reset();
   export_ = std::unique_ptr<Export>();
   stop_session();
 }
@@ -44,6 +53,46 @@ bool VolumeController::is_unused() const {
   return !is_active() && waiting_request_count_ == 0 &&
          (metadata_.is_deleted() ||
           !list_volume_hosts(metadata_.get_record()).contains(context_.identity.host()));
+}
+
+AttachedVolume* VolumeController::find_current_export() const {
+  const bool is_current =
+      attached_ && attached_->get_export_id() == metadata_.get_local_export_id();
+  return is_current ? attached_.get() : nullptr;
+}
+
+bool VolumeController::has_adopted_record() const {
+  return (attached_ ? attached_->get_export_id() : 0) == metadata_.get_local_export_id();
+}
+
+Result<proto::AdoptVolumeResponse> VolumeController::describe_export() const {
+  RETURN_IF_ERROR(export_);
+  const std::string& name = metadata_.get_record().name();
+  proto::AdoptVolumeResponse response;
+  response.set_nbd_socket_path(context_.export_factory.get_nbd_socket_path(name));
+  response.set_vhost_user_socket_path(context_.export_factory.get_vhost_user_socket_path(name));
+  return response;
+}
+
+void VolumeController::start_session(std::optional<Handover> handover) {
+  stop_session();
+  session_generation_ = metadata_.get_local_generation();
+  AttachedVolume* attached = session_generation_ != 0 ? attached_.get() : nullptr;
+  session_ = std::make_unique<LeaseSession>(
+      context_, metadata_, Epoch{metadata_.get_record().lease().epoch()},
+      attached != nullptr ? &attached->get_commit_queue() : nullptr, statistics_,
+      std::move(handover));
+  if (attached != nullptr) {
+    attached->set_session(session_.get());
+  }
+  metadata_.notify_changed();
+}
+
+void VolumeController::retire_session() {
+  attached_->set_session(nullptr);
+  session_->stop_activity();
+  tasks_.add_task(destroy_session_later(context_.loop, std::move(session_)));
+  metadata_.notify_changed();
 }
 
 void VolumeController::stop_session() {
@@ -67,23 +116,17 @@ Future<> VolumeController::follow_record() {
   std::int64_t applied_revision = 0;
   while (true) {
     const proto::VolumeRecord& record = metadata_.get_record();
-    if (attached_ && attached_->get_generation() != metadata_.get_local_generation()) {
-      spdlog::info("volume={}: the attachment to this host has ended", record.name());
-      stop_session();
-      attached_->set_error(make_error(ErrorCode::kFenced, "volume {} is no longer attached to {}",
-                                      record.name(), context_.identity.host()));
-      co_await context_.loop.sleep_for(kExportDrainTime);
-      export_ = std::unique_ptr<Export>();
-      attached_.reset();
-      metadata_.notify_changed();
+    if (attached_ && find_current_export() == nullptr) {
+      co_await end_export();
       continue;
     }
-    if (session_ && session_->is_over()) {
+    if (session_ &&
+        (session_->is_over() || session_generation_ != metadata_.get_local_generation())) {
       stop_session();
     }
     // A manager's cache may show an earlier attachment to this host. Exporting that one would give
     // a reconnecting guest kFenced although its attachment has not ended.
-    if (metadata_.get_local_generation() != 0 && !metadata_.has_linearizable_read()) {
+    if (metadata_.get_local_export_id() != 0 && !metadata_.has_linearizable_read()) {
       const Status status = co_await metadata_.refresh_record();
       if (!status.is_ok()) {
         co_await context_.loop.sleep_for(kMinRetryInterval);
@@ -98,16 +141,41 @@ Future<> VolumeController::follow_record() {
   }
 }
 
+Future<> VolumeController::end_export() {
+  const proto::VolumeRecord& record = metadata_.get_record();
+  spdlog::info("volume={}: the attachment to this host has ended", record.name());
+  stop_session();
+  attached_->set_error(make_error(ErrorCode::kFenced, "volume {} is no longer attached to {}",
+                                  record.name(), context_.identity.host()));
+  co_await context_.loop.sleep_for(kExportDrainTime);
+  EndedExport ended{std::move(attached_), export_.is_ok() ? *std::move(export_) : nullptr};
+  export_ = std::unique_ptr<Export>();
+  ended_export_ = keep_ended_export(std::move(ended));
+  metadata_.notify_changed();
+}
+
+// The QEMU that a migration leaves behind flushes when it exits. Without its connection it would
+// wait for its whole reconnect-delay. Its reads and writes fail meanwhile.
+Future<> VolumeController::keep_ended_export(EndedExport ended) {
+  const auto pin = pin_controller();
+  while (ended.guest_export && ended.guest_export->has_connections() &&
+         metadata_.get_record().has_migration() && !metadata_.is_deleted()) {
+    co_await wait_at_most(context_.loop, kConnectionPollInterval, metadata_.wait_for_change());
+  }
+}
+
 void VolumeController::update_export() {
-  if (!attached_ && metadata_.get_local_generation() != 0) {
-    stop_session();
-    attached_ = std::make_unique<AttachedVolume>(context_.loop, metadata_);
+  if (!attached_ && metadata_.get_local_export_id() != 0) {
+    ended_export_ = {};
+    attached_ = std::make_unique<AttachedVolume>(context_, metadata_,
+                                                 [this] { migration_->handle_guest_start(); });
     metadata_.notify_changed();
   }
   if (!attached_) {
     return;
   }
-  attached_->set_error(session_ ? session_->get_refusal() : Status());
+  const bool is_served = session_ && session_generation_ != 0;
+  attached_->set_error(is_served ? session_->get_refusal() : Status());
   if (!export_.is_ok() || *export_ == nullptr) {
     const bool has_failed = !export_.is_ok();
     const std::string& name = metadata_.get_record().name();
@@ -126,12 +194,12 @@ TimePoint VolumeController::find_acquisition_time() {
     lease_observation_time_ = now;
     outdated_fragment_time_ = TimePoint::max();
   }
-  const std::uint64_t generation = attached_ ? attached_->get_generation() : 0;
-  if (session_ || metadata_.is_deleted() || generation != metadata_.get_local_generation()) {
+  if (session_ || metadata_.is_deleted() || !has_adopted_record()) {
     return TimePoint::max();
   }
-  if (attached_) {
-    return now;
+  const TimePoint earliest_time = migration_->get_earliest_acquisition_time();
+  if (metadata_.get_local_generation() != 0 || earliest_time == TimePoint::max()) {
+    return std::max(now, earliest_time);
   }
   if (record.lease().host() != host && !has_copy_on_host(record, host)) {
     return TimePoint::max();
@@ -191,39 +259,27 @@ Future<Status> VolumeController::acquire_lease() {
     COUNT_PROBE("host.lease_taken_over");
     spdlog::warn("volume={}: took the lease from silent host={}", record->name(), previous_holder);
   }
-  CommitQueue* commit_queue = attached_ ? &attached_->get_commit_queue() : nullptr;
-  session_ = std::make_unique<LeaseSession>(context_, metadata_, Epoch{record->lease().epoch()},
-                                            commit_queue, statistics_);
-  if (attached_) {
-    attached_->set_session(session_.get());
-  }
-  metadata_.notify_changed();
+  start_session(std::nullopt);
   co_return Status();
 }
 
 Future<Result<proto::AdoptVolumeResponse>> VolumeController::wait_until_adopted(
     std::uint64_t generation) {
-  ++waiting_request_count_;
-  const absl::Cleanup leave = [this] { --waiting_request_count_; };
+  const auto pin = pin_controller();
   const std::string name = metadata_.get_record().name();
   Future<> timer = context_.loop.sleep_for(kAdoptTimeout);
-  proto::AdoptVolumeResponse response;
   while (!timer.is_ready()) {
     if (generation != 0 && generation != metadata_.get_local_generation()) {
       co_return make_error(ErrorCode::kFenced, "the attachment of volume {} changed again", name);
     }
-    const std::uint64_t adopted_generation = attached_ ? attached_->get_generation() : 0;
-    if (generation == 0 && adopted_generation == metadata_.get_local_generation()) {
-      co_return response;
+    if (generation == 0 && has_adopted_record()) {
+      co_return proto::AdoptVolumeResponse();
     }
-    if (adopted_generation == generation && session_) {
+    if (session_ && session_generation_ == generation && generation != 0) {
       CO_RETURN_IF_ERROR(export_);
       CO_RETURN_IF_ERROR(session_->get_refusal());
       if (session_->is_serving()) {
-        response.set_nbd_socket_path(context_.export_factory.get_nbd_socket_path(name));
-        response.set_vhost_user_socket_path(
-            context_.export_factory.get_vhost_user_socket_path(name));
-        co_return response;
+        co_return describe_export();
       }
     }
     Future<> changed = metadata_.wait_for_change();
@@ -234,8 +290,7 @@ Future<Result<proto::AdoptVolumeResponse>> VolumeController::wait_until_adopted(
 }
 
 Future<Status> VolumeController::wait_until_destaged(std::uint64_t operation_id) {
-  ++waiting_request_count_;
-  const absl::Cleanup leave = [this] { --waiting_request_count_; };
+  const auto pin = pin_controller();
   const proto::VolumeRecord& record = metadata_.get_record();
   Future<> timer = context_.loop.sleep_for(kDestageTimeout);
   while (!timer.is_ready()) {

@@ -1,16 +1,20 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <memory>
+#include <optional>
 
 #include "host/attached_volume.h"
 #include "host/lease_session.h"
 #include "host/volume_metadata.h"
+#include "host/volume_migration.h"
 
 namespace twinblk {
 
 // Makes a shard's state follow one volume's record: it exports the volume while it is attached
-// here, and acquires the lease when it is attached or when the holder of a local copy's log is
-// silent.
+// or migrating here, and acquires the lease when it is attached or when the holder of a local
+// copy's log is silent.
 class VolumeController {
  public:
   VolumeController(ShardContext& context, proto::VolumeRecord record);
@@ -26,6 +30,23 @@ class VolumeController {
   // True if the record gives this host no role and no request is waiting on the controller.
   bool is_unused() const;
 
+  // Keeps is_unused() false while the result exists.
+  auto pin_controller() {
+    ++waiting_request_count_;
+    return absl::Cleanup([this] { --waiting_request_count_; });
+  }
+
+  VolumeMigration& get_migration() { return *migration_; }
+  // Null unless the export that the record demands exists.
+  AttachedVolume* find_current_export() const;
+  Result<proto::AdoptVolumeResponse> describe_export() const;
+
+  LeaseSession* get_session() const { return session_.get(); }
+  // Requires that the record has just granted this process the lease.
+  void start_session(std::optional<Handover> handover);
+  void stop_session();
+  // Stops the session, but frees its memory only after a migration's pause.
+  void retire_session();
   // Ends the session if its lease is below `epoch`.
   void release_lease_below(Epoch epoch);
 
@@ -35,9 +56,17 @@ class VolumeController {
   proto::VolumeReport create_report() const;
 
  private:
+  struct EndedExport {
+    std::unique_ptr<AttachedVolume> volume;
+    std::unique_ptr<Export> guest_export;
+  };
+
+  // True if this host has the export that the record demands, and no other.
+  bool has_adopted_record() const;
   Future<> follow_record();
+  Future<> end_export();
+  Future<> keep_ended_export(EndedExport ended);
   void update_export();
-  void stop_session();
   Future<> acquire_lease_when_due();
   TimePoint find_acquisition_time();
   Future<Status> acquire_lease();
@@ -52,7 +81,10 @@ class VolumeController {
   int waiting_request_count_ = 0;
   std::unique_ptr<AttachedVolume> attached_;
   std::unique_ptr<LeaseSession> session_;
+  std::uint64_t session_generation_ = 0;  // The attachment that the session serves, or zero.
   Result<std::unique_ptr<Export>> export_ = std::unique_ptr<Export>();
+  std::optional<VolumeMigration> migration_;
+  Future<> ended_export_;
   TaskSet tasks_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <tuple>
 
+#include "metadata/migration_transitions.h"
+
 namespace twinblk {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr Duration kUpdateTimeout = std::chrono::seconds(2);
 std::uint64_t VolumeMetadata::get_local_generation() const {
   const bool is_local = !is_deleted_ && record_.attachment().host() == context_.identity.host();
   return is_local ? record_.attachment().generation() : 0;
+}
+
+std::uint64_t VolumeMetadata::get_local_export_id() const {
+  return is_deleted_ ? 0 : get_export_id(record_, context_.identity.host());
 }
 
 VolumeRate VolumeMetadata::get_rate() const {

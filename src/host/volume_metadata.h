@@ -20,6 +20,8 @@ class VolumeMetadata {
   bool is_deleted() const { return is_deleted_; }
   // The attachment's generation if it is to this host, and otherwise zero.
   std::uint64_t get_local_generation() const;
+  // Identifies the export that this host must have; zero if it must have none.
+  std::uint64_t get_local_export_id() const;
   VolumeRate get_rate() const;
 
   // These ignore a record that is older than the known one.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/migration_service.h"
 #include "metadata/lease_transitions.h"
 #include "rpc/rpc_server.h"
 
@@ -30,6 +31,7 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   server.register_method<proto::DestageVolumeRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::BuildImageRequest, proto::BuildImageResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
+  register_migration_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
 }
 
 VolumeController* VolumeRegistry::find_controller(VolumeId volume_id) const {

@@ -35,6 +35,7 @@ class WriteScheduler {
   Future<Status> modify_range(ByteRange range, Buffer data);
   // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
+  bool has_waiting_writes() const { return !waiting_.empty() || !blocked_ranges_.empty(); }
 
  private:
   // The part of a modification that becomes one record.

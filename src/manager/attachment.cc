@@ -7,68 +7,17 @@
 #include "base/probe.h"
 #include "manager/host_capacity.h"
 #include "manager/volume_catalog.h"
+#include "manager/volume_host_call.h"
 #include "metadata/lease_transitions.h"
+#include "metadata/migration_transitions.h"
 
 namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kShardKeyMultipleCount = 1024;
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
-// Longer than a host takes to answer with kRefused or kTimeout.
-constexpr Duration kHostCallTimeout = std::chrono::seconds(20);
-constexpr Duration kCachePollInterval = std::chrono::milliseconds(100);
 // Longer than a restart of a host, or a takeover by its mirror.
 constexpr Duration kRefusalDelay = std::chrono::seconds(4);
-
-// Completes when the cache shows that a call about `volume` to `endpoint` is pointless.
-Future<> wait_until_superseded(ManagerContext& context, proto::VolumeRecord volume,
-                               Endpoint endpoint) {
-  while (true) {
-    co_await context.loop.sleep_for(kCachePollInterval);
-    const proto::VolumeRecord* current = context.cache.find_volume(volume.id());
-    const proto::NodeRecord* node = context.cache.find_node(endpoint.name);
-    if (current == nullptr || node == nullptr || get_volume_endpoint(*node, volume) != endpoint ||
-        current->attachment().generation() > volume.attachment().generation() ||
-        (current->lease().epoch() > volume.lease().epoch() &&
-         current->lease().host() != endpoint.name)) {
-      co_return;
-    }
-  }
-}
-
-// A failure that another attempt may resolve gives kTimeout.
-template <typename Response, typename Request>
-Future<Result<Response>> call_volume_host(Operation& operation, const proto::VolumeView& view,
-                                          std::string host, Request request) {
-  const proto::NodeRecord* node = find_view_node(view, host);
-  if (node == nullptr) {
-    co_return make_error(ErrorCode::kTimeout, "host {} is not registered", host);
-  }
-  const Endpoint endpoint = get_volume_endpoint(*node, view.volume());
-  Future<Result<Response>> call =
-      operation.context.call_shard<Response>(endpoint, std::move(request), kHostCallTimeout);
-  Future<> superseded = wait_until_superseded(operation.context, view.volume(), endpoint);
-  const std::string pending_step = operation.pending_step;
-  co_await wait_for_any(call, superseded);
-  if (!call.is_ready()) {
-    COUNT_PROBE("manager.host_call_superseded");
-    co_return Status(ErrorCode::kTimeout, pending_step);
-  }
-  Result<Response> response = call.take_value();
-  const Status& status = response.get_status();
-  switch (status.get_code()) {
-    case ErrorCode::kOk:
-      co_return std::move(response);
-    case ErrorCode::kTimeout:
-    case ErrorCode::kUnavailable:
-    case ErrorCode::kFenced:
-    case ErrorCode::kConflict:
-    case ErrorCode::kNotFound:
-      co_return make_error(ErrorCode::kTimeout, "{} ({})", pending_step, status);
-    default:
-      co_return make_error(status.get_code(), "host {}: {}", host, status);
-  }
-}
 
 // Returns whether the attachment has to change to `host`. Fails if another command changed it
 // during this one: two commands must not undo each other's work indefinitely.
@@ -87,17 +36,39 @@ Result<bool> check_attachment(Operation& operation, const proto::VolumeRecord& v
   return attachment.host() != host;
 }
 
+// Tells the host that had an export but not the attachment that `migration` has ended.
+void notify_migration_peer(Operation& operation, const proto::VolumeView& view,
+                           const proto::Migration& migration) {
+  if (is_migration_open(migration)) {
+    const bool is_prepared = migration.phase() == proto::Migration::PREPARED;
+    operation.services.notifications.add_task(notify_host(
+        operation.context, view, is_prepared ? migration.destination() : migration.source()));
+  }
+}
+
+// Leaves the volume with its attached host for good.
+Future<Status> end_migration(Operation& operation, proto::VolumeView& view) {
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  const proto::Migration migration = volume.migration();
+  volume.clear_migration();
+  volume.set_epoch(volume.epoch() + 1);
+  Transaction transaction;
+  const Status status = co_await commit_volume(operation, view, std::move(transaction));
+  CO_RETURN_IF_ERROR(status);
+  notify_migration_peer(operation, view, migration);
+  co_return Status();
+}
+
 // Commits the attachment and tells the previous host. `transaction` may hold further comparisons.
 Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, std::string host,
                                  Transaction transaction) {
   proto::VolumeRecord& volume = *view.mutable_volume();
   const std::string previous_host = volume.attachment().host();
+  const proto::Migration migration = volume.migration();
   set_attachment(volume, host);
-  add_conditional_write(transaction, make_volume_key(volume.id()), volume);
-  const Result<Revision> revision =
-      co_await operation.context.records.commit(std::move(transaction));
-  CO_RETURN_IF_ERROR(revision);
-  volume.set_revision(*revision);
+  const Status status = co_await commit_volume(operation, view, std::move(transaction));
+  CO_RETURN_IF_ERROR(status);
+  notify_migration_peer(operation, view, migration);
   Future<> notification = notify_host(operation.context, view, previous_host);
   if (host.empty()) {
     co_await notification;
@@ -164,18 +135,10 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
                          "--force to fence that host",
                          record.name(), record.attachment().host());
   }
-  operation.pending_step = fmt::format("host {} has not answered", request.host());
-  const Result<proto::NodeRecord> host =
-      co_await read_usable_host(operation.context, request.host(), *volume.view.mutable_volume());
-  CO_RETURN_IF_ERROR(host);
-  CO_RETURN_IF_ERROR(check_host_capacity(operation.context.cache, *host, record));
-  if (find_view_node(volume.view, host->name()) == nullptr) {
-    *volume.view.add_nodes() = *host;
-  }
-  Transaction transaction;
-  transaction.comparisons.push_back({make_node_key(host->name()), host->revision()});
-  co_return co_await commit_attachment(operation, volume.view, host->name(),
-                                       std::move(transaction));
+  Result<Transaction> transaction = co_await admit_host(operation, volume.view, request.host());
+  CO_RETURN_IF_ERROR(transaction);
+  co_return co_await commit_attachment(operation, volume.view, request.host(),
+                                       *std::move(transaction));
 }
 
 // A recorded refusal counts at once. Without one, no host may be left to record it, so a volume
@@ -206,6 +169,49 @@ bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& vo
 
 }  // namespace
 
+Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
+                                       std::string name) {
+  operation.pending_step = fmt::format("host {} has not answered", name);
+  const Result<proto::NodeRecord> host =
+      co_await read_usable_host(operation.context, name, *view.mutable_volume());
+  CO_RETURN_IF_ERROR(host);
+  CO_RETURN_IF_ERROR(check_host_capacity(operation.context.cache, *host, view.volume()));
+  if (find_view_node(view, name) == nullptr) {
+    *view.add_nodes() = *host;
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({make_node_key(name), host->revision()});
+  co_return std::move(transaction);
+}
+
+Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
+                             Transaction transaction) {
+  add_conditional_write(transaction, make_volume_key(view.volume().id()), view.volume());
+  const Result<Revision> revision =
+      co_await operation.context.records.commit(std::move(transaction));
+  CO_RETURN_IF_ERROR(revision);
+  view.mutable_volume()->set_revision(*revision);
+  co_return Status();
+}
+
+Future<Result<proto::AdoptVolumeResponse>> wait_for_attached_host(Operation& operation,
+                                                                  const proto::VolumeView& view) {
+  const std::string& host = view.volume().attachment().host();
+  operation.pending_step = fmt::format("volume {} is attached to {}, which does not serve it yet",
+                                       view.volume().name(), host);
+  proto::AdoptVolumeRequest adoption;
+  *adoption.mutable_view() = view;
+  return call_volume_host<proto::AdoptVolumeResponse>(operation, view, host, std::move(adoption));
+}
+
+admin::v1::AttachVolumeResponse describe_export(const std::string& volume_name,
+                                                const proto::AdoptVolumeResponse& adopted) {
+  admin::v1::AttachVolumeResponse response;
+  response.set_nbd_uri(make_nbd_uri(volume_name, adopted.nbd_socket_path()));
+  response.set_vhost_user_socket(adopted.vhost_user_socket_path());
+  return response;
+}
+
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
     Operation& operation, const admin::v1::AttachVolumeRequest& request) {
   CO_RETURN_IF_ERROR(validate_name("host", request.host()));
@@ -217,19 +223,13 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
   if (*needs_change) {
     const Status status = co_await change_attached_host(operation, *volume, request);
     CO_RETURN_IF_ERROR(status);
+  } else if (request.force() && is_migration_open(volume->get_record().migration())) {
+    const Status status = co_await end_migration(operation, volume->view);
+    CO_RETURN_IF_ERROR(status);
   }
-  operation.pending_step = fmt::format("volume {} is attached to {}, which does not serve it yet",
-                                       request.name(), request.host());
-  proto::AdoptVolumeRequest adoption;
-  *adoption.mutable_view() = volume->view;
-  const Result<proto::AdoptVolumeResponse> adopted =
-      co_await call_volume_host<proto::AdoptVolumeResponse>(operation, volume->view, request.host(),
-                                                            adoption);
+  const auto adopted = co_await wait_for_attached_host(operation, volume->view);
   CO_RETURN_IF_ERROR(adopted);
-  admin::v1::AttachVolumeResponse response;
-  response.set_nbd_uri(make_nbd_uri(request.name(), adopted->nbd_socket_path()));
-  response.set_vhost_user_socket(adopted->vhost_user_socket_path());
-  co_return std::move(response);
+  co_return describe_export(request.name(), *adopted);
 }
 
 Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,

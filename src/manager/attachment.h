@@ -7,6 +7,19 @@
 
 namespace twinblk {
 
+// Checks that host `name` can take the volume, and adds it to the view. The result holds the
+// comparison that keeps the check valid.
+Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
+                                       std::string name);
+// Stores the view's volume if it still has its revision, which it then updates.
+Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
+                             Transaction transaction);
+// Gives the view to the attached host and waits until it serves the volume.
+Future<Result<proto::AdoptVolumeResponse>> wait_for_attached_host(Operation& operation,
+                                                                  const proto::VolumeView& view);
+admin::v1::AttachVolumeResponse describe_export(const std::string& volume_name,
+                                                const proto::AdoptVolumeResponse& adopted);
+
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
     Operation& operation, const admin::v1::AttachVolumeRequest& request);
 Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,

@@ -11,7 +11,9 @@ std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::stri
   std::uint64_t paid_iops = 0;
   for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
     const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
-    if (volume_id != excluded_id && volume.attachment().host() == host) {
+    const bool is_incoming = volume.migration().phase() == proto::Migration::PREPARED &&
+                             volume.migration().destination() == host;
+    if (volume_id != excluded_id && (volume.attachment().host() == host || is_incoming)) {
       paid_iops += volume.paid_iops();
     }
   }

@@ -11,6 +11,7 @@
 #include "manager/cluster_status.h"
 #include "manager/control_service.h"
 #include "manager/metadata_restorer.h"
+#include "manager/migration.h"
 #include "manager/node_commands.h"
 #include "manager/salvage.h"
 #include "manager/volume_catalog.h"
@@ -59,6 +60,18 @@ class ActiveManager final : public Manager {
   Future<Result<api::Volume>> detach_volume(api::DetachVolumeRequest request,
                                             Duration timeout) override {
     return run_operation(services_, try_detach_volume, std::move(request), timeout);
+  }
+  Future<Result<api::AttachVolumeResponse>> migrate_volume(api::MigrateVolumeRequest request,
+                                                           Duration timeout) override {
+    return run_operation(services_, try_migrate_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> commit_migration(api::CommitMigrationRequest request,
+                                               Duration timeout) override {
+    return run_operation(services_, try_commit_migration, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> abort_migration(api::AbortMigrationRequest request,
+                                              Duration timeout) override {
+    return run_operation(services_, try_abort_migration, std::move(request), timeout);
   }
   Future<Result<api::Volume>> show_volume(api::ShowVolumeRequest request,
                                           Duration timeout) override {

@@ -43,6 +43,12 @@ class Manager {
       admin::v1::AttachVolumeRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> detach_volume(admin::v1::DetachVolumeRequest request,
                                                           Duration timeout) = 0;
+  virtual Future<Result<admin::v1::AttachVolumeResponse>> migrate_volume(
+      admin::v1::MigrateVolumeRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> commit_migration(
+      admin::v1::CommitMigrationRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> abort_migration(
+      admin::v1::AbortMigrationRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> show_volume(admin::v1::ShowVolumeRequest request,
                                                         Duration timeout) = 0;
   virtual Future<Result<admin::v1::ListVolumesResponse>> list_volumes(

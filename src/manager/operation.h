@@ -46,6 +46,7 @@ class Operation {
   std::optional<std::uint64_t> volume_id;
   // The attachment generation that the command found at first.
   std::optional<std::uint64_t> replaceable_generation;
+  std::optional<std::uint64_t> migration_id;  // The migration that the command acts on.
   std::optional<TimePoint> first_refusal_time;
   bool has_set_draining = false;
 

@@ -223,6 +223,7 @@ class RestorePlanner {
     refused.clear_fragments();
     refused.clear_lease();
     refused.clear_attachment();
+    refused.clear_migration();
     refused.mutable_attachment()->set_generation(volume.attachment().generation() + 1);
     refused.set_refusal(fmt::format(
         "the restore of the metadata cannot prove that the record of volume {0} is current: {1}. "

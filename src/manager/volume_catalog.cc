@@ -183,8 +183,17 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
     volume.set_state("refused");
   } else if (is_salvage_in_progress(name)) {
     volume.set_state("salvaging");
+  } else if (record.migration().phase() == proto::Migration::PREPARED ||
+             record.migration().phase() == proto::Migration::RETURNING) {
+    volume.set_state("migrating");
   } else {
     volume.set_state(record.attachment().host().empty() ? "detached" : "attached");
+  }
+  if (record.has_migration()) {
+    volume.set_migration_phase(
+        absl::AsciiStrToLower(proto::Migration::Phase_Name(record.migration().phase())));
+    volume.set_migration_source(record.migration().source());
+    volume.set_migration_destination(record.migration().destination());
   }
   if (!record.fragments().empty()) {
     for (const proto::Copy& copy : record.fragments().rbegin()->copies()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/migration_transitions.h"
+
 namespace twinblk {
 namespace {
 
@@ -44,6 +46,13 @@ Status validate_copies(const Copies& copies, const RackLookup& find_rack) {
   return {};
 }
 
+void grant_lease(proto::VolumeRecord& record, const proto::Copy& caller) {
+  record.set_epoch(record.epoch() + 1);
+  record.mutable_lease()->set_host(caller.host());
+  record.mutable_lease()->set_incarnation(caller.incarnation());
+  record.mutable_lease()->set_epoch(record.epoch());
+}
+
 Status acquire_lease(proto::VolumeRecord& record, const Request& request) {
   RETURN_IF_ERROR(validate_epoch(record, request.acquire().expected_epoch()));
   const std::string& host = request.caller().host();
@@ -58,10 +67,7 @@ Status acquire_lease(proto::VolumeRecord& record, const Request& request) {
     }
     record.set_takeover_count(record.takeover_count() + 1);
   }
-  record.set_epoch(record.epoch() + 1);
-  record.mutable_lease()->set_host(host);
-  record.mutable_lease()->set_incarnation(request.caller().incarnation());
-  record.mutable_lease()->set_epoch(record.epoch());
+  grant_lease(record, request.caller());
   return {};
 }
 
@@ -111,11 +117,12 @@ Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_seque
 Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
                        const RackLookup& find_rack) {
   const Request::Reconfigure& transition = request.reconfigure();
-  RETURN_IF_ERROR(validate_epoch(record, transition.expected_epoch()));
+  const proto::Fragment* previous = find_open_fragment(record);
   RETURN_IF_ERROR(seal_open_fragment(record, transition.last_sequence()));
+  const bool has_returned = previous != nullptr && decide_migration_by_seal(record, *previous);
   remove_trimmed_fragments(record);
   record.set_epoch(record.epoch() + 1);
-  if (transition.copies().empty()) {
+  if (transition.copies().empty() || has_returned) {
     return {};
   }
   if (record.attachment().host() != request.caller().host()) {
@@ -172,6 +179,23 @@ Status release_lease(proto::VolumeRecord& record) {
   return {};
 }
 
+Status advance_migration(proto::VolumeRecord& record, const Request& request,
+                         const RackLookup& find_rack) {
+  RETURN_IF_ERROR(apply_migration_step(record, request.migration_step(), request.caller().host()));
+  if (request.migration_step().phase() != proto::Migration::MOVED) {
+    return {};
+  }
+  if (!request.has_reconfigure()) {
+    grant_lease(record, request.caller());
+    return {};
+  }
+  // I7 and I8: the source released the lease at expected_epoch, and nobody has held it since.
+  RETURN_IF_ERROR(validate_epoch(record, request.reconfigure().expected_epoch()));
+  grant_lease(record, request.caller());
+  RETURN_IF_ERROR(raise_trim_sequence(record, request.trim_sequence()));
+  return reconfigure_log(record, request, find_rack);
+}
+
 }  // namespace
 
 const proto::Fragment* find_open_fragment(const proto::VolumeRecord& record) {
@@ -220,6 +244,9 @@ std::set<std::string> list_volume_hosts(const proto::VolumeRecord& record) {
       hosts.insert(fragment.owner().host());
     }
   }
+  if (is_migration_open(record.migration())) {
+    hosts.insert({record.migration().source(), record.migration().destination()});
+  }
   hosts.erase("");
   return hosts;
 }
@@ -228,6 +255,8 @@ void set_attachment(proto::VolumeRecord& record, const std::string& host) {
   record.mutable_attachment()->set_host(host);
   record.mutable_attachment()->set_generation(record.attachment().generation() + 1);
   record.set_epoch(record.epoch() + 1);
+  record.mutable_attachment()->set_export_id(record.epoch());
+  record.clear_migration();
 }
 
 bool requires_silent_holder(const proto::VolumeRecord& record, const Request& request) {
@@ -238,12 +267,16 @@ bool requires_silent_holder(const proto::VolumeRecord& record, const Request& re
 
 Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
                           const RackLookup& find_rack) {
+  if (request.has_migration_step()) {
+    return advance_migration(record, request, find_rack);
+  }
   if (request.has_acquire()) {
     return acquire_lease(record, request);
   }
   RETURN_IF_ERROR(validate_holder(record, request));
   RETURN_IF_ERROR(raise_trim_sequence(record, request.trim_sequence()));
   if (request.has_reconfigure()) {
+    RETURN_IF_ERROR(validate_epoch(record, request.reconfigure().expected_epoch()));
     return reconfigure_log(record, request, find_rack);
   }
   if (request.has_replace_copies()) {

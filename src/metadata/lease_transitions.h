@@ -32,11 +32,12 @@ Sequence get_last_sealed_sequence(const proto::VolumeRecord& record);
 bool has_copy_on_host(const proto::Fragment& fragment, const std::string& host);
 bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host);
 
-// The attached host, the lease holder, the owner of the open fragment and every copy.
+// The attached host, the lease holder, the owner of the open fragment, every copy, and both hosts
+// of an open migration.
 std::set<std::string> list_volume_hosts(const proto::VolumeRecord& record);
 
-// Attaches the volume to `host`, or detaches it if `host` is empty. The lease does not move: the
-// hosts act on the new record themselves.
+// Attaches the volume to `host`, or detaches it if `host` is empty, and ends any migration. The
+// lease does not move: the hosts act on the new record themselves.
 void set_attachment(proto::VolumeRecord& record, const std::string& host);
 
 // True if the request may be applied only when the lease holder does not answer a ping.

@@ -46,17 +46,8 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
 
 }  // namespace
 
-Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection) {
-  const std::vector<std::string>& partners = client.get_directory().get_partners();
-  std::set<std::string> hosts(partners.begin(), partners.end());
-  hosts.insert(client.get_local_host());
-  CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
-    const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
-    return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back());
-  };
-  const CopyReports reports =
-      co_await client.probe_hosts(std::move(hosts), std::move(is_sufficient), kProbeGracePeriod);
-
+std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
+                                       const CopyReports& reports) {
   std::vector<proto::Copy> copies;
   for (const std::string& host : choose_hosts(client, selection, reports)) {
     proto::Copy& copy = copies.emplace_back();
@@ -69,7 +60,20 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
   if (copies.size() != 2) {
     copies.clear();
   }
-  co_return copies;
+  return copies;
+}
+
+Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection) {
+  const std::vector<std::string>& partners = client.get_directory().get_partners();
+  std::set<std::string> hosts(partners.begin(), partners.end());
+  hosts.insert(client.get_local_host());
+  CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
+    const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
+    return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back());
+  };
+  const CopyReports reports =
+      co_await client.probe_hosts(std::move(hosts), std::move(is_sufficient), kProbeGracePeriod);
+  co_return choose_copies(client, selection, reports);
 }
 
 }  // namespace twinblk

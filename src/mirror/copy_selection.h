@@ -21,5 +21,8 @@ struct CopySelection {
 // Returns two copies in different racks: the retained ones, then this host, then its partners with
 // free space and the least load. Returns an empty list if not enough hosts answer.
 Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection);
+// The same choice among the hosts of earlier reports.
+std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
+                                       const CopyReports& reports);
 
 }  // namespace twinblk

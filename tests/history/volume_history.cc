@@ -99,6 +99,19 @@ void VolumeHistory::complete_modification(RequestId request_id) {
   if (request.start_time > sessions_[to_integer(request.session_id)].fence_time) {
     record_violation(request_id, "a fenced session acknowledged a write");
   }
+  Session& session = sessions_[to_integer(request.session_id)];
+  session.first_acknowledgement_time =
+      std::min(session.first_acknowledgement_time, request.completion_time);
+  fence_earlier_writers(request);
+}
+
+void VolumeHistory::fence_earlier_writers(const Request& modification) {
+  for (std::size_t index = 0; is_single_writer_required_ && index < sessions_.size(); ++index) {
+    if (SessionId{index} != modification.session_id && !is_fenced(SessionId{index}) &&
+        sessions_[index].first_acknowledgement_time < modification.start_time) {
+      fence_session(SessionId{index});
+    }
+  }
 }
 
 void VolumeHistory::complete_read(RequestId request_id, const BufferList& data) {
@@ -118,6 +131,8 @@ void VolumeHistory::complete_decoded_read(RequestId request_id, std::vector<Cont
   for (const ContentRun& run : request.runs) {
     if (run.content_id > requests_.size()) {
       record_violation(request_id, "a read returned bytes that were never written there");
+    } else if (run.content_id != kZeroContentId) {
+      fence_earlier_writers(requests_[run.content_id - 1]);
     }
   }
 }

@@ -30,7 +30,8 @@ enum class WriteOrder : std::uint8_t {
 //  - a write without an acknowledgement takes effect in each block once or never, and not after a
 //    later session has completed a request;
 //  - block status reports a hole only where a read could have returned zeroes;
-//  - a write that begins after its session was fenced is neither acknowledged nor visible.
+//  - a write that begins after its session was fenced is neither acknowledged nor visible;
+//  - after require_single_writer(), sessions do not write in turns.
 //
 // The order of the calls defines real time: call begin_* before sending a request and complete_*
 // after its reply. Ranges are aligned to kCellSize. It is not thread-safe.
@@ -51,6 +52,10 @@ class VolumeHistory {
   // A detach, or an attach to another host, that began after the session opened has completed.
   void fence_session(SessionId session_id);
   bool is_fenced(SessionId session_id) const;
+  // From now on, a write that is acknowledged or visible fences every other session that had a
+  // write acknowledged before it began. So the source of a migration must not write once the
+  // destination has.
+  void require_single_writer() { is_single_writer_required_ = true; }
 
   Write begin_write(SessionId session_id, ByteRange range);
   // For a history that was recorded elsewhere. The write's ContentId is its RequestId plus 1.
@@ -79,6 +84,7 @@ class VolumeHistory {
     WriteOrder write_order;
     std::uint64_t fence_time = kNever;
     std::uint64_t end_time = kNever;  // When it was closed or fenced, whichever is first.
+    std::uint64_t first_acknowledgement_time = kNever;
   };
   struct Request {
     RequestType type;
@@ -97,6 +103,7 @@ class VolumeHistory {
 
   RequestId begin_request(RequestType type, SessionId session_id, ByteRange range);
   Request& complete_request(RequestId request_id);
+  void fence_earlier_writers(const Request& modification);
   void record_violation(RequestId request_id, std::string_view reason);
   std::vector<std::uint64_t> compute_session_deadlines() const;
   std::map<std::uint64_t, std::vector<BlockOperation>> split_by_block() const;
@@ -108,6 +115,7 @@ class VolumeHistory {
   std::uint64_t volume_salt_;
   std::function<Duration()> get_time_;
   std::uint64_t logical_time_ = 0;
+  bool is_single_writer_required_ = false;
   std::vector<Session> sessions_;
   std::vector<Request> requests_;  // The write with index i has ContentId i + 1.
   Status first_violation_;

@@ -57,6 +57,30 @@ TEST_F(VolumeHistoryTest, RejectsStaleRead) {
   expect_violation();
 }
 
+TEST_F(VolumeHistoryTest, RejectsSourceThatWritesAfterDestination) {
+  history.require_single_writer();
+  const SessionId destination = history.open_session("destination");
+  const Buffer first_data = write_range();
+  history.complete_read(history.begin_read(destination, kBlock), {first_data});
+  write_range();
+  history.complete_modification(history.begin_write(destination, kBlock).id);
+  expect_valid();
+  write_range({kBlockSize, kBlockSize});
+  expect_violation("a fenced session acknowledged a write");
+}
+
+TEST_F(VolumeHistoryTest, AllowsReturnToSourceOnlyIfNoWriteOfDestinationIsVisible) {
+  history.require_single_writer();
+  const SessionId destination = history.open_session("destination");
+  write_range();
+  const VolumeHistory::Write unacknowledged = history.begin_write(destination, kBlock);
+  write_range({kBlockSize, kBlockSize});
+  expect_valid();
+  read_data(unacknowledged.data);
+  write_range({kBlockSize, kBlockSize});
+  expect_violation("a fenced session acknowledged a write");
+}
+
 TEST_F(VolumeHistoryTest, RejectsLostWrite) {
   write_range();
   read_data(make_zeroes());

@@ -36,7 +36,7 @@ class Guest:
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0,
         )
         try:
-            self.wait_for_command()
+            self.wait_until_started()
         except BaseException:
             self.__exit__()
             raise
@@ -45,6 +45,9 @@ class Guest:
     def __exit__(self, *exception: object) -> None:
         self._process.kill()
         self._process.communicate()
+
+    def wait_until_started(self) -> None:
+        self.wait_for_command()
 
     def start_command(self, command: str) -> None:
         assert self._process.stdin

@@ -53,6 +53,11 @@ class FaultInjector {
   Future<> fail_over();
   Future<> destage_volume();
 
+  // migration_faults.cc
+  Future<> migrate_volume();
+  Future<> disturb_migration(std::string source, std::string destination);
+  Future<> sleep_between_migration_steps();
+
   // Faults that remove one copy of data, one at a time (destructive_faults.cc).
   Future<> run_destructive_faults();
   Future<> run_unbounded_wipes();

@@ -23,8 +23,10 @@ class ScriptedGuest final : public Export {
   Future<Status> write_blocks(BlockRange range, int value);
   // Fails with kInternal if the block holds more than one value.
   Future<Result<int>> read_block(std::uint64_t block);
+  void start_ring() { tasks_.add_task(run_ring_start()); }
 
  private:
+  Future<> run_ring_start();
   Future<> run_write(ByteRange range, int value, Promise<Status> promise);
   Future<> run_read(std::uint64_t block, Promise<Result<int>> promise);
 

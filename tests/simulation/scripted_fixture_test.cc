@@ -56,6 +56,11 @@ Future<Result<int>> ScriptedGuest::read_block(std::uint64_t block) {
   return result;
 }
 
+Future<> ScriptedGuest::run_ring_start() {
+  co_await loop_.yield();
+  volume_.notify_guest_start();
+}
+
 Future<> ScriptedGuest::run_write(ByteRange range, int value, Promise<Status> promise) {
   // No request begins while the host is paused.
   co_await loop_.yield();

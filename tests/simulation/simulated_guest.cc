@@ -68,6 +68,12 @@ Future<> SimulatedGuest::run_worker() {
   }
 }
 
+Future<> SimulatedGuest::run_ring_start() {
+  co_await loop_.yield();
+  spdlog::info("guest: {} starts a ring on {}", workload_.get_name(), host_);
+  volume_.notify_guest_start();
+}
+
 ByteRange SimulatedGuest::generate_range() {
   const WorkloadOptions& options = workload_.options_;
   const std::uint64_t block_count = divide_rounding_up(options.size_bytes, kBlockSize);
@@ -92,7 +98,8 @@ ByteRange SimulatedGuest::generate_range() {
 
 Future<Status> SimulatedGuest::issue_random_request() {
   const ByteRange range = generate_range();
-  if (random_.generate_bool(workload_.options_.write_fraction)) {
+  if (random_.generate_bool(workload_.options_.write_fraction) &&
+      !workload_.read_only_hosts_.contains(host_)) {
     return issue_modification(range, /*is_zeroing=*/random_.generate_bool(0.1));
   }
   return random_.generate_bool(0.1) ? issue_block_status(range) : issue_read(range);

@@ -26,8 +26,10 @@ class SimulatedGuest final : public Export {
 
   // Reads the whole volume into the history. It fails if the guest is destroyed.
   Future<Status> read_whole_volume();
+  void start_ring() { tasks_.add_task(run_ring_start()); }
 
  private:
+  Future<> run_ring_start();
   Future<> run_worker();
   Future<> run_whole_volume_read();
   ByteRange generate_range();

@@ -12,7 +12,9 @@ VolumeWorkload::VolumeWorkload(SimulatedCluster& cluster, std::string name, Work
       name_(std::move(name)),
       options_(options),
       history_(simulator_.get_random().generate(),
-               [&simulator = simulator_] { return simulator.get_elapsed_time(); }) {}
+               [&simulator = simulator_] { return simulator.get_elapsed_time(); }) {
+  history_.require_single_writer();
+}
 
 Future<Status> VolumeWorkload::create_volume(Duration timeout) {
   admin::v1::CreateVolumeRequest request;
@@ -38,31 +40,61 @@ Future<Status> VolumeWorkload::request_attachment(const std::string& host, Durat
   co_return get_status(co_await call);
 }
 
+std::vector<SessionId> VolumeWorkload::list_other_sessions(const std::string& host) const {
+  std::vector<SessionId> session_ids;
+  for (const SimulatedGuest* guest : guests_) {
+    if (guest->get_host() != host) {
+      session_ids.push_back(guest->get_session_id());
+    }
+  }
+  return session_ids;
+}
+
+bool VolumeWorkload::is_late_commit_possible() const {
+  return simulator_.get_elapsed_time() < late_commit_deadline_;
+}
+
+void VolumeWorkload::expect_late_commit() {
+  const SimulatedMetadataOptions& metadata = cluster_.get_metadata_server().get_options();
+  late_commit_deadline_ =
+      simulator_.get_elapsed_time() + metadata.request_timeout + metadata.max_commit_delay;
+}
+
+void VolumeWorkload::set_writing(const std::string& host, bool is_writing) {
+  spdlog::info("guest: {} on {} is_writing={}", name_, host, is_writing);
+  if (is_writing) {
+    read_only_hosts_.erase(host);
+  } else {
+    read_only_hosts_.insert(host);
+  }
+}
+
+void VolumeWorkload::start_ring(const std::string& host) {
+  for (SimulatedGuest* guest : guests_) {
+    if (guest->get_host() == host) {
+      guest->start_ring();
+    }
+  }
+}
+
 Future<Status> VolumeWorkload::change_attachment(std::string host, Duration timeout) {
   CHECK(!is_changing_attachment_);
   spdlog::info("operator: changing the attachment of {} to host='{}'", name_, host);
-  std::vector<SessionId> superseded_sessions;
-  for (const SimulatedGuest* guest : guests_) {
-    if (guest->get_host() != host) {
-      superseded_sessions.push_back(guest->get_session_id());
-    }
-  }
-  const bool is_late_commit_possible = simulator_.get_elapsed_time() < late_commit_deadline_;
+  const std::vector<SessionId> superseded_sessions = list_other_sessions(host);
+  const bool is_outcome_unknown = is_late_commit_possible();
   is_changing_attachment_ = true;
   attached_host_.clear();
   const Status status = co_await request_attachment(host, timeout);
   is_changing_attachment_ = false;
   spdlog::info("operator: attachment of {} to host='{}': {}", name_, host, status);
   if (!status.is_ok()) {
-    const SimulatedMetadataOptions& metadata = cluster_.get_metadata_server().get_options();
-    late_commit_deadline_ =
-        simulator_.get_elapsed_time() + metadata.request_timeout + metadata.max_commit_delay;
+    expect_late_commit();
     co_return status;
   }
   for (const SessionId session_id : superseded_sessions) {
     history_.fence_session(session_id);
   }
-  if (!is_late_commit_possible) {
+  if (!is_outcome_unknown) {
     attached_host_ = host;
   }
   co_return Status{};
@@ -107,6 +139,9 @@ void VolumeWorkload::record_error(const SimulatedGuest& guest, const Status& sta
   ++statistics_.error_count;
   statistics_.last_error = status;
   const ErrorCode code = status.get_code();
+  if (code == ErrorCode::kFenced) {
+    fenced_hosts_.insert(guest.get_host());
+  }
   const bool is_permitted = code == ErrorCode::kRefused || code == ErrorCode::kCorruption ||
                             (code == ErrorCode::kFenced && &guest != find_attached_guest());
   if (!is_permitted) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,10 @@ class VolumeWorkload {
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   // Makes every guest issue several requests now, so that a fault finds some in flight.
   void start_burst() { burst_started_.notify_all(); }
+  // A guest that is not writing issues only reads.
+  void set_writing(const std::string& host, bool is_writing);
+  // The guest on `host`, if there is one, starts a vhost-user ring.
+  void start_ring(const std::string& host);
   std::size_t count_pending_requests() const;
 
   const WorkloadStatistics& get_statistics() const { return statistics_; }
@@ -72,7 +77,11 @@ class VolumeWorkload {
 
  private:
   friend class SimulatedGuest;
+  friend class SimulatedMigration;
 
+  std::vector<SessionId> list_other_sessions(const std::string& host) const;
+  bool is_late_commit_possible() const;
+  void expect_late_commit();
   Future<Status> request_attachment(const std::string& host, Duration timeout);
   void record_success(RequestStatistics& statistics, Duration start_time);
   void record_error(const SimulatedGuest& guest, const Status& status);
@@ -88,6 +97,8 @@ class VolumeWorkload {
   std::string attached_host_;
   // Until this time, an abandoned attachment change may still commit.
   Duration late_commit_deadline_{0};
+  std::set<std::string> read_only_hosts_;
+  std::set<std::string> fenced_hosts_;  // Those on which a request failed with kFenced.
   Condition burst_started_;
   std::vector<SimulatedGuest*> guests_;
 };

@@ -63,6 +63,8 @@ class Server final : public Export {
     tasks_.add_task(accept_connections(std::move(listener)));
   }
 
+  bool has_connections() const override { return !connections_.empty(); }
+
  private:
   Future<> accept_connections(std::unique_ptr<Listener> listener);
   Future<> serve_connection(std::unique_ptr<Stream> stream);

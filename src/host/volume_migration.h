@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "host/migration_link.h"
+#include "host/migration_replica.h"
+
+namespace twinblk {
+
+class VolumeController;
+
+// Performs this host's part in a volume's migration, as its source or as its destination.
+// docs/migration.md describes the phases.
+class VolumeMigration {
+ public:
+  VolumeMigration(ShardContext& context, VolumeController& controller, ReadStatistics& statistics);
+
+  // The controller must not acquire the lease earlier, since the lease is on its way to the
+  // destination.
+  TimePoint get_earliest_acquisition_time() const;
+  const std::string& get_peer_host() const { return link_.get_peer_host(); }
+  // A ring has started on this host's export.
+  void handle_guest_start();
+
+  // The requests of proto/migration.proto. The caller has validated their key and their sender.
+  Future<Result<proto::AdoptVolumeResponse>> wait_as_destination(bool should_move);
+  Result<Message<proto::PullChangesResponse>> pull_changes(
+      const proto::PullChangesRequest& request);
+
+ private:
+  const proto::Migration& get_migration() const { return metadata_.get_record().migration(); }
+  bool is_source() const { return get_migration().source() == context_.identity.host(); }
+  bool is_in_phase(proto::Migration::Phase phase) const { return get_migration().phase() == phase; }
+  // True if the migration is open and this host has its export.
+  bool is_participating() const;
+  bool has_released_lease() const;
+  // True if this host's guest, or the operator on its behalf, needs the attachment.
+  bool is_attachment_demanded() const;
+
+  Future<> follow_migration();
+  void update_streams();
+  Future<Result<proto::VolumeRecord>> commit_step(proto::Migration::Phase phase,
+                                                  proto::UpdateLeaseRequest request);
+  Future<> move_volume();
+  Future<> decide_outcome();
+  Future<> reclaim_volume();
+
+  ShardContext& context_;
+  VolumeController& controller_;
+  VolumeMetadata& metadata_;
+  ReadStatistics& statistics_;
+  MigrationLink link_;
+  // The migrations in which the respective event happened.
+  std::uint64_t demanded_migration_id_ = 0;
+  std::uint64_t released_migration_id_ = 0;
+  TimePoint release_time_;
+  bool is_moving_ = false;
+  std::unique_ptr<MigrationReplica> replica_;
+  Future<> task_;
+};
+
+}  // namespace twinblk

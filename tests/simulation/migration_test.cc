@@ -1,0 +1,261 @@
+#include <gmock/gmock.h>
+
+#include "base/probe.h"
+#include "metadata/lease_transitions.h"
+#include "simulation/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+using Migration = proto::Migration;
+using testing::HasSubstr;
+
+class MigrationTest : public ScriptedFixture {
+ protected:
+  // Block 0 holds 1, and the destination is neither the source nor its mirror.
+  void start_with_one_block() {
+    start_cluster();
+    ASSERT_OK(write_block(*owner, 0, 1));
+    destination = &find_spare_host();
+  }
+
+  void start_prepared() {
+    start_with_one_block();
+    ASSERT_OK(prepare_migration(*destination));
+  }
+
+  template <typename Request, typename Response>
+  Result<Response> run_command(SimulatedCluster::AdminMethod<Request, Response> method,
+                               Request request = {}) {
+    request.set_name(kVolumeName);
+    return run_operation(cluster->call_manager_with_retries(method, request, kTimeout));
+  }
+
+  Status prepare_migration(const SimulatedNode& host) {
+    admin::v1::MigrateVolumeRequest request;
+    request.set_host(host.name);
+    return run_command(&Manager::migrate_volume, request).get_status();
+  }
+  Status commit_migration() { return run_command(&Manager::commit_migration).get_status(); }
+  Status abort_migration() { return run_command(&Manager::abort_migration).get_status(); }
+  admin::v1::Volume show_volume() { return *run_command(&Manager::show_volume); }
+
+  bool wait_for_phase(Migration::Phase phase) {
+    return simulator->run_until([&] { return read_record().migration().phase() == phase; },
+                                kTimeout);
+  }
+
+  // Puts the blocks into the read cache of `host`.
+  void cache_blocks(const SimulatedNode& host, BlockRange range, int value) {
+    ASSERT_OK(run_operation(get_guest(host).write_blocks(range, value)));
+    ASSERT_OK(run_operation(destage_volume()));
+    expect_blocks(host, range, value);
+  }
+
+  // The order is not sequential, which would cause read-ahead.
+  void expect_blocks(const SimulatedNode& host, BlockRange range, int value) {
+    for (std::uint64_t index = 0; index < range.count; ++index) {
+      const std::uint64_t block = range.first + index * 37 % range.count;
+      EXPECT_EQ(read_block(host, block), value) << "block=" << block;
+    }
+  }
+
+  SimulatedNode* destination = nullptr;
+};
+
+TEST_F(MigrationTest, ReadsOfDestinationSeeWritesOfSourceAndDoNotMoveLease) {
+  start_prepared();
+  EXPECT_EQ(read_block(*destination, 0), 1);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  EXPECT_EQ(read_block(*destination, 0), 2);
+  simulator->run_for(30s);
+  const admin::v1::Volume volume = show_volume();
+  EXPECT_EQ(volume.state(), "migrating");
+  EXPECT_EQ(volume.lease_holder(), owner->name);
+  EXPECT_EQ(volume.migration_destination(), destination->name);
+}
+
+TEST_F(MigrationTest, FirstWriteMovesVolumeInOneTransactionWhateverIsDirty) {
+  options.cache_size_bytes = 512 * kMiB;
+  start_prepared();
+  for (std::uint64_t block = 1; block <= 2000; ++block) {
+    ASSERT_OK(write_block(*owner, block, 2));
+  }
+  const std::uint64_t epoch = read_record().epoch();
+  const Duration start_time = simulator->get_elapsed_time();
+  ASSERT_OK(write_block(*destination, 1, 3));
+  EXPECT_LT(simulator->get_elapsed_time() - start_time, 10ms);
+
+  const proto::VolumeRecord record = read_record();
+  EXPECT_EQ(record.lease().epoch(), epoch + 1);
+  EXPECT_EQ(record.epoch(), epoch + 2);
+  EXPECT_TRUE(has_copy_on_host(*find_open_fragment(record), destination->name));
+  EXPECT_EQ(read_block(*destination, 0), 1);
+  EXPECT_EQ(read_block(*destination, 1), 3);
+  EXPECT_EQ(read_block(*destination, 2000), 2);
+}
+
+TEST_F(MigrationTest, SourceIsRefusedRightAfterWriteOfDestination) {
+  start_prepared();
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  ASSERT_OK(write_block(*destination, 0, 2));
+  Future<Result<int>> read = get_guest(*owner).read_block(0);
+  EXPECT_EQ(write_block(*owner, 0, 3).get_code(), ErrorCode::kFenced);
+  const Result<int> value = run_operation(std::move(read));
+  EXPECT_TRUE(value.is_ok() ? *value == 2 : value.get_status().get_code() == ErrorCode::kFenced);
+  EXPECT_EQ(read_block(*destination, 0), 2);
+  EXPECT_THAT(std::string(abort_migration().get_message()), HasSubstr("has written"));
+  ASSERT_OK(commit_migration());
+}
+
+TEST_F(MigrationTest, AbortBeforeMoveKeepsFragmentAndEndsExportOfDestination) {
+  start_prepared();
+  const std::uint64_t fragment_epoch = find_open_fragment(read_record())->epoch();
+  ASSERT_OK(abort_migration());
+  ASSERT_OK(abort_migration());
+  EXPECT_EQ(guests[destination->name], nullptr);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  EXPECT_EQ(find_open_fragment(read_record())->epoch(), fragment_epoch);
+  EXPECT_THAT(std::string(commit_migration().get_message()), HasSubstr("was cancelled"));
+}
+
+TEST_F(MigrationTest, RingStartsMoveAndReturnVolumeButReadsDoNot) {
+  start_prepared();
+  get_guest(*destination).start_ring();
+  ASSERT_TRUE(wait_for_phase(Migration::MOVED));
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  simulator->run_for(30s);
+  EXPECT_EQ(show_volume().lease_holder(), destination->name);
+
+  get_guest(*owner).start_ring();
+  ASSERT_TRUE(wait_for_phase(Migration::ABORTED));
+  ASSERT_OK(write_block(*owner, 0, 2));
+}
+
+TEST_F(MigrationTest, WriteOfSourceUndoesCommit) {
+  start_prepared();
+  ASSERT_OK(commit_migration());
+  EXPECT_EQ(show_volume().attached_host(), destination->name);
+  ASSERT_OK(write_block(*owner, 1, 2));
+  EXPECT_EQ(show_volume().attached_host(), owner->name);
+  EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(MigrationTest, AbortReturnsVolumeFromDeadDestination) {
+  start_prepared();
+  ASSERT_OK(commit_migration());
+  cluster->crash_node(*destination, CrashMode::kPowerLoss);
+  Future<Result<int>> read = get_guest(*owner).read_block(0);
+  ASSERT_OK(abort_migration());
+  EXPECT_EQ(*run_operation(std::move(read)), 1);
+  ASSERT_OK(write_block(*owner, 0, 2));
+}
+
+TEST_F(MigrationTest, WriteOfDeadDestinationPreventsReturn) {
+  start_prepared();
+  ASSERT_OK(write_block(*destination, 0, 2));
+  cluster->crash_node(*destination, CrashMode::kPowerLoss);
+  ASSERT_EQ(read_record().migration().phase(), Migration::MOVED);
+  EXPECT_EQ(write_block(*owner, 0, 3).get_code(), ErrorCode::kFenced);
+  cluster->start_node(*destination);
+  EXPECT_EQ(read_block(*destination, 0), 2);
+}
+
+TEST_F(MigrationTest, DestinationFencesIsolatedSource) {
+  start_prepared();
+  ASSERT_OK(write_block(*owner, 0, 2));
+  cluster->get_fabric().set_isolated(owner->name, true);
+  ASSERT_OK(write_block(*destination, 1, 3));
+  EXPECT_EQ(read_block(*destination, 0), 2);
+  Future<Result<int>> read = get_guest(*owner).read_block(1);
+  simulator->run_for(3s);
+  EXPECT_FALSE(read.is_ready());
+  cluster->get_fabric().set_isolated(owner->name, false);
+  EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kFenced);
+}
+
+TEST_F(MigrationTest, SourceResumesIfDestinationDiesAfterRelease) {
+  start_prepared();
+  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->get_fabric().set_partitioned(destination->name, manager->name, true);
+  }
+  const std::uint64_t lease_epoch = read_record().lease().epoch();
+  const Future<Status> write = get_guest(*destination).write_blocks({0, 1}, 2);
+  simulator->run_for(100ms);
+  cluster->crash_node(*destination, CrashMode::kPowerLoss);
+  ASSERT_OK(write_block(*owner, 1, 3));
+  EXPECT_GT(read_record().lease().epoch(), lease_epoch);
+  EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(MigrationTest, ForcedAttachToDestinationEndsRightToReturn) {
+  start_prepared();
+  ASSERT_OK(commit_migration());
+  const ScriptedGuest* guest = guests[destination->name];
+  ASSERT_OK(run_operation(attach_volume(*destination)));
+  EXPECT_TRUE(simulator->run_until([&] { return guests[owner->name] == nullptr; }, kTimeout));
+  EXPECT_EQ(guests[destination->name], guest);
+}
+
+TEST_F(MigrationTest, CommandsNameWhatPreventsMigration) {
+  start_with_one_block();
+  EXPECT_THAT(std::string(commit_migration().get_message()), HasSubstr("is not migrating"));
+  EXPECT_THAT(std::string(prepare_migration(*owner).get_message()), HasSubstr("already attached"));
+  ASSERT_OK(prepare_migration(*destination));
+  ASSERT_OK(prepare_migration(*destination));
+  EXPECT_THAT(std::string(prepare_migration(*mirror).get_message()), HasSubstr("--abort"));
+  ASSERT_OK(run_operation(detach_volume()));
+  EXPECT_THAT(std::string(prepare_migration(*mirror).get_message()), HasSubstr("is detached"));
+  EXPECT_TRUE(simulator->run_until([&] { return guests[destination->name] == nullptr; }, kTimeout));
+}
+
+TEST_F(MigrationTest, DestinationHitsBlocksThatSourceCachedBeforeOrDuringMigration) {
+  start_with_one_block();
+  cache_blocks(*owner, {100, 64}, 2);
+  ASSERT_OK(prepare_migration(*destination));
+  cache_blocks(*owner, {300, 64}, 3);
+  expect_blocks(*owner, {300, 64}, 3);
+  // These are overwritten and trimmed after they were sent.
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({100, 16}, 4)));
+  ASSERT_OK(run_operation(destage_volume()));
+  simulator->run_for(1s);
+  ASSERT_OK(commit_migration());
+
+  expect_blocks(*destination, {100, 16}, 4);
+  expect_blocks(*destination, {116, 48}, 2);
+  expect_blocks(*destination, {300, 64}, 3);
+  EXPECT_EQ(show_volume().read_miss_bytes(), 0);
+}
+
+// I20.
+TEST_F(MigrationTest, RecordThatIsTrimmedBeforeDestinationHearsOfItInvalidatesHotSet) {
+  start_with_one_block();
+  cache_blocks(*owner, {100, 64}, 2);
+  ASSERT_OK(prepare_migration(*destination));
+  cluster->set_paused(*destination, true);
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({100, 32}, 3)));
+  ASSERT_OK(run_operation(destage_volume()));
+  const std::uint64_t handover_count = get_probe_counter("migration.lease_handed_over");
+  cluster->set_paused(*destination, false);
+  ASSERT_OK(write_block(*destination, 0, 4));
+  EXPECT_EQ(get_probe_counter("migration.lease_handed_over"), handover_count + 1);
+
+  expect_blocks(*destination, {132, 32}, 2);
+  EXPECT_EQ(show_volume().read_miss_bytes(), 0);
+  expect_blocks(*destination, {100, 32}, 3);
+}
+
+// I20.
+TEST_F(MigrationTest, HostThatVolumeReturnsToUsesNothingFromItsEarlierLease) {
+  start_with_one_block();
+  cache_blocks(*owner, {100, 64}, 2);
+  ASSERT_OK(prepare_migration(*destination));
+  ASSERT_OK(run_operation(get_guest(*destination).write_blocks({100, 64}, 3)));
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(prepare_migration(*owner));
+  ASSERT_OK(write_block(*owner, 0, 4));
+  expect_blocks(*owner, {100, 64}, 3);
+}
+
+}  // namespace
+}  // namespace twinblk
