@@ -1,2 +1,1 @@
 add_component(image LIBRARIES twinblk_backend TEST_LIBRARIES twinblk_simulation)
-target_link_libraries(twinblk_host PUBLIC twinblk_image)

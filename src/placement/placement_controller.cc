@@ -277,6 +277,10 @@ Future<RedundancyReport> PlacementController::Implementation::check_redundancy()
   RedundancyReport report = placement::assess_redundancy(*map, observations);
   for (const ShardObservation& observation : observations) {
     if (const std::optional<proto::ShardStatus>& shard = observation.status) {
+      StorageUsage& usage = report.load.usage_by_node[observation.node_name];
+      usage.size_bytes += shard->size_bytes();
+      usage.allocated_bytes += shard->allocated_bytes();
+      usage.read_bytes += shard->read_bytes();
       report.load.capacity_iops += shard->capacity_iops();
       report.load.completed_io_count += shard->completed_io_count();
       report.load.saturated_shard_count += shard->is_saturated() ? 1 : 0;

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -39,7 +40,14 @@ enum class RedundancyLevel : std::uint8_t {
 };
 
 // Sums of the fields of proto::ShardStatus, over the shards that answered.
+struct StorageUsage {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t allocated_bytes = 0;
+  std::uint64_t read_bytes = 0;
+};
+
 struct BackendLoad {
+  std::map<std::string, StorageUsage> usage_by_node;
   std::uint64_t capacity_iops = 0;
   std::uint64_t completed_io_count = 0;
   std::uint64_t saturated_shard_count = 0;

@@ -58,6 +58,7 @@ class RunningShard final : public StorageShard {
   Device& device_;
   StorageOptions options_;
   std::uint64_t session_id_;
+  std::uint64_t read_bytes_ = 0;
   storage::Superblock superblock_;
   Status startup_error_;
   RpcClient rpc_client_;
@@ -96,6 +97,9 @@ void RunningShard::register_host_method(ResponseFuture<Response> (*handler)(Chun
   rpc_server_.register_method<Request, Response>(
       {"host", "manager"}, [this, handler](const PeerIdentity&, Message<Request> request) {
         observe_map_version(request.body.map_version());
+        if constexpr (std::is_same_v<Request, proto::ReadBlocksRequest>) {
+          read_bytes_ += request.body.block_count() * kBlockSize;
+        }
         Status status = check_serving();
         return status.is_ok() ? handler(*store_, *replicas_, std::move(request))
                               : ResponseFuture<Response>::make_ready(std::move(status));
@@ -159,6 +163,7 @@ ResponseFuture<proto::ShardStatus> RunningShard::report_status(std::uint64_t map
   }
   if (replicas_) {
     status.set_high_water_mark(store_->get_sequence());
+    status.set_read_bytes(read_bytes_);
     store_->fill_status(status);
     replicas_->fill_status(status);
   }

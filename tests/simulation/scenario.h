@@ -41,6 +41,11 @@ class Scenario {
   SimulatedCluster& get_cluster() { return cluster_; }
   const std::vector<std::unique_ptr<VolumeWorkload>>& get_volumes() { return volumes_; }
 
+  // `volume` exists in the cluster, and is detached.
+  VolumeWorkload& add_volume(std::unique_ptr<VolumeWorkload> volume) {
+    return *volumes_.emplace_back(std::move(volume));
+  }
+
   // Waits for health "ok", creates the volumes and attaches volume i to host i, round-robin.
   Status start_volumes();
 

@@ -50,6 +50,20 @@ struct NodeProcess final : ExportFactory {
     return fmt::format("/{}/{}.sock", loop.get_process().get_name(), volume_name);
   }
 
+  Future<> stop_host_shards() {
+    co_await loop.yield();
+    startup = {};
+    std::vector<Future<>> stops;
+    stops.reserve(host_shards.size());
+    for (const std::unique_ptr<HostShard>& shard : host_shards) {
+      stops.push_back(shard->stop_and_save_cache());
+    }
+    for (Future<>& stop : stops) {
+      co_await stop;
+    }
+    stopped.notify_all();
+  }
+
   SimulatedEventLoop loop;
   SimulatedNetwork network;
   SimulatedMetadataStore store;
@@ -62,6 +76,8 @@ struct NodeProcess final : ExportFactory {
   std::vector<std::unique_ptr<StorageShard>> storage_shards;
   std::unique_ptr<Manager> manager;
   Future<> startup;
+  bool is_stopping = false;
+  Future<> shutdown;
 };
 
 SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options,
@@ -251,6 +267,21 @@ void SimulatedCluster::crash_node(SimulatedNode& node, CrashMode mode) {
   node.process.reset();
   for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
     device->crash(mode);
+  }
+}
+
+Future<> SimulatedCluster::stop_host(SimulatedNode& node) {
+  if (!node.process || node.process->loop.is_paused() ||
+      std::exchange(node.process->is_stopping, true)) {
+    co_return;
+  }
+  spdlog::info("operator: stopping {}", node.name);
+  const std::weak_ptr<NodeProcess> process = node.process;
+  Future<> stopped = node.process->stopped.wait();
+  node.process->shutdown = node.process->stop_host_shards();
+  co_await stopped;
+  if (!process.expired()) {
+    crash_node(node, CrashMode::kProcessKill);
   }
 }
 

@@ -78,6 +78,7 @@ class SimulatedCluster {
   // The loop of the operator, which no fault affects.
   SimulatedEventLoop& get_operator_loop() { return operator_loop_; }
   SimulatedFabric& get_fabric() { return fabric_; }
+  const std::vector<Endpoint>& get_manager_endpoints() const { return manager_endpoints_; }
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
 
   SimulatedNode& get_node(const std::string& name);
@@ -94,6 +95,8 @@ class SimulatedCluster {
   void start_node(SimulatedNode& node);
   // Any mode but kProcessKill also removes power, which makes the node silent.
   void crash_node(SimulatedNode& node, CrashMode mode);
+  // A planned stop of a host, which saves its read cache. Completes when that process has ended.
+  Future<> stop_host(SimulatedNode& node);
   void set_paused(SimulatedNode& node, bool is_paused);
   // Applies to the current process of a manager.
   void set_metadata_reachable(SimulatedNode& node, bool is_reachable);

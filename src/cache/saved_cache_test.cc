@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cache/model_backend.h"
+#include "cache/read_cache.h"
+#include "simulation/simulated_device.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kDeviceSizeBytes = 32 * kMiB;
+constexpr std::uint64_t kStartOffset = kDeviceSizeBytes / 4;
+constexpr std::uint64_t kFormatId = 77;
+constexpr CacheStamp kStamp{.object_id = 1, .version = 5, .sequence = Sequence{9}};
+constexpr BlockRange kRange{100, 2000};
+
+// All of the model's blocks have the same checksum, so only the index can keep a read correct.
+class SavedCacheTest : public testing::Test {
+ protected:
+  SavedCacheTest() {
+    start_cache(kStamp);
+    count_hits(kRange);
+  }
+
+  void start_cache(const CacheStamp& stamp, std::uint64_t format_id = kFormatId) {
+    view.reset();
+    cache = create_read_cache(loop, device, kStartOffset);
+    load_status = simulator.run_until_ready(cache->load_index(device, format_id));
+    simulator.run_until_ready(cache->set_start_offset(kStartOffset));
+    view = cache->wrap_volume(std::make_unique<ModelBackend>(loop, volume), kGiB, statistics);
+    view->adopt_kept_blocks(stamp);
+  }
+
+  void stop_cache(std::vector<BlockRange> stale_ranges = {}) {
+    view->keep_blocks(kStamp, std::move(stale_ranges));
+    view.reset();
+    ASSERT_TRUE(simulator.run_until_ready(cache->save_index(device, kFormatId)).is_ok());
+    cache.reset();
+    device.crash(CrashMode::kPowerLoss);
+  }
+
+  // Reads downwards, which causes no read-ahead, and compares each block with the model.
+  std::uint64_t count_hits(BlockRange range) {
+    const std::uint64_t initial_bytes = statistics.hit_bytes;
+    for (std::uint64_t block = range.get_end(); block-- > range.first;) {
+      const auto extents = simulator.run_until_ready(view->read({block, 1}));
+      EXPECT_EQ(get_stamp(extents->front(), block),
+                (BlockStamp{volume.id, block, *volume.get_version(block)}));
+    }
+    simulator.run_for(std::chrono::milliseconds(10));
+    return (statistics.hit_bytes - initial_bytes) / kBlockSize;
+  }
+
+  Simulator simulator;
+  SimulatedEventLoop loop{simulator};
+  SimulatedDevice device{loop, kDeviceSizeBytes};
+  ModelVolume volume{.id = 1};
+  ReadStatistics statistics;
+  Status load_status;
+  std::unique_ptr<ReadCache> cache;
+  std::unique_ptr<CacheView> view;
+};
+
+TEST_F(SavedCacheTest, KeptBlocksOutsideStaleRangesSurvivePowerLoss) {
+  stop_cache({{200, 50}, {kGiB, 1}});
+  volume.versions[210] = 1;
+  start_cache(kStamp);
+  // The root page takes one slot.
+  EXPECT_THAT(count_hits(kRange), testing::AnyOf(kRange.count - 50, kRange.count - 51));
+}
+
+TEST_F(SavedCacheTest, FullCacheLosesOnlyTheSpaceOfItsIndex) {
+  constexpr std::uint64_t kSlotCount = (kDeviceSizeBytes - kStartOffset) / kBlockSize;
+  count_hits({0, kSlotCount});
+  const std::uint64_t hit_count = count_hits({0, kSlotCount});
+  stop_cache();
+  start_cache(kStamp);
+  EXPECT_GT(count_hits({0, kSlotCount}), hit_count * 95 / 100);
+}
+
+TEST_F(SavedCacheTest, OtherVersionOrShorterLogDropsKeptBlocks) {
+  for (const CacheStamp stamp : {CacheStamp{1, 0, 6, Sequence{9}},
+                                 {1, 0, 5, Sequence{8}},
+                                 {1, 1, 5, Sequence{9}},
+                                 {2, 0, 5, Sequence{9}}}) {
+    stop_cache();
+    ++volume.versions[210];
+    start_cache(stamp);
+    EXPECT_EQ(count_hits(kRange), 0);
+    start_cache(kStamp);
+    count_hits(kRange);
+  }
+}
+
+TEST_F(SavedCacheTest, SavedIndexIsLoadedOnlyOnce) {
+  stop_cache();
+  start_cache(kStamp);
+  view.reset();
+  cache.reset();
+  device.crash(CrashMode::kPowerLoss);
+  start_cache(kStamp);
+  EXPECT_EQ(count_hits(kRange), 0);
+}
+
+TEST_F(SavedCacheTest, IndexOfAnotherFormatIsIgnored) {
+  stop_cache();
+  start_cache(kStamp, kFormatId + 1);
+  EXPECT_EQ(count_hits(kRange), 0);
+}
+
+TEST_F(SavedCacheTest, DamagedPageIsReportedAndGivesMisses) {
+  stop_cache();
+  device.corrupt_bytes(device.get_written_blocks().front() * kBlockSize + 100);
+  start_cache(kStamp);
+  EXPECT_FALSE(load_status.is_ok());
+  EXPECT_EQ(count_hits(kRange), 0);
+}
+
+}  // namespace
+}  // namespace twinblk
