@@ -15,6 +15,7 @@
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
 #include "daemon/threaded_backend.h"
+#include "daemon/threaded_network.h"
 #include "etcd/etcd_store.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
@@ -117,6 +118,10 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   BackendFactory factory = std::bind_front(connect_host_to_backend, std::cref(config.node));
   const auto backend = co_await create_threaded_backend(loop, std::move(factory));
   CO_RETURN_IF_ERROR(backend);
+  auto streaming_network_creation = create_threaded_network(loop, config.node.tls);
+  const auto streaming_network = co_await streaming_network_creation;
+  CO_RETURN_IF_ERROR(streaming_network);
+  options.streaming_network = streaming_network->get();
   const auto shard =
       co_await start_host_shard(loop, **network, *device, **backend, export_factory, options);
   CO_RETURN_IF_ERROR(shard);

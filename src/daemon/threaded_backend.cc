@@ -5,25 +5,6 @@
 namespace twinblk {
 namespace {
 
-// Owns an object that is created, used and destroyed on the worker thread. A function that was
-// posted before this owner is destroyed may use the slot.
-template <typename Pointer>
-class WorkerObject {
- public:
-  explicit WorkerObject(WorkerThread& worker) : worker_(worker) {}
-  WorkerObject(const WorkerObject&) = delete;
-  WorkerObject& operator=(const WorkerObject&) = delete;
-  ~WorkerObject() {
-    worker_.get_loop().post([slot = std::move(slot_)] { slot->reset(); });
-  }
-
-  Pointer* get_slot() const { return slot_.get(); }
-
- private:
-  WorkerThread& worker_;
-  std::shared_ptr<Pointer> slot_ = std::make_shared<Pointer>();
-};
-
 Future<Status> open_into_slot(Backend& backend, VolumeId volume_id, Epoch epoch,
                               std::unique_ptr<BackendVolume>* slot) {
   *slot = co_await backend.open_volume(volume_id, epoch);

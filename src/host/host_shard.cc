@@ -19,7 +19,7 @@ class RunningHostShard final : public HostShard {
       : loop_(loop),
         options_(std::move(options)),
         device_(std::move(device)),
-        rpc_client_(loop, network),
+        rpc_client_(loop, network, options_.streaming_network),
         journal_(loop, rpc_client_, options_.shard,
                  {.list_log_epochs = [this] { return list_log_epochs(); }}),
         manager_(loop, rpc_client_, options_.shard.managers, &journal_),

@@ -39,6 +39,8 @@ struct HostOptions {
   Duration destage_delay = std::chrono::milliseconds(200);
   // Memory for recently written data, which spares destage and reads a device access.
   std::uint64_t recent_data_bytes = 128 * kMiB;
+  // See RpcClient. It outlives the shard.
+  Network* streaming_network = nullptr;
 };
 
 // One thread's part of a host: its volumes, the copies that it stores for other hosts, and its read

@@ -1,5 +1,7 @@
 #include "mirror/copy_client.h"
 
+#include <algorithm>
+
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "mirror/record_messages.h"
@@ -9,6 +11,8 @@ namespace {
 
 constexpr CallOptions kControlCall{.timeout = std::chrono::seconds(1)};
 constexpr Duration kAppendTimeout = std::chrono::seconds(2);
+// A volume streams after this many large records in a row. One short record does not end that.
+constexpr std::uint32_t kStreamingScore = 16;
 
 }  // namespace
 
@@ -26,9 +30,17 @@ Future<Result<Message<proto::EmptyResponse>>> CopyClient::append_record(
   }
   Message<proto::AppendRecordRequest> request = encode_record(record);
   request.body.set_incarnation(copy.incarnation());
-  const bool is_small = record.data.checksums.size() <= kMaxSmallRecordBlocks;
-  return call<proto::EmptyResponse>(
-      copy.host(), request, {kAppendTimeout, is_small ? Channel::kSmallWrites : Channel::kBulk});
+  return call<proto::EmptyResponse>(copy.host(), request,
+                                    {kAppendTimeout, choose_channel(record.data.checksums.size())});
+}
+
+Channel CopyClient::choose_channel(std::uint64_t block_count) const {
+  if (block_count < kMaxRecordDataBlocks / 2) {
+    large_record_score_ /= 2;
+    return block_count <= kMaxSmallRecordBlocks ? Channel::kSmallWrites : Channel::kBulk;
+  }
+  large_record_score_ = std::min(large_record_score_ + 1, 2 * kStreamingScore);
+  return large_record_score_ >= kStreamingScore ? Channel::kStreaming : Channel::kBulk;
 }
 
 Future<CopyReports> CopyClient::inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,

@@ -74,6 +74,7 @@ class CopyClient {
  private:
   struct Query;
 
+  Channel choose_channel(std::uint64_t block_count) const;
   Future<CopyReports> query_hosts(Epoch fence_epoch, std::set<std::string> hosts,
                                   Predicate is_sufficient, Duration grace_period) const;
   Future<> query_host(std::string host, Query& query) const;
@@ -82,6 +83,7 @@ class CopyClient {
   VolumeId volume_id_;
   std::uint32_t shard_key_;
   Epoch lease_epoch_;
+  mutable std::uint32_t large_record_score_ = 0;
 };
 
 }  // namespace twinblk

@@ -6,7 +6,10 @@
 
 namespace twinblk {
 
-RpcClient::RpcClient(EventLoop& loop, Network& network) : loop_(loop), network_(network) {}
+RpcClient::RpcClient(EventLoop& loop, Network& network, Network* streaming_network)
+    : loop_(loop),
+      network_(network),
+      streaming_network_(streaming_network != nullptr ? *streaming_network : network) {}
 
 RpcClient::~RpcClient() = default;
 
@@ -21,7 +24,8 @@ Future<Result<rpc::Frame>> RpcClient::start_call(const Endpoint& endpoint, std::
   }
   std::unique_ptr<rpc::ClientConnection>& connection = entry->second[to_integer(options.channel)];
   if (connection == nullptr) {
-    connection = std::make_unique<rpc::ClientConnection>(loop_, network_, endpoint, capabilities_);
+    Network& network = options.channel == Channel::kStreaming ? streaming_network_ : network_;
+    connection = std::make_unique<rpc::ClientConnection>(loop_, network, endpoint, capabilities_);
   }
   return connection->call_method(method_id, request, std::move(payload), options.timeout,
                                  object_id);

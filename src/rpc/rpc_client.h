@@ -21,8 +21,8 @@ class ClientConnection;
 }
 
 // Each channel is a separate connection to an endpoint, so that traffic on one never delays
-// another.
-enum class Channel : std::uint8_t { kControl, kSmallWrites, kBulk };
+// another. kStreaming is for long pipelines of bulk data, where only the throughput matters.
+enum class Channel : std::uint8_t { kControl, kSmallWrites, kBulk, kStreaming };
 
 struct CallOptions {
   Duration timeout;
@@ -33,7 +33,8 @@ struct CallOptions {
 // Calls methods of RpcServers from one thread. Connections open on demand and close when idle.
 class RpcClient {
  public:
-  RpcClient(EventLoop& loop, Network& network);
+  // `streaming_network`, unless it is null, replaces `network` for Channel::kStreaming.
+  RpcClient(EventLoop& loop, Network& network, Network* streaming_network = nullptr);
   RpcClient(const RpcClient&) = delete;
   RpcClient& operator=(const RpcClient&) = delete;
   // Outstanding calls fail with kUnavailable.
@@ -64,7 +65,7 @@ class RpcClient {
   CapabilityStore& get_capabilities() { return capabilities_; }
 
  private:
-  static constexpr std::size_t kChannelCount = 3;
+  static constexpr std::size_t kChannelCount = 4;
   using ChannelConnections = std::array<std::unique_ptr<rpc::ClientConnection>, kChannelCount>;
 
   template <typename Response>
@@ -85,6 +86,7 @@ class RpcClient {
 
   EventLoop& loop_;
   Network& network_;
+  Network& streaming_network_;
   CapabilityStore capabilities_;
   std::map<Endpoint, ChannelConnections> connections_;
   std::size_t next_scan_size_ = 0;
