@@ -136,10 +136,10 @@ class GuestCopy final : public Reactor::Task {
   }
 
  private:
-  static constexpr std::size_t kSliceBytes = 128 * kKiB;
-
   void copy_slice() {
-    for (std::size_t allowed_bytes = std::min(remaining_bytes_, kSliceBytes); allowed_bytes > 0;) {
+    const std::size_t slice_bytes =
+        device_.shared.loop.get_reactor()->get_slice_bytes(remaining_bytes_);
+    for (std::size_t allowed_bytes = std::min(remaining_bytes_, slice_bytes); allowed_bytes > 0;) {
       const std::span<std::byte> guest = segment_->bytes.subspan(segment_offset_);
       const std::span<std::byte> host = buffer_->get_mutable_bytes().subspan(buffer_offset_);
       const std::size_t size_bytes = std::min({guest.size(), host.size(), allowed_bytes});
@@ -174,10 +174,9 @@ Future<> copy_in_slices(Reactor& reactor, GuestCopy copy) {
 }
 
 Future<> start_copy(Reactor& reactor, GuestCopy copy) {
-  if (copy.get_transfer_bytes() > Reactor::kBulkThresholdBytes) {
+  if (copy.get_transfer_bytes() > Reactor::kBulkThresholdBytes || copy.run_slice()) {
     return copy_in_slices(reactor, std::move(copy));
   }
-  copy.run_slice();
   return Future<>::make_ready();
 }
 

@@ -13,9 +13,13 @@ using Operation = BlockRequest::Operation;
 // Charging small requests this much also bounds the number of requests.
 constexpr std::uint64_t kMinRequestCostBytes = 16 * kKiB;
 // Per iteration of the event loop, so that one full ring does not delay the other volumes.
-constexpr std::size_t kMaxFetchCount = 16;
+constexpr std::uint64_t kMaxFetchCostBytes = 16 * kMinRequestCostBytes;
 // On a shard that never sleeps, an idle ring returns to notifications after this many iterations.
 constexpr std::size_t kMaxEmptyPollCount = 16384;
+
+std::uint64_t get_cost_bytes(const BlockRequest& request) {
+  return std::max(kMinRequestCostBytes, request.get_buffer_bytes());
+}
 
 void signal_event(const FileDescriptor& descriptor) {
   if (descriptor.is_valid()) {
@@ -197,14 +201,16 @@ bool RequestQueue::fetch_requests() {
   }
   empty_poll_count_ = 0;
   is_fetching_ = true;
-  for (std::size_t count = 1; fetch_request() && count < kMaxFetchCount && has_request(); ++count) {
-  }
+  std::uint64_t cost_bytes = 0;
+  do {
+    cost_bytes += fetch_request();
+  } while (cost_bytes < kMaxFetchCostBytes && has_request());
   is_fetching_ = false;
   publish_completions();
   return true;
 }
 
-bool RequestQueue::fetch_request() {
+std::uint64_t RequestQueue::fetch_request() {
   BlockRequest request;
   Status status;
   const bool is_intact = device_.access_memory([&] {
@@ -220,17 +226,17 @@ bool RequestQueue::fetch_request() {
     halt_queue(status);
   }
   if (!is_intact || !status.is_ok()) {
-    return false;
+    return 0;
   }
   ++inflight_count_;
+  const std::uint64_t cost_bytes = get_cost_bytes(request);
   Future<>& task = requests_[request.chain.head];
   task = serve_request(std::move(request));
-  return true;
+  return cost_bytes;
 }
 
 Future<> RequestQueue::serve_request(BlockRequest request) {
-  Future<Semaphore::Permit> permit =
-      shared_.budget.acquire(std::max(kMinRequestCostBytes, request.get_buffer_bytes()));
+  Future<Semaphore::Permit> permit = shared_.budget.acquire(get_cost_bytes(request));
   if (!permit.is_ready()) {
     COUNT_PROBE("vhost_user.waited_for_budget");
     is_waiting_for_budget_ = true;

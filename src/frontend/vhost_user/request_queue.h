@@ -67,7 +67,8 @@ class RequestQueue final {
   bool enable_notifications();
   bool has_request();
   bool fetch_requests();
-  bool fetch_request();
+  // Returns the cost of the request in bytes, or zero if the queue or the device has failed.
+  std::uint64_t fetch_request();
   Future<> serve_request(BlockRequest request);
   void complete_request(const BlockRequest& request);
   void publish_completions();
