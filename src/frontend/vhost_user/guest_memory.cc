@@ -77,8 +77,8 @@ Status GuestMemory::add_region(const MemoryRegion& region, int descriptor) {
   RETURN_IF_ERROR(mapping);
   regions_.push_back({region, (*mapping)->get_bytes().data(), *mapping});
   // Most addresses are in the largest regions, which a search then finds first.
-  std::ranges::stable_sort(regions_, std::greater(),
-                           [](const MappedRegion& mapped) { return mapped.region.size_bytes; });
+  std::ranges::sort(regions_, std::greater(),
+                    [](const MappedRegion& mapped) { return mapped.region.size_bytes; });
   return {};
 }
 

@@ -187,7 +187,7 @@ TEST_F(VhostUserSessionTest, RequestsSurviveTheReplacementOfTheirRegion) {
 
 TEST_F(VhostUserSessionTest, TruncatedMemoryClosesTheConnectionAndWritesNothing) {
   constexpr std::uint64_t kAddress = kGiB;
-  for (const std::uint32_t type : {VIRTIO_BLK_T_OUT, VIRTIO_BLK_T_IN}) {
+  for (const std::uint32_t type : std::array<std::uint32_t, 2>{VIRTIO_BLK_T_OUT, VIRTIO_BLK_T_IN}) {
     for (const std::uint64_t size_bytes : {kBlockSize, kMiB}) {
       replace_client();
       const FileDescriptor file = *create_shared_file("payload", kMiB);
@@ -293,6 +293,25 @@ TEST_F(VhostUserSessionTest, RestartedServerRepeatsUnfinishedRequestsOnceAndInOr
   reconnect_client();
   EXPECT_EQ(collect_completions(4), (Heads{5, 2, 9}));
   EXPECT_EQ(stop_ring(0), 5U);
+}
+
+TEST_F(VhostUserSessionTest, RestartedServerDoesNotRepeatABatchThatWasPublishedButNotFinished) {
+  submit_unfinished_writes();
+  server.volume.set_stalled(false);
+  ASSERT_EQ(collect_completions(2), (Heads{5, 2}));
+  server.restart_server();
+  const auto region =
+      *SharedMapping::map_file(client.get_inflight_descriptor(), {InflightTracker::kQueueBytes});
+  const std::span<std::byte> bytes = region->get_bytes();
+  constexpr std::size_t kUsedIndexOffset = 14;
+  EXPECT_EQ(std::exchange(bytes[kUsedIndexOffset], std::byte{2}), std::byte{4});
+  for (const std::size_t head : {5U, 2U}) {
+    std::byte& flag = bytes[InflightTracker::kHeaderBytes + head * InflightTracker::kEntryBytes];
+    EXPECT_EQ(std::exchange(flag, std::byte{1}), std::byte{0});
+  }
+  reconnect_client();
+  EXPECT_EQ(collect_completions(1), Heads{});
+  EXPECT_EQ(stop_ring(0), 4U);
 }
 
 TEST_F(VhostUserSessionTest, StopBeforeEnableFinishesTheRequestsOfThePreviousServer) {
