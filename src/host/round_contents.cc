@@ -3,6 +3,8 @@
 #include <deque>
 #include <utility>
 
+#include "metadata/lease_transitions.h"
+
 namespace twinblk {
 namespace {
 
@@ -67,11 +69,19 @@ Future<Status> RoundContents::read_log_sources() {
 }
 
 Future<Status> RoundContents::read_batch(std::span<const LogSource> batch) {
-  co_await read_local_records(batch);
+  // A failover makes many volumes of a host destage a sealed fragment at once.
+  const proto::Fragment* fragment =
+      find_fragment(scope_.metadata.get_record(), batch.front().extent.sequence);
+  const bool is_backlog = fragment != nullptr && fragment->is_sealed();
+  if (!is_backlog) {
+    co_await read_local_records(batch);
+  }
   std::vector<std::pair<std::size_t, Future<Result<Extent>>>> reads;
   for (const LogSource& source : batch) {
     if (sources_[source.source_index].data.bytes.is_empty()) {
-      reads.emplace_back(source.source_index, contents_.read_dirty_extent(source.extent));
+      reads.emplace_back(source.source_index, is_backlog
+                                                  ? read_backlog_extent(source.extent)
+                                                  : contents_.read_dirty_extent(source.extent));
     }
   }
   for (auto& [source_index, read] : reads) {
@@ -80,6 +90,13 @@ Future<Status> RoundContents::read_batch(std::span<const LogSource> batch) {
     sources_[source_index] = std::move(*extent);
   }
   co_return Status();
+}
+
+Future<Result<Extent>> RoundContents::read_backlog_extent(DirtyExtent extent) {
+  Result<BlockData> data =
+      co_await scope_.log_reader.read_blocks_in_background(extent.sequence, extent.range);
+  CO_RETURN_IF_ERROR(data);
+  co_return Extent{extent.range, std::move(*data)};
 }
 
 // Fills the sources that are whole records, as far as the local copy delivers them in time.

@@ -34,6 +34,7 @@ class RoundContents {
 
   Future<Status> read_log_sources();
   Future<Status> read_batch(std::span<const LogSource> batch);
+  Future<Result<Extent>> read_backlog_extent(DirtyExtent extent);
   Future<> read_local_records(std::span<const LogSource> batch);
 
   LeaseScope& scope_;

@@ -92,7 +92,14 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
   if (request.body.has_repair_lease_epoch()) {
     authority.repair_lease_epoch = Epoch{request.body.repair_lease_epoch()};
   }
-  return append_record(std::move(*record), authority);
+  return authority.repair_lease_epoch ? append_repair_record(std::move(*record), authority)
+                                      : append_record(std::move(*record), authority);
+}
+
+CopyService::Reply<proto::EmptyResponse> CopyService::append_repair_record(
+    Record record, AppendAuthority authority) {
+  const Semaphore::Permit permit = co_await background_bytes_.acquire(record.data.bytes.get_size());
+  co_return co_await append_record(std::move(record), authority);
 }
 
 CopyService::Reply<proto::EmptyResponse> CopyService::append_record(Record record,
@@ -214,6 +221,10 @@ CopyService::Reply<proto::ReadRecordResponse> CopyService::handle_request(
   CO_RETURN_IF_ERROR(log_);
   const RecordHeader part{{request.body.first_block(), request.body.block_count()}};
   CO_RETURN_IF_ERROR(validate_record_header(part));
+  Semaphore::Permit permit;
+  if (request.body.is_background()) {
+    permit = co_await background_bytes_.acquire(part.range.get_size_bytes());
+  }
   Result<BlockData> data = co_await (*log_)->read(get_record_key(request.body), part.range);
   CO_RETURN_IF_ERROR(data);
   Message<proto::ReadRecordResponse> response;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/synchronization.h"
 #include "io/event_loop.h"
 #include "log/write_log.h"
 #include "mirror/budget_allocator.h"
@@ -87,6 +88,7 @@ class CopyService {
   Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
   Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;
   Status validate_append(const RecordKey& key, const AppendAuthority& authority) const;
+  Reply<proto::EmptyResponse> append_repair_record(Record record, AppendAuthority authority);
   bool is_full() const;
   void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
 
@@ -96,6 +98,9 @@ class CopyService {
   TimePoint start_time_;
   BudgetAllocator budgets_;
   WindowAllocator windows_;
+  // Bounds the background reads and repair writes that a guest's request can find ahead of it on
+  // the device. Two of the largest records keep the device busy; see journal/fleet-scale.md.
+  Semaphore background_bytes_{512 * kKiB};
   absl::flat_hash_map<VolumeId, VolumeState> volumes_;
 };
 

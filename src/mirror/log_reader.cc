@@ -141,6 +141,7 @@ Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange r
   request.body.set_sequence(to_integer(sequence));
   request.body.set_first_block(range.first);
   request.body.set_block_count(range.count);
+  request.body.set_is_background(channel == Channel::kBulk);
   const auto response =
       co_await call_any_copy<proto::ReadRecordResponse>(sequence, std::move(request), channel);
   CO_RETURN_IF_ERROR(response);

@@ -27,6 +27,10 @@ class LogReader {
   Future<Result<std::vector<RecordHeader>>> list_records(SequenceRange sequences);
   // `range` is in volume blocks and inside the data record.
   Future<Result<BlockData>> read_blocks(Sequence sequence, BlockRange range);
+  // The same for a backlog, whose reads must not delay guests.
+  Future<Result<BlockData>> read_blocks_in_background(Sequence sequence, BlockRange range) {
+    return read_blocks(sequence, range, Channel::kBulk);
+  }
   // Copies these records of one fragment to `host`, newest first, because destage removes the
   // oldest meanwhile. Records at or below `trim_sequence`, which may rise, are skipped.
   Future<Status> copy_records(Epoch epoch, SequenceSet sequences, std::string host,

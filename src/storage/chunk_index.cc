@@ -57,25 +57,40 @@ bool ChunkIndex::is_valid(std::uint32_t record_index) const {
          (!record.has_slot() || record.slot_index.value() < layout_.slot_capacity);
 }
 
+// Inserting 20 million keys in the device's order would miss the CPU cache at every tree level.
 std::vector<std::uint32_t> ChunkIndex::build_index() {
   std::vector<std::uint32_t> invalid_indexes;
   std::vector<bool> used_records(records_.size());
-  std::vector<bool> used_tables;
-  std::vector<bool> used_slots;
+  std::vector<std::vector<std::uint32_t>> indexes_by_group(geometry_.group_count);
   for (std::uint32_t index = 0; index < records_.size(); ++index) {
-    const ChunkRecord& record = records_[index];
-    // Valid records conflict only if the device lost some writes and kept later ones.
-    if (!is_valid(index) ||
-        (record.is_in_use != 0 && (record_indexes_.contains(record.get_key()) ||
-                                   is_claimed(used_tables, record.table_index.value()) ||
-                                   is_claimed(used_slots, record.slot_index.value())))) {
+    if (!is_valid(index)) {
       invalid_indexes.push_back(index);
       used_records[index] = true;
-    } else if (record.is_in_use != 0) {
+    } else if (records_[index].is_in_use != 0) {
+      indexes_by_group[records_[index].group_index.value()].push_back(index);
       used_records[index] = true;
-      claim_index(used_tables, record.table_index.value());
-      claim_index(used_slots, record.slot_index.value());
-      link_record(index);
+    }
+  }
+  std::vector<bool> used_tables;
+  std::vector<bool> used_slots;
+  for (const auto& indexes : indexes_by_group) {
+    std::vector<std::pair<ChunkKey, std::uint32_t>> entries;
+    entries.reserve(indexes.size());
+    for (const std::uint32_t index : indexes) {
+      entries.emplace_back(records_[index].get_key(), index);
+    }
+    std::ranges::sort(entries);
+    for (const auto& [key, index] : entries) {
+      const ChunkRecord& record = records_[index];
+      // Valid records conflict only if the device lost some writes and kept later ones.
+      if (record_indexes_.contains(key) || is_claimed(used_tables, record.table_index.value()) ||
+          is_claimed(used_slots, record.slot_index.value())) {
+        invalid_indexes.push_back(index);
+      } else {
+        claim_index(used_tables, record.table_index.value());
+        claim_index(used_slots, record.slot_index.value());
+        link_record(index);
+      }
     }
   }
   allocators_ = {{layout_.record_capacity, used_records},

@@ -100,6 +100,11 @@ void Fleet::set_rates_divided(bool is_divided) {
 
 void Fleet::start_fleet() {
   record_figure("healthy_s", to_seconds(wait_until_healthy()));
+  SimulatedMetadataOptions& metadata = cluster_.get_metadata_server().get_options();
+  const SimulatedMetadataOptions modelled_metadata = metadata;
+  if (options_.is_setup_free) {
+    metadata = {.min_latency = 20us, .max_latency = 50us};
+  }
   Duration start_time = get_time();
   const Volumes volumes = create_volumes(options_.volume_count);
   record_figure("create_s", to_seconds(get_time() - start_time));
@@ -112,6 +117,7 @@ void Fleet::start_fleet() {
       },
       kSetupConcurrency);
   record_figure("attach_s", to_seconds(get_time() - start_time));
+  metadata = modelled_metadata;
   for (FleetVolume* volume : volumes) {
     volume->set_load(options_.background_iops);
   }

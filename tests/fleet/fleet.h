@@ -39,6 +39,8 @@ struct FleetOptions {
   std::uint64_t rate_divisor =
       1;  // Divides these rates, and multiplies the latencies, while data moves.
   bool is_cpu_measured = false;  // See CpuModel.
+  // Spares minutes of real time by letting etcd serve the initial attaches at no cost.
+  bool is_setup_free = true;
   bool is_printing = false;
 };
 

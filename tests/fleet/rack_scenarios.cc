@@ -100,33 +100,65 @@ std::uint64_t fill_logs(Fleet& fleet, const RackUsage& usage) {
   return volume_bytes;
 }
 
-bool has_copy_in_failing_rack(Fleet& fleet, std::uint64_t volume_id) {
-  const Result<proto::VolumeRecord> record = parse_record<proto::VolumeRecord>(
+proto::VolumeRecord read_record(Fleet& fleet, std::uint64_t volume_id) {
+  return *parse_record<proto::VolumeRecord>(
       fleet.get_cluster().get_metadata_server().read_key(make_volume_key(volume_id)));
-  return std::ranges::any_of(record->fragments(), [&](const proto::Fragment& fragment) {
+}
+
+// Each change of an attachment, lease holder or open fragment takes one epoch.
+double sum_epochs(Fleet& fleet, const RackUsage& usage) {
+  std::uint64_t sum = 0;
+  for (const std::uint64_t volume_id : usage.affected_ids) {
+    sum += read_record(fleet, volume_id).epoch();
+  }
+  return static_cast<double>(sum);
+}
+
+bool has_copy_in_failing_rack(Fleet& fleet, std::uint64_t volume_id) {
+  const proto::VolumeRecord record = read_record(fleet, volume_id);
+  return std::ranges::any_of(record.fragments(), [&](const proto::Fragment& fragment) {
     return std::ranges::any_of(fragment.copies(), [&](const proto::Copy& copy) {
       return fleet.get_rack(copy.host()) == kFailingRack;
     });
   });
 }
 
-// Runs until etcd lists no copy in the rack, and records how the partners used their links.
+// Samples one partner, and accumulates the intervals in which it sends records.
+struct PartnerMeter {
+  void take_sample(Duration interval) {
+    const std::uint64_t previous_bytes = std::exchange(sent_bytes, link.outgoing.total_bytes);
+    const Duration previous_time = std::exchange(service_time, device.get_counters().service_time);
+    if (sent_bytes - previous_bytes >= kRecordBytes) {
+      sending_duration += interval;
+      sending_service_time += service_time - previous_time;
+    }
+  }
+
+  const SimulatedLink& link;
+  const SimulatedDevice& device;
+  std::size_t copy_count;
+  std::uint64_t sent_bytes = link.outgoing.total_bytes;
+  Duration service_time = device.get_counters().service_time;
+  Duration sending_duration{};
+  Duration sending_service_time{};
+};
+
+// Runs until etcd lists no copy in the rack, and records how fast the partners sent their copies.
 void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t volume_bytes) {
   constexpr Duration kPollInterval = 10ms;
-  SimulatedFabric& fabric = fleet.get_cluster().get_fabric();
+  SimulatedCluster& cluster = fleet.get_cluster();
+  std::vector<PartnerMeter> partners;
+  for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
+    partners.push_back(
+        {cluster.get_fabric().get_link(host), *cluster.get_node(host).devices.front(), copy_count});
+  }
   const Duration start_time = fleet.get_time();
-  std::map<std::string, std::uint64_t> sent_bytes;
-  std::map<std::string, Duration> sending_durations;
   std::vector<std::uint64_t> pending_ids = usage.affected_ids;
   while (!pending_ids.empty() && fleet.get_time() - start_time < Fleet::kTimeout) {
-    for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
-      const std::uint64_t total_bytes = fabric.get_link(host).outgoing.total_bytes;
-      const std::uint64_t previous_bytes = std::exchange(sent_bytes[host], total_bytes);
-      if (previous_bytes != 0 && total_bytes - previous_bytes >= kRecordBytes) {
-        sending_durations[host] += kPollInterval;
-      }
-    }
     fleet.get_simulator().run_for(kPollInterval);
+    for (PartnerMeter& partner : partners) {
+      partner.take_sample(kPollInterval);
+    }
     std::erase_if(pending_ids, [&](auto id) { return !has_copy_in_failing_rack(fleet, id); });
   }
   const FleetOptions& options = fleet.get_options();
@@ -139,10 +171,12 @@ void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t vol
   Duration total_sending_duration{};
   Duration max_sending_duration{};
   std::size_t max_copy_count = 0;
-  for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
-    total_sending_duration += sending_durations[host];
-    max_sending_duration = std::max(max_sending_duration, sending_durations[host]);
-    max_copy_count = std::max(max_copy_count, copy_count);
+  Duration total_service_time{};
+  for (const PartnerMeter& partner : partners) {
+    total_sending_duration += partner.sending_duration;
+    total_service_time += partner.sending_service_time;
+    max_sending_duration = std::max(max_sending_duration, partner.sending_duration);
+    max_copy_count = std::max(max_copy_count, partner.copy_count);
   }
   fleet.require_at_most("single_copy_volume_count", static_cast<double>(pending_ids.size()), 0);
   fleet.record_figure("two_copies_s", duration_s);
@@ -151,11 +185,17 @@ void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t vol
                       static_cast<double>(max_copy_count * volume_bytes) / rate);
   fleet.record_figure("busiest_partner_sending_s", to_seconds(max_sending_duration));
   if (options.rate_divisor > 1) {
-    fleet.require_at_least("sending_rate_share",
-                           dirty_bytes / rate / to_seconds(total_sending_duration), 0.7);
-    // Failure detection takes the same time at any size; only the transfer is stretched.
-    const double transfer_s = to_seconds(max_sending_duration) / divisor * 40e12 / dirty_bytes;
-    fleet.require_at_most("extrapolated_40tb_s", duration_s + transfer_s, 180);
+    // The devices also store the copies that other partners send, which only the second one counts.
+    fleet.record_figure("sending_rate_share",
+                        dirty_bytes / rate / to_seconds(total_sending_duration));
+    fleet.require_at_least("sending_device_busy",
+                           to_seconds(total_service_time) / to_seconds(total_sending_duration),
+                           0.7);
+    // For 1 TB on each host. Failure detection takes the same time at any size; only the transfer
+    // is stretched.
+    const double full_bytes = 1e12 * static_cast<double>(usage.hosts.size());
+    const double transfer_s = to_seconds(max_sending_duration) / divisor * full_bytes / dirty_bytes;
+    fleet.require_at_most("extrapolated_s", duration_s + transfer_s, 180);
   }
 }
 
@@ -225,9 +265,9 @@ void run_rack_flapping(Fleet& fleet) {
   }
   fill_logs(fleet, usage);
   fleet.record_figure("log_bytes_before", static_cast<double>(query_log_bytes(fleet, usage)));
-  double first_key_count = 0;
+  double first_epoch_count = 0;
   for (int cut = 1; cut <= kCutCount; ++cut) {
-    const ControlPlaneMeter meter(fleet);
+    const double start_epoch_sum = sum_epochs(fleet, usage);
     set_rack_isolated(fleet, usage, true);
     set_backend_paused(fleet, false);
     Future<> failover = cut > 1 ? Future<>::make_ready()
@@ -241,10 +281,10 @@ void run_rack_flapping(Fleet& fleet) {
     fleet.record_figure(
         fmt::format("cut{}.records_copied_after_return", cut),
         static_cast<double>(get_probe_counter("mirror.record_copied") - copied_count));
-    const auto key_count = static_cast<double>(meter.get_written_key_count()) / affected_count;
-    first_key_count = cut == 1 ? key_count : first_key_count;
-    fleet.require_at_most(fmt::format("cut{}.etcd_keys_per_volume", cut), key_count,
-                          first_key_count);
+    const double epoch_count = (sum_epochs(fleet, usage) - start_epoch_sum) / affected_count;
+    first_epoch_count = cut == 1 ? epoch_count : first_epoch_count;
+    fleet.require_at_most(fmt::format("cut{}.epochs_per_volume", cut), epoch_count,
+                          first_epoch_count);
   }
   for (FleetVolume* volume : usage.affected_volumes) {
     volume->set_load(fleet.get_options().background_iops);

@@ -1,0 +1,101 @@
+// Small, deterministic versions of the scenarios, with the same targets.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "fleet/scenarios.h"
+
+namespace twinblk {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class FleetTest : public testing::Test {
+ protected:
+  FleetTest() { spdlog::set_level(spdlog::level::off); }
+
+  const std::vector<std::string>& run_scenario(const std::string& name) {
+    fleet.emplace(options);
+    fleet->start_fleet();
+    fleet->start_section(name);
+    get_fleet_scenarios().at(name)(*fleet);
+    return fleet->get_failures();
+  }
+
+  FleetOptions options{.host_count = 48,
+                       .rack_host_count = 2,
+                       .storage_count = 12,
+                       .rack_storage_count = 2,
+                       .volume_count = 192,
+                       .burst_volume_count = 200,
+                       .group_count = 64,
+                       .cache_size_bytes = 256 * kMiB,
+                       .observed_volume_count = 10,
+                       .rack_dirty_bytes = 16 * kMiB};
+  std::optional<Fleet> fleet;
+};
+
+TEST_F(FleetTest, SteadyFleetWritesOnlyMarksToEtcd) {
+  options.background_iops = 2;
+  EXPECT_THAT(run_scenario("steady"), IsEmpty());
+}
+
+TEST_F(FleetTest, AttachBurstSharesEtcdCalls) {
+  EXPECT_THAT(run_scenario("attach"), IsEmpty());
+  const std::map<std::string, double>& figures = fleet->get_figures();
+  // Without batching, an attach takes three commits and five reads.
+  EXPECT_LT(figures.at("attach.etcd_commit_count"), options.burst_volume_count);
+  EXPECT_LT(figures.at("attach.etcd_read_count"), 2 * options.burst_volume_count);
+}
+
+TEST_F(FleetTest, AttachBurstSurvivesManagerLoss) {
+  EXPECT_THAT(run_scenario("attach-manager-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, AttachBurstSurvivesEtcdElection) {
+  EXPECT_THAT(run_scenario("attach-etcd-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, RestartedFleetServesItsData) {
+  options.background_iops = 20;
+  EXPECT_THAT(run_scenario("restart"), IsEmpty());
+}
+
+TEST_F(FleetTest, RemirroringOfALostRackSparesOtherVolumes) {
+  options.volume_count = 1000;
+  options.cache_size_bytes = kGiB;
+  options.rack_dirty_bytes = 400 * kMiB;
+  options.rate_divisor = 10;
+  EXPECT_THAT(run_scenario("rack-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, FlappingRackCausesNoSecondStormAndFreesItsLogs) {
+  EXPECT_THAT(run_scenario("rack-flap"), IsEmpty());
+}
+
+TEST_F(FleetTest, StorageNodeLossStallsNoWrite) {
+  EXPECT_THAT(run_scenario("storage-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, StorageRackLossStallsNoWrite) {
+  EXPECT_THAT(run_scenario("storage-rack-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, FullStorageNodeRestartsAndCatchesUp) {
+  options.storage_count = 3;
+  options.rack_storage_count = 1;
+  options.node_stored_bytes = 8 * kGiB;
+  EXPECT_THAT(run_scenario("storage-restart"), IsEmpty());
+}
+
+TEST_F(FleetTest, MissedTargetIsReported) {
+  options.paid_iops = 1000;
+  options.cache_bytes_per_second = 8 * kMiB;
+  options.observed_volume_count = 1;
+  EXPECT_THAT(run_scenario("storage-loss"), Contains(HasSubstr("worst_window_paid_share")));
+}
+
+}  // namespace
+}  // namespace twinblk
