@@ -20,8 +20,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from measurement import Figures, Settings, start_cluster
-from local_cluster import GIB, MIB, LocalCluster
-from rate_load import UNLIMITED_IOPS, Event, LoadResult, Tenant, Testbed, write_plot
+from local_cluster import GIB, KIB, MIB, LocalCluster
+from rate_load import CPUS, UNLIMITED_IOPS, Event, LoadResult, Tenant, Testbed, write_plot
 
 BUSY_RATES = [20000, 4000, 2000, 1000, 1000] + [500] * 51
 DEPTH_1_RATES = [500, 500, 500, 1000]
@@ -30,6 +30,8 @@ WRITE_FRACTIONS = {"reads": [0.0], "writes": [1.0], "mixed": [0.5, 1.0, 0.0]}
 # readers a working set far beyond the cache.
 SIZES = {"reads": (128 * MIB, 3 * GIB), "writes": (GIB, 3 * GIB), "mixed": (512 * MIB, 6 * GIB)}
 EVENT_SECONDS = 2
+# The volumes are tiny. With the default chunks, each would load only a few of the storage nodes.
+CHUNK_SIZE_BYTES = 256 * KIB
 
 
 def make_fleet(workload: str, working_set_bytes: int) -> list[Tenant]:
@@ -42,10 +44,10 @@ def make_fleet(workload: str, working_set_bytes: int) -> list[Tenant]:
     tenants += [
         Tenant(rate, f"host{index % 3}", fractions[-1], queue_depth=1)
         for index, rate in enumerate(DEPTH_1_RATES)]
-    total_iops = sum(tenant.paid_iops + 1000 for tenant in tenants)
-    for tenant in tenants:
-        share = (tenant.paid_iops + 1000) / total_iops
-        tenant.working_set_bytes = round(share * working_set_bytes / MIB) * MIB
+    # A reader at depth 1 with a small working set would end up in the cache, and test nothing.
+    shares = [tenant.paid_iops + (1000 if tenant.queue_depth > 1 else 10000) for tenant in tenants]
+    for tenant, share in zip(tenants, shares):
+        tenant.working_set_bytes = round(share / sum(shares) * working_set_bytes / MIB) * MIB
     return tenants
 
 
@@ -57,7 +59,11 @@ class Scenarios:
         self._single_capacity_iops = arguments.single_capacity
         self._working_set_bytes = arguments.working_set_mib * MIB or SIZES[self._workload][1]
         self._fleet: list[Tenant] = []
-        self._real_capacity_iops = 0.0
+        self._initial_rates: list[int] = []
+        self._rate_scale = arguments.rate_scale
+        self._floor_fraction = arguments.floor_fraction
+        self._quota_iops = arguments.quota
+        self._real_capacity_iops = float(arguments.quota)
         self.name = ""
 
     def _run_load(self, tenants: list[Tenant], capacity_iops: float | None,
@@ -73,21 +79,40 @@ class Scenarios:
         """Returns the capacity, of which the floors are `floor_fraction`."""
         if not self._fleet:
             self._fleet = make_fleet(self._workload, self._working_set_bytes)
+            self._initial_rates = [tenant.paid_iops for tenant in self._fleet]
             self._testbed.create_volumes(self._fleet)
+        else:
+            self._testbed.drop_cached_data(self._fleet)
+        for tenant, paid_iops in zip(self._fleet, self._initial_rates):
+            tenant.paid_iops = paid_iops
         floor_iops = sum(tenant.get_device_floor() for tenant in self._fleet)
         if self._testbed.is_modelled:
-            return floor_iops / floor_fraction
+            self._scale_rates(self._rate_scale)
+            return float(self._rate_scale * floor_iops / floor_fraction)
+        if self._quota_iops:
+            read_iops = sum(t.paid_iops * (1 - t.write_fraction) for t in self._fleet)
+            floor_iops = max(read_iops, floor_iops - read_iops)
         if not self._real_capacity_iops:
             self._real_capacity_iops = self._testbed.run_load(self._fleet, None).device_iops
-        for tenant in self._fleet:
-            scale = floor_fraction * self._real_capacity_iops / floor_iops
-            tenant.paid_iops = max(1, round(tenant.paid_iops * scale))
-            self._testbed.cluster.run("volume", "update", tenant.name, "--iops", tenant.paid_iops)
+        self._scale_rates(floor_fraction * self._real_capacity_iops / floor_iops)
         return self._real_capacity_iops
+
+    def _scale_rates(self, scale: float) -> None:
+        for tenant in self._fleet:
+            tenant.paid_iops = max(1, round(tenant.paid_iops * scale))
+        self._testbed.update_rates(self._fleet)
+
+    def _limit_depth_1_rates(self, idle_latency_us: float) -> None:
+        """A floor is promised only while the paid rate times the idle latency is at most 0.5."""
+        tenants = [tenant for tenant in self._fleet if tenant.queue_depth == 1]
+        for tenant in tenants:
+            tenant.paid_iops = min(tenant.paid_iops, int(0.5e6 / idle_latency_us))
+        self._testbed.update_rates(tenants)
 
     def _measure_fleet(self, capacity_iops: float, event: Callable[[], object] = lambda: None,
                        final_capacity_iops: float = 0) -> Figures:
         idle_latency_us = self._testbed.measure_idle_latency(self._fleet[-1], capacity_iops)
+        self._limit_depth_1_rates(idle_latency_us)
         result = self._run_load(self._fleet, capacity_iops, [(EVENT_SECONDS, event)])
         indexes = range(len(self._fleet))
         worst_index = min(indexes, key=result.get_worst_window)
@@ -103,6 +128,8 @@ class Scenarios:
             "worst_window": round(result.get_worst_window(worst_index), 3),
             "worst_volume": [worst.paid_iops, worst.write_fraction, worst.queue_depth],
             "worst_window_above_depth_1": round(min(map(result.get_worst_window, deep)), 3),
+            "depth_1_paid_iops": [
+                self._fleet[index].paid_iops for index in indexes if index not in deep],
             "depth_1_worst_windows": [
                 round(result.get_worst_window(index), 3) for index in indexes if index not in deep],
             "mean_over_paid": [
@@ -122,7 +149,7 @@ class Scenarios:
         }
 
     def measure_saturated(self) -> Figures:
-        return self._measure_fleet(self._prepare_fleet(0.7))
+        return self._measure_fleet(self._prepare_fleet(self._floor_fraction))
 
     def measure_oversubscribed(self) -> Figures:
         return self._measure_fleet(self._prepare_fleet(1.4))
@@ -148,6 +175,7 @@ class Scenarios:
             cluster.kill_nodes(["storage0"])
             cluster.erase_data_directory("storage0")
             cluster.start_node("storage0")
+            self._testbed.pin_threads()
 
         return self._measure_fleet(self._prepare_fleet(0.6), replace_disk)
 
@@ -156,7 +184,8 @@ class Scenarios:
         write_fraction = WRITE_FRACTIONS[self._workload][0]
         hosts = ["host0"] * 3 + ["host0", "host1", "host2"]
         size_bytes = self._working_set_bytes // len(hosts) // MIB * MIB
-        tenants = [Tenant(500, host, write_fraction, 256, size_bytes, 1 << index % 3)
+        paid_iops = round(500 * self._rate_scale)
+        tenants = [Tenant(paid_iops, host, write_fraction, 256, size_bytes, 1 << index % 3)
                    for index, host in enumerate(hosts)]
         self._testbed.create_volumes(tenants, should_fill=write_fraction < 1)
         capacity_iops = 8 * sum(tenant.get_device_floor() for tenant in tenants)
@@ -222,8 +251,10 @@ def open_cluster(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
     directory = arguments.tmpfs_directory
     settings = Settings("tmpfs", directory, directory, arguments.duration, [], [])
     with start_cluster(settings, "--storage-nodes", 6, "--storage-iops", UNLIMITED_IOPS,
-                       "--cache-size", SIZES[arguments.workload][0], "--dirty-fraction", 0.35,
-                       "--host-shards", 3) as cluster:
+                       "--cache-size", arguments.cache_mib * MIB or SIZES[arguments.workload][0],
+                       "--dirty-fraction", 0.35,
+                       "--chunk-size", CHUNK_SIZE_BYTES,
+                       "--host-shards", 3 if len(CPUS) >= 24 else 1) as cluster:
         yield cluster
 
 
@@ -233,9 +264,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     parser.add_argument("--workload", choices=WRITE_FRACTIONS, default="reads")
     parser.add_argument("--config", type=Path, help="the client.toml of a running cluster")
+    parser.add_argument("--quota", type=int, default=0, help="with --config: the IOPS that all "
+                        "disks together allow for reads, and for writes (default: measure)")
+    parser.add_argument("--floor-fraction", type=float, default=0.7, help="for `saturated`")
+    parser.add_argument("--rate-scale", type=float, default=1,
+                        help="multiplies the paid rates and the modelled capacity, for few cores")
     parser.add_argument("--duration", type=int, default=8, help="measured seconds")
     parser.add_argument("--warm-up", type=int, default=3, help="seconds")
     parser.add_argument("--working-set-mib", type=int, default=0, help="of all volumes")
+    parser.add_argument("--cache-mib", type=int, default=0, help="of each host")
     parser.add_argument("--single-capacity", type=int,
                         help="the modelled capacity for `single` (default: unlimited)")
     parser.add_argument("--output-directory", type=Path, help="for the plots (default: no plots)")

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
-import bisect
+import contextlib
+import itertools
 import json
+import os
 import re
 import subprocess
 import tempfile
@@ -21,6 +23,10 @@ from local_cluster import BINARY, KIB, MIB, LocalCluster
 PAID_IO_BYTES = 16 * KIB
 REPLICA_COUNT = 3
 UNLIMITED_IOPS = 10_000_000
+WINDOW_STEP_SECONDS = 0.1
+SAMPLE_INTERVAL_SECONDS = 0.5
+CPUS = sorted(os.sched_getaffinity(0))
+CLIENT_CPUS = CPUS[:max(1, min(3, len(CPUS) // 8))]
 # Seconds after the start of the measured interval, and what to do then.
 Event = tuple[float, Callable[[], object]]
 
@@ -52,19 +58,21 @@ class LoadResult:
     volumes: list[Figures]  # From the report of `twinblk bench`.
     # The share of each tenant's requests that were not read hits.
     backend_fractions: list[float]
+    window_backend_fractions: list[list[float]]
     device_iops: float
     statuses: list[Figures]  # Sampled during the measured interval.
 
     def get_windows(self, index: int) -> list[float]:
         """Omits read hits, which would make a floor easier to reach."""
         windows = self.volumes[index]["window_paid_iops"]
-        return [iops * self.backend_fractions[index] for iops in windows]
+        fractions = self.window_backend_fractions[index]
+        return [iops * fraction for iops, fraction in zip(windows, fractions)]
 
     def get_iops(self, index: int) -> float:
         return float(self.volumes[index]["achieved_paid_iops"]) * self.backend_fractions[index]
 
     def get_worst_window(self, index: int) -> float:
-        return float(self.volumes[index]["worst_window_of_paid"]) * self.backend_fractions[index]
+        return min(self.get_windows(index)) / self.tenants[index].paid_iops
 
 
 class Testbed:
@@ -90,20 +98,36 @@ class Testbed:
         for name in self.storage_names if self.is_modelled else []:
             self.set_node_iops(name, iops / len(self.storage_names) if iops else UNLIMITED_IOPS)
 
+    def _attach_volume(self, tenant: Tenant) -> None:
+        tenant.nbd_uri = self.cluster.run_json(
+            "volume", "attach", tenant.name, "--host", tenant.host)["nbd_uri"]
+
     def create_volumes(self, tenants: Sequence[Tenant], should_fill: bool = True) -> None:
         def create_volume(tenant: Tenant) -> None:
             self.cluster.run("volume", "create", tenant.name, "--size", tenant.working_set_bytes,
                              "--iops", tenant.paid_iops, "--weight",
                              tenant.weight or tenant.paid_iops)
-            tenant.nbd_uri = self.cluster.run_json(
-                "volume", "attach", tenant.name, "--host", tenant.host)["nbd_uri"]
+            self._attach_volume(tenant)
 
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(create_volume, tenants))
-            if should_fill:
-                self._run_bench(tenants, "--warm-up", 0, "--duration", "0.01")
-                list(executor.map(
-                    lambda tenant: self.cluster.run("volume", "destage", tenant.name), tenants))
+        if should_fill:
+            self._run_bench(tenants, "--warm-up", 0, "--duration", "0.01")
+            self.drop_cached_data(tenants)
+
+    def drop_cached_data(self, tenants: Sequence[Tenant]) -> None:
+        def reattach_volume(tenant: Tenant) -> None:
+            self.cluster.run("volume", "destage", tenant.name)
+            self.cluster.run("volume", "detach", tenant.name)
+            self._attach_volume(tenant)
+
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(reattach_volume, tenants))
+
+    def update_rates(self, tenants: Sequence[Tenant]) -> None:
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(lambda tenant: self.cluster.run(
+                "volume", "update", tenant.name, "--iops", tenant.paid_iops), tenants))
 
     def _run_bench(self, tenants: Sequence[Tenant], *options: object) -> Any:
         with tempfile.NamedTemporaryFile("w") as file:
@@ -128,22 +152,24 @@ class Testbed:
                  events: Sequence[Event] = (), duration_seconds: int = 0) -> LoadResult:
         """Fails on any error or wrong read."""
         duration_seconds = duration_seconds or self.duration_seconds
-        counters: list[dict[str, Figures]] = []
         pending = sorted([
             *events,
-            (0, lambda: counters.append(self._read_counters())),
-            (duration_seconds - 0.5, lambda: counters.append(self._read_counters())),
             (duration_seconds + 1, lambda: self.set_capacity(None)),  # For the verification pass.
         ], key=lambda event: event[0])
         self.set_capacity(capacity_iops)
-        samples: list[tuple[float, Figures]] = []
+        statuses: list[tuple[float, Figures]] = []
+        counters: list[tuple[float, Figures]] = []
+        self.pin_threads()
         start_time = time.time() + self.warm_up_seconds
         with ThreadPoolExecutor(8) as executor:
             bench = executor.submit(
                 self._run_bench, tenants, "--no-prefill", "--warm-up", self.warm_up_seconds,
-                "--duration", duration_seconds, "--threads", 3)
+                "--duration", duration_seconds, "--threads", len(CLIENT_CPUS), "--cpus",
+                ",".join(map(str, CLIENT_CPUS)))
             calls: list[Future[Any]] = [
-                executor.submit(self._sample_status, samples, lambda: bench.done())]
+                executor.submit(sample_until, samples, read_sample, bench.done)
+                for samples, read_sample in ((statuses, lambda: self.cluster.run_json("status")),
+                                             (counters, self._read_counters))]
             for offset_seconds, action in pending:
                 time.sleep(max(0, start_time + offset_seconds - time.time()))
                 calls.append(executor.submit(action))
@@ -151,24 +177,45 @@ class Testbed:
                 call.result()
         report = bench.result()
         first_time, last_time = report["interval_unix_seconds"][0], start_time + duration_seconds
-        samples = [sample for sample in samples if first_time <= sample[0] <= last_time]
+        statuses = [sample for sample in statuses if first_time <= sample[0] <= last_time]
+        volumes = report["groups"][0]["volumes"]
+        window_starts = [first_time + index * WINDOW_STEP_SECONDS
+                         for index in range(len(volumes[0]["window_paid_iops"]))]
         return LoadResult(
-            tenants, report["groups"][0]["volumes"],
-            [compute_backend_fraction(counters[0][tenant.name], counters[1][tenant.name])
+            tenants, volumes,
+            [compute_backend_fraction(counters, tenant, first_time, last_time)
              for tenant in tenants],
-            compute_device_iops(samples), [status for _, status in samples])
+            [[compute_backend_fraction(counters, tenant, start, start + 1)
+              for start in window_starts] for tenant in tenants],
+            compute_device_iops(statuses), [status for _, status in statuses])
 
-    def _sample_status(self, samples: list[tuple[float, Figures]],
-                       is_done: Callable[[], bool]) -> None:
-        while not is_done():
-            status = self.cluster.run_json("status")
-            bisect.insort(samples, (time.time(), status), key=lambda sample: sample[0])
-            time.sleep(0.5)
+    def pin_threads(self) -> None:
+        """Some kernels leave unpinned threads waiting for milliseconds while cores are idle."""
+        pids = self.cluster.get_pids().values() if self.is_modelled else []
+        tasks = [task for pid in pids for task in sorted(Path(f"/proc/{pid}/task").glob("*"))]
+        cpus = itertools.cycle(CPUS[len(CLIENT_CPUS):] or CPUS)
+        for task in tasks:
+            with contextlib.suppress(OSError):  # The thread has ended.
+                if (task / "comm").read_text().startswith(("shard", "backend")):
+                    os.sched_setaffinity(int(task.name), {next(cpus)})
 
 
-def compute_backend_fraction(first: Figures, last: Figures) -> float:
+def sample_until(samples: list[tuple[float, Figures]], read_sample: Callable[[], Figures],
+                 is_done: Callable[[], bool]) -> None:
+    while not is_done():
+        sample = read_sample()
+        samples.append((time.time(), sample))
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+
+def compute_backend_fraction(counters: list[tuple[float, Figures]], tenant: Tenant,
+                             start_time: float, end_time: float) -> float:
+    """Uses the samples that are nearest to the ends of the interval."""
+    first, last = (min(counters, key=lambda sample: abs(sample[0] - end))[1][tenant.name]
+                   for end in (start_time, end_time))
     hit_bytes, miss_bytes, write_bytes = (
-        last[key] - first[key] for key in ("read_hit_bytes", "read_miss_bytes", "write_bytes"))
+        (last[key] or 0) - (first[key] or 0)
+        for key in ("read_hit_bytes", "read_miss_bytes", "write_bytes"))
     return 1 - float(hit_bytes) / max(1, int(hit_bytes + miss_bytes + write_bytes))
 
 

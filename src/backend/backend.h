@@ -36,8 +36,10 @@ struct VolumeRate {
   std::uint64_t paid_iops = 0;
   std::uint64_t weight = 0;
   std::uint64_t limit_iops = 0;  // Zero is unlimited.
-  // The dirty budget is filling, so destage takes precedence over read misses.
+  // The dirty budget is so full that the guest's writes depend on destage.
   bool is_destage_urgent = false;
+  // Destage's share of the volume's rate while read misses also wait, if that exceeds a tenth.
+  double destage_share = 0;
 
   bool operator==(const VolumeRate&) const = default;
 };

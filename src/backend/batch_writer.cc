@@ -37,6 +37,11 @@ struct Piece {
   std::uint64_t group_version = 0;                  // The version under which it was last sent.
   std::uint32_t pending_mask = kTooFewReplicasBit;  // By position in the group.
   TimePoint send_time;
+
+  double compute_cost() const {
+    return extent->is_zero() ? kZeroPieceCost
+                             : static_cast<double>(count_paid_ios(range.get_size_bytes()));
+  }
 };
 
 struct Delivery {
@@ -58,7 +63,11 @@ class PieceWriter {
         pacer_(pacer),
         batch_id_(batch_id),
         pieces_(std::move(pieces)),
-        pending_piece_count_(pieces_.size()) {}
+        pending_piece_count_(pieces_.size()) {
+    for (const Piece& piece : pieces_) {
+      cost_ += piece.compute_cost();
+    }
+  }
 
   Future<Status> write_pieces();
 
@@ -86,6 +95,7 @@ class PieceWriter {
   std::vector<Piece> pieces_;
   std::size_t pending_piece_count_;
   std::size_t released_count_ = 0;  // The pacer has let this many pieces pass.
+  double cost_ = 0;                 // Of all pieces.
   qos::RequestTag tag_;
   std::map<std::uint32_t, ShardProgress> progress_;
   Promise<Status> result_;
@@ -138,10 +148,7 @@ void PieceWriter::charge_piece(const Piece& piece, TimePoint now) {
       total.floor_divisor += (congestion.floor_divisor - 1) / placement::kReplicaCount;
     }
   }
-  const double cost = piece.extent->is_zero()
-                          ? kZeroPieceCost
-                          : static_cast<double>(count_paid_ios(piece.range.get_size_bytes()));
-  tag_ = pacer_.charge_request(qos::Traffic::kWrite, cost, total, now);
+  tag_ = pacer_.charge_request(qos::Traffic::kWrite, piece.compute_cost(), total, now);
 }
 
 Future<> PieceWriter::release_pieces() {
@@ -205,7 +212,9 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
     if (response.is_ok()) {
       const TimePoint now = context_.loop.get_time();
       progress.max_latency = std::max(progress.max_latency, now - start_time);
-      context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body), now);
+      context_.congestion.record_response({shard_id, qos::Congestion::decode(response->body),
+                                           qos::Traffic::kWrite, cost_, now - start_time},
+                                          pacer_, now);
       record_acknowledgement(deliveries);
       co_return;
     }
@@ -233,7 +242,10 @@ Future<Result<Message<proto::WriteBlocksResponse>>> PieceWriter::send_message(
   request.set_volume_id(to_integer(batch_id_.volume_id));
   request.set_epoch(to_integer(batch_id_.epoch));
   request.set_batch_number(batch_id_.batch_number);
-  tag_.encode(request);
+  context_.congestion
+      .complete_tag(shard_id, static_cast<double>(deliveries.size()), tag_,
+                    context_.loop.get_time())
+      .encode(request);
   BufferList payload;
   payload.reserve(std::min<std::size_t>(deliveries.size(), placement::kMaxMessageBlockCount));
   for (const Delivery& delivery : deliveries) {

@@ -3,33 +3,50 @@
 #include <cstdint>
 #include <vector>
 
+#include "qos/latency_price.h"
 #include "qos/signals.h"
+#include "qos/volume_pacer.h"
 
 namespace twinblk::backend {
 
-// The latest congestion signal of each storage shard.
+// A host shard's view of congestion: the latest signal of each storage shard, and its own price for
+// the queues between its volumes and all of them.
 class CongestionTable {
  public:
-  void record_congestion(std::uint32_t shard_id, qos::Congestion congestion, TimePoint now) {
-    entries_.resize(std::max<std::size_t>(entries_.size(), shard_id + 1));
-    entries_[shard_id] = {congestion, now + kLifetime};
-  }
+  struct Response {
+    std::uint32_t shard_id = 0;
+    qos::Congestion congestion;
+    qos::Traffic traffic = qos::Traffic::kRead;
+    double cost = 0;  // As for qos::VolumePacer::record_response().
+    Duration latency{};
+  };
 
-  qos::Congestion get_congestion(std::uint32_t shard_id, TimePoint now) const {
-    return shard_id < entries_.size() && now < entries_[shard_id].expiry
-               ? entries_[shard_id].congestion
-               : qos::Congestion();
-  }
+  void record_response(const Response& response, qos::VolumePacer& pacer, TimePoint now);
+  // Accounts for a request to `shard_id`, and returns `tag` with this host's view of the latency.
+  qos::RequestTag complete_tag(std::uint32_t shard_id, double cost, qos::RequestTag tag,
+                               TimePoint now);
+
+  qos::Congestion get_congestion(std::uint32_t shard_id, TimePoint now) const;
 
  private:
-  // Reads avoid an expensive shard, so they might never learn that it has recovered.
-  static constexpr Duration kLifetime = std::chrono::seconds(2);
   struct Entry {
     qos::Congestion congestion;
     TimePoint expiry;
+    double delayed_fraction = 0;
   };
 
+  Entry get_entry(std::uint32_t shard_id, TimePoint now) const {
+    return shard_id < entries_.size() && now < entries_[shard_id].expiry ? entries_[shard_id]
+                                                                         : Entry();
+  }
+
   std::vector<Entry> entries_;  // By shard id.
+  // Of reads. Under load the two minima rarely occur together.
+  Duration min_transit_ = std::chrono::seconds(1);
+  Duration min_residence_ = std::chrono::seconds(1);
+  double pressure_ = 0;
+  TimePoint pressure_expiry_;
+  qos::LatencyPrice latency_price_;
 };
 
 }  // namespace twinblk::backend

@@ -27,7 +27,10 @@ constexpr Duration kMaxSilence = 120ms;
 constexpr int kOutstandingCountStep = 8;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kAvoidanceAfterError = 500ms;
-constexpr Duration kAvoidanceAfterDelay = 2s;
+// Avoidance overrides the prices, so one short stall must not overload the other replicas for long.
+constexpr Duration kMinAvoidanceAfterDelay = 30ms;
+constexpr Duration kMaxAvoidanceAfterDelay = 2s;
+constexpr int kAvoidanceFactor = 8;
 constexpr Duration kInitialFindTimeout = 200ms;
 constexpr std::size_t kMaxConcurrentPieceCount = 32;
 constexpr std::uint32_t kMaxFindChunkCount = 8192;
@@ -142,7 +145,8 @@ class ReplicaReader::HedgedRead {
               qos::Traffic::kRead, static_cast<double>(count_paid_ios(range_.get_size_bytes())),
               context_.congestion.get_congestion(shard_id, now), now);
         }
-        *free_call = {shard_id, now, reader_.read_from_shard(shard_id, volume_.id, range_, *tag_)};
+        *free_call = {shard_id, now,
+                      reader_.read_from_shard(shard_id, volume_, range_, *tag_, now)};
         return true;
       }
     }
@@ -154,10 +158,13 @@ class ReplicaReader::HedgedRead {
     ShardHistory& history = reader_.histories_[winner.shard_id];
     history.average_latency += (now - winner.start_time - history.average_latency) / 8;
     history.last_response_time = now;
+    if (now - winner.start_time < kMinHedgeDelay) {
+      history.delay_backoff = {};
+    }
     for (const Call& call : calls_) {
       if (call.result.is_pending() && call.start_time < winner.start_time) {
         COUNT_PROBE("backend.hedged_read_won");
-        reader_.avoid_shard(call.shard_id, kAvoidanceAfterDelay);
+        reader_.avoid_late_shard(call.shard_id, now);
       }
     }
   }
@@ -222,6 +229,15 @@ ReplicaReader::ShardList ReplicaReader::rank_replicas(PacedVolume volume, std::u
 void ReplicaReader::avoid_shard(std::uint32_t shard_id, Duration duration) {
   histories_[shard_id].avoidance_deadline = context_.loop.get_time() + duration;
   context_.placement.request_refresh();
+}
+
+void ReplicaReader::avoid_late_shard(std::uint32_t shard_id, TimePoint now) {
+  ShardHistory& history = histories_[shard_id];
+  if (now >= history.avoidance_deadline) {
+    history.delay_backoff = std::clamp(kAvoidanceFactor * history.delay_backoff,
+                                       kMinAvoidanceAfterDelay, kMaxAvoidanceAfterDelay);
+    avoid_shard(shard_id, history.delay_backoff);
+  }
 }
 
 ReplicaReader::ShardHistory ReplicaReader::get_history(std::uint32_t shard_id) const {
@@ -300,24 +316,33 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(PacedVolume volume, 
 }
 
 Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t shard_id,
-                                                                 VolumeId volume_id,
+                                                                 PacedVolume volume,
                                                                  BlockRange range,
-                                                                 qos::RequestTag tag) {
+                                                                 qos::RequestTag tag,
+                                                                 TimePoint start_time) {
+  const auto cost = static_cast<double>(count_paid_ios(range.get_size_bytes()));
+  CongestionTable& congestion = context_.congestion;
   proto::ReadBlocksRequest request;
-  tag.encode(request);
+  congestion.complete_tag(shard_id, cost, tag, start_time).encode(request);
   request.set_map_version(context_.placement.get_version());
-  request.set_volume_id(to_integer(volume_id));
+  request.set_volume_id(to_integer(volume.id));
   request.set_first_block(range.first);
   request.set_block_count(static_cast<std::uint32_t>(range.count));
   const CallOptions options{.timeout = kReadTimeout};
   ++histories_[shard_id].outstanding_count;
-  const absl::Cleanup end_read = [this, shard_id] { --histories_[shard_id].outstanding_count; };
+  volume.pacer.start_read();
+  const absl::Cleanup end_read = [this, shard_id, &pacer = volume.pacer] {
+    --histories_[shard_id].outstanding_count;
+    pacer.finish_read();
+  };
   const Result<Message<proto::ReadBlocksResponse>> response =
       co_await context_.rpc_client.call<proto::ReadBlocksResponse>(
           context_.placement.get_endpoint(shard_id), request, options);
   CO_RETURN_IF_ERROR(response);
-  context_.congestion.record_congestion(shard_id, qos::Congestion::decode(response->body),
-                                        context_.loop.get_time());
+  const TimePoint now = context_.loop.get_time();
+  congestion.record_response({shard_id, qos::Congestion::decode(response->body),
+                              qos::Traffic::kRead, cost, now - start_time},
+                             volume.pacer, now);
   co_return decode_extents(range, response->body.run_lengths(), response->body.unwritten_runs(),
                            response->body.checksums(), response->payload);
 }

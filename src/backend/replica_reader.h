@@ -35,6 +35,7 @@ class ReplicaReader {
     TimePoint avoidance_deadline;
     TimePoint last_response_time;
     Duration average_latency{};
+    Duration delay_backoff{};  // The latest avoidance for a late read; zero after a prompt one.
     int outstanding_count = 0;
   };
 
@@ -42,6 +43,7 @@ class ReplicaReader {
   ShardList rank_replicas(PacedVolume volume, std::uint32_t chunk_index, double neutral_price,
                           TimePoint now) const;
   void avoid_shard(std::uint32_t shard_id, Duration duration);
+  void avoid_late_shard(std::uint32_t shard_id, TimePoint now);
   ShardHistory get_history(std::uint32_t shard_id) const;
   TimePoint get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
                            const ShardList& replica_ids) const;
@@ -49,8 +51,8 @@ class ReplicaReader {
   Future<ReadResult> read_pieces(PacedVolume volume, BlockRange range,
                                  std::uint64_t max_block_count);
   Future<ReadResult> read_piece(PacedVolume volume, BlockRange range);
-  Future<ReadResult> read_from_shard(std::uint32_t shard_id, VolumeId volume_id, BlockRange range,
-                                     qos::RequestTag tag);
+  Future<ReadResult> read_from_shard(std::uint32_t shard_id, PacedVolume volume, BlockRange range,
+                                     qos::RequestTag tag, TimePoint start_time);
   Future<> find_in_chunks(PacedVolume volume, std::vector<std::uint32_t> chunk_indexes,
                           bool includes_zeroed, WrittenRanges& ranges);
 

@@ -7,8 +7,8 @@ namespace twinblk {
 namespace {
 
 // Destage's share of a volume's rate while read misses also wait.
-constexpr double kDestageShare = 0.1;
-constexpr double kUrgentDestageShare = 0.9;
+constexpr double kMinDestageShare = 0.1;
+constexpr double kMaxDestageShare = 0.9;
 
 class ReplicatedVolume final : public BackendVolume {
  public:
@@ -43,7 +43,8 @@ class ReplicatedVolume final : public BackendVolume {
     pacer_.set_options(
         {.paid_iops = std::max(static_cast<double>(rate.paid_iops), 1.0),
          .weight = std::max(static_cast<double>(rate.weight), 1.0),
-         .write_share = rate.is_destage_urgent ? kUrgentDestageShare : kDestageShare});
+         .write_share = std::clamp(rate.destage_share, kMinDestageShare, kMaxDestageShare),
+         .is_write_urgent = rate.is_destage_urgent});
   }
 
   Future<BackendThrottling> wait_for_throttling() override {

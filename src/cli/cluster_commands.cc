@@ -5,6 +5,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/node_process.h"
 #include "daemon/config.h"
+#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {
@@ -125,6 +126,8 @@ void add_cluster_options(Command command, ClusterOptions& options) {
              parse_device_size);
   add_option({"--storage-size", "SIZE", "Each storage node's sparse device (default: 1TiB)"},
              parse_device_size);
+  add_option({"--chunk-size", "SIZE", "The unit of placement, a power of two (default: 4MiB)"},
+             make_size_parser(placement::kMinChunkSizeBytes, placement::kMaxChunkSizeBytes));
   add_option({"--storage-directory", "DIR2", "Holds the storage nodes' data (default: DIR)"},
              parse_directory);
   add_option({"--storage-iops", "N", "Model a slower device under each storage node"},

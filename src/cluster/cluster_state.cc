@@ -51,6 +51,9 @@ Status validate_topology(const ClusterOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--hosts must be at least 2, because each write is stored on two hosts");
   }
+  if (!std::has_single_bit(get_integer(options, "chunk-size"))) {
+    return make_error(ErrorCode::kInvalidArgument, "--chunk-size must be a power of two");
+  }
   for (const char* name : {"storage-nodes", "racks"}) {
     if (get_integer(options, name) < 3) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -146,6 +149,7 @@ Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::ui
        {"cpus", std::string()},
        {"storage-iops", std::uint64_t{0}},
        {"storage-bandwidth", std::uint64_t{0}},
+       {"chunk-size", PlacementOptions().chunk_size_bytes},
        {"dirty-fraction", host_defaults.dirty_fraction},
        {"destage-delay", static_cast<std::uint64_t>(host_defaults.destage_delay.count())}});
   add_default_shard_counts(options, core_count);

@@ -127,6 +127,7 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
   if (node.role == "manager") {
     config.insert("admin_listen_address", node.format_address(1));
     config.insert("etcd", make_endpoint_array(state, "etcd", 0));
+    config.insert("placement", toml::table{{"chunk_size", get_toml_integer(state, "chunk-size")}});
     return write_toml(state.get_config_path(node), config);
   }
   config.insert("shards", static_cast<std::int64_t>(node.port_count));

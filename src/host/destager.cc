@@ -23,6 +23,8 @@ constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
 constexpr std::uint64_t kRecordsPerSlice = 32;
 constexpr std::uint64_t kPressureDivisor = 4;
+constexpr double kDestageShareMargin = 1.05;
+constexpr double kDestageShareGain = 0.3;
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
@@ -61,8 +63,27 @@ Future<> Destager::follow_throttling() {
   while (true) {
     throttling_ = co_await contents_.get_backend().wait_for_throttling();
     throttling_expiry_ = loop_.get_time() + kThrottlingReportPeriod;
+    const Sequence first_sequence = index_.get_committed_sequence();
     co_await loop_.sleep_for(kThrottledRoundDuration);
+    update_destage_share(index_.get_committed_sequence() - first_sequence);
   }
+}
+
+// Destage only has to keep up with the guest's writes. A larger share would take the floor from
+// reads that the guest waits for.
+void Destager::update_destage_share(std::uint64_t new_record_count) {
+  const Sequence destaged = index_.get_destaged_sequence();
+  const Sequence committed = index_.get_committed_sequence();
+  const auto dirty_io_count =
+      static_cast<double>(count_paid_ios(index_.get_data_bytes(destaged, committed)));
+  const double record_io_count =
+      std::max(1.0, dirty_io_count / static_cast<double>(committed - destaged + 1));
+  const double write_iops = static_cast<double>(new_record_count) * record_io_count /
+                            qos::to_seconds(kThrottledRoundDuration);
+  const double share =
+      std::min(kDestageShareMargin * write_iops / std::max(throttling_.iops, 1.0), 1.0);
+  destage_share_ += kDestageShareGain * (share - destage_share_);
+  handle_new_work();
 }
 
 std::optional<BackendThrottling> Destager::get_throttling() const {
@@ -85,6 +106,7 @@ void Destager::handle_new_work() {
   VolumeRate rate = scope_.metadata.get_rate();
   rate.is_destage_urgent = is_under_pressure();
   if (rate.is_destage_urgent) {
+    rate.destage_share = destage_share_;
     became_urgent_.notify_all();
   }
   if (std::exchange(rate_, rate) != rate) {

@@ -43,6 +43,7 @@ class Destager {
   Future<> destage_continuously();
   bool is_under_pressure() const;
   Future<> follow_throttling();
+  void update_destage_share(std::uint64_t new_record_count);
   std::uint64_t get_max_round_io_count() const;
   Sequence find_due_sequence();
   // Adds the next records' live extents to `round`, and returns the last sequence that it covers.
@@ -63,7 +64,8 @@ class Destager {
   std::optional<TimePoint> write_start_time_;
   Condition became_dirty_;
   Condition became_urgent_;
-  VolumeRate rate_;  // As last given to the backend.
+  VolumeRate rate_;             // As last given to the backend.
+  double destage_share_ = 0.5;  // The guest's writes, as a fraction of the throttled rate.
   BackendThrottling throttling_;
   TimePoint throttling_expiry_;
   Future<> throttling_updates_;

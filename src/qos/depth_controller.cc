@@ -1,9 +1,9 @@
 #include "qos/depth_controller.h"
 
 #include <bit>
+#include <utility>
 
 #include "qos/signals.h"
-
 namespace twinblk::qos {
 namespace {
 
@@ -14,7 +14,10 @@ constexpr double kMinDepth = 2;
 constexpr double kMaxDepth = 256;
 // The target latency is the baseline times this factor, plus the allowance.
 constexpr double kLatencyFactor = 1.5;
-constexpr double kLatencyAllowanceSeconds = 100e-6;
+// The allowance covers the thread's late completions. It is a fraction of the reads' lowest budget.
+constexpr double kMinAllowanceSeconds = 100e-6;
+constexpr double kAllowanceFraction = 0.15;
+constexpr Duration kBudgetPeriod = 2s;
 // The change of the depth's logarithm in one round trip, at most.
 constexpr double kGain = 0.1;
 // A busy thread sees completions late, so the latency alone would make the depth too small.
@@ -28,6 +31,14 @@ constexpr int kProbeIntervalLatencyCount = 100;
 std::size_t DepthController::get_class_index(Operation operation) {
   return (operation.is_write ? kSizeClassCount : 0) +
          std::min<std::size_t>(std::bit_width(operation.cost - 1), kSizeClassCount - 1);
+}
+
+void DepthController::record_latency_budget(Duration budget, TimePoint now) {
+  if (now >= budget_period_end_) {
+    previous_latency_budget_ = std::exchange(latency_budget_, kMaxSlack);
+    budget_period_end_ = now + kBudgetPeriod;
+  }
+  latency_budget_ = std::min(latency_budget_, budget);
 }
 
 bool DepthController::may_start(Operation operation, TimePoint now) const {
@@ -61,7 +72,10 @@ void DepthController::record_completion(Operation operation, bool was_unloaded, 
   }
   if (has_waiter) {
     depth_ *= --batch_remainder_ == 0 ? kIdleDeviceFactor : 1;
-    const double target_seconds = kLatencyFactor * to_seconds(baseline) + kLatencyAllowanceSeconds;
+    const double allowance_seconds = std::max(
+        kMinAllowanceSeconds,
+        kAllowanceFraction * to_seconds(std::min(latency_budget_, previous_latency_budget_)));
+    const double target_seconds = kLatencyFactor * to_seconds(baseline) + allowance_seconds;
     const double error = std::max(1 - to_seconds(latency) / target_seconds, -1.0);
     depth_ = std::clamp(depth_ + kGain * error, kMinDepth, kMaxDepth);
   }

@@ -18,6 +18,8 @@ class DepthController {
     std::uint64_t cost = 1;
   };
 
+  // The queue inside the device may be longer while no read needs a low latency.
+  void record_latency_budget(Duration budget, TimePoint now);
   // Now and then this lets the device drain, to measure its unloaded latency again.
   bool may_start(Operation operation, TimePoint now) const;
   // Returns the argument for record_completion().
@@ -36,6 +38,10 @@ class DepthController {
   static std::size_t get_class_index(Operation operation);
 
   std::array<Baseline, 2 * kSizeClassCount> baselines_;
+  // The lowest of the current period, and of the previous one.
+  Duration latency_budget_{};
+  Duration previous_latency_budget_{};
+  TimePoint budget_period_end_;
   double depth_ = 16;
   int active_count_ = 0;
   int batch_remainder_ = 0;  // The completions that would show that the device became idle.

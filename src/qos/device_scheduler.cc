@@ -6,10 +6,12 @@ namespace twinblk::qos {
 
 TimePoint DeviceScheduler::advance_time() {
   const TimePoint now = loop_.get_time();
-  price_.advance_time(now, {.waiting_read_cost = static_cast<double>(waiting_read_cost_),
-                            .uncommitted_write_cost = static_cast<double>(uncommitted_cost_),
-                            .has_operation = active_count_ > 0,
-                            .is_saturated = !waiters_.empty() || uncommitted_cost_ > 0});
+  price_.advance_time(now,
+                      {.waiting_read_cost = static_cast<double>(waiting_read_cost_),
+                       .uncommitted_write_cost = static_cast<double>(uncommitted_cost_),
+                       .has_operation = active_count_ > 0 || directions_[0].quota.is_busy(now) ||
+                                        directions_[1].quota.is_busy(now),
+                       .is_saturated = has_waiter() || uncommitted_cost_ > 0});
   return now;
 }
 
@@ -18,9 +20,17 @@ const PriceController& DeviceScheduler::update_price() {
   return price_;
 }
 
+Congestion DeviceScheduler::make_congestion(TimePoint arrival_time) {
+  const TimePoint now = advance_time();
+  Congestion congestion = price_.get_congestion();
+  congestion.residence = now - arrival_time;
+  return congestion;
+}
+
 TimePoint DeviceScheduler::admit_request(std::uint64_t cost, RequestTag tag) {
   const TimePoint now = advance_time();
   price_.record_request(static_cast<double>(cost), tag);
+  depth_.record_latency_budget(tag.latency_budget, now);
   return now + tag.slack;
 }
 
@@ -31,22 +41,61 @@ void DeviceScheduler::set_uncommitted_cost(std::uint64_t cost) {
 
 Future<bool> DeviceScheduler::wait_for_start(TimePoint deadline, Operation operation) {
   const TimePoint now = advance_time();
+  std::vector<Waiter>& waiters = get_direction(operation.is_write).waiters;
   Future<bool> start =
-      waiters_.emplace_back(Waiter{deadline, ++arrival_count_, operation}).start.get_future();
-  std::ranges::push_heap(waiters_, std::greater());
+      waiters.emplace_back(Waiter{deadline, ++arrival_count_, operation}).start.get_future();
+  std::ranges::push_heap(waiters, std::greater());
   waiting_read_cost_ += operation.is_write ? 0 : operation.cost;
-  start_waiters(now);
+  dispatch_waiters(now);
   return start;
 }
 
-void DeviceScheduler::start_waiters(TimePoint now) {
-  while (!waiters_.empty() && depth_.may_start(waiters_.front().operation, now)) {
-    std::ranges::pop_heap(waiters_, std::greater());
-    Waiter& waiter = waiters_.back();
+DeviceScheduler::Direction* DeviceScheduler::find_ready_direction(TimePoint now) {
+  Direction* best = nullptr;
+  for (Direction& direction : directions_) {
+    if (!direction.waiters.empty() && direction.quota.get_start_time() <= now &&
+        (best == nullptr || best->waiters.front() > direction.waiters.front())) {
+      best = &direction;
+    }
+  }
+  return best;
+}
+
+TimePoint DeviceScheduler::start_waiters(TimePoint now) {
+  while (Direction* direction = find_ready_direction(now)) {
+    std::vector<Waiter>& waiters = direction->waiters;
+    if (!depth_.may_start(waiters.front().operation, now)) {
+      break;
+    }
+    std::ranges::pop_heap(waiters, std::greater());
+    Waiter& waiter = waiters.back();
+    direction->quota.record_start(waiter.operation.cost, now);
     waiting_read_cost_ -= waiter.operation.is_write ? 0 : waiter.operation.cost;
     ++active_count_;
     waiter.start.set_value(depth_.record_start(waiter.operation, now));
-    waiters_.pop_back();
+    waiters.pop_back();
+  }
+  TimePoint time = TimePoint::max();
+  for (const Direction& direction : directions_) {
+    if (!direction.waiters.empty() && direction.quota.get_start_time() > now) {
+      time = std::min(time, direction.quota.get_start_time());
+    }
+  }
+  return time;
+}
+
+void DeviceScheduler::dispatch_waiters(TimePoint now) {
+  const TimePoint time = start_waiters(now);
+  if (time != TimePoint::max() && (!quota_timer_.is_pending() || time < quota_timer_time_)) {
+    quota_timer_ = start_waiters_later(time);
+  }
+}
+
+Future<> DeviceScheduler::start_waiters_later(TimePoint time) {
+  while (time != TimePoint::max()) {
+    quota_timer_time_ = time;
+    co_await loop_.sleep_until(time);
+    time = start_waiters(advance_time());
   }
 }
 
@@ -65,12 +114,18 @@ Future<> DeviceScheduler::run_operation(TimePoint deadline, Operation operation,
   co_await wait_for_any(completion);
   const TimePoint now = advance_time();
   record_completion(operation.cost);
-  if (!waiters_.empty() && !next_poll_.is_pending()) {
+  const Duration margin = (now - start_time) / 4;
+  const bool is_sync_pending =
+      sync_start_time_ <= start_time + margin && sync_end_time_ >= now - margin;
+  get_direction(operation.is_write)
+      .quota.record_completion(operation.cost, start_time, is_sync_pending, now);
+  const bool is_depth_limited = find_ready_direction(now) != nullptr;
+  if (is_depth_limited && !next_poll_.is_pending()) {
     next_poll_ = loop_.yield();
     depth_.start_completion_batch();
   }
-  depth_.record_completion(operation, was_unloaded, now - start_time, !waiters_.empty());
-  start_waiters(now);
+  depth_.record_completion(operation, was_unloaded, now - start_time, is_depth_limited);
+  dispatch_waiters(now);
   result.set_value(completion.take_value());
 }
 
@@ -101,20 +156,27 @@ Future<Status> DeviceScheduler::write_by(TimePoint deadline, std::uint64_t offse
       });
 }
 
-Future<> DeviceScheduler::await_sync(Future<Status> sync, std::uint64_t cost,
+Future<> DeviceScheduler::await_sync(Future<Status> sync, std::uint64_t written_cost,
                                      Promise<Status> result) {
   const TimePoint start_time = advance_time();
   ++active_count_;
+  QuotaPacer& quota = get_direction(true).quota;
+  // A quota also counts the flush that follows a synced write.
+  quota.record_start(written_cost + 1, start_time);
+  sync_start_time_ = start_time;
+  sync_end_time_ = TimePoint::max();
   co_await wait_for_any(sync);
-  price_.record_sync_latency(advance_time() - start_time);
-  record_completion(cost);
+  sync_end_time_ = advance_time();
+  quota.record_completion(written_cost + 1, start_time, true, sync_end_time_);
+  price_.record_sync_latency(sync_end_time_ - start_time);
+  record_completion(std::max<std::uint64_t>(written_cost, 1));
   result.set_value(sync.take_value());
 }
 
-Future<Status> DeviceScheduler::track_sync(Future<Status> sync, std::uint64_t cost) {
+Future<Status> DeviceScheduler::track_sync(Future<Status> sync, std::uint64_t written_cost) {
   Promise<Status> promise;
   Future<Status> result = promise.get_future();
-  operations_.add_task(await_sync(std::move(sync), cost, std::move(promise)));
+  operations_.add_task(await_sync(std::move(sync), written_cost, std::move(promise)));
   return result;
 }
 
@@ -131,6 +193,6 @@ Future<Status> DeviceScheduler::write(std::uint64_t offset, BufferList data,
   return track_sync(device_.write(offset, std::move(data), durability), cost);
 }
 
-Future<Status> DeviceScheduler::sync() { return track_sync(device_.sync(), 1); }
+Future<Status> DeviceScheduler::sync() { return track_sync(device_.sync(), 0); }
 
 }  // namespace twinblk::qos

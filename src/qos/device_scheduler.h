@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "io/event_loop.h"
 #include "qos/depth_controller.h"
 #include "qos/price_controller.h"
+#include "qos/quota_pacer.h"
 
 namespace twinblk::qos {
 
@@ -39,6 +41,8 @@ class DeviceScheduler final : public Device {
 
   // The price is current as of this call.
   const PriceController& update_price();
+  // For the response to a request.
+  Congestion make_congestion(TimePoint arrival_time);
   // The paid I/Os that the device has completed, metadata included. A sync counts as one.
   std::uint64_t get_completed_cost() const { return completed_cost_; }
 
@@ -55,6 +59,18 @@ class DeviceScheduler final : public Device {
     }
   };
 
+  // Reads or writes. A device may have a quota for each.
+  struct Direction {
+    std::vector<Waiter> waiters;  // A min-heap.
+    QuotaPacer quota;
+  };
+
+  Direction& get_direction(bool is_write) { return directions_[is_write ? 1 : 0]; }
+  bool has_waiter() const {
+    return !directions_[0].waiters.empty() || !directions_[1].waiters.empty();
+  }
+  // Returns the direction with the earliest deadline among those within their quota, or null.
+  Direction* find_ready_direction(TimePoint now);
   TimePoint advance_time();
   template <typename T, typename Function>
   Future<T> schedule_operation(TimePoint deadline, Operation operation, Function start_operation);
@@ -62,22 +78,30 @@ class DeviceScheduler final : public Device {
   Future<> run_operation(TimePoint deadline, Operation operation, Function start_operation,
                          Promise<T> result);
   Future<bool> wait_for_start(TimePoint deadline, Operation operation);
-  void start_waiters(TimePoint now);
-  Future<> await_sync(Future<Status> sync, std::uint64_t cost, Promise<Status> result);
-  Future<Status> track_sync(Future<Status> sync, std::uint64_t cost);
+  // Returns when a quota next lets a waiter start, or TimePoint::max().
+  TimePoint start_waiters(TimePoint now);
+  void dispatch_waiters(TimePoint now);
+  Future<> start_waiters_later(TimePoint time);
+  Future<> await_sync(Future<Status> sync, std::uint64_t written_cost, Promise<Status> result);
+  Future<Status> track_sync(Future<Status> sync, std::uint64_t written_cost);
   void record_completion(std::uint64_t cost);
 
   EventLoop& loop_;
   Device& device_;
   DepthController depth_;
   PriceController price_;
-  std::vector<Waiter> waiters_;  // A min-heap.
+  std::array<Direction, 2> directions_;
+  // Of the latest sync. The end is TimePoint::max() while it runs.
+  TimePoint sync_start_time_;
+  TimePoint sync_end_time_;
   std::uint64_t arrival_count_ = 0;
   std::uint64_t active_count_ = 0;
   std::uint64_t waiting_read_cost_ = 0;
   std::uint64_t uncommitted_cost_ = 0;
   std::uint64_t completed_cost_ = 0;
   Future<> next_poll_;
+  TimePoint quota_timer_time_;
+  Future<> quota_timer_;
   TaskSet operations_;
 };
 

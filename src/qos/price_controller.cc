@@ -31,9 +31,10 @@ constexpr double kMaxFloorStep = 0.1;
 constexpr double kMinSpareFraction = 0.03;
 // Lower than one, because the divisor also moves reads between replicas.
 constexpr double kFloorGain = 0.5;
+// The backlog's noise must not raise the signals far below the target. In multiples of the target:
+constexpr double kMinFloorBacklog = 1;
+constexpr double kMinPriceBacklog = 0.5;
 constexpr double kMinSensitivity = 0.3;
-// A price this far below every volume's neutral price slows none, even on three replicas.
-constexpr double kIneffectivePriceRatio = 1.0 / 8;
 
 }  // namespace
 
@@ -52,12 +53,8 @@ void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
 }
 
 void PriceController::record_request(double cost, RequestTag tag) {
-  if (tag.neutral_price > 0) {
-    interval_.tagged_cost += cost;
-    interval_.spare_cost += cost * tag.spare_fraction;
-    interval_.paced_spare_cost += tag.is_paced ? cost * tag.spare_fraction : 0;
-    interval_.min_neutral_price = std::min(interval_.min_neutral_price, tag.neutral_price);
-  }
+  interval_.traffic.add_request(cost, tag);
+  latency_price_.record_request(cost, tag, congestion_.price, time_);
 }
 
 void PriceController::record_completion(double cost) {
@@ -79,10 +76,10 @@ void PriceController::finish_interval() {
     const double weight =
         capacity_iops_ == 0 ? 1 : 0.3 * interval_.busy_seconds / interval_.seconds;
     capacity_iops_ += weight * (iops - capacity_iops_);
-    if (interval_.tagged_cost > 0) {
-      spare_fraction_ = interval_.spare_cost / interval_.tagged_cost;
-      sensitivity_ = interval_.paced_spare_cost / interval_.tagged_cost;
-      min_neutral_price_ = interval_.min_neutral_price;
+    if (interval_.traffic.cost > 0) {
+      spare_fraction_ = interval_.traffic.get_spare_fraction();
+      sensitivity_ = interval_.traffic.get_sensitivity();
+      min_price_ = interval_.traffic.get_ineffective_price();
       request_time_ = time_;
     }
     apply_step(compute_step());
@@ -120,15 +117,15 @@ double PriceController::compute_step() {
 void PriceController::apply_step(double step) {
   double& price = congestion_.price;
   double& floor_divisor = congestion_.floor_divisor;
-  const double min_price = kIneffectivePriceRatio * min_neutral_price_;
   // Only paced spare traffic responds to the price, so a small share needs a larger change.
-  double price_step =
-      std::clamp(step / std::max(sensitivity_, kMinSensitivity), -kMaxStep, kMaxStep);
-  const bool has_spare_traffic = spare_fraction_ >= 2 * kMinSpareFraction;
+  double price_step = std::clamp(step / std::max(sensitivity_, kMinSensitivity), -kMaxStep,
+                                 relative_backlog_ > kMinPriceBacklog ? kMaxStep : 0);
+  const bool may_reduce_floors =
+      spare_fraction_ < 2 * kMinSpareFraction && relative_backlog_ > kMinFloorBacklog;
   if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
     const double floor_step =
-        std::clamp(kFloorGain * step, -kMaxStep, has_spare_traffic ? 0 : kMaxFloorStep);
+        std::clamp(kFloorGain * step, -kMaxStep, may_reduce_floors ? kMaxFloorStep : 0);
     floor_divisor = std::clamp(floor_divisor * std::exp(floor_step), 1.0, kMaxFloorDivisor);
   }
   // These hold the price where it just removes the spare traffic, so that it can fall quickly.
@@ -136,8 +133,8 @@ void PriceController::apply_step(double step) {
     price_step = std::clamp(std::log(spare_fraction_ / (kMinSpareFraction / 2)) / 3, -4 * kMaxStep,
                             kMaxStep);
   }
-  price = std::clamp(price * std::exp(price_step), min_price, kMaxPrice);
-  if (price == min_price && relative_backlog_ < 1 && floor_divisor == 1) {
+  price = std::clamp(price * std::exp(price_step), min_price_, kMaxPrice);
+  if (price == min_price_ && relative_backlog_ < 1 && floor_divisor == 1) {
     price = 0;
   }
 }

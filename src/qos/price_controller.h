@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "qos/latency_price.h"
 #include "qos/signals.h"
 
 namespace twinblk::qos {
@@ -25,9 +26,15 @@ class PriceController {
   void record_completion(double cost);
   void record_sync_latency(Duration latency);
 
-  Congestion get_congestion() const { return congestion_; }
+  // That of the latest advance_time().
+  TimePoint get_time() const { return time_; }
+  // The price is the higher of this controller's and the LatencyPrice.
+  Congestion get_congestion() const {
+    return {std::max(congestion_.price, latency_price_.get_price(time_)),
+            congestion_.floor_divisor};
+  }
   // The share of the volumes' rates that is above their floors; one at a zero price.
-  double get_spare_fraction() const { return congestion_.price > 0 ? spare_fraction_ : 1; }
+  double get_spare_fraction() const { return get_congestion().price > 0 ? spare_fraction_ : 1; }
   // Paid I/Os per second of work. It understates a parallel device that is lightly loaded.
   double get_capacity_iops() const { return capacity_iops_; }
 
@@ -41,10 +48,7 @@ class PriceController {
     double write_backlog_integral = 0;
     double completed_cost = 0;
     std::uint64_t completed_count = 0;
-    double tagged_cost = 0;
-    double spare_cost = 0;
-    double paced_spare_cost = 0;
-    double min_neutral_price = kMaxPrice;
+    TrafficMix traffic;
   };
 
   void finish_interval();
@@ -52,13 +56,14 @@ class PriceController {
   void apply_step(double step);
 
   Congestion congestion_;
+  LatencyPrice latency_price_;
   TimePoint time_;
   Interval interval_;
   double capacity_iops_ = 0;
   double sync_seconds_ = 0;
   double spare_fraction_ = 1;
   double sensitivity_ = 0;  // The share of the traffic that responds to the price.
-  double min_neutral_price_ = 0;
+  double min_price_ = 0;
   TimePoint request_time_;  // The end of the latest interval with a volume's request.
   double previous_backlog_ = 0;
   double relative_backlog_ = 0;  // One at the target.

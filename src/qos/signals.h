@@ -19,6 +19,7 @@ inline constexpr double kMaxFloorDivisor = 256;
 // Lower divisors are transient.
 inline constexpr double kOversubscribedFloorDivisor = 1.1;
 inline constexpr double kMaxPrice = 1e30;
+inline constexpr double kMaxFloorPressure = 64;
 
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -43,6 +44,12 @@ struct RequestTag {
   double spare_fraction = 0;
   // It uses its whole allowed rate, so a change of the price changes its traffic.
   bool is_paced = false;
+  // Above one while the latency keeps a volume of this host from its floor; see FloorMonitor.
+  double floor_pressure = 0;
+  // The share of the shard's recent responses to this host that were late.
+  double delayed_fraction = 0;
+  // Of a read: the highest latency at which the volume's outstanding reads reach its floor.
+  Duration latency_budget = kMaxSlack;
 
   static Duration decode_slack(std::int32_t slack_us) {
     return std::clamp<Duration>(std::chrono::microseconds(slack_us), kMinSlack, kMaxSlack);
@@ -53,8 +60,16 @@ struct RequestTag {
 
   template <typename Request>
   static RequestTag decode(const Request& request) {
-    return {decode_slack(request.slack_us()), clamp_signal(request.neutral_price(), 0, kMaxPrice),
-            clamp_signal(request.spare_fraction(), 0, 1), request.is_paced()};
+    RequestTag tag{decode_slack(request.slack_us()),
+                   clamp_signal(request.neutral_price(), 0, kMaxPrice),
+                   clamp_signal(request.spare_fraction(), 0, 1),
+                   request.is_paced(),
+                   clamp_signal(request.floor_pressure(), 0, kMaxFloorPressure),
+                   clamp_signal(request.delayed_fraction(), 0, 1)};
+    if constexpr (requires { request.latency_budget_us(); }) {
+      tag.latency_budget = std::chrono::microseconds(request.latency_budget_us());
+    }
+    return tag;
   }
   template <typename Request>
   void encode(Request& request) const {
@@ -62,7 +77,36 @@ struct RequestTag {
     request.set_neutral_price(static_cast<float>(neutral_price));
     request.set_spare_fraction(static_cast<float>(spare_fraction));
     request.set_is_paced(is_paced);
+    if constexpr (requires { request.latency_budget_us(); }) {
+      request.set_latency_budget_us(
+          static_cast<std::uint32_t>(latency_budget / std::chrono::microseconds(1)));
+    }
+    request.set_floor_pressure(static_cast<float>(floor_pressure));
+    request.set_delayed_fraction(static_cast<float>(delayed_fraction));
   }
+};
+
+// Sums over the volumes' requests in one control interval. The getters need a positive cost.
+struct TrafficMix {
+  double cost = 0;
+  double spare_cost = 0;
+  double paced_spare_cost = 0;
+  double min_neutral_price = kMaxPrice;
+
+  void add_request(double request_cost, const RequestTag& tag) {
+    if (tag.neutral_price > 0) {
+      cost += request_cost;
+      spare_cost += request_cost * tag.spare_fraction;
+      paced_spare_cost += tag.is_paced ? request_cost * tag.spare_fraction : 0;
+      min_neutral_price = std::min(min_neutral_price, tag.neutral_price);
+    }
+  }
+
+  double get_spare_fraction() const { return spare_cost / cost; }
+  // The share of the traffic that responds to the price.
+  double get_sensitivity() const { return paced_spare_cost / cost; }
+  // This price slows no volume, even on three replicas.
+  double get_ineffective_price() const { return min_neutral_price / 8; }
 };
 
 // From a storage shard, with each response. A volume may send
@@ -70,14 +114,17 @@ struct RequestTag {
 struct Congestion {
   double price = 0;          // Zero while the shard has unused capacity.
   double floor_divisor = 1;  // Above one only while the floors exceed its capacity.
+  Duration residence{};      // The time that the request spent on the shard.
 
   template <typename Response>
   static Congestion decode(const Response& response) {
     return {clamp_signal(response.price(), 0, kMaxPrice),
-            clamp_signal(response.floor_divisor(), 1, kMaxFloorDivisor)};
+            clamp_signal(response.floor_divisor(), 1, kMaxFloorDivisor),
+            std::chrono::microseconds(response.residence_us())};
   }
   template <typename Response>
   void encode(Response& response) const {
+    response.set_residence_us(static_cast<std::uint32_t>(residence / std::chrono::microseconds(1)));
     if (price > 0) {
       response.set_price(static_cast<float>(price));
       response.set_floor_divisor(static_cast<float>(floor_divisor));

@@ -22,6 +22,10 @@ constexpr double kMaxSpareDebtSeconds = 2;
 constexpr double kMaxSpareDebtFactor = 200;  // Times the request's duration at the paid rate.
 constexpr double kMaxFloorDebtSeconds = 0.5;
 constexpr double kMaxWriteBalanceSeconds = 0.02;
+// A volume that is paced at its floor has a slack near zero.
+constexpr Duration kBehindSlack = -5ms;
+constexpr Duration kMaxBatchGap = 50ms;
+constexpr double kMinSpareFraction = 0.04;
 
 }  // namespace
 
@@ -89,8 +93,9 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   deadline_clock_ = now + std::min(slack + floor_time, std::max(kMaxSlack, floor_time));
 
   const bool is_read = traffic == Traffic::kRead;
-  if (has_waiter(is_read ? Traffic::kWrite : Traffic::kRead)) {
-    const double limit = cost + kMaxWriteBalanceSeconds * options_.paid_iops;
+  write_time_ = is_read ? write_time_ : now;
+  if (options_.is_write_urgent || has_waiter(is_read ? Traffic::kWrite : Traffic::kRead)) {
+    const double limit = cost + get_max_write_balance();
     write_balance_ += cost * (is_read ? options_.write_share : options_.write_share - 1);
     write_balance_ = std::clamp(write_balance_, -limit, limit);
   }
@@ -99,8 +104,42 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   // A read can avoid an expensive shard, but destage cannot: the mean price sets its rate.
   const double floor_price =
       (is_read ? congestion.price : write_price_) * options_.paid_iops / floor_divisor_;
-  return {slack, get_neutral_price(now), options_.weight / (options_.weight + floor_price),
-          now < delay_time_ + kCredit};
+  // A volume with few outstanding reads needs a low latency for its rate, even above its floor.
+  const Duration budget = is_read ? std::min(compute_read_budget(cost, 1), kMaxSlack) : kMaxSlack;
+  floor_slack_ = slack;
+  spare_fraction_ = options_.weight / (options_.weight + floor_price);
+  return {.slack = std::min(slack, budget),
+          .neutral_price = get_neutral_price(now),
+          .spare_fraction = spare_fraction_,
+          .is_paced = now < delay_time_ + kCredit,
+          .latency_budget = is_write_bound() ? kMaxSlack : budget};
+}
+
+Duration VolumePacer::compute_read_budget(double cost, std::size_t unsent_count) {
+  const std::size_t read_count =
+      active_read_count_ + unsent_count + get_queue(Traffic::kRead).size();
+  return compute_budget(cost * static_cast<double>(read_count));
+}
+
+Duration VolumePacer::compute_budget(double outstanding_cost) const {
+  return to_duration(outstanding_cost * floor_divisor_ / options_.paid_iops);
+}
+
+double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::Sample sample,
+                                    TimePoint now) {
+  if (traffic == Traffic::kWrite ? !options_.is_write_urgent : is_write_bound()) {
+    return 0;
+  }
+  // Sending a paced batch takes a part of its time, and only the rest is available for latency.
+  sample.budget = traffic == Traffic::kWrite ? compute_budget(cost * (1 - 1 / kPeakRateFactor))
+                                             : compute_read_budget(cost, 0);
+  sample.is_behind = floor_slack_ < kBehindSlack;
+  sample.has_spare_share = spare_fraction_ > kMinSpareFraction;
+  return monitors_[to_integer(traffic)].record_sample(sample, now);
+}
+
+double VolumePacer::get_max_write_balance() const {
+  return kMaxWriteBalanceSeconds * options_.paid_iops;
 }
 
 bool VolumePacer::has_waiter(Traffic traffic) {
@@ -118,8 +157,13 @@ TimePoint VolumePacer::grant_turn() {
     return TimePoint::max();
   }
   const bool is_write = has_write && (!has_read || write_balance_ > 0);
-  const TimePoint due_time =
+  TimePoint due_time =
       is_write ? get_write_time() + kWriteBatchInterval : std::min(floor_clock_, spare_clock_);
+  if (!has_write && is_write_bound() && write_balance_ > get_max_write_balance() &&
+      spare_fraction_ < 1) {
+    // Saves the floor for the next batch.
+    due_time = std::max(due_time, write_time_ + kMaxBatchGap);
+  }
   const TimePoint now = loop_.get_time();
   if (due_time > now) {
     delay_time_ = due_time;

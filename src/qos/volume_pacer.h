@@ -7,6 +7,7 @@
 
 #include "base/synchronization.h"
 #include "io/event_loop.h"
+#include "qos/floor_monitor.h"
 #include "qos/rate_meter.h"
 #include "qos/signals.h"
 
@@ -19,6 +20,8 @@ struct PacerOptions {
   double weight = 1;
   // The share of the rate that writes get while reads also wait.
   double write_share = 0.125;
+  // Writes are backlogged, so they keep their share across the gaps between their batches.
+  bool is_write_urgent = false;
 };
 
 // The host's half of the rate controller: it limits one volume's backend traffic to its floor plus
@@ -51,6 +54,12 @@ class VolumePacer {
   // True if the holder of a turn may send another write.
   bool has_credit(TimePoint now) const { return get_write_time() <= now; }
 
+  // Call them around each read that has had its turn.
+  void start_read() { ++active_read_count_; }
+  void finish_read() { --active_read_count_; }
+  // Returns the floor pressure. `cost` is that of the read, or of the write's whole batch.
+  double record_response(Traffic traffic, double cost, FloorMonitor::Sample sample, TimePoint now);
+
   double get_iops(TimePoint now) const { return meter_.get_rate(now); }
   double get_neutral_price(TimePoint now) const;
   // The recent mean over the requests.
@@ -65,6 +74,12 @@ class VolumePacer {
   TimePoint get_write_time() const {
     return std::max(peak_clock_, std::min(floor_clock_, spare_clock_));
   }
+  // The highest latency at which the outstanding requests reach the floor.
+  Duration compute_budget(double outstanding_cost) const;
+  Duration compute_read_budget(double cost, std::size_t unsent_count);
+  // If so, the number of outstanding reads says nothing about the latency that they need.
+  bool is_write_bound() const { return options_.is_write_urgent && options_.write_share > 0.25; }
+  double get_max_write_balance() const;
   bool has_waiter(Traffic traffic);
   // Returns when to call it again; TimePoint::max() means after the next request or turn.
   TimePoint grant_turn();
@@ -80,12 +95,18 @@ class VolumePacer {
   TimePoint deadline_clock_;
   TimePoint peak_clock_;  // For writes.
   TimePoint charge_time_;
+  TimePoint write_time_;  // Of the latest write.
   Duration credit_limit_{};
   TimePoint delay_time_ = TimePoint::min();  // The end of the latest wait for credit.
   double floor_divisor_ = 1;
   double write_price_ = 0;
   double write_balance_ = 0;  // Positive if writes have had less than their share.
   RateMeter meter_{std::chrono::milliseconds(200)};
+  // Of the latest request.
+  Duration floor_slack_{};
+  double spare_fraction_ = 1;
+  std::size_t active_read_count_ = 0;
+  std::array<FloorMonitor, 2> monitors_;
   bool is_turn_taken_ = false;
   Condition request_delayed_;
   std::array<Queue, 2> queues_;  // Bounded by the callers' outstanding requests.

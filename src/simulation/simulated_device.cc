@@ -41,14 +41,29 @@ void SimulatedDevice::validate_range(std::uint64_t offset, std::uint64_t size_by
         size_bytes_);
 }
 
-void SimulatedDevice::schedule_completion(std::uint64_t size_bytes, SimulatedCallback callback) {
+Duration SimulatedDevice::reserve_quota(Quota& quota) {
+  const Duration now = simulator_.get_elapsed_time();
+  if (options_.quota_count == 0) {
+    return now;
+  }
+  if (now >= quota.period_start + options_.quota_period) {
+    quota = {now, 0};
+  } else if (quota.used_count >= options_.quota_count) {
+    quota = {quota.period_start + options_.quota_period, 0};
+  }
+  ++quota.used_count;
+  return std::max(quota.period_start, now);
+}
+
+void SimulatedDevice::schedule_completion(Quota& quota, std::uint64_t size_bytes,
+                                          SimulatedCallback callback) {
   const Duration now = simulator_.get_elapsed_time();
   const Duration service_time =
       options_.service_time * std::max<std::uint64_t>(divide_rounding_up(size_bytes, 16 * kKiB), 1);
   counters_.service_time += service_time;
   busy_until_ = std::max(busy_until_, now) + service_time;
   simulator_.schedule_event(
-      busy_until_ - now +
+      std::max(busy_until_, reserve_quota(quota)) - now +
           simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency),
       [token = std::weak_ptr(lifetime_token_), callback = std::move(callback)]() mutable {
         if (!token.expired()) {
@@ -63,10 +78,11 @@ Future<Result<Buffer>> SimulatedDevice::read(std::uint64_t offset, std::uint64_t
   counters_.read_bytes += size_bytes;
   Promise<Result<Buffer>> promise;
   Future<Result<Buffer>> future = promise.get_future();
-  schedule_completion(size_bytes, [this, process = process_, offset, size_bytes,
-                                   promise = std::move(promise)]() mutable {
-    deliver_result(*process, std::move(promise), complete_read(offset, size_bytes));
-  });
+  schedule_completion(
+      read_quota_, size_bytes,
+      [this, process = process_, offset, size_bytes, promise = std::move(promise)]() mutable {
+        deliver_result(*process, std::move(promise), complete_read(offset, size_bytes));
+      });
   return future;
 }
 
@@ -85,10 +101,11 @@ Future<Status> SimulatedDevice::write(std::uint64_t offset, BufferList data,
   pending_writes_.emplace(write_id, PendingWrite{offset / kBlockSize, std::move(bytes)});
   Promise<Status> promise;
   Future<Status> future = promise.get_future();
-  schedule_completion(size_bytes, [this, process = process_, write_id, durability,
-                                   promise = std::move(promise)]() mutable {
-    deliver_result(*process, std::move(promise), complete_write(write_id, durability));
-  });
+  schedule_completion(
+      write_quota_, size_bytes,
+      [this, process = process_, write_id, durability, promise = std::move(promise)]() mutable {
+        deliver_result(*process, std::move(promise), complete_write(write_id, durability));
+      });
   return future;
 }
 
@@ -96,10 +113,12 @@ Future<Status> SimulatedDevice::sync() {
   ++counters_.sync_count;
   Promise<Status> promise;
   Future<Status> future = promise.get_future();
-  schedule_completion(0, [this, process = process_, last_write_number = last_write_number_,
-                          promise = std::move(promise)]() mutable {
-    deliver_result(*process, std::move(promise), complete_sync(last_write_number));
-  });
+  schedule_completion(write_quota_, 0,
+                      [this, process = process_, last_write_number = last_write_number_,
+                       promise = std::move(promise)]() mutable {
+                        deliver_result(*process, std::move(promise),
+                                       complete_sync(last_write_number));
+                      });
   return future;
 }
 

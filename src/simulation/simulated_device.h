@@ -31,6 +31,9 @@ struct SimulatedDeviceOptions {
   Duration max_latency = std::chrono::microseconds(200);
   // Before that latency, operations queue for one server that takes this long for each 16 KiB.
   Duration service_time{};
+  // If positive, at most this many reads, and as many other operations, start in each quota_period.
+  std::uint64_t quota_count = 0;
+  Duration quota_period = std::chrono::milliseconds(100);
   double read_error_probability = 0;
   double write_error_probability = 0;  // Each sector of a failed write may still land.
   double sync_error_probability = 0;
@@ -98,8 +101,15 @@ class SimulatedDevice final : public Device {
     Buffer bytes;
   };
 
+  struct Quota {
+    Duration period_start{};
+    std::uint64_t used_count = 0;
+  };
+
   void validate_range(std::uint64_t offset, std::uint64_t size_bytes) const;
-  void schedule_completion(std::uint64_t size_bytes, SimulatedCallback callback);
+  // Returns the time at which the quota lets the operation start.
+  Duration reserve_quota(Quota& quota);
+  void schedule_completion(Quota& quota, std::uint64_t size_bytes, SimulatedCallback callback);
   Buffer get_durable_block(std::uint64_t block_index) const;
   Buffer get_current_block(std::uint64_t block_index) const;
   Buffer mix_sectors(const Buffer& old_bytes, const Buffer& new_bytes, double new_probability);
@@ -115,6 +125,8 @@ class SimulatedDevice final : public Device {
   SimulatedDeviceOptions options_;
   DeviceCounters counters_;
   Duration busy_until_{};
+  Quota read_quota_;
+  Quota write_quota_;
   bool has_failed_ = false;
   Snapshot durable_blocks_;
   absl::btree_map<std::uint64_t, std::vector<UnsyncedVersion>> unsynced_blocks_;  // Oldest first.

@@ -123,12 +123,13 @@ Future<Result<Message<proto::WriteBlocksResponse>>> write_blocks(
   for (const ChunkUpdate& update : *updates) {
     CO_RETURN_IF_ERROR(replicas.admit_write(update.key.group_index, request.body.map_version()));
   }
+  const TimePoint arrival_time = store.get_scheduler().update_price().get_time();
   Future<Status> commit =
       store.commit_updates(*std::move(updates), qos::RequestTag::decode(request.body));
   const Status status = co_await commit;
   CO_RETURN_IF_ERROR(status);
   Message<proto::WriteBlocksResponse> response;
-  store.get_scheduler().update_price().get_congestion().encode(response.body);
+  store.get_scheduler().make_congestion(arrival_time).encode(response.body);
   co_return response;
 }
 
@@ -145,8 +146,10 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
   auto next_block =
       static_cast<std::uint32_t>(range.first % store.get_geometry().chunk_block_count);
   ChunkSelection selection{*key, next_block, next_block + request.body.block_count()};
-  selection.deadline = store.get_scheduler().admit_request(count_paid_ios(range.get_size_bytes()),
-                                                           qos::RequestTag::decode(request.body));
+  const qos::RequestTag tag = qos::RequestTag::decode(request.body);
+  selection.deadline =
+      store.get_scheduler().admit_request(count_paid_ios(range.get_size_bytes()), tag);
+  const TimePoint arrival_time = selection.deadline - tag.slack;
   const std::uint64_t catch_up_id = replicas.get_catch_up_id(key->group_index);
   Result<ChunkReadResult> result = co_await read_chunk(store, selection);
   CO_RETURN_IF_ERROR(result);
@@ -169,7 +172,7 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
     }
   }
   append_run(response.body, default_state, selection.end_block - next_block);
-  store.get_scheduler().update_price().get_congestion().encode(response.body);
+  store.get_scheduler().make_congestion(arrival_time).encode(response.body);
   co_return response;
 }
 

@@ -8,13 +8,13 @@
 #include <vector>
 
 #include "backend/replicated_backend.h"
+#include "limited_network.h"
 #include "metadata/manager_client.h"
 #include "placement/placement_controller.h"
 #include "placement/placement_map.h"
 #include "rpc/rpc_server.h"
 #include "simulation/simulated_device.h"
 #include "simulation/simulated_metadata_store.h"
-#include "simulation/simulated_network.h"
 #include "storage/storage_shard.h"
 
 namespace twinblk::testing {
@@ -33,18 +33,18 @@ struct BackendClusterOptions {
 };
 
 struct SimulatedNodeProcess {
-  SimulatedNodeProcess(Simulator& simulator, SimulatedFabric& fabric, const PeerIdentity& identity)
+  SimulatedNodeProcess(Simulator& simulator, LimitedFabric& fabric, const PeerIdentity& identity)
       : loop(simulator, identity.name),
         network(fabric, loop, identity),
         rpc_client(loop, network) {}
 
   SimulatedEventLoop loop;
-  SimulatedNetwork network;
+  LimitedNetwork network;
   RpcClient rpc_client;
 };
 
 struct TestHost : SimulatedNodeProcess {
-  TestHost(Simulator& simulator, SimulatedFabric& fabric, const std::string& name,
+  TestHost(Simulator& simulator, LimitedFabric& fabric, const std::string& name,
            std::vector<Endpoint> managers)
       : SimulatedNodeProcess(simulator, fabric, {name, "host"}),
         manager_client(loop, rpc_client, std::move(managers)),
@@ -68,7 +68,7 @@ struct TestStorageNode {
 // A manager with only the parts that the backend needs.
 struct TestManager {
   struct Process : SimulatedNodeProcess {
-    Process(Simulator& simulator, SimulatedFabric& fabric, SimulatedMetadataServer& server,
+    Process(Simulator& simulator, LimitedFabric& fabric, SimulatedMetadataServer& server,
             const std::string& name)
         : SimulatedNodeProcess(simulator, fabric, {name, "manager"}), store(server, loop) {}
 
@@ -88,7 +88,7 @@ class BackendCluster {
   explicit BackendCluster(BackendClusterOptions options);
 
   Simulator& get_simulator() { return simulator_; }
-  SimulatedFabric& get_fabric() { return fabric_; }
+  LimitedFabric& get_fabric() { return fabric_; }
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
   const BackendClusterOptions& get_options() const { return options_; }
   std::deque<TestStorageNode>& get_nodes() { return nodes_; }
@@ -129,7 +129,7 @@ class BackendCluster {
   BackendClusterOptions options_;
   Simulator simulator_;
   SimulatedEventLoop setup_loop_{simulator_};
-  SimulatedFabric fabric_{simulator_};
+  LimitedFabric fabric_{simulator_};
   SimulatedMetadataServer metadata_server_{simulator_};
   std::set<std::uint64_t> deleted_volume_ids_;
   std::deque<TestStorageNode> nodes_;

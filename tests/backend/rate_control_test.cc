@@ -24,27 +24,18 @@ std::vector<TenantOptions> make_fleet(Workload workload) {
          .host_index = paid_iops > 500 ? 0 : 1 + index % 2,
          .read_depth = is_reading ? std::clamp<std::size_t>(paid_iops / 64, 32, 256) : 0,
          .is_writing =
-             workload == Workload::kWrites || (workload == Workload::kMixed && index % 3 != 0)});
+             workload == Workload::kWrites || (workload == Workload::kMixed && index % 3 != 0),
+         .is_destage_urgent = !is_reading});
   }
   tenants.push_back({.paid_iops = 500, .read_depth = 1});
   tenants.push_back({.paid_iops = 500, .host_index = 1, .read_depth = 1});
   return tenants;
 }
 
-// In device operations. A tenant that reads and writes destages a tenth of its rate.
-double sum_floors(const std::vector<TenantOptions>& tenants) {
-  double total = 0;
-  for (const TenantOptions& tenant : tenants) {
-    const double write_fraction = tenant.is_writing ? (tenant.read_depth > 0 ? 0.1 : 1) : 0;
-    total += static_cast<double>(tenant.paid_iops) * (1 + 2 * write_fraction);
-  }
-  return total;
-}
-
 class FleetTest : public ::testing::TestWithParam<Workload> {
  protected:
   void start_load(double floor_fraction) {
-    capacity_iops_ = sum_floors(tenants_) / floor_fraction;
+    capacity_iops_ = load_.sum_floors().get_total() / floor_fraction;
     load_.set_total_iops(capacity_iops_);
     map_version_ = load_.get_cluster().get_map().version();
     load_.measure_for(700ms);
@@ -118,6 +109,42 @@ TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
   EXPECT_TRUE(cluster.wait_until_healthy(20s));
 }
 
+TEST_P(FleetTest, FloorsHoldOnDisksWithQuota) {
+  const double iops = load_.sum_floors().get_larger() / 0.7;
+  load_.set_total_quota(iops);
+  load_.measure_for(1s);
+  load_.measure_for(3s);
+  verify_load(0.95, 0.9);
+}
+
+TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
+  const double iops = load_.sum_floors().get_larger() / 0.42;
+  load_.set_total_quota(iops);
+  load_.measure_for(1s);
+  load_.set_total_quota(iops / 2);
+  load_.measure_for(2s);
+  // A reader at depth 1 waits for the two stalls on each disk that show the new quota.
+  verify_load(0.8, 0.85);
+}
+
+TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
+  for (const TestStorageNode& node : load_.get_cluster().get_nodes()) {
+    load_.set_link_iops(node.record.name(),
+                        load_.sum_floors().get_total() / 0.5 / TenantLoad::kNodeCount);
+  }
+  load_.measure_for(1s);
+  load_.measure_for(2s);
+  verify_load(0.95, 0.75);
+}
+
+TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
+  load_.set_total_iops(load_.sum_floors().get_total() / 0.3);
+  load_.set_link_iops("host0", load_.sum_floors().get_total() / 0.7);
+  load_.measure_for(1s);
+  load_.measure_for(2s);
+  verify_load(0.95, 0.75);
+}
+
 std::string get_workload_name(const ::testing::TestParamInfo<Workload>& test) {
   return std::array{"Reads", "Writes", "Mixed"}.at(to_integer(test.param));
 }
@@ -177,8 +204,8 @@ TEST(RateControlTest, UrgentDestageTakesMostOfFloorFromReads) {
        {.weight = 1'000'000, .read_depth = 256}});
   load.set_total_iops(15'000);
   load.measure_for(2700ms);
-  // Reads also use the gaps between rounds.
-  EXPECT_GE(load.get_tenants()[0].get_write_count(), 0.6 * 3 * 2000);
+  EXPECT_GE(load.get_tenants()[0].get_write_count(), 0.8 * 3 * 2000);
+  RecordProperty("urgent_write_count", fmt::to_string(load.get_tenants()[0].get_write_count()));
   EXPECT_LE(load.get_tenants()[1].get_write_count(), 0.3 * 3 * 2000);
   EXPECT_NEAR(load.get_iops(0), 2000, 300);
   EXPECT_NEAR(load.get_iops(1), 2000, 300);

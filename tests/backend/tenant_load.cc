@@ -32,7 +32,8 @@ Future<> Tenant::prepare_volume() {
 
 void Tenant::set_rate(std::uint64_t paid_iops, std::uint64_t weight) {
   options_.paid_iops = paid_iops;
-  volume_->set_rate({paid_iops, weight == 0 ? paid_iops : weight, 0, options_.is_destage_urgent});
+  volume_->set_rate({paid_iops, weight == 0 ? paid_iops : weight, 0, options_.is_destage_urgent,
+                     options_.is_destage_urgent ? 1.0 : 0.0});
 }
 
 void Tenant::start_load() {
@@ -142,22 +143,61 @@ void TenantLoad::set_total_iops(double iops) {
   }
 }
 
-Duration TenantLoad::sum_service_times() {
-  Duration total{};
+void TenantLoad::set_total_quota(double iops) {
   for (std::size_t index = 0; index < kNodeCount; ++index) {
-    total += get_device(index).get_counters().service_time;
+    SimulatedDeviceOptions& options = get_device(index).get_options();
+    options.quota_count =
+        static_cast<std::uint64_t>(iops / kNodeCount * qos::to_seconds(options.quota_period));
   }
-  return total;
+}
+
+void TenantLoad::set_link_iops(const std::string& node_name, double iops) {
+  constexpr double kHeaderBytes = 128;
+  cluster_.get_fabric().bandwidths[node_name].bytes_per_second = iops * (kBlockSize + kHeaderBytes);
+}
+
+// A tenant that reads and writes destages a tenth of its rate.
+DeviceRates TenantLoad::sum_floors() const {
+  DeviceRates rates;
+  for (const Tenant& tenant : tenants_) {
+    const TenantOptions& options = tenant.get_options();
+    const double write_fraction = options.is_writing ? (options.read_depth > 0 ? 0.1 : 1) : 0;
+    rates.read_iops += static_cast<double>(options.paid_iops) * (1 - write_fraction);
+    rates.write_iops += static_cast<double>(options.paid_iops) * 3 * write_fraction;
+  }
+  return rates;
+}
+
+std::array<double, 4> TenantLoad::get_busy_seconds() {
+  std::array<double, 4> seconds{};
+  for (std::size_t index = 0; index < kNodeCount; ++index) {
+    const DeviceCounters& counters = get_device(index).get_counters();
+    seconds[0] += qos::to_seconds(counters.service_time) / kNodeCount;
+    const SimulatedDeviceOptions& options = get_device(index).get_options();
+    if (options.quota_count > 0) {
+      const double operation_seconds = qos::to_seconds(options.quota_period) /
+                                       static_cast<double>(options.quota_count * kNodeCount);
+      seconds[1] += operation_seconds * static_cast<double>(counters.read_count);
+      seconds[2] +=
+          operation_seconds * static_cast<double>(counters.write_count + counters.sync_count);
+    }
+  }
+  const auto& bandwidths = cluster_.get_fabric().bandwidths;
+  for (const auto& [node_name, bandwidth] : bandwidths) {
+    seconds[3] += qos::to_seconds(bandwidth.service_time) / static_cast<double>(bandwidths.size());
+  }
+  return seconds;
 }
 
 void TenantLoad::measure_for(Duration duration) {
   Simulator& simulator = cluster_.get_simulator();
-  const Duration service_time = sum_service_times();
+  const std::array<double, 4> initial_seconds = get_busy_seconds();
   start_time_ = simulator.get_elapsed_time();
   simulator.run_for(duration);
   end_time_ = simulator.get_elapsed_time();
-  utilization_ =
-      qos::to_seconds(sum_service_times() - service_time) / qos::to_seconds(duration) / kNodeCount;
+  std::array<double, 4> seconds = get_busy_seconds();
+  std::ranges::transform(seconds, initial_seconds, seconds.begin(), std::minus());
+  utilization_ = std::ranges::max(seconds) / qos::to_seconds(duration);
   // The rounds in progress count once they are complete.
   simulator.run_for(300ms);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -52,6 +53,15 @@ class Tenant {
   TaskSet tasks_;
 };
 
+// In device operations a second.
+struct DeviceRates {
+  double read_iops = 0;
+  double write_iops = 0;
+
+  double get_total() const { return read_iops + write_iops; }
+  double get_larger() const { return std::max(read_iops, write_iops); }
+};
+
 // Tenants on storage nodes of a limited speed.
 class TenantLoad {
  public:
@@ -64,15 +74,22 @@ class TenantLoad {
   SimulatedDevice& get_device(std::size_t index) { return *cluster_.get_nodes()[index].devices[0]; }
   void set_node_iops(std::size_t index, double iops);
   void set_total_iops(double iops);
+  // Each device then allows its share for reads, and as much for writes, in periods of 100 ms.
+  void set_total_quota(double iops);
+  // Limits the traffic of a host or storage node to about this many 4 KiB blocks a second.
+  void set_link_iops(const std::string& node_name, double iops);
+  DeviceRates sum_floors() const;
 
   // Runs the simulation, and makes that time the measured interval.
   void measure_for(Duration duration);
   double get_iops(std::size_t index) const;
   double get_worst_window() const;  // Over all tenants.
+  // Of the kind of resource that was busiest: devices, read quotas, write quotas or links.
   double get_utilization() const { return utilization_; }
 
  private:
-  Duration sum_service_times();
+  // For each kind of resource, the mean time for which it has been in use.
+  std::array<double, 4> get_busy_seconds();
 
   BackendCluster cluster_;
   std::vector<std::unique_ptr<TestHost>> hosts_;

@@ -1,0 +1,60 @@
+#include "backend/congestion_table.h"
+
+namespace twinblk::backend {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Reads avoid an expensive shard, so they might never learn that it has recovered.
+constexpr Duration kSignalLifetime = 2s;
+// Other volumes' requests carry a volume's pressure, since its own may be rare.
+constexpr Duration kPressureLifetime = 15ms;
+// A response is delayed above this multiple of the unloaded latency.
+constexpr int kDelayedLatencyFactor = 2;
+constexpr Duration kUnloadedWriteLatency = 5ms;
+
+}  // namespace
+
+void CongestionTable::record_response(const Response& response, qos::VolumePacer& pacer,
+                                      TimePoint now) {
+  const bool is_read = response.traffic == qos::Traffic::kRead;
+  if (is_read) {
+    const Duration residence = std::min(response.congestion.residence, response.latency);
+    min_transit_ = std::min(min_transit_, response.latency - residence);
+    min_residence_ = std::min(min_residence_, residence);
+  }
+  const Duration unloaded_latency = is_read ? min_transit_ + min_residence_ : kUnloadedWriteLatency;
+  const bool is_delayed = response.latency > kDelayedLatencyFactor * unloaded_latency;
+  entries_.resize(std::max<std::size_t>(entries_.size(), response.shard_id + 1));
+  Entry& entry = entries_[response.shard_id];
+  entry.congestion = response.congestion;
+  entry.expiry = now + kSignalLifetime;
+  entry.delayed_fraction += ((is_delayed ? 1 : 0) - entry.delayed_fraction) / 8;
+
+  const double pressure = pacer.record_response(response.traffic, response.cost,
+                                                {.latency = response.latency,
+                                                 .residence = response.congestion.residence,
+                                                 .unloaded_latency = unloaded_latency},
+                                                now);
+  if (pressure > 0 && (pressure >= pressure_ || now >= pressure_expiry_)) {
+    pressure_ = pressure;
+    pressure_expiry_ = now + kPressureLifetime;
+  }
+}
+
+qos::RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost,
+                                              qos::RequestTag tag, TimePoint now) {
+  const Entry entry = get_entry(shard_id, now);
+  tag.floor_pressure = now < pressure_expiry_ ? pressure_ : 0;
+  tag.delayed_fraction = entry.delayed_fraction;
+  latency_price_.record_request(cost, tag, entry.congestion.price, now);
+  return tag;
+}
+
+qos::Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {
+  qos::Congestion congestion = get_entry(shard_id, now).congestion;
+  congestion.price = std::max(congestion.price, latency_price_.get_price(now));
+  return congestion;
+}
+
+}  // namespace twinblk::backend

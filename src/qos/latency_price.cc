@@ -1,0 +1,60 @@
+#include "qos/latency_price.h"
+
+#include <utility>
+
+namespace twinblk::qos {
+namespace {
+
+constexpr Duration kInterval = std::chrono::milliseconds(10);
+// If less of the traffic is delayed, the queue is at the volume's own host.
+constexpr double kMinDelayedFraction = 0.3;
+// The largest reduction of the traffic in one interval, as a fraction.
+constexpr double kMaxReduction = 0.06;
+// After t seconds without pressure, the traffic grows by kGrowth + kGrowthAcceleration * t a
+// second.
+constexpr double kGrowth = 0.1;
+constexpr double kGrowthAcceleration = 0.3;
+constexpr double kMinSensitivity = 0.08;
+constexpr double kMaxStep = 0.7;
+constexpr double kMinSpareFraction = 0.02;
+
+}  // namespace
+
+void LatencyPrice::record_request(double cost, const RequestTag& tag, double other_price,
+                                  TimePoint now) {
+  if (price_ == 0 && pressure_ <= 1 && tag.floor_pressure <= 1) {
+    interval_start_ = now;
+    return;
+  }
+  traffic_.add_request(cost, tag);
+  delayed_cost_ += cost * tag.delayed_fraction;
+  pressure_ = std::max(pressure_, tag.floor_pressure);
+  if (now - interval_start_ >= kInterval && traffic_.cost > 0) {
+    finish_interval(other_price, now);
+  }
+}
+
+void LatencyPrice::finish_interval(double other_price, TimePoint now) {
+  const TrafficMix traffic = std::exchange(traffic_, {});
+  const bool is_delayed = std::exchange(delayed_cost_, 0) >= kMinDelayedFraction * traffic.cost;
+  const double pressure = std::exchange(pressure_, 0);
+  price_ = get_price(now);
+  const double seconds = to_seconds(now - std::exchange(interval_start_, now));
+  double reduction = -seconds * (kGrowth + kGrowthAcceleration * to_seconds(now - pressure_time_));
+  if (pressure > 1 && is_delayed) {
+    pressure_time_ = now;
+    price_ = std::max({price_, other_price, traffic.get_ineffective_price()});
+    // A queue that drains needs no further reduction.
+    const bool should_reduce =
+        pressure >= previous_pressure_ && traffic.get_spare_fraction() > kMinSpareFraction;
+    reduction = should_reduce ? kMaxReduction * std::min(pressure - 1, 1.0) : 0;
+  }
+  previous_pressure_ = pressure;
+  const double step = reduction / std::max(traffic.get_sensitivity(), kMinSensitivity);
+  price_ = std::min(price_ * std::exp(std::clamp(step, -kMaxStep, kMaxStep)), kMaxPrice);
+  if (price_ < traffic.get_ineffective_price()) {
+    price_ = 0;
+  }
+}
+
+}  // namespace twinblk::qos
