@@ -1,10 +1,13 @@
 #include "admin/admin_server.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <chrono>
 #include <map>
 #include <mutex>
 
+#include "admin/audit_log.h"
 #include "admin/error_codes.h"
 #include "grpc_support/grpc_support.h"
 #include "proto/admin.grpc.pb.h"
@@ -18,7 +21,8 @@ using UnaryReactor = grpc::ServerUnaryReactor;
 
 // Above the 3,000 attachments of a mass boot.
 constexpr std::size_t kMaxCallCount = 10'000;
-constexpr int kMaxRequestBytes = 64 * kKiB;
+// A backup of the metadata.
+constexpr int kMaxRequestBytes = 128 * kMiB;
 constexpr int kMinClientPingIntervalMs = 200;
 constexpr Duration kMaxTimeout = std::chrono::hours(7 * 24);
 // The manager's error, which says what it waits for, should arrive before the client's deadline.
@@ -125,8 +129,12 @@ class CallTable : public std::enable_shared_from_this<CallTable> {
 };
 
 template <typename Response>
-Future<Status> store_response(Future<Result<Response>> operation, Response* response) {
+Future<Status> store_response(Future<Result<Response>> operation, Response* response,
+                              AuditRecord audit) {
+  Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
+  const absl::Cleanup log_result = [&] { audit.log_result(status); };
   Result<Response> result = co_await operation;
+  status = result.get_status();
   CO_RETURN_IF_ERROR(result);
   *response = *std::move(result);
   co_return Status();
@@ -161,17 +169,21 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   UnaryReactor* dispatch_call(Future<Result<Response>> (Manager::*method)(Request, Duration),
                               Context* context, const Request* request, Response* response) {
     const PeerIdentity peer = get_grpc_peer(*context);
+    AuditRecord audit(peer, context->peer(), *request);
     if (peer.role != "admin") {
-      UnaryReactor* reactor = context->DefaultReactor();
-      reactor->Finish(encode_admin_status(
+      const Status denial =
           make_error(ErrorCode::kPermissionDenied,
                      "the certificate of {} has role={}; the operator API needs role=admin",
-                     peer.name, peer.role)));
+                     peer.name, peer.role);
+      audit.log_result(denial);
+      UnaryReactor* reactor = context->DefaultReactor();
+      reactor->Finish(encode_admin_status(denial));
       return reactor;
     }
-    return calls_->start_call([this, method, context, request, response] {
-      return store_response((manager_.*method)(*request, get_operation_timeout(*context)),
-                            response);
+    return calls_->start_call([this, method, context, request, response, audit = std::move(audit)] {
+      audit.log_start();
+      return store_response((manager_.*method)(*request, get_operation_timeout(*context)), response,
+                            audit);
     });
   }
 
@@ -195,6 +207,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(DrainNode, Node, drain_node)
   TWINBLK_ADMIN_METHOD(UndrainNode, Node, undrain_node)
   TWINBLK_ADMIN_METHOD(RemoveNode, Node, remove_node)
+  TWINBLK_ADMIN_METHOD(BackupMetadata, BackupMetadataResponse, back_up_metadata)
+  TWINBLK_ADMIN_METHOD(RestoreMetadata, RestoreMetadataResponse, restore_metadata)
   TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)
 #undef TWINBLK_ADMIN_METHOD
 

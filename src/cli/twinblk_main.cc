@@ -19,6 +19,7 @@ int main(int argument_count, char** arguments) {
   twinblk::add_cluster_commands(root);
   twinblk::add_volume_commands(root);
   twinblk::add_fleet_commands(root);
+  twinblk::add_metadata_commands(root);
   twinblk::add_benchmark_command(root);
   twinblk::add_floor_command(root);
   twinblk::add_certificate_commands(root);

@@ -47,6 +47,10 @@ std::string describe_cluster_blocker(const Result<ClusterStatus>& status,
   if (!status.is_ok()) {
     return std::string(status.get_status().get_message());
   }
+  // The restore needs the nodes to keep running.
+  if (status->is_restore_needed()) {
+    return "";
+  }
   if (!status->is_metadata_available()) {
     return "etcd is not available";
   }

@@ -124,6 +124,9 @@ Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std:
 Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
                                     const admin::v1::AttachVolumeRequest& request) {
   const proto::VolumeRecord& record = volume.get_record();
+  if (is_unproven(record)) {
+    co_return Status(ErrorCode::kRefused, record.refusal());
+  }
   if (is_salvage_in_progress(volume.name)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is an incomplete copy; repeat the salvage of {} to finish it",

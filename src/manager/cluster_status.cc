@@ -138,7 +138,10 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   admin::v1::ClusterStatus status;
   std::vector<Problem> problems;
   status.set_is_metadata_available(store_status.is_ok());
-  if (!store_status.is_ok()) {
+  if (const Status state = context.store.check_state(); !state.is_ok()) {
+    status.set_is_restore_needed(true);
+    problems.push_back({RedundancyLevel::kCritical, std::string(state.get_message())});
+  } else if (!store_status.is_ok()) {
     problems.push_back({.description = fmt::format("failover and commands need etcd, which this "
                                                    "manager cannot read ({})",
                                                    store_status)});

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "manager/capability_issuer.h"
 #include "manager/lease_updater.h"
 #include "metadata/lease_transitions.h"
 
@@ -117,6 +118,7 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
   add_method({"host"}, &ControlService::get_volume);
   add_method({"host"}, &ControlService::update_volume_lease);
+  add_method({"host"}, &ControlService::get_capability);
 }
 
 Future<Result<proto::RegisterShardResponse>> ControlService::register_shard(
@@ -171,7 +173,18 @@ Future<Result<proto::VolumeView>> ControlService::get_volume(const PeerIdentity&
 Future<Result<proto::VolumeView>> ControlService::update_volume_lease(
     const PeerIdentity& peer, proto::UpdateLeaseRequest request) {
   CO_RETURN_IF_ERROR(validate_caller(peer, request.caller().host()));
-  co_return co_await update_lease(context_, std::move(request));
+  const std::uint64_t known_lease_epoch = request.lease_epoch();
+  Result<proto::VolumeView> view = co_await update_lease(context_, std::move(request));
+  CO_RETURN_IF_ERROR(view);
+  if (view->volume().lease().epoch() != known_lease_epoch) {
+    CO_RETURN_IF_ERROR(add_capability(context_, peer.name, *view));
+  }
+  co_return std::move(view);
+}
+
+Future<Result<proto::SignedCapability>> ControlService::get_capability(
+    const PeerIdentity& peer, proto::GetCapabilityRequest request) {
+  return issue_capability(context_, peer.name, request.object_id());
 }
 
 }  // namespace twinblk

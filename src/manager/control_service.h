@@ -27,6 +27,8 @@ class ControlService {
                                                proto::GetVolumeRequest request);
   Future<Result<proto::VolumeView>> update_volume_lease(const PeerIdentity& peer,
                                                         proto::UpdateLeaseRequest request);
+  Future<Result<proto::SignedCapability>> get_capability(const PeerIdentity& peer,
+                                                         proto::GetCapabilityRequest request);
 
   ManagerContext& context_;
   NodeRegistry& registry_;

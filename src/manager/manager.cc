@@ -42,6 +42,7 @@ class ActiveManager final : public Manager {
         services_{context_, placement_, *backend_} {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
+    rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));
     registration_ = register_manager(options);
   }

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "manager/records.h"
 #include "metadata/metadata_replica.h"
+#include "proto/image.pb.h"
 #include "proto/placement.pb.h"
 
 namespace twinblk {
@@ -134,7 +135,22 @@ class RestorePlanner {
         store_record(name_key, name);
       }
       store_record(make_volume_key(volume.id()), volume);
+      if (volume.has_image()) {
+        complete_image(volume.image());
+      }
     }
+  }
+
+  // A clone shows that its image was completed. The data of an incomplete one would be released.
+  void complete_image(const proto::ImageReference& reference) {
+    const std::string key = "images/" + reference.name();
+    proto::ImageRecord image = find_record<proto::ImageRecord>(key).value_or(proto::ImageRecord());
+    if (image.image().id() != reference.id()) {
+      image.Clear();
+    }
+    *image.mutable_image() = reference;
+    image.set_is_complete(true);
+    store_record(key, image);
   }
 
   void delete_object(const std::string& volume_key) {
@@ -142,6 +158,12 @@ class RestorePlanner {
     if (const auto volume = find_record<proto::VolumeRecord>(volume_key)) {
       plan_.values.erase(make_name_key(volume->name()));
       plan_.values.erase(volume_key);
+      return;
+    }
+    for (const proto::ImageRecord& image : list_records<proto::ImageRecord>("images/")) {
+      if (make_volume_key(image.image().id()) == volume_key) {
+        plan_.values.erase("images/" + image.image().name());
+      }
     }
   }
 

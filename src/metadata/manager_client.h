@@ -43,7 +43,8 @@ class ManagerClient {
     const std::size_t first_index = current_index_;
     for (std::size_t attempt = 0; attempt < managers_.size(); ++attempt) {
       const std::size_t index = (first_index + attempt) % managers_.size();
-      const CallOptions options{.timeout = deadline - loop_.get_time()};
+      const CallOptions options{.timeout = deadline - loop_.get_time(),
+                                .presents_capability = false};
       BufferList position = journal_ != nullptr ? journal_->encode_position() : BufferList();
       Result<Message<Response>> result = co_await rpc_client_.call<Response>(
           managers_[index], request, options, std::move(position));
@@ -55,6 +56,9 @@ class ManagerClient {
         }
       }
       if (result.is_ok()) {
+        if constexpr (std::is_same_v<Response, proto::VolumeView>) {
+          rpc_client_.get_capabilities().store_capability(result->body.capability());
+        }
         co_return std::move(result->body);
       }
       error = record_failure(index, attempt > 0, result.get_status());

@@ -67,6 +67,15 @@ KeyValue MetadataReplica::find_entry(const std::string& key) const {
   return entry == entries_.end() ? KeyValue{.key = key} : entry->second;
 }
 
+std::vector<KeyValue> MetadataReplica::list_entries(const std::string& prefix) const {
+  std::vector<KeyValue> entries;
+  for (auto entry = entries_.lower_bound(prefix);
+       entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+    entries.push_back(entry->second);
+  }
+  return entries;
+}
+
 std::vector<KeyValue> MetadataReplica::list_changes(std::string_view prefix,
                                                     Revision revision) const {
   const ChangeKey first{revision + 1, ""};

@@ -24,6 +24,7 @@ class MetadataReplica {
 
   // A missing key gives an entry without a value.
   KeyValue find_entry(const std::string& key) const;
+  std::vector<KeyValue> list_entries(const std::string& prefix) const;
   std::size_t get_key_count() const { return entries_.size(); }
   // The key count that apply_snapshot() would result in.
   std::size_t count_keys_after(const proto::MetadataSnapshot& snapshot) const;

@@ -19,6 +19,7 @@ namespace proto {
 class FindAllocatedRequest;
 class InspectCopyRequest;
 class ReadBlocksRequest;
+class ReadImageRequest;
 }  // namespace proto
 
 // What a host's request needs. An object_id of zero names no object, and needs nothing.
@@ -33,6 +34,8 @@ AccessRequest get_required_access(const Request& request) {
   if constexpr (std::is_same_v<Request, proto::InspectCopyRequest>) {
     // Without a lease it only asks whether the receiver has room for a mirror.
     return {request.lease_epoch() == 0 ? 0 : request.volume_id()};
+  } else if constexpr (std::is_same_v<Request, proto::ReadImageRequest>) {
+    return {};  // A host serves it only to its own shards.
   } else if constexpr (requires { request.volume_id(); }) {
     return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
                                      std::is_same_v<Request, proto::FindAllocatedRequest>};

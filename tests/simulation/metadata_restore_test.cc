@@ -172,7 +172,8 @@ Status run_random_restore(std::uint64_t seed) {
     const Result<api::RestoreMetadataResponse> response = scenario.restore_backup();
     RETURN_IF_ERROR(response);
     if (response->volume_count() != 3 || !response->refused_volumes().empty()) {
-      return make_error(ErrorCode::kRefused, "unexpected result: {}", response->ShortDebugString());
+      return make_error(ErrorCode::kRefused, "unexpected result: {} {}",
+                        response->ShortDebugString(), scenario.show_volume("volume0")->problem());
     }
     scenario.simulator.run_for(3s);
   }
@@ -308,6 +309,9 @@ TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvag
 
   EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("volume0"));
   EXPECT_EQ(show_volume("volume0")->state(), "refused");
+  const Status attached = change_attachment(0, "host2");
+  EXPECT_EQ(attached.get_code(), ErrorCode::kRefused);
+  EXPECT_THAT(std::string(attached.get_message()), HasSubstr("twinblk volume salvage volume0"));
   api::SalvageVolumeRequest salvage;
   salvage.set_name("volume0");
   salvage.set_target_name("copy");
