@@ -37,6 +37,11 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::Node>>, drain_node, (api::DrainNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, undrain_node, (api::UndrainNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, remove_node, (api::RemoveNodeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Image>>, create_image, (api::CreateImageRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListImagesResponse>>, list_images,
+              (api::ListImagesRequest, Duration));
+  MOCK_METHOD(Future<Result<api::DeleteImageResponse>>, delete_image,
+              (api::DeleteImageRequest, Duration));
   MOCK_METHOD(Future<Result<api::ClusterStatus>>, get_status, (api::GetStatusRequest, Duration));
   MOCK_METHOD(Future<Result<api::BackupMetadataResponse>>, back_up_metadata,
               (api::BackupMetadataRequest, Duration));

@@ -1,6 +1,8 @@
 #include "backend/extents.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 namespace twinblk {
 
@@ -24,6 +26,17 @@ std::vector<Extent> slice_extents(const std::vector<Extent>& extents, BlockRange
 
 void sort_extents(std::vector<Extent>& extents) {
   std::ranges::sort(extents, {}, [](const Extent& extent) { return extent.range.first; });
+}
+
+Future<Result<std::vector<Extent>>> collect_extents(ExtentReads reads,
+                                                    std::vector<Extent> extents) {
+  for (Future<Result<std::vector<Extent>>>& read : reads) {
+    Result<std::vector<Extent>> result = co_await read;
+    CO_RETURN_IF_ERROR(result);
+    std::ranges::move(*result, std::back_inserter(extents));
+  }
+  sort_extents(extents);
+  co_return std::move(extents);
 }
 
 Result<std::vector<Extent>> decode_extents(BlockRange range,

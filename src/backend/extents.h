@@ -14,6 +14,10 @@ Extent slice_extent(const Extent& extent, BlockRange range);
 std::vector<Extent> slice_extents(const std::vector<Extent>& extents, BlockRange range);
 void sort_extents(std::vector<Extent>& extents);
 
+using ExtentReads = std::vector<Future<Result<std::vector<Extent>>>>;
+// Adds the results of `reads` to `extents`, and sorts them.
+Future<Result<std::vector<Extent>>> collect_extents(ExtentReads reads, std::vector<Extent> extents);
+
 // Verifies and decodes the answer to a read of `range`. `run_lengths` alternates between zero and
 // data blocks, and `unwritten_runs` holds ascending positions in it.
 Result<std::vector<Extent>> decode_extents(BlockRange range,

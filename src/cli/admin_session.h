@@ -23,6 +23,17 @@ Result<Response> call_cluster(const Invocation& invocation, const Request& reque
   return client->call<Response>(request, invocation.timeout);
 }
 
+// Deletes the volume or image that `request` names, and prints whether it existed.
+template <typename Response, typename Request>
+Status run_deletion(const Invocation& invocation, const Request& request, std::string_view kind) {
+  const auto response = call_cluster<Response>(invocation, request, "deleting " + request.name());
+  RETURN_IF_ERROR(response);
+  return print_result(
+      invocation, {{"name", request.name()}, {"was_present", response->was_present()}},
+      response->was_present() ? fmt::format("Deleted {}.\n", request.name())
+                              : fmt::format("No {} is named {}.\n", kind, request.name()));
+}
+
 // One line for the health, and one for each problem.
 std::string format_health(const admin::v1::ClusterStatus& status);
 

@@ -35,6 +35,11 @@ Status print_status(const Invocation& invocation) {
     nodes.back()["attached_paid_iops"] =
         node.role() == "host" ? Json(node.attached_paid_iops()) : Json();
     nodes.back()["max_paid_iops"] = node.max_paid_iops() != 0 ? Json(node.max_paid_iops()) : Json();
+    for (const auto& [key, value] : {std::pair{"size_bytes", node.size_bytes()},
+                                     std::pair{"allocated_bytes", node.allocated_bytes()},
+                                     std::pair{"read_bytes", node.read_bytes()}}) {
+      nodes.back()[key] = node.size_bytes() != 0 ? Json(value) : Json();
+    }
   }
   return print_result(
       invocation,
@@ -56,7 +61,7 @@ Status print_status(const Invocation& invocation) {
                   status->attached_paid_iops(), format_backend_load(*status),
                   format_size(status->dirty_bytes()), format_size(status->single_copy_bytes()),
                   format_table(nodes, {"name", "role", "rack", "state", "attached_paid_iops",
-                                       "max_paid_iops"})));
+                                       "max_paid_iops", "allocated_bytes", "size_bytes"})));
 }
 
 template <typename Request>

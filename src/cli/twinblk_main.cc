@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
   twinblk::Command root = command_line.get_root();
   twinblk::add_cluster_commands(root);
   twinblk::add_volume_commands(root);
+  twinblk::add_image_commands(root);
   twinblk::add_fleet_commands(root);
   twinblk::add_metadata_commands(root);
   twinblk::add_benchmark_command(root);

@@ -46,6 +46,7 @@ Json convert_to_json(const Volume& volume) {
            make_nullable(fmt::format("{}", fmt::join(volume.throttle_reasons(), ",")))},
           {"nbd_uri", make_nullable(volume.nbd_uri())},
           {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
+          {"image", make_nullable(volume.image())},
           {"salvaged_from", make_nullable(volume.salvaged_from())},
           {"problem", make_nullable(volume.problem())}};
 }
@@ -67,9 +68,14 @@ Status change_volume(const Invocation& invocation, const Request& request,
 }
 
 Status create_volume(const Invocation& invocation, const CreateVolumeRequest& request) {
-  return change_volume(invocation, request, "creating " + request.name(),
-                       fmt::format("Created {} with {} and {} paid IOPS.", request.name(),
-                                   format_size(request.size_bytes()), request.paid_iops()));
+  if (request.size_bytes() == 0 && request.image().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--size is required without --image");
+  }
+  const auto volume = call_cluster<Volume>(invocation, request, "creating " + request.name());
+  RETURN_IF_ERROR(volume);
+  return print_result(invocation, convert_to_json(*volume),
+                      fmt::format("Created {} with {} and {} paid IOPS.\n", request.name(),
+                                  format_size(volume->size_bytes()), request.paid_iops()));
 }
 
 Status attach_volume(const Invocation& invocation, const AttachVolumeRequest& request) {
@@ -169,13 +175,7 @@ Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& 
 }
 
 Status delete_volume(const Invocation& invocation, const DeleteVolumeRequest& request) {
-  const auto response =
-      call_cluster<DeleteVolumeResponse>(invocation, request, "deleting " + request.name());
-  RETURN_IF_ERROR(response);
-  return print_result(
-      invocation, {{"name", request.name()}, {"was_present", response->was_present()}},
-      response->was_present() ? fmt::format("Deleted {}.\n", request.name())
-                              : fmt::format("No volume is named {}.\n", request.name()));
+  return run_deletion<DeleteVolumeResponse>(invocation, request, "volume");
 }
 
 Status show_volume(const Invocation& invocation, const ShowVolumeRequest& request) {
@@ -202,8 +202,8 @@ Status print_volume_list(const Invocation& invocation) {
 }
 
 template <typename Request>
-void add_volume_parameters(Command command, Request* request, bool are_required) {
-  const Option size = command.add_callback(
+void add_volume_parameters(Command command, Request* request, bool is_rate_required) {
+  command.add_callback(
       {"--size", "SIZE", "The capacity, such as 10GiB or 500GB; rounded up to 512 bytes"},
       parse_volume_size, std::bind_front(&Request::set_size_bytes, request));
   const Option iops = command.add_callback(
@@ -215,8 +215,7 @@ void add_volume_parameters(Command command, Request* request, bool are_required)
   command.add_callback({"--limit-iops", "N", "The highest rate (default: 0, which is unlimited)"},
                        make_integer_parser(0, kMaxIops),
                        std::bind_front(&Request::set_limit_iops, request));
-  if (are_required) {
-    size.set_required();
+  if (is_rate_required) {
     iops.set_required();
   }
 }
@@ -230,6 +229,8 @@ void add_volume_commands(Command root) {
       group, {"create", "Create a thin volume", "volume create vm1 --size 10GiB --iops 3000"},
       create_volume);
   add_volume_parameters(create, create_request, true);
+  create.add_value({"--image", "IMAGE", "Make it a clone, by default of the image's size"},
+                   parse_api_name, *create_request->mutable_image());
 
   const auto [attach, attach_request] = add_request_command(
       group,

@@ -1,7 +1,6 @@
 #include "host/cut_view.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "backend/extents.h"
@@ -65,7 +64,7 @@ Future<Result<std::vector<Extent>>> CutView::read_once(BlockRange range) {
     dirty_ranges.push_back(extent.range);
     log_reads.push_back(contents_.read_dirty_extent(extent));
   }
-  std::vector<Future<Result<std::vector<Extent>>>> backend_reads;
+  ExtentReads backend_reads;
   for (const BlockRange& clean_range : subtract_ranges({range}, dirty_ranges)) {
     backend_reads.push_back(stored_.read(clean_range));
   }
@@ -75,13 +74,8 @@ Future<Result<std::vector<Extent>>> CutView::read_once(BlockRange range) {
     CO_RETURN_IF_ERROR(extent);
     extents.push_back(*std::move(extent));
   }
-  for (Future<Result<std::vector<Extent>>>& read : backend_reads) {
-    Result<std::vector<Extent>> result = co_await read;
-    CO_RETURN_IF_ERROR(result);
-    std::ranges::move(*result, std::back_inserter(extents));
-  }
-  sort_extents(extents);
-  co_return std::move(extents);
+  auto collection = collect_extents(std::move(backend_reads), std::move(extents));
+  co_return co_await collection;
 }
 
 Future<Result<std::vector<BlockRange>>> CutView::find_allocated_ranges(BlockRange range) {

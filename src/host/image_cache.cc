@@ -6,7 +6,6 @@
 #include "backend/extents.h"
 #include "base/probe.h"
 #include "base/synchronization.h"
-#include "host/hole_cache.h"
 #include "image/clone_volume.h"
 #include "image/image_layout.h"
 #include "image/read_only_volume.h"
@@ -26,26 +25,6 @@ constexpr Duration kAvoidanceDuration = 5s;
 // A clone's rate counts towards the image's for this long after its last read.
 constexpr Duration kRateLifetime = 1s;
 constexpr std::size_t kMaxUnusedImageCount = 64;
-
-// Counts the bytes that the cache above it requests.
-class MeteredVolume final : public ReadOnlyVolume {
- public:
-  MeteredVolume(std::unique_ptr<BackendVolume> backend, std::uint64_t& read_bytes)
-      : backend_(std::move(backend)), read_bytes_(read_bytes) {}
-
-  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    read_bytes_ += range.get_size_bytes();
-    return backend_->read(range);
-  }
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    return backend_->find_allocated_ranges(range);
-  }
-  void set_rate(const VolumeRate& rate) override { backend_->set_rate(rate); }
-
- private:
-  std::unique_ptr<BackendVolume> backend_;
-  std::uint64_t& read_bytes_;
-};
 
 BlockRange get_image_range(const proto::ImageReference& image) {
   return {0, divide_rounding_up(std::min(image.size_bytes(), kMaxVolumeSizeBytes), kBlockSize)};
@@ -91,40 +70,23 @@ class ImageCache::OpenImage {
   // The caller keeps the image, and `request`, alive.
   Future<Result<PartitionRead>> read_partition(const proto::ReadImageRequest& request) {
     co_await wait_until_open();
-    BackendVolume& partition = find_or_create_partition(request.partition_index());
+    ImagePartitionCache& partition = find_or_create_partition(request.partition_index());
     record_rate(request);
     const BlockRange range{request.first_block(), request.block_count()};
-    // A cache starts its backend reads before it returns, and none for blocks that are in flight.
-    const std::uint64_t initial_bytes = backend_read_bytes_;
-    Future<Result<std::vector<Extent>>> read = partition.read(range);
-    PartitionRead result{.miss_bytes =
-                             std::min(backend_read_bytes_ - initial_bytes, range.get_size_bytes())};
-    Result<std::vector<Extent>> extents = co_await read;
-    CO_RETURN_IF_ERROR(extents);
-    result.extents = *std::move(extents);
-    co_return std::move(result);
+    co_return co_await partition.read_blocks(range);
   }
 
   void keep_cached_blocks() {
     for (const auto& [index, partition] : partitions_) {
-      partition.cache_view->keep_blocks(make_stamp(index), {});
+      partition->keep_blocks();
     }
   }
 
  private:
-  struct CachedPartition {
-    std::unique_ptr<BackendVolume> view;
-    CacheView* cache_view = nullptr;  // Part of `view`.
-  };
-
   struct CloneRate {
     VolumeRate rate;
     TimePoint read_time;
   };
-
-  CacheStamp make_stamp(std::uint32_t partition_index) const {
-    return {image_.id(), partition_index, cache_.shard_.shard_count};
-  }
 
   Future<> open_backend() {
     Future<std::unique_ptr<BackendVolume>> opening = open_image(cache_.backend_, image_);
@@ -132,16 +94,14 @@ class ImageCache::OpenImage {
     opened_.notify_all();
   }
 
-  BackendVolume& find_or_create_partition(std::uint32_t index) {
-    auto& [view, cache_view] = partitions_[index];
+  ImagePartitionCache& find_or_create_partition(std::uint32_t index) {
+    std::unique_ptr<ImagePartitionCache>& view = partitions_[index];
     if (!view) {
       const ImagePartition partition{index, cache_.shard_.shard_count};
-      std::unique_ptr<CacheView> cached = cache_.read_cache_.wrap_volume(
-          std::make_unique<MeteredVolume>(partition.create_view(backend_), backend_read_bytes_),
-          partition.select_range(get_image_range(image_)).get_size_bytes(), statistics_);
-      cached->adopt_kept_blocks(make_stamp(index));
-      cache_view = cached.get();
-      view = std::make_unique<HoleCache>(std::move(cached), statistics_.hit_bytes);
+      view = std::make_unique<ImagePartitionCache>(
+          cache_.read_cache_, partition.create_view(backend_),
+          partition.select_range(get_image_range(image_)).get_size_bytes(),
+          CacheStamp{image_.id(), index, partition.count});
       rate_update_time_ = TimePoint::min();
     }
     return *view;
@@ -165,20 +125,18 @@ class ImageCache::OpenImage {
       total.weight += clone.rate.weight;
     }
     for (const auto& [index, partition] : partitions_) {
-      partition.view->set_rate(total);
+      partition->set_rate(total);
     }
   }
 
   ImageCache& cache_;
   proto::ImageReference image_;
-  ReadStatistics statistics_;
-  std::uint64_t backend_read_bytes_ = 0;
   std::map<std::uint64_t, CloneRate> clone_rates_;  // By volume id.
   TimePoint use_time_ = cache_.loop_.get_time();
   TimePoint rate_update_time_;
   Condition opened_;
   std::shared_ptr<BackendVolume> backend_;
-  std::map<std::uint32_t, CachedPartition> partitions_;
+  std::map<std::uint32_t, std::unique_ptr<ImagePartitionCache>> partitions_;
   Future<> opening_;
 };
 
@@ -287,8 +245,7 @@ std::shared_ptr<ImageCache::OpenImage> ImageCache::find_or_open_image(
   return images_[image.id()] = std::make_shared<OpenImage>(*this, image);
 }
 
-Future<Result<ImageCache::PartitionRead>> ImageCache::read_partition(
-    proto::ReadImageRequest request) {
+Future<Result<PartitionRead>> ImageCache::read_partition(proto::ReadImageRequest request) {
   const std::uint32_t index = request.partition_index();
   if (index != shard_.shard_index && loop_.get_time() >= avoidance_deadlines_[index]) {
     const std::optional<Endpoint> endpoint = directory_.find_endpoint(shard_.node_name, index);
@@ -307,8 +264,8 @@ Future<Result<ImageCache::PartitionRead>> ImageCache::read_partition(
   co_return co_await read;
 }
 
-Future<Result<ImageCache::PartitionRead>> ImageCache::read_from_other_shard(
-    proto::ReadImageRequest request, Endpoint endpoint) {
+Future<Result<PartitionRead>> ImageCache::read_from_other_shard(proto::ReadImageRequest request,
+                                                                Endpoint endpoint) {
   const CallOptions options{.timeout = kCallTimeout, .channel = Channel::kBulk};
   const auto response =
       co_await rpc_client_.call<proto::ReadImageResponse>(endpoint, request, options);

@@ -8,6 +8,7 @@
 
 #include "backend/backend.h"
 #include "cache/read_cache.h"
+#include "host/image_partition_cache.h"
 #include "metadata/shard_options.h"
 #include "mirror/host_directory.h"
 #include "proto/image.pb.h"
@@ -42,11 +43,6 @@ class ImageCache {
  private:
   class OpenImage;
   class View;
-
-  struct PartitionRead {
-    std::vector<Extent> extents;  // In the partition's addresses.
-    std::uint64_t miss_bytes = 0;
-  };
 
   std::shared_ptr<OpenImage> find_or_open_image(const proto::ImageReference& image);
   Future<Result<PartitionRead>> read_from_other_shard(proto::ReadImageRequest request,

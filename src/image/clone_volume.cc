@@ -10,22 +10,6 @@
 #include "image/image_layout.h"
 
 namespace twinblk {
-namespace {
-
-using Reads = std::vector<Future<Result<std::vector<Extent>>>>;
-
-// Adds the results of `reads` to `extents`, and sorts them.
-Future<Result<std::vector<Extent>>> collect_extents(Reads reads, std::vector<Extent> extents) {
-  for (Future<Result<std::vector<Extent>>>& read : reads) {
-    Result<std::vector<Extent>> result = co_await read;
-    CO_RETURN_IF_ERROR(result);
-    std::ranges::move(*result, std::back_inserter(extents));
-  }
-  sort_extents(extents);
-  co_return std::move(extents);
-}
-
-}  // namespace
 
 CloneVolume::CloneVolume(std::unique_ptr<BackendVolume> object,
                          std::unique_ptr<BackendVolume> image, std::uint64_t image_size_bytes)
@@ -85,7 +69,7 @@ Future<CloneVolume::ReadResult> CloneVolume::read(BlockRange range) {
   while (!start_loads(range)) {
     co_await region_loaded_.wait();
   }
-  Reads reads;
+  ExtentReads reads;
   for (std::uint64_t first = range.first; first < range.get_end();) {
     const bool is_unwritten = is_known_unwritten(first);
     BlockRange run{first, 1};
@@ -105,7 +89,7 @@ Future<CloneVolume::ReadResult> CloneVolume::read_through_object(BlockRange rang
   ReadResult stored = co_await object_->read(range);
   CO_RETURN_IF_ERROR(stored);
   std::vector<Extent> extents;
-  Reads reads;
+  ExtentReads reads;
   for (Extent& extent : *stored) {
     if (extent.is_unwritten && extent.range.overlaps(image_range_)) {
       COUNT_PROBE("image.unwritten_block_found_by_read");

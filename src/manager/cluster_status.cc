@@ -103,6 +103,17 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey,
   }
 }
 
+void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status) {
+  for (admin::v1::Node& node : *status.mutable_nodes()) {
+    if (const auto usage = load.usage_by_node.find(node.name());
+        usage != load.usage_by_node.end()) {
+      node.set_size_bytes(usage->second.size_bytes);
+      node.set_allocated_bytes(usage->second.allocated_bytes);
+      node.set_read_bytes(usage->second.read_bytes);
+    }
+  }
+}
+
 void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems) {
   std::ranges::sort(problems, [](const Problem& left, const Problem& right) {
     return std::tie(right.level, left.description) < std::tie(left.level, right.description);
@@ -156,6 +167,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
     problems.push_back({RedundancyLevel::kCritical, fmt::format("etcd key {} is unreadable", key)});
   }
   add_nodes(cache, survey, status, problems);
+  add_storage_usage(backend.load, status);
   status.set_is_backend_ready(services.placement.is_ready() &&
                               backend.level != RedundancyLevel::kCritical);
   status.set_is_oversubscribed(backend.load.is_oversubscribed);

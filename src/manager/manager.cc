@@ -10,6 +10,8 @@
 #include "manager/attachment.h"
 #include "manager/cluster_status.h"
 #include "manager/control_service.h"
+#include "manager/image_catalog.h"
+#include "manager/image_creation.h"
 #include "manager/metadata_restorer.h"
 #include "manager/migration.h"
 #include "manager/node_commands.h"
@@ -97,6 +99,18 @@ class ActiveManager final : public Manager {
   Future<Result<api::Volume>> salvage_volume(api::SalvageVolumeRequest request,
                                              Duration timeout) override {
     return run_operation(services_, try_salvage_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Image>> create_image(api::CreateImageRequest request,
+                                          Duration timeout) override {
+    return run_operation(services_, try_create_image, std::move(request), timeout);
+  }
+  Future<Result<api::ListImagesResponse>> list_images(api::ListImagesRequest request,
+                                                      Duration timeout) override {
+    return run_operation(services_, try_list_images, std::move(request), timeout);
+  }
+  Future<Result<api::DeleteImageResponse>> delete_image(api::DeleteImageRequest request,
+                                                        Duration timeout) override {
+    return run_operation(services_, try_delete_image, std::move(request), timeout);
   }
   Future<Result<api::Node>> drain_node(api::DrainNodeRequest request, Duration timeout) override {
     return run_operation(services_, try_drain_node, std::move(request), timeout);

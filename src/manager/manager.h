@@ -61,6 +61,12 @@ class Manager {
       admin::v1::DeleteVolumeRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> salvage_volume(admin::v1::SalvageVolumeRequest request,
                                                            Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Image>> create_image(admin::v1::CreateImageRequest request,
+                                                        Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListImagesResponse>> list_images(
+      admin::v1::ListImagesRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::DeleteImageResponse>> delete_image(
+      admin::v1::DeleteImageRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Node>> drain_node(admin::v1::DrainNodeRequest request,
                                                      Duration timeout) = 0;
   virtual Future<Result<admin::v1::Node>> undrain_node(admin::v1::UndrainNodeRequest request,

@@ -48,6 +48,9 @@ class Operation {
   std::optional<std::uint64_t> replaceable_generation;
   std::optional<std::uint64_t> migration_id;  // The migration that the command acts on.
   std::optional<TimePoint> first_refusal_time;
+  // The creation that the image's record belonged to at first, and its last build that failed.
+  std::optional<std::uint64_t> image_request_id;
+  std::uint64_t failed_image_id = 0;
   bool has_set_draining = false;
 
  private:

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/probe.h"
+#include "manager/image_table.h"
 #include "manager/records.h"
 #include "metadata/metadata_replica.h"
 #include "proto/image.pb.h"
@@ -37,6 +38,7 @@ class RestorePlanner {
                         generation_, kMaxGeneration);
     }
     compare_log_epochs();
+    restore_images();
     advance_volumes();
     advance_volume_ids();
     RETURN_IF_ERROR(advance_placement_map());
@@ -214,6 +216,30 @@ class RestorePlanner {
               fmt::format("{} has writes of epoch {}, but the newest record has epoch {}",
                           shard.first, epoch, volume->epoch());
         }
+      }
+    }
+  }
+
+  // The journals hold no image record, but they show a deletion, and a clone proves a completion.
+  void restore_images() {
+    for (const proto::VolumeRecord& volume : list_records<proto::VolumeRecord>(kVolumeKeyPrefix)) {
+      const std::string key = make_image_key(volume.image().name());
+      auto record = find_record<proto::ImageRecord>(key).value_or(proto::ImageRecord());
+      if (volume.has_image() && volume.image().id() >= record.image().id()) {
+        *record.mutable_image() = volume.image();
+        record.set_is_complete(true);
+        store_record(key, std::move(record));
+      }
+    }
+    for (proto::ImageRecord& record : list_records<proto::ImageRecord>(kImageKeyPrefix)) {
+      const std::string key = make_image_key(record.image().name());
+      if (deleted_keys_.contains(make_volume_key(record.image().id()))) {
+        plan_.values.erase(key);
+      } else if (!general_cause_.empty()) {
+        // Its chunks may have been released, so it must get no new clone.
+        record.set_is_complete(false);
+        record.clear_request_id();
+        store_record(key, std::move(record));
       }
     }
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manager/host_capacity.h"
+#include "manager/image_catalog.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -45,7 +46,8 @@ Status validate_parameters(const proto::VolumeRecord& volume) {
 
 bool has_same_parameters(const proto::VolumeRecord& left, const proto::VolumeRecord& right) {
   return left.size_bytes() == right.size_bytes() && left.paid_iops() == right.paid_iops() &&
-         left.weight() == right.weight() && left.limit_iops() == right.limit_iops();
+         left.weight() == right.weight() && left.limit_iops() == right.limit_iops() &&
+         left.image().id() == right.image().id();
 }
 
 Status require_detached(const proto::VolumeRecord& volume, std::string_view action) {
@@ -127,9 +129,8 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
   co_return NamedVolume{*std::move(name_record), *std::move(view)};
 }
 
-Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume) {
-  ManagerContext& context = operation.context;
-  const Semaphore::Permit permit = co_await operation.services.creation_lock.acquire();
+Future<Result<std::uint64_t>> allocate_volume_id(ManagerContext& context,
+                                                 Transaction& transaction) {
   const std::string cluster_key(kClusterKey);
   Result<proto::ClusterRecord> cluster =
       co_await context.records.read_record<proto::ClusterRecord>(cluster_key);
@@ -141,11 +142,22 @@ Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volu
   }
   const std::uint64_t volume_id = cluster->next_volume_id();
   cluster->set_next_volume_id(volume_id + 1);
+  add_conditional_write(transaction, cluster_key, *cluster);
+  co_return volume_id;
+}
+
+Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume) {
+  ManagerContext& context = operation.context;
+  const Semaphore::Permit permit = co_await operation.services.creation_lock.acquire();
+  Transaction transaction;
+  Future<Status> cloning = add_clone_condition(context, volume.get_record().image(), transaction);
+  const Result<std::uint64_t> allocated_id = co_await allocate_volume_id(context, transaction);
+  CO_RETURN_IF_ERROR(allocated_id);
+  const Status status = co_await cloning;
+  CO_RETURN_IF_ERROR(status);
+  const std::uint64_t volume_id = *allocated_id;
   volume.name.set_volume_id(volume_id);
   volume.view.mutable_volume()->set_id(volume_id);
-
-  Transaction transaction;
-  add_conditional_write(transaction, cluster_key, *cluster);
   add_conditional_write(transaction, make_name_key(volume.get_record().name()), volume.name);
   add_conditional_write(transaction, make_volume_key(volume_id), volume.get_record());
   const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
@@ -178,6 +190,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_epoch(record.epoch());
   volume.set_fragment_count(static_cast<std::uint64_t>(record.fragments_size()));
   volume.set_problem(record.refusal());
+  volume.set_image(record.image().name());
   volume.set_salvaged_from(name.salvage().source_name());
   if (!record.refusal().empty()) {
     volume.set_state("refused");
@@ -240,6 +253,10 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   record.set_paid_iops(request.paid_iops());
   record.set_weight(request.weight() != 0 ? request.weight() : request.paid_iops());
   record.set_limit_iops(request.limit_iops());
+  if (!request.image().empty()) {
+    const Status status = co_await set_clone_image(operation.context, request.image(), record);
+    CO_RETURN_IF_ERROR(status);
+  }
   CO_RETURN_IF_ERROR(validate_parameters(record));
 
   operation.volume_id.reset();
@@ -252,10 +269,11 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   if (!has_same_parameters(stored, record) || volume->name.has_salvage()) {
     co_return make_error(ErrorCode::kAlreadyExists,
                          "volume {} already exists{} with size_bytes={} paid_iops={} weight={} "
-                         "limit_iops={}; choose another name or use `twinblk volume update`",
+                         "limit_iops={}{}{}; choose another name or use `twinblk volume update`",
                          stored.name(), volume->name.has_salvage() ? " as a salvaged copy" : "",
                          stored.size_bytes(), stored.paid_iops(), stored.weight(),
-                         stored.limit_iops());
+                         stored.limit_iops(), stored.has_image() ? " image=" : "",
+                         stored.image().name());
   }
   co_return describe_volume(volume->name, stored);
 }

@@ -218,6 +218,9 @@ Status VolumeHistory::check_history() const {
                         describe_block(block_index, operations, failure->request_index));
     }
   }
+  for (const Snapshot& snapshot : snapshots_) {
+    RETURN_IF_ERROR(check_snapshot(snapshot));
+  }
   return {};
 }
 

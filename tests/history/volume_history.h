@@ -25,10 +25,17 @@ enum class WriteOrder : std::uint8_t {
   kCallOrder,  // Overlapping modifications of the session take effect in the order they began.
 };
 
+// Two results of VolumeHistory::advance_time().
+struct SnapshotInterval {
+  std::uint64_t start_time = 0;
+  std::uint64_t end_time = 0;
+};
+
 // Records what the clients of one initially empty volume send and receive, and checks that:
 //  - each block is linearizable, which excludes stale reads, lost writes and torn blocks;
 //  - a write without an acknowledgement takes effect in each block once or never, and not after a
 //    later session has completed a request;
+//  - an image holds exactly the writes up to one instant of its creation;
 //  - block status reports a hole only where a read could have returned zeroes;
 //  - a write that begins after its session was fenced is neither acknowledged nor visible;
 //  - after require_single_writer(), sessions do not write in turns.
@@ -70,6 +77,12 @@ class VolumeHistory {
   void complete_decoded_read(RequestId request_id, std::vector<ContentRun> runs);
   void complete_block_status(RequestId request_id, const std::vector<ByteRange>& allocated_ranges);
 
+  std::uint64_t advance_time() { return ++logical_time_; }
+  // `data` is the whole of an image that was created during `interval`.
+  void complete_snapshot(SnapshotInterval interval, const Buffer& data);
+  // Makes this empty history that of a clone, whose image of `source` holds `data`.
+  void inherit_contents(const VolumeHistory& source, const Buffer& data);
+
   std::size_t get_request_count() const { return requests_.size(); }
 
   // Returns the first violation, with the nearby requests on its block.
@@ -101,6 +114,12 @@ class VolumeHistory {
     }
   };
 
+  struct Snapshot {
+    SnapshotInterval interval;
+    std::vector<ContentRun> runs;
+  };
+
+  Status check_snapshot(const Snapshot& snapshot) const;
   RequestId begin_request(RequestType type, SessionId session_id, ByteRange range);
   Request& complete_request(RequestId request_id);
   void fence_earlier_writers(const Request& modification);
@@ -118,6 +137,7 @@ class VolumeHistory {
   bool is_single_writer_required_ = false;
   std::vector<Session> sessions_;
   std::vector<Request> requests_;  // The write with index i has ContentId i + 1.
+  std::vector<Snapshot> snapshots_;
   Status first_violation_;
 };
 

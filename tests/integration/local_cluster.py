@@ -153,6 +153,23 @@ class LocalCluster:
         self.run("volume", "create", name, "--size", size, "--iops", paid_iops)
         return Volume(self, name)
 
+    def create_clone(self, image: str, *options: object) -> Volume:
+        name = f"clone-{uuid.uuid4().hex[:8]}"
+        self.run("volume", "create", name, "--image", image, "--iops", 1000, *options)
+        return Volume(self, name)
+
+    def get_storage_figures(self, key: str) -> dict[str, int]:
+        """Returns a field of `twinblk status` by storage node, once all of them answer."""
+        figures: dict[str, Any] = {}
+
+        def has_all_figures() -> bool:
+            nodes = self.run_json("status")["nodes"]
+            figures.update({node["name"]: node[key] for node in nodes if node["role"] == "storage"})
+            return None not in figures.values()
+
+        wait_until(has_all_figures, f"every storage node reports {key}")
+        return figures
+
 
 class Volume:
     def __init__(self, cluster: LocalCluster, name: str) -> None:

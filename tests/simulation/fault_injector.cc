@@ -29,6 +29,7 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
       {&FaultInjector::disable_metadata, 2}, {&FaultInjector::disconnect_manager_from_metadata, 2},
       {&FaultInjector::degrade_metadata, 3}, {&FaultInjector::change_attachment, 8},
       {&FaultInjector::fail_over, 6},        {&FaultInjector::destage_volume, 2},
+      {&FaultInjector::create_image, 16},    {&FaultInjector::restart_host_as_planned, 8},
       {&FaultInjector::migrate_volume, 16}};
   // Omitting many kinds of fault in each seed reaches states that a uniform mix disturbs too soon.
   const double enabled_fraction = random_.generate_bool(0.5) ? 0.25 : 0.7;

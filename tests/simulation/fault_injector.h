@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/task_set.h"
+#include "simulation/image_operator.h"
 #include "simulation/scenario.h"
 
 namespace twinblk {
@@ -58,6 +59,11 @@ class FaultInjector {
   Future<> disturb_migration(std::string source, std::string destination);
   Future<> sleep_between_migration_steps();
 
+  // image_faults.cc
+  Future<> create_image();
+  Future<> disturb_image_creation(VolumeWorkload& volume);
+  Future<> restart_host_as_planned();
+
   // Faults that remove one copy of data, one at a time (destructive_faults.cc).
   Future<> run_destructive_faults();
   Future<> run_unbounded_wipes();
@@ -82,6 +88,8 @@ class FaultInjector {
   SimulatedNode* damaged_host_ = nullptr;
   std::size_t host_crash_count_ = 0;
   std::vector<SimulatedDevice::Snapshot> snapshots_;  // Of the next destructive fault's node.
+  ImageOperator images_{scenario_};
+  int pending_image_count_ = 0;
   TaskSet tasks_;
 };
 

@@ -10,7 +10,7 @@ VolumeWorkload::VolumeWorkload(SimulatedCluster& cluster, std::string name, Work
     : cluster_(cluster),
       simulator_(cluster.get_simulator()),
       name_(std::move(name)),
-      options_(options),
+      options_(std::move(options)),
       history_(simulator_.get_random().generate(),
                [&simulator = simulator_] { return simulator.get_elapsed_time(); }) {
   history_.require_single_writer();
@@ -21,6 +21,7 @@ Future<Status> VolumeWorkload::create_volume(Duration timeout) {
   request.set_name(name_);
   request.set_size_bytes(options_.size_bytes);
   request.set_paid_iops(1000);
+  request.set_image(options_.image_name);
   auto call = cluster_.call_manager_with_retries(&Manager::create_volume, request, timeout);
   co_return get_status(co_await call);
 }

@@ -23,6 +23,7 @@ struct WorkloadOptions {
   double write_fraction = 0.6;
   double hot_fraction = 0.5;
   double cancellation_fraction = 0;  // Of writes.
+  std::string image_name;            // Empty unless it is a clone.
 };
 
 struct RequestStatistics {
@@ -47,7 +48,7 @@ class VolumeWorkload {
   const std::string& get_name() const { return name_; }
   // All but size_bytes and worker_count may be changed at any time.
   WorkloadOptions& get_options() { return options_; }
-  const VolumeHistory& get_history() const { return history_; }
+  VolumeHistory& get_history() { return history_; }
 
   // These retry until `timeout`.
   Future<Status> create_volume(Duration timeout);
