@@ -2,6 +2,7 @@
 
 #include "backend/batch_writer.h"
 #include "backend/replica_reader.h"
+#include "metadata/capability_fetcher.h"
 
 namespace twinblk {
 namespace {
@@ -68,18 +69,25 @@ class ReplicatedVolume final : public BackendVolume {
 
 class ReplicatedBackend final : public Backend {
  public:
-  ReplicatedBackend(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client)
-      : placement_(loop, rpc_client, manager_client),
+  ReplicatedBackend(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client,
+                    CapabilityFetcher* capability_fetcher = nullptr)
+      : capability_fetcher_(capability_fetcher),
+        placement_(loop, rpc_client, manager_client),
         context_{loop, rpc_client, manager_client, placement_, congestion_},
         reader_(context_) {}
 
   Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
+    Future<> capability = capability_fetcher_ != nullptr
+                              ? capability_fetcher_->fetch_capability(to_integer(volume_id), epoch)
+                              : Future<>::make_ready();
     // I16: an older map may name a replica that missed the previous holder's writes.
     co_await placement_.read_current_map();
+    co_await capability;
     co_return std::make_unique<ReplicatedVolume>(context_, reader_, volume_id, epoch);
   }
 
  private:
+  CapabilityFetcher* capability_fetcher_;  // Null on a manager, which needs none.
   placement::PlacementCache placement_;
   backend::CongestionTable congestion_;
   backend::ClientContext context_;
@@ -91,11 +99,13 @@ struct Clients {
       : network(std::move(shared_network)),
         rpc_client(loop, *network),
         manager_client(loop, rpc_client, std::move(managers)),
-        backend(loop, rpc_client, manager_client) {}
+        capability_fetcher(loop, rpc_client, manager_client),
+        backend(loop, rpc_client, manager_client, &capability_fetcher) {}
 
   std::shared_ptr<Network> network;
   RpcClient rpc_client;
   ManagerClient manager_client;
+  CapabilityFetcher capability_fetcher;
   ReplicatedBackend backend;
 };
 

@@ -84,7 +84,8 @@ Result<ClusterStatus> start_all_nodes(const ClusterState& state, NodeLauncher& l
       grace_deadline =
           is_new ? TimePoint::max() : std::min(deadline, get_current_time() + kHealthGracePeriod);
     }
-    const bool is_finished = status->problems().empty() || get_current_time() > *grace_deadline;
+    const bool is_finished = status->problems().empty() || status->is_restore_needed() ||
+                             get_current_time() > *grace_deadline;
     return is_finished ? "" : status->problems(0);
   }));
   return last_status;

@@ -6,6 +6,7 @@
 
 #include "host/cache_device.h"
 #include "host/volume_registry.h"
+#include "metadata/capability_fetcher.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -23,9 +24,13 @@ class RunningHostShard final : public HostShard {
         journal_(loop, rpc_client_, options_.shard,
                  {.list_log_epochs = [this] { return list_log_epochs(); }}),
         manager_(loop, rpc_client_, options_.shard.managers, &journal_),
+        capability_fetcher_(loop, rpc_client_, manager_),
         backend_(backend),
-        server_(std::in_place, loop),
-        startup_(register_and_serve(export_factory, std::move(listener))) {}
+        server_(std::in_place, loop) {
+    server_->require_capabilities(network);
+    server_->report_certificate_lifetime(network);
+    startup_ = register_and_serve(export_factory, std::move(listener));
+  }
 
   Future<> stop_and_save_cache() override {
     startup_ = {};
@@ -109,6 +114,7 @@ class RunningHostShard final : public HostShard {
   RpcClient rpc_client_;
   NodeJournal journal_;
   ManagerClient manager_;
+  CapabilityFetcher capability_fetcher_;
   Backend& backend_;
   HostDirectory directory_;
   std::optional<CopyService> copy_service_;

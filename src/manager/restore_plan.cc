@@ -48,6 +48,9 @@ class RestorePlanner {
     record.set_cluster_id(cluster_id);
     record.set_generation(generation_);
     record.set_restore_id(input_.restore_id);
+    for (const auto& [first_revision, term_id] : later_terms_) {
+      plan_.history.append_term(term_id, first_revision);
+    }
     plan_.history.append_term(input_.restore_id, latest_revision_ + 1);
     return std::move(plan_);
   }
@@ -104,6 +107,9 @@ class RestorePlanner {
         continue;
       }
       latest_revision_ = std::max(latest_revision_, position.latest_revision());
+      if (position.term_revision() > history.revision) {
+        later_terms_[position.term_revision()] = position.term_id();
+      }
       if (report.dropped_revision() > history.revision ||
           position.generation() > history.generation.generation()) {
         general_cause_ = fmt::format("{} has seen changes that no node has kept", shard.first);
@@ -137,22 +143,7 @@ class RestorePlanner {
         store_record(name_key, name);
       }
       store_record(make_volume_key(volume.id()), volume);
-      if (volume.has_image()) {
-        complete_image(volume.image());
-      }
     }
-  }
-
-  // A clone shows that its image was completed. The data of an incomplete one would be released.
-  void complete_image(const proto::ImageReference& reference) {
-    const std::string key = "images/" + reference.name();
-    proto::ImageRecord image = find_record<proto::ImageRecord>(key).value_or(proto::ImageRecord());
-    if (image.image().id() != reference.id()) {
-      image.Clear();
-    }
-    *image.mutable_image() = reference;
-    image.set_is_complete(true);
-    store_record(key, image);
   }
 
   void delete_object(const std::string& volume_key) {
@@ -160,12 +151,6 @@ class RestorePlanner {
     if (const auto volume = find_record<proto::VolumeRecord>(volume_key)) {
       plan_.values.erase(make_name_key(volume->name()));
       plan_.values.erase(volume_key);
-      return;
-    }
-    for (const proto::ImageRecord& image : list_records<proto::ImageRecord>("images/")) {
-      if (make_volume_key(image.image().id()) == volume_key) {
-        plan_.values.erase("images/" + image.image().name());
-      }
     }
   }
 
@@ -333,6 +318,8 @@ class RestorePlanner {
   RestorePlan plan_;
   std::uint64_t generation_ = 0;
   Revision latest_revision_ = 0;
+  // The terms after the snapshot, by first revision. The nodes' positions stay in the history.
+  std::map<Revision, std::uint64_t> later_terms_;
   std::set<std::string> deleted_keys_;
   std::vector<std::uint64_t> volume_ids_;  // Sorted.
   // Why one volume, by key, or every volume is not proven to be current.

@@ -168,7 +168,9 @@ class ManagerTest : public ::testing::Test {
                                  .listen_address = name,
                                  .advertised_address = name,
                                  .managers = {{"manager0", "manager0"}}};
-      node.shard = *wait_for(start_storage_shard(node.loop, node.network, node.device, {options}));
+      node.shard =
+          *wait_for(start_storage_shard(node.loop, node.network, node.device,
+                                        {.shard = options, .requires_capabilities = false}));
     }
     simulator.run_for(std::chrono::seconds(20));
     ASSERT_THAT(get_status().problems(), ::testing::IsEmpty());

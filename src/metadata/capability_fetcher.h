@@ -16,13 +16,14 @@ class CapabilityFetcher {
   CapabilityFetcher& operator=(const CapabilityFetcher&) = delete;
   ~CapabilityFetcher() { store_.on_denial = nullptr; }
 
-  // Completes when a manager has issued or refused the capability.
-  Future<> fetch_capability(std::uint64_t object_id);
+  // Completes when a manager has issued or refused the capability. A migration's destination calls
+  // it before it has `lease_epoch`, so one with a lower version is replaced shortly afterwards.
+  Future<> fetch_capability(std::uint64_t object_id, Epoch lease_epoch);
 
  private:
-  Future<Status> request_capability(std::uint64_t object_id);
-  void handle_denial(std::uint64_t object_id);
-  Future<> replace_capability(std::uint64_t object_id);
+  Future<Status> request_capability(std::uint64_t object_id, Duration timeout);
+  void start_replacement(Duration delay, std::uint64_t object_id);
+  Future<> replace_capability(Duration delay, std::uint64_t object_id);
 
   EventLoop& loop_;
   CapabilityStore& store_;

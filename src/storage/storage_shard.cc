@@ -16,6 +16,16 @@ using storage::ReplicaSet;
 template <typename Response>
 using ResponseFuture = Future<Result<Message<Response>>>;
 
+std::uint32_t get_group_index(const placement::Geometry& /*geometry*/,
+                              const proto::ListChunksRequest& request) {
+  return request.group_index();
+}
+
+std::uint32_t get_group_index(const placement::Geometry& geometry,
+                              const proto::CopyChunkRequest& request) {
+  return geometry.get_group_index(VolumeId{request.volume_id()}, request.chunk_index());
+}
+
 class RunningShard final : public StorageShard {
  public:
   RunningShard(EventLoop& loop, Network& network, Device& device, StorageOptions options)
@@ -29,7 +39,12 @@ class RunningShard final : public StorageShard {
                   .on_restore = [this] { restart_catch_up(); }}),
         manager_client_(loop, rpc_client_, options_.shard.managers, &journal_),
         placement_(loop, rpc_client_, manager_client_, [this] { apply_map(); }),
-        rpc_server_(loop) {}
+        rpc_server_(loop) {
+    if (options_.requires_capabilities) {
+      rpc_server_.require_capabilities(network);
+    }
+    rpc_server_.report_certificate_lifetime(network);
+  }
 
   Future<Status> load_device();
   void start_serving(std::unique_ptr<Listener> listener);
@@ -44,6 +59,7 @@ class RunningShard final : public StorageShard {
   ResponseFuture<proto::PlacementMap> report_placement(std::uint64_t known_version) const;
   Status get_device_error() const { return store_ ? store_->get_failure() : Status(); }
   Status check_serving() const;
+  Status check_group_member(const PeerIdentity& peer, std::uint32_t group_index);
   void observe_map_version(std::uint64_t map_version);
 
   Future<Status> open_store();
@@ -110,8 +126,11 @@ template <typename Request, typename Response>
 void RunningShard::register_replica_method(
     ResponseFuture<Response> (ReplicaSet::*handler)(Request)) {
   rpc_server_.register_method<Request, Response>(
-      {"storage"}, [this, handler](const PeerIdentity&, Message<Request> request) {
+      {"storage"}, [this, handler](const PeerIdentity& peer, Message<Request> request) {
         Status status = check_serving();
+        if (status.is_ok() && options_.requires_capabilities) {
+          status = check_group_member(peer, get_group_index(store_->get_geometry(), request.body));
+        }
         return status.is_ok() ? (*replicas_.*handler)(std::move(request.body))
                               : ResponseFuture<Response>::make_ready(std::move(status));
       });
@@ -141,6 +160,21 @@ Status RunningShard::check_serving() const {
                       options_.shard.node_name);
   }
   return get_device_error();
+}
+
+// I23. The caller may have a newer map, and then repeats the request.
+Status RunningShard::check_group_member(const PeerIdentity& peer, std::uint32_t group_index) {
+  if (group_index < placement_.get_map().group_count()) {
+    for (const proto::Replica& replica : placement_.get_group(group_index).replicas()) {
+      if (placement_.get_endpoint(replica.shard_id()).name == peer.name) {
+        return {};
+      }
+    }
+  }
+  placement_.request_refresh();
+  return make_error(ErrorCode::kPermissionDenied,
+                    "peer={} has no replica of group_index={} in map_version={}", peer.name,
+                    group_index, placement_.get_version());
 }
 
 void RunningShard::observe_map_version(std::uint64_t map_version) {

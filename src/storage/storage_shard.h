@@ -22,6 +22,8 @@ struct StorageOptions {
   Duration deletion_check_interval = std::chrono::seconds(10);
   // Memory for the cached block tables of chunks.
   std::uint64_t table_cache_bytes = 256 * kMiB;
+  // Only tests without a complete manager clear it. No configuration key does.
+  bool requires_capabilities = true;
 };
 
 // One thread's part of a storage node. It runs until it is destroyed. Destruction at any moment is

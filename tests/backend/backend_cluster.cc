@@ -78,6 +78,7 @@ void BackendCluster::start_node(TestStorageNode& node) {
       simulator_, fabric_, PeerIdentity{node.record.name(), "storage"});
   for (std::uint32_t index = 0; index < options_.shard_count; ++index) {
     StorageOptions options = options_.storage;
+    options.requires_capabilities = false;
     const std::string address = get_endpoint(node, index).address;
     options.shard = {.node_name = node.record.name(),
                      .rack = node.record.rack(),

@@ -79,7 +79,8 @@ class StorageRun {
     const StorageOptions options{.shard = {.node_name = "target",
                                            .incarnation = 1,
                                            .listen_address = "target",
-                                           .managers = {{"manager", "manager"}}}};
+                                           .managers = {{"manager", "manager"}}},
+                                 .requires_capabilities = false};
     shard_ = *simulator_.run_until_ready(start_storage_shard(loop_, network_, device_, options));
     simulator_.run_for(2ms);
     // As a manager does, publish the new session id, which starts the catch-up from the peer.

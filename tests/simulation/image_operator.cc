@@ -21,7 +21,7 @@ constexpr Duration kTimeout = 20s;
 
 ImageOperator::ImageOperator(Scenario& scenario)
     : scenario_(scenario), cluster_(scenario.get_cluster()) {
-  const PeerIdentity identity{"image-reader", "host"};
+  const PeerIdentity identity{"image-reader", "manager"};
   backend_ = connect_to_backend(cluster_.get_operator_loop(),
                                 std::make_shared<SimulatedNetwork>(
                                     cluster_.get_fabric(), cluster_.get_operator_loop(), identity),

@@ -297,6 +297,10 @@ TEST_F(RestoreTest, MoveThatNoReplicaHasSeenIsRebuiltFromTheHosts) {
 }
 
 TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvaged) {
+  // These requests do not wait for the paused storage nodes.
+  WorkloadOptions& workload = get_volumes()[0]->get_options();
+  workload.write_fraction = 1;
+  workload.unaligned_fraction = 0;
   simulator.run_for(2s);
   freeze_replicas(true);
   ASSERT_OK(change_attachment(0, "host2"));

@@ -79,7 +79,7 @@ Future<> ScriptedGuest::run_read(std::uint64_t block, Promise<Result<int>> promi
 }
 
 ScriptedFixture::Observer::Observer(SimulatedCluster& cluster)
-    : network(cluster.get_fabric(), cluster.get_operator_loop(), {"observer", "host"}),
+    : network(cluster.get_fabric(), cluster.get_operator_loop(), {"observer", "manager"}),
       rpc_client(cluster.get_operator_loop(), network),
       manager_client(cluster.get_operator_loop(), rpc_client, list_manager_endpoints(cluster)),
       backend(create_replicated_backend(cluster.get_operator_loop(), rpc_client, manager_client)) {}
@@ -189,8 +189,11 @@ Status ScriptedFixture::write_block(const SimulatedNode& host, std::uint64_t blo
 std::uint64_t ScriptedFixture::query_trim_sequence(const SimulatedNode& host) {
   proto::InspectCopyRequest request;
   request.set_volume_id(read_record().id());
-  const auto report = run_operation(observer->rpc_client.call<proto::CopyReport>(
-      {host.name, host.name + ":7000"}, request, {.timeout = 1s}));
+  SimulatedNetwork network(cluster->get_fabric(), cluster->get_operator_loop(),
+                           {"observer", "host"});
+  RpcClient client(cluster->get_operator_loop(), network);
+  const auto report = run_operation(
+      client.call<proto::CopyReport>({host.name, host.name + ":7000"}, request, {.timeout = 1s}));
   CHECK(report.is_ok(), "{}", report.get_status());
   return report->body.trim_sequence();
 }
