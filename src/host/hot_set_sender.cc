@@ -10,7 +10,7 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kGroupBlockCount = 32;
-// About 35 MB of memory, and a hot set of 4 to 128 GiB.
+// About 50 MB of memory, and a hot set of 4 to 128 GiB.
 constexpr std::size_t kMaxGroupCount = 1 << 20;
 constexpr std::size_t kMaxQueuedBlockCount = 1 << 16;
 // Each of the queue and the pass through the cache contributes about this many to a batch.
@@ -23,8 +23,13 @@ std::uint32_t get_bit(std::uint64_t block) { return 1U << (block % kGroupBlockCo
 
 }  // namespace
 
-HotSetSender::HotSetSender(EventLoop& loop, VolumeContents& contents, HotSet hot_set)
-    : loop_(loop), contents_(contents), hot_set_(hot_set), task_(prepare_continuously()) {}
+HotSetSender::HotSetSender(EventLoop& loop, VolumeContents& contents, HotSet hot_set,
+                           std::uint64_t image_block_count)
+    : loop_(loop),
+      contents_(contents),
+      hot_set_(hot_set),
+      image_block_count_(image_block_count),
+      task_(prepare_continuously()) {}
 
 HotSetSender::GroupState* HotSetSender::find_or_add_group(std::uint64_t block) {
   const std::uint64_t key = block / kGroupBlockCount;
@@ -42,8 +47,16 @@ void HotSetSender::record_read(BlockRange range) {
   // A longer read is part of a scan.
   range.count = std::min(range.count, kMaxRecordDataBlocks);
   for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
-    if (GroupState* group = find_or_add_group(block)) {
+    GroupState* group = find_or_add_group(block);
+    if (group == nullptr) {
+      continue;
+    }
+    if (block >= image_block_count_ || hot_set_.contains_block(block)) {
       enqueue_block(block, *group);
+    } else if ((group->named & get_bit(block)) == 0 &&
+               image_blocks_.size() < kMaxQueuedBlockCount) {
+      group->named |= get_bit(block);
+      image_blocks_.push_back(block);
     }
   }
 }
@@ -69,6 +82,8 @@ void HotSetSender::record_write(BlockRange range) {
 
 void HotSetSender::add_blocks(Message<proto::PullChangesResponse>& response,
                               std::uint64_t max_bytes) {
+  response.body.mutable_image_blocks()->Add(image_blocks_.begin(), image_blocks_.end());
+  image_blocks_.clear();
   for (std::uint64_t size_bytes = 0; !ready_.empty() && size_bytes < max_bytes;
        size_bytes += kBlockSize) {
     auto& [block, entry] = *ready_.begin();

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "base/synchronization.h"
 #include "cache/hot_set.h"
@@ -18,7 +19,9 @@ namespace twinblk {
 // it hands out has the contents of the committed sequence at that moment (I20).
 class HotSetSender {
  public:
-  HotSetSender(EventLoop& loop, VolumeContents& contents, HotSet hot_set);
+  // `image_block_count` is zero unless the volume is a clone.
+  HotSetSender(EventLoop& loop, VolumeContents& contents, HotSet hot_set,
+               std::uint64_t image_block_count);
 
   void record_read(BlockRange range);
   // Call when a record commits, before any suspension.
@@ -38,7 +41,8 @@ class HotSetSender {
   // One bit for each block of a group of 32.
   struct GroupState {
     std::uint32_t queued = 0;
-    std::uint32_t sent = 0;  // Includes the blocks of both batches.
+    std::uint32_t sent = 0;   // Includes the blocks of both batches.
+    std::uint32_t named = 0;  // As a block of the image.
   };
 
   // Returns null if the group is unknown and no more may be tracked.
@@ -52,9 +56,11 @@ class HotSetSender {
   EventLoop& loop_;
   VolumeContents& contents_;
   HotSet hot_set_;
+  std::uint64_t image_block_count_;
   HotSet::Cursor cursor_;
   absl::flat_hash_map<std::uint64_t, GroupState> groups_;
   std::deque<std::uint64_t> queue_;
+  std::vector<std::uint64_t> image_blocks_;
   Batch reading_;
   Batch ready_;
   bool is_complete_ = false;

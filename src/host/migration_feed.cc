@@ -21,7 +21,8 @@ MigrationFeed::MigrationFeed(LeaseScope& scope, VolumeContents& contents, HotSet
       index_(contents.get_index()),
       stream_id_(stream_id),
       last_transfer_time_(scope.context.loop.get_time()),
-      sender_(scope.context.loop, contents, hot_set) {}
+      sender_(scope.context.loop, contents, hot_set,
+              scope.metadata.get_record().image().size_bytes() / kBlockSize) {}
 
 Sequence MigrationFeed::get_first_retained_sequence() const {
   return index_.get_committed_sequence() + 1 - retained_headers_.size();
@@ -75,7 +76,9 @@ void MigrationFeed::add_hot_blocks(std::uint64_t destination_window_bytes,
                                    Message<proto::PullChangesResponse>& response) {
   const VolumeRate rate = scope_.metadata.get_rate();
   std::uint64_t window_bytes = kMaxHotBytesPerResponse;
-  const std::uint64_t source_window_bytes = WindowAllocator::kProtectiveWindowBytes;
+  const std::uint64_t source_window_bytes =
+      scope_.context.transport.local_service.claim_transfer_window(scope_.metadata.get_id(),
+                                                                   rate.weight);
   for (const std::uint64_t limit_bytes : {source_window_bytes, destination_window_bytes}) {
     window_bytes = limit_bytes == 0 ? window_bytes : std::min(window_bytes, limit_bytes);
   }

@@ -40,6 +40,9 @@ MigrationReplica::MigrationReplica(ShardContext& context, VolumeMetadata& metada
       migration_id_(metadata.get_record().migration().id()),
       hot_set_deadline_(context.loop.get_time() + kMaxHotSetWait) {
   reset_state(Sequence{0});
+  if (metadata.get_record().has_image()) {
+    image_prefetcher_.emplace(context, metadata);
+  }
   probes_ = probe_continuously();
   pulls_ = pull_continuously();
 }
@@ -51,14 +54,19 @@ bool MigrationReplica::is_ready() const {
 
 void MigrationReplica::reset_state(Sequence applied_sequence) {
   stream_id_ = context_.loop.generate_random();
+  is_current_ = false;
   index_ = DirtyIndex(applied_sequence);
-  cache_view_ =
-      context_.read_cache.wrap_volume(nullptr, metadata_.get_record().size_bytes(), statistics_);
+  size_bytes_ = metadata_.get_record().size_bytes();
+  cache_view_ = context_.read_cache.wrap_volume(nullptr, size_bytes_, statistics_);
 }
 
 Future<> MigrationReplica::pull_continuously() {
   Duration interval = kMinPullInterval;
   while (true) {
+    if (size_bytes_ != metadata_.get_record().size_bytes()) {
+      // The view would not cache the blocks that the source writes beyond its size.
+      reset_state(Sequence{0});
+    }
     const bool was_ready = is_ready();
     const auto response = co_await pull_changes(/*should_release=*/false);
     if (is_ready() && !was_ready) {
@@ -79,6 +87,8 @@ Future<Result<proto::PullChangesResponse>> MigrationReplica::pull_changes(bool s
   request.set_stream_id(stream_id_);
   request.set_applied_sequence(to_integer(index_.get_committed_sequence()));
   request.set_should_release(should_release);
+  request.set_window_bytes(context_.transport.local_service.claim_transfer_window(
+      metadata_.get_id(), metadata_.get_rate().weight));
   // The release must not queue behind the data of the hot set.
   const CallOptions options = should_release ? CallOptions{kReleaseTimeout, Channel::kControl}
                                              : CallOptions{kPullTimeout, Channel::kBulk};
@@ -91,6 +101,9 @@ Future<Result<proto::PullChangesResponse>> MigrationReplica::pull_changes(bool s
   if (is_current_ && !response->body.hot_blocks().empty()) {
     const Status import_status = co_await import_hot_blocks(*response);
     CO_RETURN_IF_ERROR(import_status);
+  }
+  for (int index = 0; image_prefetcher_ && index < response->body.image_blocks_size(); ++index) {
+    image_prefetcher_->add_block(response->body.image_blocks(index));
   }
   is_hot_set_complete_ = response->body.is_hot_set_complete();
   co_return std::move(response->body);

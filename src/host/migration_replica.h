@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "host/dirty_index.h"
+#include "host/image_prefetcher.h"
 #include "host/migration_link.h"
 #include "mirror/copy_client.h"
 
@@ -53,10 +54,12 @@ class MigrationReplica {
   std::uint64_t stream_id_ = 0;
   std::uint64_t source_lease_epoch_ = 0;
   DirtyIndex index_;
+  std::uint64_t size_bytes_ = 0;  // Of the view.
   std::unique_ptr<CacheView> cache_view_;
   bool is_current_ = false;
   bool is_hot_set_complete_ = false;
   std::optional<CopyReports> reports_;
+  std::optional<ImagePrefetcher> image_prefetcher_;
   Future<> probes_;
   Future<> pulls_;
 };

@@ -4,6 +4,8 @@
 
 #include <initializer_list>
 
+#include "metadata/migration_transitions.h"
+
 namespace twinblk {
 namespace {
 
@@ -126,6 +128,60 @@ TEST_F(LeaseTransitionsTest, ReleaseRequiresFullyTrimmedLog) {
   request.set_trim_sequence(7);
   EXPECT_EQ(apply_request(request), ErrorCode::kOk);
   EXPECT_TRUE(record_.fragments().empty());
+}
+
+class MigrationTransitionsTest : public LeaseTransitionsTest {
+ protected:
+  using Migration = proto::Migration;
+
+  proto::UpdateLeaseRequest create_step(const std::string& host, Migration::Phase phase,
+                                        proto::UpdateLeaseRequest request = {}) const {
+    request.mutable_caller()->set_host(host);
+    request.mutable_migration_step()->set_migration_id(record_.migration().id());
+    request.mutable_migration_step()->set_phase(phase);
+    return request;
+  }
+
+  // The source has released the lease after sequence 5.
+  proto::UpdateLeaseRequest prepare_handover() {
+    prepare_migration(record_, "c1");
+    return create_step("c1", Migration::MOVED, create_reconfigure(5, {"c1", "b1"}));
+  }
+};
+
+TEST_F(MigrationTransitionsTest, HandoverIsRefusedOnceAnyHostHasTakenTheLeaseAgain) {
+  const proto::UpdateLeaseRequest handover = prepare_handover();
+  ASSERT_EQ(acquire_lease("a1"), ErrorCode::kOk);
+  EXPECT_EQ(apply_request(handover), ErrorCode::kConflict);
+}
+
+TEST_F(MigrationTransitionsTest, StepOfAnotherHostOrOfAnEarlierMigrationIsRefused) {
+  prepare_migration(record_, "c1");
+  EXPECT_EQ(apply_request(create_step("b1", Migration::MOVED)), ErrorCode::kFenced);
+  const proto::UpdateLeaseRequest move = create_step("c1", Migration::MOVED);
+  cancel_migration(record_);
+  EXPECT_EQ(apply_request(move), ErrorCode::kFenced);
+  prepare_migration(record_, "c1");
+  EXPECT_EQ(apply_request(move), ErrorCode::kFenced);
+}
+
+TEST_F(MigrationTransitionsTest, EmptySealReturnsTheVolumeToItsFormerExportAndOpensNothing) {
+  const std::uint64_t export_id = get_export_id(record_, "a1");
+  ASSERT_EQ(apply_request(prepare_handover()), ErrorCode::kOk);
+  ASSERT_EQ(apply_request(create_step("a1", Migration::RETURNING)), ErrorCode::kOk);
+  EXPECT_EQ(record_.attachment().host(), "c1");
+  ASSERT_EQ(reconfigure_log(5, {"c1", "b1"}), ErrorCode::kOk);
+  EXPECT_EQ(record_.attachment().host(), "a1");
+  EXPECT_EQ(get_export_id(record_, "a1"), export_id);
+  EXPECT_EQ(get_export_id(record_, "c1"), 0);
+  EXPECT_EQ(find_open_fragment(record_), nullptr);
+}
+
+TEST_F(MigrationTransitionsTest, SealWithARecordOfTheDestinationEndsTheExportOfTheSource) {
+  ASSERT_EQ(apply_request(prepare_handover()), ErrorCode::kOk);
+  ASSERT_EQ(reconfigure_log(6, {"c1", "b1"}), ErrorCode::kOk);
+  EXPECT_EQ(apply_request(create_step("a1", Migration::RETURNING)), ErrorCode::kFenced);
+  EXPECT_EQ(get_export_id(record_, "a1"), 0);
 }
 
 }  // namespace

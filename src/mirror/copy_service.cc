@@ -140,6 +140,12 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   co_return response;
 }
 
+std::uint64_t CopyService::claim_transfer_window(VolumeId volume_id, std::uint64_t weight) {
+  // No volume id has its highest bit set.
+  return windows_.grant_window(VolumeId{~to_integer(volume_id)},
+                               {proto::ACTIVITY_EXCESS, weight, loop_.get_time() + kLeasePeriod});
+}
+
 void CopyService::remove_expired_claims() {
   budgets_.remove_expired_claims(loop_.get_time());
   windows_.remove_expired_claims(loop_.get_time());

@@ -69,6 +69,9 @@ class CopyService {
   void free_obsolete_records(const proto::VolumeRecord& record);
   void remove_deleted_volume(VolumeId volume_id);
   void remove_expired_claims();
+  // Counts the transfer of a volume's hot set as one more volume above its paid rate, for a lease
+  // period, and returns its window. Zero is unlimited.
+  std::uint64_t claim_transfer_window(VolumeId volume_id, std::uint64_t weight);
 
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;

@@ -2,7 +2,9 @@
 
 #include "base/probe.h"
 #include "metadata/lease_transitions.h"
+#include "simulation/image_operator.h"
 #include "simulation/scripted_fixture.h"
+#include "simulation/simulated_migration.h"
 
 namespace twinblk {
 namespace {
@@ -255,6 +257,33 @@ TEST_F(MigrationTest, HostThatVolumeReturnsToUsesNothingFromItsEarlierLease) {
   ASSERT_OK(prepare_migration(*owner));
   ASSERT_OK(write_block(*owner, 0, 4));
   expect_blocks(*owner, {100, 64}, 3);
+}
+
+using CloneMigrationTest = ScenarioFixture;
+
+TEST_F(CloneMigrationTest, DestinationPrefetchesImageBlocksThatGuestReads) {
+  options.volumes[0].hot_fraction = 0;
+  start_scenario();
+  ImageOperator images(*scenario);
+  const std::string image_name = simulator->run_until_ready(images.create_image(*volume, 60s));
+  VolumeWorkload& clone =
+      *simulator->run_until_ready(images.create_clone(image_name, volume->get_options()));
+  clone.get_options().write_fraction = 0;
+  ASSERT_OK(scenario->run_step("attach", clone.change_attachment("host1", 10s)));
+  SimulatedGuest& source_guest = *clone.find_attached_guest();
+  clone.set_enabled(false);
+  {
+    SimulatedMigration migration(clone, "host2");
+    ASSERT_OK(scenario->run_step("prepare", migration.prepare_destination(10s)));
+    ASSERT_OK(scenario->run_step("read", source_guest.read_whole_volume()));
+    simulator->run_for(1s);
+    ASSERT_OK(scenario->run_step("commit", migration.commit_migration(10s)));
+  }
+  ASSERT_OK(scenario->run_step("end", clone.change_attachment("host2", 10s)));
+  ASSERT_OK(scenario->run_step("read", clone.find_attached_guest()->read_whole_volume()));
+  const admin::v1::Volume report = *simulator->run_until_ready(clone.show_volume(10s));
+  EXPECT_GT(report.read_hit_bytes(), 9 * report.read_miss_bytes());
+  clone.get_options().write_fraction = 0.5;
 }
 
 }  // namespace
