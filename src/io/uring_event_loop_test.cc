@@ -57,6 +57,27 @@ TEST_F(UringEventLoopTest, YieldingCoroutineDoesNotStarveTimersOrStop) {
   loop->run();
 }
 
+TEST_F(UringEventLoopTest, BatchStartsAfterReadyCoroutinesAndBeforeYieldedAndBackgroundOnes) {
+  std::vector<int> order;
+  Promise<void> promise;
+  Future<> background = append_after(loop->yield_to_requests(), order, 3);
+  Future<> yielded = append_after(loop->yield(), order, 3);
+  const Future<> batch = append_after(loop->wait_for_batch(), order, 2);
+  const Future<> ready = append_after(promise.get_future(), order, 1);
+  promise.set_value();
+  wait_for(std::move(background));
+  wait_for(std::move(yielded));
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 3, 3));
+}
+
+TEST_F(UringEventLoopTest, LoopThatIsNeverIdleRunsBackgroundSlicesInOrder) {
+  std::vector<int> order;
+  const Future<> busy = yield_forever(*loop);
+  const Future<> first = append_after(loop->yield_to_requests(), order, 1);
+  wait_for(append_after(loop->yield_to_requests(), order, 2));
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2));
+}
+
 TEST_F(UringEventLoopTest, PostedFunctionsRunInOrderOnTheLoopThread) {
   int next_index = 0;
   const std::thread::id loop_thread = std::this_thread::get_id();

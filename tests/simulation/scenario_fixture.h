@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <cstdlib>
 #include <optional>
 #include <string>
 
@@ -27,6 +28,12 @@ inline std::string get_fault_name(const testing::TestParamInfo<NodeFault>& param
       to_integer(parameter.param));
 }
 
+// TWINBLK_TEST_SEED repeats the scripted tests with other delays and requests.
+inline std::uint64_t get_test_seed() {
+  const char* text = std::getenv("TWINBLK_TEST_SEED");  // NOLINT(concurrency-mt-unsafe)
+  return text == nullptr ? 1 : std::stoull(text);
+}
+
 // One volume under load on host0. Every test ends with Scenario's progress and history checks.
 // SPDLOG_LEVEL=debug prints the log.
 class ScenarioFixture : public testing::Test {
@@ -34,7 +41,7 @@ class ScenarioFixture : public testing::Test {
   void start_scenario() {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
-    scenario.emplace(/*seed=*/1, options);
+    scenario.emplace(get_test_seed(), options);
     simulator = &scenario->get_simulator();
     cluster = &scenario->get_cluster();
     volume = scenario->get_volumes().front().get();
