@@ -28,6 +28,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [read-cache](read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
 | [partial-writes](partial-writes.md) | Partial writes, the hole cache and block status |
 | [host-isolation](host-isolation.md) | Windows and read pacing for volumes that share a shard |
+| [vhost-user](vhost-user.md) | Own code against DPDK, polled rings, and guest memory that changes in flight |
 | [nbd-server](nbd-server.md) | Writes of closed connections, and the server's cost |
 
 ## Backend

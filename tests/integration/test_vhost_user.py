@@ -1,14 +1,15 @@
 """Real guests on vhost-user-blk, and the load generator's vhost-user driver."""
 
 import signal
+import socket
 import stat
 from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
 
-from guest import Guest
-from local_cluster import GIB, MIB, LocalCluster, Volume, wait_until
+from guest import MEMORY_SIZE, Guest
+from local_cluster import COMMAND_TIMEOUT_SECONDS, GIB, MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
 from volume_state import wait_for_report
 
@@ -27,9 +28,22 @@ START_WRITERS = (
 )
 
 
-def boot_guest(volume: Volume, device_options: str = "") -> Guest:
+def boot_guest(volume: Volume, device_options: str = "", *qemu_options: str) -> Guest:
     *arguments, device = volume.qemu_vhost_user_arguments
-    return Guest(["-smp", str(QUEUE_COUNT), *arguments, device + device_options])
+    return Guest(["-smp", str(QUEUE_COUNT), *qemu_options, *arguments, device + device_options])
+
+
+def run_monitor_commands(socket_path: Path, *commands: str) -> None:
+    with socket.socket(socket.AF_UNIX) as monitor:
+        monitor.settimeout(COMMAND_TIMEOUT_SECONDS)
+        monitor.connect(str(socket_path))
+        monitor.sendall("".join(f"{command}\n" for command in commands).encode())
+        output = b""
+        while output.count(b"(qemu) ") <= len(commands):
+            data = monitor.recv(65536)
+            assert data, f"QEMU has exited after {output!r}"
+            output += data
+        assert b"Error" not in output, output
 
 
 def wait_in_guest(guest: Guest, condition: str) -> None:
@@ -88,6 +102,27 @@ def test_guest_writes_discards_and_sees_growth(volume: Volume) -> None:
     volume.attach("host2")
     verify_bytes(volume.nbd_uri, b"\xff" * MIB + bytes(MIB) + b"\xff" * MIB, 8 * MIB)
     verify_bytes(volume.nbd_uri, bytes(4096) + b"grown\n" * 682, GIB - 8192)
+
+
+def test_guest_survives_pauses_and_added_memory(
+    volume: Volume, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    monitor = tmp_path_factory.mktemp("m") / "monitor"
+    with boot_guest(volume, "", "-m", f"{MEMORY_SIZE},slots=16,maxmem=4G",
+                    "-monitor", f"unix:{monitor},server=on,wait=off") as guest:
+        guest.run_command(START_WRITERS)
+        wait_for_rounds(guest)
+        # This exceeds the eight regions that one memory table message can hold.
+        for index in range(10):
+            run_monitor_commands(
+                monitor, f"object_add memory-backend-memfd,id=m{index},size=128M,share=on",
+                f"device_add pc-dimm,memdev=m{index}", "stop", "cont")
+        run_monitor_commands(monitor, "stop")
+        volume.cluster.run("volume", "update", volume.name, "--size", "1GiB")
+        run_monitor_commands(monitor, "cont")
+        wait_in_guest(guest, f"[ $(cat /sys/block/vda/size) = {GIB // 512} ]")
+        wait_for_rounds(guest)
+        stop_writers(guest)
 
 
 @pytest.mark.sanitize
