@@ -18,6 +18,7 @@ constexpr Duration kHolderSilenceTimeout = milliseconds(1500);
 // does not crash host after host.
 constexpr std::uint32_t kPromptTakeoverCount = 4;
 constexpr std::uint32_t kMaxTakeoverExponent = 8;
+constexpr std::uint32_t kMaxRefusalExponent = 3;
 constexpr Duration kMinRetryInterval = milliseconds(20);
 constexpr Duration kMaxRetryInterval = milliseconds(500);
 // Lets the frontend send the errors of the last requests before their connections close.
@@ -218,7 +219,18 @@ TimePoint VolumeController::find_acquisition_time() {
   const TimePoint contact_time =
       std::max(lease_observation_time_,
                context_.transport.local_service.get_last_contact_time(metadata_.get_id()));
-  return std::min(contact_time, outdated_fragment_time_) + kHolderSilenceTimeout * (1U << exponent);
+  if (contact_time > takeover_refusal_time_) {
+    takeover_refusal_count_ = 0;
+  }
+  const TimePoint retry_time =
+      takeover_refusal_time_ +
+      kMaxRetryInterval * (1U << std::min(takeover_refusal_count_, kMaxRefusalExponent));
+  const Duration silence_timeout = kHolderSilenceTimeout * (1U << exponent);
+  const TimePoint silence_time = std::max(contact_time + silence_timeout,
+                                          takeover_refusal_count_ > 0 ? retry_time : TimePoint());
+  return outdated_fragment_time_ == TimePoint::max()
+             ? silence_time
+             : std::min(silence_time, outdated_fragment_time_ + silence_timeout);
 }
 
 Future<> VolumeController::acquire_lease_when_due() {
@@ -250,6 +262,10 @@ Future<Status> VolumeController::acquire_lease() {
   proto::UpdateLeaseRequest request;
   request.mutable_acquire()->set_expected_epoch(metadata_.get_record().epoch());
   const auto record = co_await metadata_.update_lease(std::move(request));
+  if (record.get_status().get_code() == ErrorCode::kFailedPrecondition) {
+    takeover_refusal_time_ = context_.loop.get_time();
+    ++takeover_refusal_count_;
+  }
   CO_RETURN_IF_ERROR(record);
   if (metadata_.get_record().epoch() != record->epoch() || metadata_.is_deleted()) {
     co_return make_error(ErrorCode::kConflict, "the record changed after epoch={}",

@@ -78,6 +78,9 @@ class VolumeController {
   std::uint64_t observed_lease_epoch_ = 0;
   TimePoint lease_observation_time_;
   TimePoint outdated_fragment_time_ = TimePoint::max();
+  // The managers refuse a takeover while they reach the holder, as when it waits for them.
+  TimePoint takeover_refusal_time_;
+  std::uint32_t takeover_refusal_count_ = 0;  // Since the holder's last contact.
   int waiting_request_count_ = 0;
   std::unique_ptr<AttachedVolume> attached_;
   std::unique_ptr<LeaseSession> session_;

@@ -17,8 +17,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 // How long the source leaves a released lease to the destination. It exceeds the interval at which
-// the source learns of the move.
-constexpr Duration kReleaseDuration = seconds(2);
+// the source learns of the move, and an etcd election.
+constexpr Duration kReleaseDuration = seconds(3);
 // Keeps the transaction that completes a migration out of the pauses of simultaneous ones.
 constexpr Duration kCompletionDelay = milliseconds(200);
 // A destination whose guest is writing gets this long to commit a record before it yields.
@@ -26,6 +26,10 @@ constexpr Duration kFirstWriteTimeout = milliseconds(500);
 constexpr Duration kRetryInterval = milliseconds(50);
 constexpr Duration kAwaitTimeout = seconds(5);
 constexpr CallOptions kNotificationCall{.timeout = milliseconds(200)};
+
+bool is_transient(const Status& status) {
+  return status.get_code() == ErrorCode::kUnavailable || status.get_code() == ErrorCode::kTimeout;
+}
 
 }  // namespace
 
@@ -129,7 +133,14 @@ Future<> VolumeMigration::move_volume() {
     request.set_trim_sequence(to_integer(handover->index.get_destaged_sequence()));
   }
   const TimePoint release_time = context_.loop.get_time();
-  const auto record = co_await commit_step(Migration::MOVED, std::move(request));
+  const std::uint64_t epoch = metadata_.get_record().epoch();
+  Result<proto::VolumeRecord> record = co_await commit_step(Migration::MOVED, request);
+  // The source has no lease to hand over again, so starting anew would have to fence it.
+  while (handover && is_transient(record.get_status()) && metadata_.get_record().epoch() == epoch) {
+    COUNT_PROBE("migration.move_repeated");
+    co_await context_.loop.sleep_for(kRetryInterval);
+    record = co_await commit_step(Migration::MOVED, request);
+  }
   is_moving_ = false;
   metadata_.notify_changed();
   if (!record.is_ok()) {

@@ -12,26 +12,32 @@ namespace {
 constexpr std::size_t kMaxMergedKeyCount = kMaxTransactionKeyCount - 4;
 constexpr std::size_t kMaxSenderCount = 4;
 constexpr std::size_t kMaxQueuedCount = 65'536;
-// A host has abandoned its request by then.
-constexpr Duration kMaxQueueDelay = std::chrono::seconds(2);
+// Below the timeout of a host, which has to repeat an update whose result it missed.
+constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(1500);
 
 }  // namespace
 
 bool TransactionMerger::add_transaction(const Transaction& transaction) {
   const bool is_first = comparisons_.empty() && mutations_.empty();
-  if (!is_first && std::max(comparisons_.size() + transaction.comparisons.size(),
-                            mutations_.size() + transaction.mutations.size()) > kMaxMergedKeyCount) {
+  if (!is_first &&
+      std::max(comparisons_.size() + transaction.comparisons.size(),
+               mutations_.size() + transaction.mutations.size()) > kMaxMergedKeyCount) {
     return false;
   }
+  const auto is_shared = [&](const std::string& key) {
+    const auto own = std::ranges::find(transaction.mutations, key, &Transaction::Mutation::key);
+    return shares_identical_writes_ && own != transaction.mutations.end() &&
+           mutations_.contains(key) && mutations_.at(key) == own->value;
+  };
   for (const auto& [key, revision] : transaction.comparisons) {
     const auto compared = comparisons_.find(key);
-    if (mutations_.contains(key) ||
+    if ((mutations_.contains(key) && !is_shared(key)) ||
         (compared != comparisons_.end() && compared->second != revision)) {
       return false;
     }
   }
-  for (const Transaction::Mutation& mutation : transaction.mutations) {
-    if (mutations_.contains(mutation.key) || comparisons_.contains(mutation.key)) {
+  for (const auto& [key, value] : transaction.mutations) {
+    if ((mutations_.contains(key) || comparisons_.contains(key)) && !is_shared(key)) {
       return false;
     }
   }
@@ -55,13 +61,14 @@ Transaction TransactionMerger::take_transaction() {
   return transaction;
 }
 
-Future<Result<Revision>> CommitBatcher::commit(Transaction transaction) {
-  if (queue_.size() >= kMaxQueuedCount) {
+Future<Result<Revision>> CommitBatcher::commit(Transaction transaction, CommitPriority priority) {
+  std::deque<Request>& queue = queues_.at(to_integer(priority));
+  if (queue.size() >= kMaxQueuedCount) {
     return Future<Result<Revision>>::make_ready(make_error(
-        ErrorCode::kUnavailable, "transaction_count={} are waiting for it", queue_.size()));
+        ErrorCode::kUnavailable, "transaction_count={} are waiting for it", queue.size()));
   }
-  queue_.push_back({std::move(transaction), loop_.get_time() + kMaxQueueDelay});
-  Future<Result<Revision>> result = queue_.back().result.get_future();
+  queue.push_back({std::move(transaction), loop_.get_time() + kMaxQueueDelay});
+  Future<Result<Revision>> result = queue.back().result.get_future();
   if (sender_count_ < kMaxSenderCount) {
     senders_.add_task(send_batches());
   }
@@ -76,27 +83,43 @@ Future<> CommitBatcher::send_batches() {
   --sender_count_;
 }
 
+// A key's revision never returns to an earlier one, except to zero, so a lagging cache suffices.
+bool CommitBatcher::fail_if_outdated(Request& request) const {
+  for (const auto& [key, revision] : request.transaction.comparisons) {
+    if (revision != 0 && cache_.get_entry_revision(key) > revision) {
+      request.result.set_value(make_error(ErrorCode::kConflict, "key={} has changed", key));
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<CommitBatcher::Request> CommitBatcher::take_batch() {
   std::vector<Request> batch;
   TransactionMerger merger;
-  for (const TimePoint now = loop_.get_time(); !queue_.empty(); queue_.pop_front()) {
-    Request& request = queue_.front();
-    if (now >= request.deadline) {
-      COUNT_PROBE("manager.queued_commit_expired");
-      request.result.set_value(
-          make_error(ErrorCode::kUnavailable, "earlier transactions have not completed"));
-    } else if (request.result.has_future()) {
-      if (!merger.add_transaction(request.transaction)) {
-        break;
+  const TimePoint now = loop_.get_time();
+  for (std::deque<Request>& queue : queues_) {
+    for (; !queue.empty(); queue.pop_front()) {
+      Request& request = queue.front();
+      if (now >= request.deadline) {
+        COUNT_PROBE("manager.queued_commit_expired");
+        request.result.set_value(
+            make_error(ErrorCode::kUnavailable, "earlier transactions have not completed"));
+      } else if (request.result.has_future() && !fail_if_outdated(request)) {
+        if (!merger.add_transaction(request.transaction)) {
+          return batch;
+        }
+        batch.push_back(std::move(request));
       }
-      batch.push_back(std::move(request));
     }
   }
   return batch;
 }
 
-// A conflict changes nothing and does not name its key, so bisection finds the failing requests.
 Future<> CommitBatcher::commit_batch(std::span<Request> batch) {
+  if (batch.empty()) {
+    co_return;
+  }
   TransactionMerger merger;
   for (const Request& request : batch) {
     CHECK(merger.add_transaction(request.transaction));
@@ -105,15 +128,28 @@ Future<> CommitBatcher::commit_batch(std::span<Request> batch) {
       batch.size() == 1 ? std::move(batch.front().transaction) : merger.take_transaction());
   const Result<Revision> revision = co_await commit;
   if (batch.size() > 1 && revision.get_status().get_code() == ErrorCode::kConflict) {
-    COUNT_PROBE("manager.commit_batch_split");
-    Future<> first_half = commit_batch(batch.first(batch.size() / 2));
-    co_await commit_batch(batch.subspan(batch.size() / 2));
-    co_await first_half;
+    co_await resolve_conflict(batch);
     co_return;
   }
   for (Request& request : batch) {
     request.result.set_value(revision);
   }
+}
+
+// A conflict changes nothing and does not name its key. The cache usually reveals the failing
+// requests. Bisection always does, but repeats the work of the others at each level.
+Future<> CommitBatcher::resolve_conflict(std::span<Request> batch) {
+  std::ignore = co_await cache_.synchronize();
+  const auto outdated = std::ranges::partition(
+      batch, [this](Request& request) { return !fail_if_outdated(request); });
+  if (!outdated.empty()) {
+    co_await commit_batch(batch.first(batch.size() - outdated.size()));
+    co_return;
+  }
+  COUNT_PROBE("manager.commit_batch_split");
+  Future<> first_half = commit_batch(batch.first(batch.size() / 2));
+  co_await commit_batch(batch.subspan(batch.size() / 2));
+  co_await first_half;
 }
 
 }  // namespace twinblk

@@ -1,14 +1,15 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/task_set.h"
 #include "io/event_loop.h"
+#include "manager/metadata_cache.h"
 #include "metadata/metadata_store.h"
 
 namespace twinblk {
@@ -16,26 +17,37 @@ namespace twinblk {
 // Combines transactions into one whose success equals the success of each.
 class TransactionMerger {
  public:
+  // With `shares_identical_writes`, transactions that write the same value to a key are merged as
+  // if they had written it once.
+  explicit TransactionMerger(bool shares_identical_writes = false)
+      : shares_identical_writes_(shares_identical_writes) {}
+
   // Returns false, and adds nothing, if `transaction` does not fit, uses a key that an earlier one
   // writes, or writes a key that an earlier one compares.
   bool add_transaction(const Transaction& transaction);
   Transaction take_transaction();
 
  private:
+  bool shares_identical_writes_;
   std::map<std::string, Revision> comparisons_;
   std::map<std::string, std::optional<std::string>> mutations_;
 };
+
+// kUrgent is for a transaction that a guest is waiting for.
+enum class CommitPriority : std::uint8_t { kUrgent, kNormal };
 
 // Group commit for the metadata store. A transaction is sent at once while few are in flight.
 // Otherwise it waits and shares a store transaction with others, which multiplies etcd's throughput
 // in a burst and keeps the backlog here, where an expired request costs nothing.
 class CommitBatcher {
  public:
-  CommitBatcher(EventLoop& loop, MetadataStore& store) : loop_(loop), store_(store) {}
+  CommitBatcher(MetadataStore& store, MetadataCache& cache)
+      : loop_(cache.get_loop()), store_(store), cache_(cache) {}
 
   // As MetadataStore::commit(). Transactions of one batch return the same revision. One whose
   // Future is destroyed before it is sent has no effect.
-  Future<Result<Revision>> commit(Transaction transaction);
+  Future<Result<Revision>> commit(Transaction transaction,
+                                  CommitPriority priority = CommitPriority::kNormal);
 
  private:
   struct Request {
@@ -46,11 +58,14 @@ class CommitBatcher {
 
   Future<> send_batches();
   std::vector<Request> take_batch();
+  bool fail_if_outdated(Request& request) const;
   Future<> commit_batch(std::span<Request> batch);
+  Future<> resolve_conflict(std::span<Request> batch);
 
   EventLoop& loop_;
   MetadataStore& store_;
-  std::deque<Request> queue_;
+  MetadataCache& cache_;
+  std::array<std::deque<Request>, 2> queues_;  // By priority.
   std::size_t sender_count_ = 0;
   TaskSet senders_;
 };

@@ -24,7 +24,8 @@ class CommitBatcherTest : public testing::Test {
   SimulatedEventLoop loop{simulator};
   SimulatedMetadataServer server{simulator};
   SimulatedMetadataStore store{server, loop};
-  CommitBatcher batcher{loop, store};
+  MetadataCache cache{loop, store};
+  CommitBatcher batcher{store, cache};
   std::vector<Future<Result<Revision>>> unrelated_commits;
 };
 
@@ -53,6 +54,27 @@ TEST_F(CommitBatcherTest, TransactionsThatExcludeEachOtherDoNotBothCommit) {
   Future<Result<Revision>> first = create_key("a", "b");
   Future<Result<Revision>> second = create_key("b", "a");
   EXPECT_NE(simulator.run_until_ready(first).is_ok(), simulator.run_until_ready(second).is_ok());
+}
+
+TEST_F(CommitBatcherTest, OutdatedTransactionCostsItsBatchOneRepetition) {
+  const Revision old_revision = *server.commit({{}, {{"changed", "old"}}});
+  start_unrelated_commits();
+  Future<Result<Revision>> outdated = batcher.commit({{{"changed", old_revision}}, {{"a", "a"}}});
+  Future<Result<Revision>> valid = create_key("b", "absent");
+  ASSERT_TRUE(server.commit({{}, {{"changed", "new"}}}).is_ok());
+  EXPECT_EQ(simulator.run_until_ready(outdated).get_status().get_code(), ErrorCode::kConflict);
+  EXPECT_TRUE(simulator.run_until_ready(valid).is_ok());
+  EXPECT_FALSE(server.read_key("a").value);
+  EXPECT_LE(server.get_counters().commit_count, 6);
+}
+
+TEST_F(CommitBatcherTest, UrgentTransactionPassesABacklog) {
+  for (int index = 0; index < 2000; ++index) {
+    unrelated_commits.push_back(create_key(fmt::format("key{}", index), "absent"));
+  }
+  ASSERT_TRUE(simulator.run_until_ready(batcher.commit({{}, {{"a", "a"}}}, CommitPriority::kUrgent))
+                  .is_ok());
+  EXPECT_FALSE(unrelated_commits.back().is_ready());
 }
 
 TEST_F(CommitBatcherTest, CancelledTransactionIsNotSent) {

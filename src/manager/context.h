@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/types.h"
 #include "io/event_loop.h"
 #include "manager/guarded_store.h"
@@ -53,6 +55,8 @@ struct ManagerContext {
   RpcClient rpc_client;
   MetadataCache cache;
   RecordStore records;
+  // When lease holders last missed a ping; see update_lease().
+  std::map<Endpoint, TimePoint> holder_silence_times;
 };
 
 }  // namespace twinblk

@@ -45,15 +45,20 @@ class ImageCreation {
 
   // Stores the record with a new id, which releases the chunks of its previous one.
   Future<Status> start_new_build() {
-    const Semaphore::Permit permit = co_await operation_.services.creation_lock.acquire();
-    Transaction transaction;
-    const Result<std::uint64_t> id = co_await allocate_volume_id(context_, transaction);
-    CO_RETURN_IF_ERROR(id);
-    record_.mutable_image()->set_id(*id);
     record_.set_source_name(source_.name());
     record_.set_source_volume_id(source_.id());
     record_.set_source_epoch(get_source_epoch(source_));
-    co_return co_await commit_record(std::move(transaction));
+    VolumeIdAllocator::TransactionFactory make_transaction = [this](std::uint64_t id) {
+      record_.mutable_image()->set_id(id);
+      Transaction transaction;
+      add_conditional_write(transaction, make_image_key(record_.image().name()), record_);
+      return transaction;
+    };
+    const Result<Revision> revision =
+        co_await operation_.services.id_allocator.commit_creation(std::move(make_transaction));
+    CO_RETURN_IF_ERROR(revision);
+    record_.set_revision(*revision);
+    co_return Status();
   }
 
   // Fails with kConflict if this build can never complete.

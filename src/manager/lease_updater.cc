@@ -84,6 +84,27 @@ Transaction make_transaction(const proto::VolumeView& view) {
   return transaction;
 }
 
+// A timeout counts for the holder's other volumes too, which its mirrors request in waves.
+Future<bool> check_holder_silence(ManagerContext& context, Endpoint holder) {
+  const TimePoint horizon = context.loop.get_time() - kHolderPingTimeout;
+  std::erase_if(context.holder_silence_times,
+                [&](const auto& entry) { return entry.second < horizon; });
+  if (context.holder_silence_times.contains(holder)) {
+    co_return true;
+  }
+  const auto ping = co_await context.ping_shard(holder, kHolderPingTimeout);
+  if (ping.get_status().get_code() == ErrorCode::kTimeout) {
+    context.holder_silence_times[holder] = context.loop.get_time();
+  }
+  co_return !ping.is_ok();
+}
+
+CommitPriority get_priority(const proto::UpdateLeaseRequest& request) {
+  const bool is_urgent = request.has_acquire() || request.has_reconfigure() ||
+                         request.migration_step().phase() == proto::Migration::MOVED;
+  return is_urgent ? CommitPriority::kUrgent : CommitPriority::kNormal;
+}
+
 }  // namespace
 
 Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
@@ -110,8 +131,8 @@ Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
       co_return status;
     }
     if (holder && holder != silent_holder) {
-      const auto ping = co_await context.ping_shard(*holder, kHolderPingTimeout);
-      if (ping.is_ok()) {
+      const bool is_silent = co_await check_holder_silence(context, *holder);
+      if (!is_silent) {
         COUNT_PROBE("manager.takeover_refused");
         co_return make_error(ErrorCode::kFailedPrecondition,
                              "volume={}: lease_holder={} answers the manager",
@@ -119,7 +140,8 @@ Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
       }
       silent_holder = holder;
     }
-    const Result<Revision> revision = co_await context.records.commit(make_transaction(*view));
+    const Result<Revision> revision =
+        co_await context.records.commit(make_transaction(*view), get_priority(request));
     if (revision.is_ok()) {
       view->mutable_volume()->set_revision(*revision);
       co_return *std::move(view);

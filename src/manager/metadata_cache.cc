@@ -197,6 +197,11 @@ Status MetadataCache::apply_node(const KeyValue& entry) {
   return status;
 }
 
+Revision MetadataCache::get_entry_revision(const std::string& key) const {
+  const KeyValue* entry = find_value(records_.entries, key);
+  return entry != nullptr ? entry->revision : 0;
+}
+
 KeyValue MetadataCache::get_entry(std::string key) const {
   const KeyValue* entry = find_value(records_.entries, key);
   return entry != nullptr ? *entry : KeyValue{.key = std::move(key)};

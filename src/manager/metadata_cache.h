@@ -36,6 +36,7 @@ class MetadataCache {
   Future<Status> synchronize() { return synchronization_.request_read(); }
   // Any key's value as of the watch's position.
   KeyValue get_entry(std::string key) const;
+  Revision get_entry_revision(const std::string& key) const;
 
   // Applies a volume or node record that this manager read or wrote, ahead of the watch.
   void apply_early(const KeyValue& entry);

@@ -68,7 +68,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   CO_RETURN_IF_ERROR(store_.check_state());
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   *response.body.mutable_position() = store_.get_position();
-  if (request.body.has_replica_revision() &&
+  if (request.body.has_replica_revision() && context_.cache.is_replica_keeper(peer.name) &&
       request.body.replica_revision() < store_.get_history().revision) {
     response.body.set_key_count(store_.get_replica().get_key_count());
     response.payload = encode_payload(

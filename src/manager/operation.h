@@ -12,6 +12,8 @@
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "manager/context.h"
+#include "manager/fleet_survey.h"
+#include "manager/volume_id_allocator.h"
 #include "placement/placement_controller.h"
 
 namespace twinblk {
@@ -21,8 +23,8 @@ struct AdminServices {
   ManagerContext& context;
   PlacementController& placement;
   Backend& backend;
-  // All creations change one counter, so those of one manager run one at a time.
-  Semaphore creation_lock{1};
+  VolumeIdAllocator id_allocator{context.loop, context.records};
+  PagedSurvey list_survey;
   TaskSet notifications;
 };
 

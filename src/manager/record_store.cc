@@ -86,9 +86,9 @@ Future<Result<bool>> RecordStore::has_key_with_prefix(std::string prefix) {
   co_return !snapshot->entries.empty();
 }
 
-Future<Result<Revision>> RecordStore::commit(Transaction transaction) {
+Future<Result<Revision>> RecordStore::commit(Transaction transaction, CommitPriority priority) {
   std::vector<Transaction::Mutation> mutations = transaction.mutations;
-  const Result<Revision> revision = co_await batcher_.commit(std::move(transaction));
+  const Result<Revision> revision = co_await batcher_.commit(std::move(transaction), priority);
   if (!revision.is_ok()) {
     co_return describe_store_error(revision.get_status());
   }

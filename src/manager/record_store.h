@@ -18,7 +18,7 @@ namespace twinblk {
 class RecordStore {
  public:
   RecordStore(MetadataStore& store, MetadataCache& cache)
-      : store_(store), cache_(cache), batcher_(cache.get_loop(), store) {}
+      : store_(store), cache_(cache), batcher_(store, cache) {}
 
   // A missing key gives an empty record with revision zero.
   template <typename Record>
@@ -38,7 +38,8 @@ class RecordStore {
   }
   Future<Result<bool>> has_key_with_prefix(std::string prefix);
 
-  Future<Result<Revision>> commit(Transaction transaction);
+  Future<Result<Revision>> commit(Transaction transaction,
+                                  CommitPriority priority = CommitPriority::kNormal);
 
   // Replaces one record if its key still has record.revision(), and returns the stored record.
   template <typename Record>

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "manager/image_table.h"
 #include "manager/records.h"
+#include "manager/replica_keepers.h"
 #include "metadata/metadata_replica.h"
 #include "proto/image.pb.h"
 #include "proto/placement.pb.h"
@@ -158,7 +159,9 @@ class RestorePlanner {
     std::vector<std::string> missing_names;
     std::size_t storage_count = 0;
     std::size_t replica_count = 0;
-    for (const proto::NodeRecord& node : list_records<proto::NodeRecord>(kNodeKeyPrefix)) {
+    const auto nodes = list_records<proto::NodeRecord>(kNodeKeyPrefix);
+    const std::set<std::string> keepers = select_replica_keepers(nodes);
+    for (const proto::NodeRecord& node : nodes) {
       if (node.is_removed() || node.role() == proto::NODE_ROLE_MANAGER ||
           input_.lost_nodes.contains(node.name())) {
         continue;
@@ -174,8 +177,10 @@ class RestorePlanner {
       if (!has_reported) {
         missing_names.push_back(node.name());
       }
-      storage_count += node.role() == proto::NODE_ROLE_STORAGE ? 1 : 0;
-      replica_count += has_replica ? 1 : 0;
+      if (keepers.contains(node.name())) {
+        ++storage_count;
+        replica_count += has_replica ? 1 : 0;
+      }
     }
     if (const std::size_t missing_count = missing_names.size(); missing_count > 0) {
       missing_names.resize(std::min(missing_count, kMaxListedNodeCount));

@@ -17,8 +17,6 @@ constexpr std::uint64_t kSectorSize = 512;
 constexpr std::uint64_t kMaxIops = 10'000'000;
 constexpr std::uint64_t kMaxWeight = 1'000'000'000;
 constexpr std::uint32_t kMaxPageSize = 1000;
-// Ids stay below 2^63, for clients that have only signed integers.
-constexpr std::uint64_t kMaxClusterPrefix = (std::uint64_t{1} << (63 - kVolumeCounterBits)) - 1;
 
 Status validate_parameters(const proto::VolumeRecord& volume) {
   if (volume.size_bytes() == 0 || volume.size_bytes() % kSectorSize != 0 ||
@@ -129,38 +127,21 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
   co_return NamedVolume{*std::move(name_record), *std::move(view)};
 }
 
-Future<Result<std::uint64_t>> allocate_volume_id(ManagerContext& context,
-                                                 Transaction& transaction) {
-  const std::string cluster_key(kClusterKey);
-  Result<proto::ClusterRecord> cluster =
-      co_await context.records.read_record<proto::ClusterRecord>(cluster_key);
-  CO_RETURN_IF_ERROR(cluster);
-  if (cluster->revision() == 0) {
-    const std::uint64_t prefix = 1 + context.loop.generate_random() % kMaxClusterPrefix;
-    cluster->set_first_volume_id(prefix << kVolumeCounterBits);
-    cluster->set_next_volume_id(cluster->first_volume_id());
-  }
-  const std::uint64_t volume_id = cluster->next_volume_id();
-  cluster->set_next_volume_id(volume_id + 1);
-  add_conditional_write(transaction, cluster_key, *cluster);
-  co_return volume_id;
-}
-
 Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume) {
-  ManagerContext& context = operation.context;
-  const Semaphore::Permit permit = co_await operation.services.creation_lock.acquire();
-  Transaction transaction;
-  Future<Status> cloning = add_clone_condition(context, volume.get_record().image(), transaction);
-  const Result<std::uint64_t> allocated_id = co_await allocate_volume_id(context, transaction);
-  CO_RETURN_IF_ERROR(allocated_id);
-  const Status status = co_await cloning;
+  Transaction clone_condition;
+  const Status status =
+      co_await add_clone_condition(operation.context, volume.get_record().image(), clone_condition);
   CO_RETURN_IF_ERROR(status);
-  const std::uint64_t volume_id = *allocated_id;
-  volume.name.set_volume_id(volume_id);
-  volume.view.mutable_volume()->set_id(volume_id);
-  add_conditional_write(transaction, make_name_key(volume.get_record().name()), volume.name);
-  add_conditional_write(transaction, make_volume_key(volume_id), volume.get_record());
-  const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+  VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t volume_id) {
+    volume.name.set_volume_id(volume_id);
+    volume.view.mutable_volume()->set_id(volume_id);
+    Transaction transaction = clone_condition;
+    add_conditional_write(transaction, make_name_key(volume.get_record().name()), volume.name);
+    add_conditional_write(transaction, make_volume_key(volume_id), volume.get_record());
+    return transaction;
+  };
+  const Result<Revision> revision =
+      co_await operation.services.id_allocator.commit_creation(std::move(make_transaction));
   CO_RETURN_IF_ERROR(revision);
   volume.name.set_revision(*revision);
   volume.view.mutable_volume()->set_revision(*revision);
@@ -311,11 +292,12 @@ Future<Result<admin::v1::ListVolumesResponse>> try_list_volumes(
     }
   }
   operation.pending_step = "the hosts have not answered";
-  const FleetSurvey survey = co_await survey_shards(operation.context, std::move(shards), 0);
+  const auto survey = co_await operation.services.list_survey.survey_page(
+      operation.context, std::move(shards), request.page_token().empty());
   for (const auto& [name, record] : page) {
     *response.add_volumes() =
         request.include_statistics()
-            ? describe_volume(name, record, assess_volume(cache, survey, record))
+            ? describe_volume(name, record, assess_volume(cache, *survey, record))
             : describe_volume(name, record);
   }
   co_return std::move(response);

@@ -25,10 +25,6 @@ Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::strin
 // than in an earlier attempt of `operation`.
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name);
 
-// Returns an id for a volume or an image, which `transaction` then allocates. The caller holds the
-// creation lock.
-Future<Result<std::uint64_t>> allocate_volume_id(ManagerContext& context, Transaction& transaction);
-
 // Allocates an id and stores both records. Fails with kConflict if the name exists.
 Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume);
 

@@ -37,7 +37,8 @@ Future<> VolumeIdAllocator::commit_batch(proto::ClusterRecord cluster) {
     cluster.set_first_volume_id(prefix << kVolumeCounterBits);
     cluster.set_next_volume_id(cluster.first_volume_id());
   }
-  TransactionMerger merger;
+  // Each clone rewrites the unchanged record of its image.
+  TransactionMerger merger(/*shares_identical_writes=*/true);
   std::vector<Promise<Result<Revision>>> results;
   for (; !queue_.empty(); queue_.pop_front()) {
     Request& request = queue_.front();

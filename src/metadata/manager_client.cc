@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kRegistrationTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxRegistrationTimeout = std::chrono::seconds(4);
+constexpr Duration kPingDelay = std::chrono::milliseconds(300);
+constexpr Duration kPingTimeout = std::chrono::milliseconds(600);
 constexpr Duration kInitialBackoff = std::chrono::milliseconds(20);
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
 constexpr std::uint64_t kFirstLoggedFailureCount = 8;
@@ -44,6 +46,26 @@ ManagerClient::ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector
       managers_(std::move(managers)),
       journal_(journal),
       current_index_(managers_.empty() ? 0 : loop.generate_random() % managers_.size()) {}
+
+Future<> ManagerClient::wait_for_silence(std::size_t index) {
+  while (true) {
+    co_await loop_.sleep_for(kPingDelay);
+    const CallOptions options{.timeout = kPingTimeout, .presents_capability = false};
+    const Result<Message<proto::EmptyResponse>> ping =
+        co_await rpc_client_.call<proto::EmptyResponse>(managers_[index], proto::PingRequest(),
+                                                        options);
+    if (!ping.is_ok() && managers_.size() > 1) {
+      COUNT_PROBE("manager_client.silent_manager_abandoned");
+      co_return;
+    }
+  }
+}
+
+Status ManagerClient::make_silence_error(std::size_t index) const {
+  return make_error(ErrorCode::kUnavailable,
+                    "manager={} did not answer a ping within timeout_ms={}", managers_[index].name,
+                    kPingTimeout / std::chrono::milliseconds(1));
+}
 
 Status ManagerClient::record_failure(std::size_t index, bool was_sent_before, const Status& error) {
   const ErrorCode code = error.get_code();

@@ -7,6 +7,7 @@
 
 #include "base/future.h"
 #include "base/status.h"
+#include "base/synchronization.h"
 #include "io/event_loop.h"
 #include "io/network.h"
 #include "metadata/node_journal.h"
@@ -40,14 +41,28 @@ class ManagerClient {
   template <typename Response, typename Request>
   Future<Result<Response>> call_with_failover(Request request, TimePoint deadline) {
     Status error(ErrorCode::kUnavailable, "no manager is configured");
+    Future<Semaphore::Permit> permit = call_limit_.acquire();
+    if (!permit.is_ready()) {
+      Future<> timer = loop_.sleep_until(deadline);
+      co_await wait_for_any(permit, timer);
+      if (!permit.is_ready()) {
+        co_return make_error(ErrorCode::kTimeout, "earlier calls to the managers are outstanding");
+      }
+    }
     const std::size_t first_index = current_index_;
     for (std::size_t attempt = 0; attempt < managers_.size(); ++attempt) {
       const std::size_t index = (first_index + attempt) % managers_.size();
       const CallOptions options{.timeout = deadline - loop_.get_time(),
                                 .presents_capability = false};
       BufferList position = journal_ != nullptr ? journal_->encode_position() : BufferList();
-      Result<Message<Response>> result = co_await rpc_client_.call<Response>(
-          managers_[index], request, options, std::move(position));
+      Future<Result<Message<Response>>> call =
+          rpc_client_.call<Response>(managers_[index], request, options, std::move(position));
+      Future<> silence = wait_for_silence(index);
+      co_await wait_for_any(call, silence);
+      silence = {};
+      Result<Message<Response>> result =
+          call.is_ready() ? call.take_value() : make_silence_error(index);
+      call = {};
       if (result.is_ok() && journal_ != nullptr) {
         const Status status =
             co_await journal_->accept_response(managers_[index], result->body, result->payload);
@@ -70,6 +85,10 @@ class ManagerClient {
     co_return error;
   }
 
+  // Completes if the manager does not answer a ping while a call is outstanding. That tells a
+  // machine without power from a slow etcd long before the call's timeout.
+  Future<> wait_for_silence(std::size_t index);
+  Status make_silence_error(std::size_t index) const;
   // Selects the manager for later calls, and returns the error for the caller.
   Status record_failure(std::size_t index, bool was_sent_before, const Status& error);
 
@@ -78,6 +97,8 @@ class ManagerClient {
   std::vector<Endpoint> managers_;
   NodeJournal* journal_;
   std::size_t current_index_;
+  // When a fleet restarts, the backlog waits on the hosts instead of expiring in the managers.
+  Semaphore call_limit_{8};
 };
 
 }  // namespace twinblk

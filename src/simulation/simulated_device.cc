@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 namespace twinblk {
 namespace {
@@ -157,7 +158,7 @@ Status SimulatedDevice::complete_write(std::uint64_t write_id, Durability durabi
   for (std::uint64_t index = 0; index < write.bytes.get_size() / kBlockSize; ++index) {
     const std::uint64_t block = write.first_block + index;
     if (durability == Durability::kSynced) {
-      durable_blocks_[block] = get_block_slice(write.bytes, index);
+      store_durable_block(block, get_block_slice(write.bytes, index));
       unsynced_blocks_.erase(block);
     } else {
       unsynced_blocks_[block].push_back({get_block_slice(write.bytes, index), last_write_number_});
@@ -176,7 +177,7 @@ Status SimulatedDevice::complete_sync(std::uint64_t last_write_number) {
     const auto synced_end =
         std::ranges::upper_bound(versions, last_write_number, {}, &UnsyncedVersion::write_number);
     if (synced_end != versions.begin()) {
-      durable_blocks_[entry->first] = std::prev(synced_end)->bytes;
+      store_durable_block(entry->first, std::prev(synced_end)->bytes);
       versions.erase(versions.begin(), synced_end);
     }
     entry = versions.empty() ? unsynced_blocks_.erase(entry) : std::next(entry);
@@ -188,6 +189,18 @@ Buffer SimulatedDevice::get_durable_block(std::uint64_t block_index) const {
   static const Buffer zero_block = Buffer::allocate_zeroed(kBlockSize);
   const auto entry = durable_blocks_.find(block_index);
   return entry == durable_blocks_.end() ? zero_block : entry->second;
+}
+
+void SimulatedDevice::store_durable_block(std::uint64_t block_index, Buffer bytes) {
+  static constexpr std::array<std::byte, kBlockSize> kZeroes{};
+  if (!options_.is_zero_elided) {
+    durable_blocks_[block_index] = std::move(bytes);
+  } else if (std::memcmp(bytes.get_bytes().data(), kZeroes.data(), kBlockSize) == 0) {
+    durable_blocks_.erase(block_index);
+  } else {
+    // A slice would keep the whole write in memory.
+    durable_blocks_[block_index] = Buffer::copy_from(bytes.get_bytes());
+  }
 }
 
 Buffer SimulatedDevice::get_current_block(std::uint64_t block_index) const {

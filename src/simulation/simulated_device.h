@@ -34,6 +34,8 @@ struct SimulatedDeviceOptions {
   // If positive, at most this many reads, and as many other operations, start in each quota_period.
   std::uint64_t quota_count = 0;
   Duration quota_period = std::chrono::milliseconds(100);
+  // Saves memory by storing only the blocks that are not zero. get_written_blocks() omits the rest.
+  bool is_zero_elided = false;
   double read_error_probability = 0;
   double write_error_probability = 0;  // Each sector of a failed write may still land.
   double sync_error_probability = 0;
@@ -111,6 +113,7 @@ class SimulatedDevice final : public Device {
   Duration reserve_quota(Quota& quota);
   void schedule_completion(Quota& quota, std::uint64_t size_bytes, SimulatedCallback callback);
   Buffer get_durable_block(std::uint64_t block_index) const;
+  void store_durable_block(std::uint64_t block_index, Buffer bytes);
   Buffer get_current_block(std::uint64_t block_index) const;
   Buffer mix_sectors(const Buffer& old_bytes, const Buffer& new_bytes, double new_probability);
   void apply_partial_write(const PendingWrite& write);

@@ -40,7 +40,8 @@ class BackendMeter {
 
 // The observed volumes' requests spread over so many blocks that destage merges none.
 Fleet::Volumes select_backend_load(const Fleet& fleet) {
-  Fleet::Volumes volumes = select_observed_volumes(fleet, fleet.get_volumes());
+  Fleet::Volumes volumes =
+      select_evenly(fleet.get_volumes(), fleet.get_options().observed_volume_count);
   for (FleetVolume* volume : volumes) {
     volume->load_block_count = 256;
   }
@@ -102,13 +103,33 @@ void measure_repair(Fleet& fleet, const std::set<std::string>& lost_nodes) {
 // Returns volumes whose boot data only the backend holds.
 Fleet::Volumes prepare_private_volumes(Fleet& fleet, std::size_t count) {
   Fleet::Volumes volumes = fleet.create_volumes(count);
-  fleet.run_actions(volumes,
-                    [&](FleetVolume& volume) { return fleet.attach_volume(volume, fleet.choose_host()); });
+  fleet.run_actions(volumes, [&](FleetVolume& volume) {
+    return fleet.attach_volume(volume, fleet.choose_host());
+  });
   fleet.run_actions(volumes, [&](FleetVolume& volume) {
     return transfer_bytes(volume, fleet.get_options().boot_bytes, kBootRequestBytes, true);
   });
   fleet.run_actions(volumes, std::bind_front(&Fleet::destage_volume, &fleet));
   return volumes;
+}
+
+Fleet::Volumes prepare_clones(Fleet& fleet) {
+  const FleetVolume& source = *prepare_private_volumes(fleet, 1).front();
+  admin::v1::CreateImageRequest request;
+  request.set_name("image-of-" + source.name);
+  request.set_volume_name(source.name);
+  fleet.record_failure(fleet
+                           .wait_for_result(fleet.get_cluster().call_manager_with_retries(
+                               &Manager::create_image, request, Fleet::kTimeout))
+                           .get_status());
+  const Duration start_time = fleet.get_time();
+  Fleet::Volumes clones =
+      fleet.create_volumes(fleet.get_options().burst_volume_count, request.name());
+  fleet.record_figure("clone_s", to_seconds(fleet.get_time() - start_time));
+  for (FleetVolume* clone : clones) {
+    clone->history = source.history;
+  }
+  return clones;
 }
 
 }  // namespace
@@ -143,15 +164,21 @@ void run_storage_loss(Fleet& fleet, bool is_whole_rack) {
   fleet.record_figure("healthy_after_return_s", to_seconds(fleet.wait_until_healthy()));
 }
 
-void run_boot_burst(Fleet& fleet, bool /*has_shared_image*/) {
+void run_boot_burst(Fleet& fleet, bool has_shared_image) {
   const FleetOptions& options = fleet.get_options();
   const Fleet::Volumes running = select_backend_load(fleet);
-  const Fleet::Volumes volumes = prepare_private_volumes(fleet, options.burst_volume_count);
-  // Another rack's host has nothing of the volume in its cache.
+  const Fleet::Volumes volumes = has_shared_image
+                                     ? prepare_clones(fleet)
+                                     : prepare_private_volumes(fleet, options.burst_volume_count);
+  // A host in another rack has nothing of the volume in its cache.
+  std::set<std::string> hosts;
   fleet.run_actions(volumes, [&](FleetVolume& volume) {
-    return fleet.attach_volume(volume, fleet.choose_host(fleet.get_rack(volume.host)));
+    const std::string host = fleet.choose_host(has_shared_image ? "" : fleet.get_rack(volume.host));
+    hosts.insert(host);
+    return fleet.attach_volume(volume, host);
   });
-  const std::size_t cold_read_count = volumes.size();
+  // The clones on one host share its cached image.
+  const std::size_t cold_read_count = has_shared_image ? hosts.size() : volumes.size();
 
   fleet.set_rates_divided(true);
   RateObserver observer(fleet, running);

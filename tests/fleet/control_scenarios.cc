@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSteadyDuration = 10s;
 // etcd's default election timeout is 1 s, and a follower waits up to twice that.
 constexpr Duration kElectionDuration = 1500ms;
+constexpr double kMaxKeysPerCommand = 6;
 
 void record_connection_counts(Fleet& fleet) {
   SimulatedCluster& cluster = fleet.get_cluster();
@@ -27,9 +28,9 @@ void record_connection_counts(Fleet& fleet) {
   }
 }
 
-// Runs `action` on all volumes at once, and injects `fault` when a third of them are committed.
+// Runs `action` on all volumes at once, and injects `fault` after as many etcd writes as volumes.
 void run_burst(Fleet& fleet, const Fleet::Volumes& volumes, Fleet::Action action,
-               ControlFault fault, double max_keys_per_volume) {
+               ControlFault fault) {
   SimulatedCluster& cluster = fleet.get_cluster();
   SimulatedNode& manager = cluster.get_node("manager0");
   const ControlPlaneMeter meter(fleet);
@@ -47,14 +48,39 @@ void run_burst(Fleet& fleet, const Fleet::Volumes& volumes, Fleet::Action action
   fleet.record_figure("median_s", get_quantile(durations, 0.5));
   fleet.require_at_most("max_s", get_quantile(durations, 1), 3);
   meter.record_figures();
-  // The hosts' high-water marks may be written meanwhile.
-  const auto key_count = static_cast<double>(meter.get_written_key_count()) -
-                         static_cast<double>(fleet.get_options().host_count);
-  fleet.require_at_most("etcd_keys_per_volume", key_count / static_cast<double>(volumes.size()),
-                        max_keys_per_volume);
+  // Retries would add to the keys. The hosts' high-water marks may be written meanwhile.
+  fleet.require_at_most(
+      "etcd_keys_per_volume",
+      static_cast<double>(meter.get_written_key_count()) / static_cast<double>(volumes.size()),
+      kMaxKeysPerCommand + static_cast<double>(fleet.get_options().host_count) /
+                               static_cast<double>(volumes.size()));
   cluster.start_node(manager);
   fleet.run_actions(volumes, write_one_block);
   fleet.verify_histories(volumes);
+}
+
+// The destination's guest starts as soon as it may, and its first write moves the volume.
+Future<Status> migrate_volume(Fleet& fleet, std::vector<Duration>& pauses, FleetVolume& volume) {
+  SimulatedCluster& cluster = fleet.get_cluster();
+  admin::v1::MigrateVolumeRequest request;
+  request.set_name(volume.name);
+  request.set_host(fleet.choose_host(fleet.get_rack(volume.host)));
+  const auto prepared = co_await cluster.call_manager_with_retries(&Manager::migrate_volume,
+                                                                   request, Fleet::kTimeout);
+  CO_RETURN_IF_ERROR(prepared);
+  Status status = co_await write_one_block(volume);
+  CO_RETURN_IF_ERROR(status);
+  const Duration pause_time = fleet.get_time();
+  volume.select_host(request.host());
+  status = co_await write_one_block(volume);
+  CO_RETURN_IF_ERROR(status);
+  pauses.push_back(fleet.get_time() - pause_time);
+  Fleet::fence_other_guests(volume);
+  admin::v1::CommitMigrationRequest commit;
+  commit.set_name(volume.name);
+  const auto committed = co_await cluster.call_manager_with_retries(&Manager::commit_migration,
+                                                                    commit, Fleet::kTimeout);
+  co_return committed.get_status();
 }
 
 }  // namespace
@@ -87,8 +113,27 @@ void run_steady_state(Fleet& fleet) {
 void run_attach_burst(Fleet& fleet, ControlFault fault) {
   run_burst(
       fleet, fleet.create_volumes(fleet.get_options().burst_volume_count),
-      [&](FleetVolume& volume) { return fleet.attach_volume(volume, fleet.choose_host()); }, fault,
-      4);
+      [&](FleetVolume& volume) { return fleet.attach_volume(volume, fleet.choose_host()); }, fault);
+}
+
+void run_migration_burst(Fleet& fleet, ControlFault fault) {
+  const Fleet::Volumes volumes =
+      select_evenly(fleet.get_volumes(), fleet.get_options().burst_volume_count);
+  for (FleetVolume* volume : volumes) {
+    volume->set_load(0);
+  }
+  fleet.run_actions(volumes, write_one_block);
+  std::vector<Duration> pauses;
+  run_burst(fleet, volumes, std::bind_front(migrate_volume, std::ref(fleet), std::ref(pauses)),
+            fault);
+  fleet.record_figure("median_pause_s", get_quantile(pauses, 0.5));
+  // A volume that is moving when the fault begins waits for the control plane.
+  const Duration round_trip = 2 * fleet.get_cluster().get_fabric().get_options().max_latency;
+  fleet.require_at_most("pause_p99_s", get_quantile(pauses, 0.99),
+                        to_seconds(fault == ControlFault::kNone ? 100ms + 2 * round_trip : 3s));
+  for (FleetVolume* volume : volumes) {
+    volume->set_load(fleet.get_options().background_iops);
+  }
 }
 
 void run_fleet_restart(Fleet& fleet) {

@@ -27,6 +27,8 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
       .placement = {.chunk_size_bytes = fleet.chunk_size_bytes, .group_count = fleet.group_count},
       .network = {.rechunk_probability = 0},
       .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
+      .cache_device = {.is_zero_elided = true},
+      .storage_device = {.is_zero_elided = true},
       .metadata = {.min_latency = 100us,
                    .max_latency = 300us,
                    .read_service_time = 50us,
@@ -153,10 +155,11 @@ Fleet::Volumes Fleet::create_volumes(std::size_t count, const std::string& image
   return volumes;
 }
 
-Future<Status> Fleet::create_volume(FleetVolume& volume, std::string /*image*/) {
+Future<Status> Fleet::create_volume(FleetVolume& volume, std::string image) {
   admin::v1::CreateVolumeRequest request;
   request.set_name(volume.name);
   request.set_size_bytes(FleetVolume::kSizeBytes);
+  request.set_image(std::move(image));
   request.set_paid_iops(options_.paid_iops);
   const auto result =
       co_await cluster_.call_manager_with_retries(&Manager::create_volume, request, kTimeout);

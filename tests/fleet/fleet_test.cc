@@ -58,6 +58,18 @@ TEST_F(FleetTest, AttachBurstSurvivesEtcdElection) {
   EXPECT_THAT(run_scenario("attach-etcd-loss"), IsEmpty());
 }
 
+TEST_F(FleetTest, MigrationBurstPausesGuestsBriefly) {
+  EXPECT_THAT(run_scenario("migrate"), IsEmpty());
+}
+
+TEST_F(FleetTest, MigrationBurstSurvivesManagerLoss) {
+  EXPECT_THAT(run_scenario("migrate-manager-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, MigrationBurstSurvivesEtcdElection) {
+  EXPECT_THAT(run_scenario("migrate-etcd-loss"), IsEmpty());
+}
+
 TEST_F(FleetTest, RestartedFleetServesItsData) {
   options.background_iops = 20;
   EXPECT_THAT(run_scenario("restart"), IsEmpty());

@@ -104,8 +104,8 @@ void RateObserver::require_paid_rates() {
                           0.9);
 }
 
-Fleet::Volumes select_observed_volumes(const Fleet& fleet, const Fleet::Volumes& candidates) {
-  const std::size_t count = std::min(fleet.get_options().observed_volume_count, candidates.size());
+Fleet::Volumes select_evenly(const Fleet::Volumes& candidates, std::size_t max_count) {
+  const std::size_t count = std::min(max_count, candidates.size());
   Fleet::Volumes volumes;
   for (std::size_t index = 0; index < count; ++index) {
     volumes.push_back(candidates[index * candidates.size() / count]);

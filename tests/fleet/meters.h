@@ -57,8 +57,7 @@ class RateObserver {
   Future<> task_;
 };
 
-// Up to observed_volume_count volumes, spread evenly over `candidates`.
-Fleet::Volumes select_observed_volumes(const Fleet& fleet, const Fleet::Volumes& candidates);
+Fleet::Volumes select_evenly(const Fleet::Volumes& candidates, std::size_t max_count);
 
 // The resident memory of this process.
 std::uint64_t read_resident_bytes();

@@ -224,7 +224,8 @@ void set_rack_isolated(Fleet& fleet, const RackUsage& usage, bool is_isolated) {
 
 void run_rack_loss(Fleet& fleet) {
   const RackUsage usage = find_rack_usage(fleet);
-  RateObserver observer(fleet, select_observed_volumes(fleet, usage.neighbour_volumes));
+  RateObserver observer(
+      fleet, select_evenly(usage.neighbour_volumes, fleet.get_options().observed_volume_count));
   const std::uint64_t volume_bytes = fill_logs(fleet, usage);
   fleet.set_rates_divided(true);
   observer.start_measurement();

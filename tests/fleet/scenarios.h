@@ -16,6 +16,7 @@ enum class ControlFault : std::uint8_t { kNone, kManager, kEtcdLeader };
 
 void run_steady_state(Fleet& fleet);
 void run_attach_burst(Fleet& fleet, ControlFault fault);
+void run_migration_burst(Fleet& fleet, ControlFault fault);
 void run_fleet_restart(Fleet& fleet);
 void run_rack_loss(Fleet& fleet);
 void run_rack_flapping(Fleet& fleet);
