@@ -1,5 +1,6 @@
 #include "daemon/config.h"
 
+#include <grp.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -145,6 +146,15 @@ ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& 
   return node;
 }
 
+Result<gid_t> parse_group(std::string_view name) {
+  // The configuration is read before any thread starts.
+  const group* entry = ::getgrnam(std::string(name).c_str());  // NOLINT(concurrency-mt-unsafe)
+  if (entry == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "this machine has no group '{}'", name);
+  }
+  return entry->gr_gid;
+}
+
 HostConfig read_host(const ConfigTable& root) {
   HostConfig config{.node = read_sharded_node(root, "host", "cache.device"),
                     .socket_directory = "/run/twinblk/nbd"};
@@ -155,6 +165,7 @@ HostConfig read_host(const ConfigTable& root) {
                    fmt::format("{} is longer than {} bytes, the limit for Unix socket paths",
                                config.socket_directory.string(), kMaxSocketDirectoryBytes));
   }
+  config.socket_group = root.read_optional<gid_t>("socket_group", parse_group);
   HostOptions& options = config.options;
   options.recent_data_bytes *= config.node.shard_count;
   read_override(root, "dirty_fraction", options.dirty_fraction,

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,7 @@ struct ShardedNodeConfig : NodeConfig {
 struct HostConfig {
   ShardedNodeConfig node;
   std::filesystem::path socket_directory;
+  std::optional<gid_t> socket_group;
   HostOptions options;
   std::uint64_t max_paid_iops = 200'000;
 };

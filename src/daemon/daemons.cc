@@ -108,7 +108,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   const std::unique_ptr<Device> device = node.create_device(loop, shard_index);
-  SocketExportFactory export_factory(loop, config.socket_directory);
+  SocketExportFactory export_factory(loop, config.socket_directory, config.socket_group);
   HostOptions options = config.options;
   const auto journal_file = node.open_journal(loop, shard_index);
   CO_RETURN_IF_ERROR(journal_file);
@@ -195,6 +195,9 @@ Status run_host_daemon(const HostConfig& config) {
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
   RETURN_IF_ERROR(node);
   RETURN_IF_ERROR(create_private_directory(config.socket_directory));
+  if (config.socket_group) {
+    RETURN_IF_ERROR(share_with_group(config.socket_directory, *config.socket_group));
+  }
   std::vector<HostShard*> shards(node->get_shard_count());  // Each is used by its own thread.
   return run_shard_threads(
       node->get_shard_count(), config.node.threads,

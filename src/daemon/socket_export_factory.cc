@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 
 #include "daemon/value_parsers.h"
 #include "frontend/nbd/nbd_server.h"
 #include "frontend/vhost_user/vhost_user_server.h"
+#include "io/file_descriptor.h"
 #include "io/unix_socket.h"
 
 namespace twinblk {
@@ -39,6 +42,14 @@ std::string make_socket_path(const std::filesystem::path& directory, const std::
                                  suffixes.after_hash);
 }
 
+Status share_with_group(const std::filesystem::path& path, gid_t group) {
+  if (::chown(path.c_str(), static_cast<uid_t>(-1), group) != 0 ||
+      ::chmod(path.c_str(), std::filesystem::is_directory(path) ? 0750 : 0660) != 0) {
+    return make_file_error(fmt::format("give socket_group={} access to", group), path.native());
+  }
+  return {};
+}
+
 Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const std::string& volume_name,
                                                                    BlockVolume& volume) {
   auto listener = listen_on_unix_socket(loop_, get_nbd_socket_path(volume_name));
@@ -46,6 +57,10 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const std::st
   auto vhost_user =
       create_vhost_user_server(loop_, get_vhost_user_socket_path(volume_name), volume_name, volume);
   RETURN_IF_ERROR(vhost_user);
+  if (group_) {
+    RETURN_IF_ERROR(share_with_group(get_nbd_socket_path(volume_name), *group_));
+    RETURN_IF_ERROR(share_with_group(get_vhost_user_socket_path(volume_name), *group_));
+  }
   auto result = std::make_unique<CombinedExport>();
   result->nbd = create_nbd_server(loop_, *std::move(listener), volume_name, volume);
   result->vhost_user = *std::move(vhost_user);

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "host/host_shard.h"
@@ -24,11 +27,15 @@ inline constexpr SocketSuffixes kVhostUserSuffixes{".vhost", ".vhu"};
 std::string make_socket_path(const std::filesystem::path& directory, const std::string& volume_name,
                              SocketSuffixes suffixes = kNbdSuffixes);
 
+// Lets the members of `group` use a socket, or list and enter a directory.
+Status share_with_group(const std::filesystem::path& path, gid_t group);
+
 // Serves each volume over NBD and vhost-user, on a Unix socket for each, on the thread of `loop`.
 class SocketExportFactory final : public ExportFactory {
  public:
-  SocketExportFactory(UringEventLoop& loop, std::filesystem::path directory)
-      : loop_(loop), directory_(std::move(directory)) {}
+  SocketExportFactory(UringEventLoop& loop, std::filesystem::path directory,
+                      std::optional<gid_t> group)
+      : loop_(loop), directory_(std::move(directory)), group_(group) {}
 
   Result<std::unique_ptr<Export>> create_export(const std::string& volume_name,
                                                 BlockVolume& volume) override;
@@ -38,6 +45,7 @@ class SocketExportFactory final : public ExportFactory {
  private:
   UringEventLoop& loop_;
   std::filesystem::path directory_;
+  std::optional<gid_t> group_;
 };
 
 }  // namespace twinblk

@@ -1,5 +1,6 @@
-"""The procedure for separate machines in docs/configuration.md, with one loopback address each."""
+"""The procedure for separate machines in docs/deployment.md, with one loopback address each."""
 
+import grp
 import json
 import os
 import random
@@ -22,6 +23,7 @@ def format_config(name: str, addresses: dict[str, str]) -> str:
     managers = f'[[managers]]\nname = "manager0"\naddress = "{manager}:7100"\n'
     text = {
         "host": f'{node_keys}socket_directory = "{name}"\nshards = 2\npoll_duration = 0\n'
+                f'socket_group = "{grp.getgrgid(os.getgid()).gr_name}"\n'
                 f'[device]\npath = "{name}.device"\n{managers}',
         "storage": f'{node_keys}data_directory = "{name}"\n[device]\nsize = "1G"\n{managers}',
         "manager": f'{node_keys}admin_listen_address = "{manager}:7001"\n'
@@ -66,6 +68,8 @@ def test_daemons_form_a_cluster_and_exit_cleanly(tmp_path_factory: pytest.TempPa
         run_twinblk("volume", "create", "v", "--size", "1G", "--iops", 500, config=config)
         output = run_twinblk("volume", "attach", "v", "--host", "host1", "--json", config=config)
         nbd_uri = json.loads(output.stdout)["nbd_uri"]
+        socket_paths = [directory / "host1" / name for name in (".", "v.sock", "v.vhost")]
+        assert [path.stat().st_mode & 0o777 for path in socket_paths] == [0o750, 0o660, 0o660]
         data = os.urandom(8 * MIB)
         write_bytes(nbd_uri, data)
         run_twinblk("volume", "destage", "v", config=config)

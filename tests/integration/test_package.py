@@ -1,0 +1,72 @@
+"""The Debian package, unpacked outside the checkout."""
+
+import json
+import os
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BINARY, run_program
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("package")
+    run_program("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", directory)
+    (package,) = directory.glob("twinblk_*.deb")
+    assert "libjemalloc2" in run_program("dpkg-deb", "--field", package, "Depends").stdout
+    run_program("dpkg-deb", "--extract", package, directory / "root")
+    return directory / "root"
+
+
+def verify_manual(root: Path) -> None:
+    manual = run_program("man", "--warnings", "--local-file",
+                         root / "usr/share/man/man1/twinblk.1.gz")
+    assert "troff" not in manual.stderr
+    assert "twinblk volume attach" in manual.stdout and "--force" in manual.stdout
+
+
+def complete_word(root: Path, *words: str) -> list[str]:
+    script = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1));'
+              '_twinblk_complete_word "$1" "${!#}"; echo "${COMPREPLY[@]}"')
+    return run_program("bash", "-c", script, root / "usr/share/bash-completion/completions/twinblk",
+                       root / "usr/bin/twinblk", *words).stdout.split()
+
+
+def verify_unit(root: Path, directory: Path) -> None:
+    text = (root / "lib/systemd/system/twinblk@.service").read_text()
+    unit = directory / "twinblk@host.service"
+    unit.write_text(text.replace("=/usr/bin/", f"={root}/usr/bin/"))
+    assert "twinblk" not in run_program("systemd-analyze", "verify", "--man=no", unit).stderr
+
+
+def verify_examples(root: Path, directory: Path) -> None:
+    binary = root / "usr/bin/twinblk"
+    run_program(binary, "certificate", "create-ca", cwd=directory)
+    for role in ("etcd", "manager", "storage", "host"):
+        path = Path(shutil.copy(root / f"usr/share/doc/twinblk/examples/{role}.toml", directory))
+        run_program(binary, "certificate", "issue", tomllib.loads(path.read_text())["name"],
+                    "--role", role, "--address", "192.0.2.10", cwd=directory)
+        run_program(binary, role, "--config", path, "--check")
+
+
+# One test, so that only one worker builds the package.
+def test_package_is_complete_and_serves_volumes(root: Path, scratch_directory: Path) -> None:
+    verify_manual(root)
+    assert complete_word(root, "vol") == ["volume"]
+    assert complete_word(root, "volume", "att") == ["attach"]
+    assert complete_word(root, "volume", "attach", "vm1", "--fo") == ["--force"]
+    verify_unit(root, scratch_directory)
+    verify_examples(root, scratch_directory)
+
+    binary, cluster = root / "usr/bin/twinblk", scratch_directory / "c"
+    environment = os.environ | {"TWINBLK_CONFIG": str(cluster / "client.toml")}
+    try:
+        run_program(binary, "cluster", "up", cluster, "--cache-size", "128MiB", "--host-shards", 1)
+        report = run_program(binary, "bench", "--duration", 1, "--warm-up", 0, "--rate-scale", 0.01,
+                             "--working-set", "32MiB", "--json", env=environment)
+        assert json.loads(report.stdout)["groups"][0]["write"]["count"] > 0
+    finally:
+        run_program(binary, "cluster", "down", cluster)
