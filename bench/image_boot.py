@@ -5,8 +5,9 @@ amplification: the bytes that the storage nodes serve for 30 boots on a cold hos
     one. Exits with 1 above 1.2.
 spread: the busiest storage node's share when every host reads the start of an image, and of a plain
     volume, which is laid out and read as an image would be without striping.
+rate: the read rates of a clone and a plain volume with equal paid rates, on a saturated backend.
 
-Example: bench/image_boot.py amplification spread
+Example: bench/image_boot.py amplification spread rate
 """
 
 from __future__ import annotations
@@ -21,7 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from measurement import Figures, Settings, start_cluster
-from local_cluster import KIB, MIB, LocalCluster, Volume
+from local_cluster import KIB, MIB, LocalCluster, Volume, run_program
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 
 IMAGE_SIZE = 512 * MIB
@@ -115,8 +116,28 @@ def measure_spread(settings: Settings) -> Iterator[Figures]:
                        "busiest_node_percent": round(100 * max(served) / sum(served), 1)}
 
 
+def measure_rate(settings: Settings) -> Iterator[Figures]:
+    with start_cluster(settings, "--host-shards", 4, "--cache-size", "64MiB", "--storage-nodes", 4,
+                       "--storage-iops", 2000) as cluster:
+        source, _, _ = create_image(cluster)
+        source.destage()
+        clone = cluster.create_clone("base").attach("host1")
+        for paid_iops in ((1000, 1000), (500, 3000), (3000, 500)):
+            jobs: list[str] = []
+            for volume, iops in zip((clone, source), paid_iops):
+                cluster.run("volume", "update", volume.name, "--iops", iops)
+                jobs += [f"--name={volume.name}", f"--uri={volume.nbd_uri}"]
+            output = run_program(
+                "fio", "--output-format=json", "--ioengine=nbd", "--rw=randread", "--bs=16k",
+                "--iodepth=128", "--time_based", "--ramp_time=2", "--runtime=5", *jobs).stdout
+            results = json.loads(output[output.index("{"):])["jobs"]
+            yield {"case": "clone, plain volume", "paid_iops": paid_iops,
+                   "iops": [round(job["read"]["iops"]) for job in results]}
+
+
 def main() -> int:
-    measurements = {"amplification": measure_amplification, "spread": measure_spread}
+    measurements = {"amplification": measure_amplification, "spread": measure_spread,
+                    "rate": measure_rate}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measurements", nargs="+", choices=measurements)

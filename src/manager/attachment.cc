@@ -144,20 +144,6 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
                                        *std::move(transaction));
 }
 
-// A recorded refusal counts at once. Without one, no host may be left to record it, so a volume
-// also counts as refused once its copies have been unreachable for kRefusalDelay.
-Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRecord volume) {
-  VolumeHealth health = co_await check_volume_health(operation.context, volume);
-  const TimePoint now = operation.context.loop.get_time();
-  if (!health.is_refused) {
-    operation.first_refusal_time.reset();
-  } else if (volume.refusal().empty()) {
-    operation.first_refusal_time = operation.first_refusal_time.value_or(now);
-    health.is_refused = now - *operation.first_refusal_time >= kRefusalDelay;
-  }
-  co_return std::move(health);
-}
-
 // True if a process that the open fragment needs for every write and lease renewal is gone (I5).
 bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& volume) {
   const proto::Fragment& fragment = *find_open_fragment(volume);
@@ -213,6 +199,18 @@ admin::v1::AttachVolumeResponse describe_export(const std::string& volume_name,
   response.set_nbd_uri(make_nbd_uri(volume_name, adopted.nbd_socket_path()));
   response.set_vhost_user_socket(adopted.vhost_user_socket_path());
   return response;
+}
+
+Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRecord volume) {
+  VolumeHealth health = co_await check_volume_health(operation.context, volume);
+  const TimePoint now = operation.context.loop.get_time();
+  if (!health.is_refused) {
+    operation.first_refusal_time.reset();
+  } else if (volume.refusal().empty()) {
+    operation.first_refusal_time = operation.first_refusal_time.value_or(now);
+    health.is_refused = now - *operation.first_refusal_time >= kRefusalDelay;
+  }
+  co_return std::move(health);
 }
 
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(

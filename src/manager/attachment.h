@@ -3,6 +3,7 @@
 // The commands that wait for a volume's hosts.
 
 #include "manager/operation.h"
+#include "manager/volume_health.h"
 #include "proto/admin.pb.h"
 
 namespace twinblk {
@@ -19,6 +20,9 @@ Future<Result<proto::AdoptVolumeResponse>> wait_for_attached_host(Operation& ope
                                                                   const proto::VolumeView& view);
 admin::v1::AttachVolumeResponse describe_export(const std::string& volume_name,
                                                 const proto::AdoptVolumeResponse& adopted);
+// A recorded refusal counts at once. Without one, no host may be left to record it, so a volume
+// also counts as refused once its copies have been unreachable for a few seconds.
+Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRecord volume);
 
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
     Operation& operation, const admin::v1::AttachVolumeRequest& request);

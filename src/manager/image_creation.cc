@@ -8,6 +8,7 @@
 #include "image/clone_volume.h"
 #include "image/image_copier.h"
 #include "image/image_layout.h"
+#include "manager/attachment.h"
 #include "manager/image_catalog.h"
 #include "manager/image_table.h"
 #include "manager/volume_catalog.h"
@@ -31,6 +32,15 @@ Status make_lease_change_error(const proto::VolumeRecord& source) {
   COUNT_PROBE("image.lease_changed_during_build");
   return make_error(ErrorCode::kConflict,
                     "the lease of volume {} changed, so the copy starts again", source.name());
+}
+
+Future<Status> require_not_refused(Operation& operation, const proto::VolumeRecord& volume) {
+  const VolumeHealth health = co_await check_lasting_refusal(operation, volume);
+  if (health.is_refused) {
+    co_return make_error(ErrorCode::kRefused, "volume {} is refused: {}", volume.name(),
+                         health.problem);
+  }
+  co_return Status();
 }
 
 // Builds the image that `record` names, and publishes it.
@@ -140,6 +150,8 @@ class ImageCreation {
       if (code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout) {
         operation_.pending_step = fmt::format("lease holder {} of volume {} is not copying it ({})",
                                               host, source_.name(), response.get_status());
+        const Status status = co_await require_not_refused(operation_, source_);
+        CO_RETURN_IF_ERROR(status);
       } else if (!response.is_ok() || response->is_complete()) {
         co_return std::move(response);
       } else {
@@ -251,7 +263,10 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
     image.set_was_present(record->request_id() != request_id);
     co_return std::move(image);
   }
-  CO_RETURN_IF_ERROR(check_source(*volume));
+  if (const Status status = check_source(*volume); !status.is_ok()) {
+    const Status refusal = co_await require_not_refused(operation, source);
+    co_return refusal.is_ok() ? status : refusal;
+  }
 
   // Only a lease holder can continue a build, and only for the command whose cut it has.
   const bool can_continue = record->request_id() == request_id && !source.lease().host().empty() &&

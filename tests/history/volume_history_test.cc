@@ -57,6 +57,37 @@ TEST_F(VolumeHistoryTest, RejectsStaleRead) {
   expect_violation();
 }
 
+TEST_F(VolumeHistoryTest, AcceptsOnlyImagesThatAreAPrefixEndingDuringTheirCreation) {
+  constexpr ByteRange kOtherBlock{kBlockSize, kBlockSize};
+  const Buffer before = write_range();
+  const std::uint64_t start_time = history.advance_time();
+  const Buffer first = write_range();
+  const Buffer second = write_range(kOtherBlock);
+  const SnapshotInterval interval{start_time, history.advance_time()};
+  const Buffer after = write_range();
+  const auto is_valid = [&](const Buffer& block, const Buffer& other_block) {
+    VolumeHistory copy = history;
+    copy.complete_snapshot(interval, concatenate_buffers({block, other_block}));
+    return copy.check_history().is_ok();
+  };
+  EXPECT_TRUE(is_valid(before, make_zeroes()));
+  EXPECT_TRUE(is_valid(first, make_zeroes()));
+  EXPECT_TRUE(is_valid(first, second));
+  EXPECT_FALSE(is_valid(make_zeroes(), make_zeroes()));
+  EXPECT_FALSE(is_valid(before, second));
+  EXPECT_FALSE(is_valid(after, second));
+}
+
+TEST_F(VolumeHistoryTest, CloneStartsWithTheContentsOfItsImage) {
+  VolumeHistory source{2};
+  const Buffer data = source.begin_write(source.open_session("source"), kBlock).data;
+  history.inherit_contents(source, data);
+  read_data(data);
+  expect_valid();
+  read_data(make_zeroes());
+  expect_violation();
+}
+
 TEST_F(VolumeHistoryTest, RejectsSourceThatWritesAfterDestination) {
   history.require_single_writer();
   const SessionId destination = history.open_session("destination");

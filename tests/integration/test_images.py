@@ -51,13 +51,17 @@ def test_clones_are_independent_of_source_and_each_other(shared_cluster: LocalCl
     second.attach("host1", "--force")
     verify_bytes(second.nbd_uri, expected)
     verify_bytes(first.nbd_uri, contents + bytes(8 * MIB + 512))
-    with connect_nbd(second.nbd_uri) as handle:
-        # A storage node that answers late makes its chunks count as allocated.
-        wait_until(lambda: handle.pwrite(bytes(expected[:BLOCK_SIZE]), 0) or find_data_extents(
-            handle, 0, 64 * MIB + 0) == [(0, MIB), (2 * MIB, 4 * MIB),
-                                         (16 * MIB, 16 * MIB + BLOCK_SIZE),
-                                         (40 * MIB, 40 * MIB + BLOCK_SIZE)], "block status is exact")
+    data_extents = [(0, MIB), (2 * MIB, 4 * MIB),
+                    (16 * MIB, 16 * MIB + BLOCK_SIZE), (40 * MIB, 40 * MIB + BLOCK_SIZE)]
 
+    # The chunks of a storage node that answers late count as data, until the next destage.
+    def is_block_status_exact() -> bool:
+        write_bytes(second.nbd_uri, bytes(expected[:BLOCK_SIZE]))
+        second.destage()
+        with connect_nbd(second.nbd_uri) as handle:
+            return find_data_extents(handle, 0, 64 * MIB) == data_extents
+
+    wait_until(is_block_status_exact, "block status is exact")
     second.detach()
     grandchild = shared_cluster.create_clone(create_image(second)).attach("host2")
     second.delete()

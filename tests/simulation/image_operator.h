@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ class ImageOperator {
   // Records a violation if it deletes an image that has a clone.
   Future<Status> delete_image(std::string image_name);
 
+  Future<Result<Buffer>> read_image(std::string image_name);
   std::vector<std::string> list_image_names() const;
 
  private:
@@ -33,8 +35,6 @@ class ImageOperator {
     bool has_clone = false;
     bool is_deletion_requested = false;
   };
-
-  Future<Result<Buffer>> read_image(std::string image_name);
 
   Scenario& scenario_;
   SimulatedCluster& cluster_;

@@ -32,6 +32,13 @@ class ImageTest : public ScenarioFixture {
     }
   }
 
+  template <typename Request, typename Response>
+  Status call_manager(SimulatedCluster::AdminMethod<Request, Response> method,
+                      const Request& request) {
+    return get_status(simulator->run_until_ready(
+        cluster->call_manager(method, request, Scenario::kProgressTimeout)));
+  }
+
   std::string create_image() {
     return simulator->run_until_ready(images->create_image(*volume, Scenario::kProgressTimeout));
   }
@@ -104,8 +111,7 @@ TEST_F(ImageTest, CopyThatDoesNotFitFailsAndLeavesTheVolumeWorking) {
   Status status;
   for (int index = 0; index < 3 && status.is_ok(); ++index) {
     request.set_name(fmt::format("full{}", index));
-    status = get_status(
-        simulator->run_until_ready(cluster->call_manager(&Manager::create_image, request, 60s)));
+    status = call_manager(&Manager::create_image, request);
   }
   EXPECT_THAT(status.get_message(), testing::HasSubstr("no progress"));
   EXPECT_EQ(get_probe_counter("image.build_stalled"), stall_count + 1);
@@ -113,8 +119,7 @@ TEST_F(ImageTest, CopyThatDoesNotFitFailsAndLeavesTheVolumeWorking) {
   for (const char* name : {"full0", "full1", "full2"}) {
     admin::v1::DeleteImageRequest deletion;
     deletion.set_name(name);
-    ASSERT_OK(get_status(
-        simulator->run_until_ready(cluster->call_manager(&Manager::delete_image, deletion, 10s))));
+    ASSERT_OK(call_manager(&Manager::delete_image, deletion));
   }
   simulator->run_for(25s);
   EXPECT_LE(sum_storage_field(&admin::v1::Node::allocated_bytes), 3 * 3 * kMiB);
@@ -160,6 +165,60 @@ TEST_F(ImageTest, ThirtyClonesOnSeveralShardsReadTheImageOnce) {
   }
   EXPECT_LE(sum_storage_field(&admin::v1::Node::read_bytes) - initial_bytes, 4 * kMiB);
   is_recovery_expected = false;
+}
+
+TEST_F(ImageTest, RefusedCloneGivesNoImageAndItsSalvageIncludesTheBaseImage) {
+  start_with_images();
+  VolumeWorkload& clone = attach_new_clone(create_image(), "host1");
+  ASSERT_OK(scenario->wait_for_requests(*volume));
+  clone.set_enabled(true);
+  simulator->run_for(300ms);
+  ASSERT_OK(scenario->wait_for_requests(clone));
+  ASSERT_OK(scenario->run_step("destage", clone.destage_volume(10s)));
+  const std::string expected_name = simulator->run_until_ready(images->create_image(clone, 10s));
+  const std::string mirror_name = simulator->run_until_ready(clone.show_volume(10s))->mirror_host();
+  cluster->crash_node(cluster->get_node("host1"), CrashMode::kPowerLoss);
+  cluster->crash_node(cluster->get_node(mirror_name), CrashMode::kPowerLoss);
+
+  admin::v1::CreateImageRequest creation;
+  creation.set_name("result");
+  creation.set_volume_name(clone.get_name());
+  EXPECT_EQ(call_manager(&Manager::create_image, creation).get_code(), ErrorCode::kRefused);
+  admin::v1::SalvageVolumeRequest salvage;
+  salvage.set_name(clone.get_name());
+  salvage.set_target_name("salvaged");
+  ASSERT_OK(call_manager(&Manager::salvage_volume, salvage));
+  creation.set_volume_name("salvaged");
+  ASSERT_OK(call_manager(&Manager::create_image, creation));
+  EXPECT_TRUE(std::ranges::equal(
+      simulator->run_until_ready(images->read_image("result"))->get_bytes(),
+      simulator->run_until_ready(images->read_image(expected_name))->get_bytes()));
+}
+
+TEST_F(ImageTest, RestoreFromAnOlderBackupKeepsANewImageAndForgetsADeletedOne) {
+  start_with_images();
+  const std::string deleted_name = create_image();
+  admin::v1::RestoreMetadataRequest restore;
+  restore.set_contents(simulator
+                           ->run_until_ready(cluster->call_manager(
+                               &Manager::back_up_metadata, admin::v1::BackupMetadataRequest(), 10s))
+                           ->contents());
+  ASSERT_OK(simulator->run_until_ready(images->delete_image(deleted_name)));
+  simulator->run_for(15s);
+  attach_new_clone(create_image(), "host1").set_enabled(true);
+  simulator->run_for(20ms);
+  SimulatedMetadataServer& server = cluster->get_metadata_server();
+  server.set_available(false);
+  simulator->run_for(8s);
+  server.replace_contents({.revision = 1});
+  server.set_available(true);
+  ASSERT_OK(call_manager(&Manager::restore_metadata, restore));
+  simulator->run_for(25s);
+  const auto list = simulator->run_until_ready(
+      cluster->call_manager(&Manager::list_images, admin::v1::ListImagesRequest(), 10s));
+  ASSERT_EQ(list->images_size(), 1);
+  EXPECT_EQ(list->images(0).state(), "ready");
+  EXPECT_EQ(list->images(0).clone_count(), 1);
 }
 
 class ImageFaultTest : public ImageTest, public testing::WithParamInterface<NodeFault> {
