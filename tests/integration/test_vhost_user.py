@@ -1,7 +1,6 @@
 """Real guests on vhost-user-blk, and the load generator's vhost-user driver."""
 
 import signal
-import socket
 import stat
 from pathlib import Path
 from xml.etree import ElementTree
@@ -9,7 +8,8 @@ from xml.etree import ElementTree
 import pytest
 
 from guest import MEMORY_SIZE, Guest
-from local_cluster import COMMAND_TIMEOUT_SECONDS, GIB, MIB, LocalCluster, Volume, wait_until
+from local_cluster import GIB, MIB, LocalCluster, Volume, wait_until
+from migrating_guest import MonitoredGuest
 from nbd_client import verify_bytes, write_bytes
 from volume_state import wait_for_report
 
@@ -28,22 +28,9 @@ START_WRITERS = (
 )
 
 
-def boot_guest(volume: Volume, device_options: str = "", *qemu_options: str) -> Guest:
+def make_arguments(volume: Volume, device_options: str = "") -> list[str]:
     *arguments, device = volume.qemu_vhost_user_arguments
-    return Guest(["-smp", str(QUEUE_COUNT), *qemu_options, *arguments, device + device_options])
-
-
-def run_monitor_commands(socket_path: Path, *commands: str) -> None:
-    with socket.socket(socket.AF_UNIX) as monitor:
-        monitor.settimeout(COMMAND_TIMEOUT_SECONDS)
-        monitor.connect(str(socket_path))
-        monitor.sendall("".join(f"{command}\n" for command in commands).encode())
-        output = b""
-        while output.count(b"(qemu) ") <= len(commands):
-            data = monitor.recv(65536)
-            assert data, f"QEMU has exited after {output!r}"
-            output += data
-        assert b"Error" not in output, output
+    return ["-smp", str(QUEUE_COUNT), *arguments, device + device_options]
 
 
 def wait_in_guest(guest: Guest, condition: str) -> None:
@@ -82,8 +69,8 @@ def test_load_generator_verifies_the_full_host_profile(shared_cluster: LocalClus
 
 def test_guest_writes_discards_and_sees_growth(volume: Volume) -> None:
     write_bytes(volume.nbd_uri, b"\xff" * (3 * MIB), 8 * MIB)
-    # Unlike the other guest, this one uses direct descriptors and the rings' flags.
-    with boot_guest(volume, ",event_idx=off,indirect_desc=off") as guest:
+    # Unlike the other guests, this one uses direct descriptors and the rings' flags.
+    with Guest(make_arguments(volume, ",event_idx=off,indirect_desc=off")) as guest:
         assert len(guest.run_command("ls /sys/block/vda/mq").split()) == QUEUE_COUNT
         assert guest.run_command("cat /sys/block/vda/serial").strip() == volume.name
         guest.run_command(START_WRITERS)
@@ -107,19 +94,21 @@ def test_guest_writes_discards_and_sees_growth(volume: Volume) -> None:
 def test_guest_survives_pauses_and_added_memory(
     volume: Volume, tmp_path_factory: pytest.TempPathFactory
 ) -> None:
-    monitor = tmp_path_factory.mktemp("m") / "monitor"
-    with boot_guest(volume, "", "-m", f"{MEMORY_SIZE},slots=16,maxmem=4G",
-                    "-monitor", f"unix:{monitor},server=on,wait=off") as guest:
+    arguments = [*make_arguments(volume), "-m", f"{MEMORY_SIZE},slots=16,maxmem=4G"]
+    guest = MonitoredGuest(arguments, tmp_path_factory.mktemp("m") / "qmp", is_incoming=False)
+    with guest:
         guest.run_command(START_WRITERS)
         wait_for_rounds(guest)
         # This exceeds the eight regions that one memory table message can hold.
         for index in range(10):
-            run_monitor_commands(
-                monitor, f"object_add memory-backend-memfd,id=m{index},size=128M,share=on",
-                f"device_add pc-dimm,memdev=m{index}", "stop", "cont")
-        run_monitor_commands(monitor, "stop")
+            guest.execute_qmp("object-add", {"qom-type": "memory-backend-memfd", "id": f"m{index}",
+                                             "size": 128 * MIB, "share": True})
+            guest.execute_qmp("device_add", {"driver": "pc-dimm", "memdev": f"m{index}"})
+            guest.execute_qmp("stop")
+            guest.execute_qmp("cont")
+        guest.execute_qmp("stop")
         volume.cluster.run("volume", "update", volume.name, "--size", "1GiB")
-        run_monitor_commands(monitor, "cont")
+        guest.execute_qmp("cont")
         wait_in_guest(guest, f"[ $(cat /sys/block/vda/size) = {GIB // 512} ]")
         wait_for_rounds(guest)
         stop_writers(guest)
@@ -128,7 +117,7 @@ def test_guest_survives_pauses_and_added_memory(
 @pytest.mark.sanitize
 def test_guest_survives_host_restarts_with_requests_in_flight(cluster: LocalCluster) -> None:
     volume = cluster.create_volume(128 * MIB).attach()
-    with boot_guest(volume) as guest:
+    with Guest(make_arguments(volume)) as guest:
         guest.run_command(START_WRITERS)
         wait_for_rounds(guest)
         cluster.kill_nodes(["host0"])
