@@ -166,12 +166,16 @@ def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Fi
 
 
 def run_fio(target_arguments: list[str], settings: Settings, *options: str) -> Figures:
-    """Fills the target, then runs one job on new, incompressible data."""
-    common = ["fio", "--name=job", *target_arguments, "--size=2G", "--output-format=json"]
-    run_program(*common, "--rw=write", "--bs=1M", "--iodepth=4", "--refill_buffers")
-    output = run_program(
-        *common, "--time_based", f"--runtime={settings.duration_seconds}", "--ramp_time=3",
-        "--refill_buffers", "--norandommap", "--lat_percentiles=1", *options).stdout
+    """Fills the target, then runs one job in steady state."""
+    run_fio_job(*target_arguments, "--size=2G", "--rw=write", "--bs=1M", "--iodepth=4")
+    return run_fio_job(*target_arguments, "--size=2G", "--time_based", "--ramp_time=3",
+                       f"--runtime={settings.duration_seconds}", *options)
+
+
+def run_fio_job(*options: str) -> Figures:
+    """Writes new, incompressible data."""
+    output = run_program("fio", "--name=job", "--output-format=json", "--refill_buffers",
+                         "--norandommap", "--lat_percentiles=1", *options).stdout
     job = json.loads(output[output.index("{"):])["jobs"][0]
     result = max(job["read"], job["write"], key=lambda direction: float(direction["iops"]))
     percentiles = result["lat_ns"]["percentile"]

@@ -7,17 +7,17 @@ Example: bench/performance.py full-host depth-1 --medium disk
 from __future__ import annotations
 
 import argparse
-import dataclasses
 import json
 import os
 import shlex
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from measurement import (CpuSampler, Figures, Settings, measure_floor, run_bench, run_fio,
-                         start_cluster, sum_cores)
+                         run_fio_job, start_cluster, sum_cores)
 from local_cluster import GIB, LocalCluster, wait_until
 
 WARM_UP_SECONDS = 5
@@ -60,12 +60,26 @@ def measure_mirror_failure(settings: Settings) -> Figures:
 
 
 def measure_sequential_burst(settings: Settings) -> Figures:
-    """Writes for 2 s, which stays within the dirty budget."""
-    with start_cluster(settings, "--hosts", 2, "--host-shards", 1, "--cache-size", "24GiB",
+    """Each pass writes 1 GiB, which is not paced. The first also faults in the hosts' memory."""
+    with start_cluster(settings, "--hosts", 2, "--host-shards", 1, "--cache-size", "6GiB",
                        "--dirty-fraction", 0.35) as cluster:
-        return run_bench(cluster, dataclasses.replace(settings, duration_seconds=2), "--profile",
-                         "simple", "--request-size", "1MiB", "--queue-depth", 8, "--no-prefill",
-                         "--warm-up", 0)
+        volume = cluster.create_volume("1GiB", paid_iops=20000).attach()
+        rates = []
+        for _ in range(4):
+            figures = run_fio_job("--ioengine=nbd", f"--uri={volume.nbd_uri}", "--size=1G",
+                                  *FIO_JOBS["sequential"])
+            rates.append(figures["mb_per_second"])
+            volume.destage()
+    return {"mb_per_second_by_pass": rates}
+
+
+def measure_device_limit(settings: Settings) -> Figures:
+    """Two jobs overwrite one file each with synced 1 MiB writes, as the two copies do."""
+    with tempfile.TemporaryDirectory(dir=settings.disk_directory) as directory:
+        figures = run_fio(
+            [f"--directory={directory}", "--numjobs=2", "--group_reporting", "--direct=1",
+             "--sync=dsync", "--ioengine=io_uring"], settings, *FIO_JOBS["sequential"])
+    return {"two_copy_mb_per_second": figures["mb_per_second"] // 2}
 
 
 def measure_single_write(settings: Settings) -> Figures:
@@ -114,6 +128,7 @@ SCENARIOS: dict[str, Callable[[Settings], Figures]] = {
     "full-host": measure_full_host,
     "mirror-failure": measure_mirror_failure,
     "sequential-burst": measure_sequential_burst,
+    "device-limit": measure_device_limit,
     "single-write": measure_single_write,
     "burst": measure_burst,
     "efficiency": measure_efficiency,

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "io/cpu_affinity.h"
+#include "io/reactor.h"
 
 namespace twinblk {
 
@@ -21,6 +22,7 @@ Result<std::unique_ptr<WorkerThread>> WorkerThread::start_thread(UringEventLoop&
       started.set_value(loop.get_status());
       return;
     }
+    (*loop)->get_reactor()->enable_large_slices();
     started.set_value(loop->get());
     (*loop)->run();
   });

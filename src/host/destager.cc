@@ -21,7 +21,7 @@ constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMinRoundCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
-constexpr std::uint64_t kRecordsPerSlice = 32;
+constexpr std::uint64_t kRecordsPerSlice = 16;
 constexpr std::uint64_t kPressureDivisor = 4;
 constexpr double kDestageShareMargin = 1.05;
 constexpr double kDestageShareGain = 0.3;
@@ -198,6 +198,7 @@ Future<Sequence> Destager::plan_round(Sequence target, RoundContents& round) {
 }
 
 Future<Status> Destager::run_round(Sequence target) {
+  co_await loop_.yield_to_requests();
   RoundContents round(scope_, contents_);
   const Sequence last_sequence = co_await plan_round(target, round);
   Result<std::vector<Extent>> extents = co_await round.read_extents();
@@ -207,6 +208,7 @@ Future<Status> Destager::run_round(Sequence target) {
     for (const Extent& extent : *extents) {
       size_bytes += extent.data.bytes.get_size();
     }
+    co_await loop_.yield_to_requests();
     write_start_time_ = loop_.get_time();
     const Status status = co_await contents_.get_backend().write(std::move(*extents));
     write_start_time_.reset();
@@ -218,11 +220,11 @@ Future<Status> Destager::run_round(Sequence target) {
     }
     statistics_.destaged_bytes += size_bytes;
   }
-  while (index_.get_destaged_sequence() < last_sequence) {
-    contents_.mark_next_destaged();
-    if (to_integer(index_.get_destaged_sequence()) % kRecordsPerSlice == 0) {
+  for (std::uint64_t count = 0; index_.get_destaged_sequence() < last_sequence; ++count) {
+    if (count % kRecordsPerSlice == 0) {
       co_await loop_.yield_to_requests();
     }
+    contents_.mark_next_destaged();
   }
   scope_.metadata.notify_changed();
   co_return Status();

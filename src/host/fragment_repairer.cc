@@ -67,6 +67,7 @@ Future<> FragmentRepairer::repair_continuously() {
     const bool is_healthy = co_await run_round();
     co_await wait_at_most(scope_.context.loop, is_healthy ? kInspectionInterval : kRetryInterval,
                           scope_.metadata.wait_for_new_epoch(epoch));
+    co_await scope_.context.loop.yield_to_requests();
   }
 }
 

@@ -70,10 +70,15 @@ class Reactor {
   bool run_bulk_slice();
   // The most that the next slice of a transfer with `remaining_bytes` may move.
   std::size_t get_slice_bytes(std::size_t remaining_bytes) const {
+    if (has_large_slices_ && remaining_bytes >= kMinLargeSliceBacklogBytes) {
+      return kLargeSliceBytes;
+    }
     return has_small_slices_ && remaining_bytes > kBulkThresholdBytes ? kSmallSliceBytes
                                                                       : kSliceBytes;
   }
   void set_small_slices(bool has_small_slices) { has_small_slices_ = has_small_slices; }
+  // Sends a long backlog in slices of about 60 microseconds, each of which wakes its receiver once.
+  void enable_large_slices() { has_large_slices_ = true; }
   bool has_bulk_task() const { return !bulk_tasks_.empty(); }
 
   // Returns an entry that is submitted before the next poll.
@@ -93,6 +98,8 @@ class Reactor {
   // With its TLS overhead, this fits in one segmentation offload packet.
   static constexpr std::size_t kSliceBytes = 63 * kKiB;
   static constexpr std::size_t kSmallSliceBytes = 16 * kKiB;
+  static constexpr std::size_t kLargeSliceBytes = 4 * kSliceBytes;
+  static constexpr std::size_t kMinLargeSliceBacklogBytes = 512 * kKiB;
 
   void submit_entries();
   bool reap_completions();
@@ -100,6 +107,7 @@ class Reactor {
   io_uring ring_{};
   bool has_ring_ = false;
   bool has_small_slices_ = false;
+  bool has_large_slices_ = false;
   FileDescriptor epoll_;
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferSize);
   internal::IntrusiveList<Task> new_tasks_;
