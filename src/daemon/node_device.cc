@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "io/file_descriptor.h"
-#include "io/staging_device.h"
 
 namespace twinblk {
 namespace {
@@ -78,11 +77,7 @@ std::unique_ptr<Device> NodeDevice::create_shard_device(UringEventLoop& loop,
     return std::make_unique<FailedDevice>(file_.get_status());
   }
   const ShardExtent& extent = layout_.shards[shard_index];
-  std::unique_ptr<Device> device = file_->create_device(loop, extent.offset, extent.size_bytes);
-  if (file_->is_memory_backed()) {
-    return device;
-  }
-  return std::make_unique<StagingDevice>(loop, std::move(device));
+  return file_->create_device(loop, extent.offset, extent.size_bytes);
 }
 
 }  // namespace twinblk
