@@ -59,14 +59,15 @@ std::string format_path(const ClusterState& state, const ClusterNode& node,
   return path.parent_path() == state.get_node_directory(node) ? path.filename() : path;
 }
 
-// Gives each host and storage node, in order, one CPU per shard. A host gets half as many again for
-// its other threads. Returns nothing for a node that the list does not reach.
+// Gives each host and storage node, in order, one CPU per shard. A host gets half as many again,
+// and at least two, for its other threads. Returns nothing for a node that the list does not reach.
 CpuList assign_cpus(const ClusterState& state, const ClusterNode& node) {
   const Result<CpuList> cpus = parse_cpu_list(std::get<std::string>(state.options.at("cpus")));
   std::span<const std::uint32_t> rest = cpus.is_ok() ? *cpus : std::span<const std::uint32_t>();
   for (const ClusterNode& candidate : state.nodes) {
     const std::uint64_t shard_count = candidate.port_count;
-    const std::uint64_t count = candidate.role == "host"      ? shard_count + (shard_count + 1) / 2
+    const std::uint64_t shared_count = std::max<std::uint64_t>(2, (shard_count + 1) / 2);
+    const std::uint64_t count = candidate.role == "host"      ? shard_count + shared_count
                                 : candidate.role == "storage" ? shard_count
                                                               : 0;
     if (count > rest.size()) {
