@@ -52,10 +52,14 @@ proto::MetadataPosition MetadataHistory::get_position() const {
 bool MetadataHistory::contains_position(const proto::MetadataPosition& position) const {
   return position.cluster_id() == 0 ||
          (std::max(position.revision(), position.latest_revision()) <= revision &&
-          is_compatible_with(position));
+          has_matching_term(position));
 }
 
 bool MetadataHistory::is_compatible_with(const proto::MetadataPosition& position) const {
+  return position.generation() < generation.generation() || has_matching_term(position);
+}
+
+bool MetadataHistory::has_matching_term(const proto::MetadataPosition& position) const {
   if (position.cluster_id() != generation.cluster_id()) {
     return position.cluster_id() == 0;
   }

@@ -33,6 +33,8 @@ struct MetadataHistory {
   // True if the position's revision is a part of this history.
   bool contains_position(const proto::MetadataPosition& position) const;
   // True unless the position certainly belongs to a history that diverged from this one.
+  bool has_matching_term(const proto::MetadataPosition& position) const;
+  // The same, but also true for an earlier generation, whose reports a restore has already judged.
   bool is_compatible_with(const proto::MetadataPosition& position) const;
   // A `first_revision` of zero stands for the revision that stores the list.
   void append_term(std::uint64_t term_id, Revision first_revision);

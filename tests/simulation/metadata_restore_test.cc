@@ -6,7 +6,9 @@
 
 #include "manager/records.h"
 #include "metadata/metadata_replica.h"
+#include "simulation/image_operator.h"
 #include "simulation/scenario_fixture.h"
+#include "simulation/simulated_migration.h"
 
 namespace twinblk {
 namespace {
@@ -322,6 +324,57 @@ TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvag
   ASSERT_OK(get_status(call_manager(&Manager::salvage_volume, salvage)));
   ASSERT_OK(wait_for_requests(*get_volumes()[1]));
   ASSERT_OK(check_histories());
+}
+
+TEST_F(RestoreTest, ReplicaWhoseEvictionIsLostServesNoOutdatedBlock) {
+  simulator.run_for(2s);
+  std::map<std::string, std::vector<std::string>> old_journals;
+  for (const char* name : {"storage1", "storage2", "storage3"}) {
+    old_journals[name] = cluster.get_node(name).journals;
+  }
+  cluster.get_fabric().set_isolated("storage0", true);
+  simulator.run_for(8s);
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    volume->set_enabled(false);
+    ASSERT_OK(run_step("destage", volume->destage_volume(kProgressTimeout)));
+  }
+  for (const auto& [name, journals] : old_journals) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+    cluster.get_node(name).journals = journals;
+  }
+  replace_etcd(kEmptyEtcd, {NodeType::kManager});
+  cluster.get_fabric().set_isolated("storage0", false);
+  start_nodes(NodeType::kStorage);
+
+  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, ImageAndCloneFromAfterTheBackupKeepTheirData) {
+  ImageOperator images(*this);
+  const std::string name = simulator.run_until_ready(images.create_image(*get_volumes()[0], 20s));
+  ASSERT_NE(name, "");
+  VolumeWorkload* clone = simulator.run_until_ready(images.create_clone(name, {}));
+  ASSERT_NE(clone, nullptr);
+  ASSERT_OK(run_step("attach", clone->change_attachment("host2", kProgressTimeout)));
+  replace_etcd(etcd_snapshot, kAllTypes);
+
+  EXPECT_EQ(restore_backup()->volume_count(), 3);
+  simulator.run_for(60s);  // The storage nodes release what appears to be deleted.
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, MigrationThatWasPreparedAfterTheBackupCanBeCommitted) {
+  {
+    SimulatedMigration migration(*get_volumes()[0], "host2");
+    ASSERT_OK(run_step("prepare", migration.prepare_destination(kProgressTimeout)));
+    replace_etcd(kEmptyEtcd, {NodeType::kManager});
+    ASSERT_OK(get_status(restore_backup()));
+    ASSERT_OK(run_step("commit", migration.commit_migration(kProgressTimeout)));
+    EXPECT_EQ(show_volume("volume0")->attached_host(), "host2");
+    ASSERT_OK(run_step("settle", migration.settle_migration(kProgressTimeout)));
+  }
+  ASSERT_OK(verify_data());
 }
 
 TEST_F(RestoreTest, BackupAloneProvesNothing) {
