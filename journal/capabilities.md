@@ -34,4 +34,23 @@ Debian's etcd 3.4 reads its certificate for each connection, but its authorities
 new authority costs two rolling restarts of etcd. A manager asks each node for its certificate's
 lifetime; the certificate of an open connection would still be the one from before a rotation.
 
-RESULTS
+## Cost
+
+Thread CPU time of a loop around each function, three runs on a busy 32-core machine.
+
+| Operation | When | Time |
+|---|---|---|
+| Signing (580 bytes) | Twice for each lease: for the log and for the backend | 25 to 35 µs |
+| Verifying | Once for each server and lease | 260 to 384 µs |
+| `check_access` with 70,000 entries, 30 in use | Each request | 14 to 22 ns |
+| The same with all in use | Each request | 69 to 90 ns |
+
+## What went wrong
+
+- The request for a capability first had a timeout of 2 s. With one manager dead, the slowest attach
+  of a simulated burst took 3.25 s against a limit of 3 s. It now starts at 0.5 s, like the map's.
+- A migration's destination opens the backend before it has the lease, so its capability had the
+  source's version and did not supersede it. It is replaced a second later.
+
+`AccessControlTest` fails without the check, without the signer's role, without the comparison of the
+host's name, and if older versions are kept.

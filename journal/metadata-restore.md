@@ -41,5 +41,20 @@ unnecessary, and running guests see only a stall.
   follow each other at once.
 - A command directly after a successful restore failed with "a restore is incomplete", since the
   manager's watch lagged. A refusal is now confirmed by a linearizable read.
+- A second restore directly after a first refused every volume in 4 of about 600 seeds, and after a
+  partial fix some volumes in 3 of 1,000. Nodes that had not yet learned of the new generation looked
+  as if they had diverged from it. A position of an earlier generation now counts as judged.
 
-RESULTS
+## Mutations
+
+`RandomRestoreTest` passes seeds 1 to 1,000. Each change below makes a test fail; the counts are of 60
+seeds.
+
+| Mutation | Random seeds that fail | Scripted test that fails |
+|---|---|---|
+| Accept every position | 34 | Four |
+| Compare revisions, not terms | 1 | `RollbackIsDetected...` |
+| Ignore the storage nodes' replicas | 31 | `CreationsAndDeletions...` |
+| Ignore the journals' records | 8, each by a refusal | `MoveThatNoReplicaHasSeen...` |
+| Ignore them and the logs' epochs | 7, four by a stale read | The same |
+| Storage shards stay caught up | 0 | `ReplicaWhoseEvictionIsLost...`, written because the seeds missed it |
