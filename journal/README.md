@@ -12,6 +12,8 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [lease-protocol](lease-protocol.md) | Corrections to the lease and recovery protocol |
 | [manager](manager.md) | How stateless managers cache and update etcd |
 | [etcd-member-startup](etcd-member-startup.md) | Starting an etcd member whose disk may be old |
+| [metadata-restore](metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
+| [capabilities](capabilities.md) | Limiting a host to its own volumes, and rotating certificates |
 | [partner-selection](partner-selection.md) | Choosing the hosts to mirror to |
 | [local-cluster](local-cluster.md) | Process liveness, ports and readiness of a local cluster |
 
