@@ -10,10 +10,20 @@ namespace {
 
 // Leaves room for the keys that other layers add to a merged transaction.
 constexpr std::size_t kMaxMergedKeyCount = kMaxTransactionKeyCount - 4;
-constexpr std::size_t kMaxSenderCount = 4;
+constexpr std::size_t kMaxSenderCount = 3;
 constexpr std::size_t kMaxQueuedCount = 65'536;
 // Below the timeout of a host, which has to repeat an update whose result it missed.
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(1500);
+// Written with every node record.
+constexpr const char* kNodeVersionKey = "node-version";
+
+void add_node_version_write(Transaction& transaction) {
+  if (std::ranges::any_of(transaction.mutations, [](const Transaction::Mutation& mutation) {
+        return mutation.key.starts_with(kNodeKeyPrefix);
+      })) {
+    transaction.mutations.push_back({kNodeVersionKey, "1"});
+  }
+}
 
 }  // namespace
 
@@ -78,7 +88,7 @@ Future<Result<Revision>> CommitBatcher::commit(Transaction transaction, CommitPr
 Future<> CommitBatcher::send_batches() {
   ++sender_count_;
   for (std::vector<Request> batch = take_batch(); !batch.empty(); batch = take_batch()) {
-    co_await commit_batch(batch);
+    co_await commit_batch(batch, /*may_condense=*/batch.size() > 1);
   }
   --sender_count_;
 }
@@ -116,7 +126,21 @@ std::vector<CommitBatcher::Request> CommitBatcher::take_batch() {
   return batch;
 }
 
-Future<> CommitBatcher::commit_batch(std::span<Request> batch) {
+// Most of a lease update's cost in etcd is the comparison of its hosts' records. If they equal the
+// cache's snapshot, it suffices that no node record has changed since that snapshot.
+bool CommitBatcher::condense_node_comparisons(Transaction& transaction) const {
+  const auto is_implied = [this](const Transaction::Comparison& comparison) {
+    return comparison.key.starts_with(kNodeKeyPrefix) && comparison.expected_revision != 0 &&
+           comparison.expected_revision == cache_.get_entry_revision(comparison.key);
+  };
+  if (std::erase_if(transaction.comparisons, is_implied) == 0) {
+    return false;
+  }
+  transaction.comparisons.push_back({kNodeVersionKey, cache_.get_entry_revision(kNodeVersionKey)});
+  return true;
+}
+
+Future<> CommitBatcher::commit_batch(std::span<Request> batch, bool may_condense) {
   if (batch.empty()) {
     co_return;
   }
@@ -124,11 +148,13 @@ Future<> CommitBatcher::commit_batch(std::span<Request> batch) {
   for (const Request& request : batch) {
     CHECK(merger.add_transaction(request.transaction));
   }
-  Future<Result<Revision>> commit = store_.commit(
-      batch.size() == 1 ? std::move(batch.front().transaction) : merger.take_transaction());
+  Transaction transaction = merger.take_transaction();
+  add_node_version_write(transaction);
+  const bool is_condensed = may_condense && condense_node_comparisons(transaction);
+  Future<Result<Revision>> commit = store_.commit(std::move(transaction));
   const Result<Revision> revision = co_await commit;
   if (batch.size() > 1 && revision.get_status().get_code() == ErrorCode::kConflict) {
-    co_await resolve_conflict(batch);
+    co_await resolve_conflict(batch, is_condensed);
     co_return;
   }
   for (Request& request : batch) {
@@ -138,11 +164,11 @@ Future<> CommitBatcher::commit_batch(std::span<Request> batch) {
 
 // A conflict changes nothing and does not name its key. The cache usually reveals the failing
 // requests. Bisection always does, but repeats the work of the others at each level.
-Future<> CommitBatcher::resolve_conflict(std::span<Request> batch) {
+Future<> CommitBatcher::resolve_conflict(std::span<Request> batch, bool was_condensed) {
   std::ignore = co_await cache_.synchronize();
   const auto outdated = std::ranges::partition(
       batch, [this](Request& request) { return !fail_if_outdated(request); });
-  if (!outdated.empty()) {
+  if (!outdated.empty() || was_condensed) {
     co_await commit_batch(batch.first(batch.size() - outdated.size()));
     co_return;
   }

@@ -58,9 +58,11 @@ class CommitBatcher {
 
   Future<> send_batches();
   std::vector<Request> take_batch();
+  // Returns false if it changed nothing.
+  bool condense_node_comparisons(Transaction& transaction) const;
   bool fail_if_outdated(Request& request) const;
-  Future<> commit_batch(std::span<Request> batch);
-  Future<> resolve_conflict(std::span<Request> batch);
+  Future<> commit_batch(std::span<Request> batch, bool may_condense = false);
+  Future<> resolve_conflict(std::span<Request> batch, bool was_condensed);
 
   EventLoop& loop_;
   MetadataStore& store_;

@@ -68,6 +68,18 @@ TEST_F(CommitBatcherTest, OutdatedTransactionCostsItsBatchOneRepetition) {
   EXPECT_LE(server.get_counters().commit_count, 6);
 }
 
+TEST_F(CommitBatcherTest, BatchFailsIfANodeChangedThatTheCacheHasNotSeen) {
+  const Revision old_revision = *simulator.run_until_ready(create_key("nodes/a", "absent"));
+  ASSERT_TRUE(simulator.run_until_ready(cache.synchronize()).is_ok());
+  server.get_options().max_watch_lag = std::chrono::seconds(1);
+  ASSERT_TRUE(simulator.run_until_ready(batcher.commit({{}, {{"nodes/a", "new"}}})).is_ok());
+  start_unrelated_commits();
+  Future<Result<Revision>> outdated = batcher.commit({{{"nodes/a", old_revision}}, {{"a", "a"}}});
+  Future<Result<Revision>> valid = create_key("b", "absent");
+  EXPECT_EQ(simulator.run_until_ready(outdated).get_status().get_code(), ErrorCode::kConflict);
+  EXPECT_TRUE(simulator.run_until_ready(valid).is_ok());
+}
+
 TEST_F(CommitBatcherTest, UrgentTransactionPassesABacklog) {
   for (int index = 0; index < 2000; ++index) {
     unrelated_commits.push_back(create_key(fmt::format("key{}", index), "absent"));

@@ -1,4 +1,4 @@
-// Small, deterministic versions of the scenarios, with the same targets.
+// Small, deterministic versions of the scenarios, with the same targets. --gtest_random_seed varies them.
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -17,6 +17,7 @@ class FleetTest : public testing::Test {
   FleetTest() { spdlog::set_level(spdlog::level::off); }
 
   const std::vector<std::string>& run_scenario(const std::string& name) {
+    options.seed += static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed));
     fleet.emplace(options);
     fleet->start_fleet();
     fleet->start_section(name);

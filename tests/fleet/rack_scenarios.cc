@@ -123,13 +123,18 @@ bool has_copy_in_failing_rack(Fleet& fleet, std::uint64_t volume_id) {
   });
 }
 
-// Samples one partner, and accumulates the intervals in which it sends records.
+// Accumulates the time in which one partner sends records, including short gaps.
 struct PartnerMeter {
-  void take_sample(Duration interval) {
+  void take_sample(Duration now) {
+    constexpr Duration kMaxGap = 50ms;
     const std::uint64_t previous_bytes = std::exchange(sent_bytes, link.outgoing.total_bytes);
+    if (sent_bytes - previous_bytes < kRecordBytes) {
+      return;
+    }
+    const Duration gap = now - std::exchange(send_time, now);
     const Duration previous_time = std::exchange(service_time, device.get_counters().service_time);
-    if (sent_bytes - previous_bytes >= kRecordBytes) {
-      sending_duration += interval;
+    if (gap <= kMaxGap) {
+      sending_duration += gap;
       sending_service_time += service_time - previous_time;
     }
   }
@@ -138,14 +143,14 @@ struct PartnerMeter {
   const SimulatedDevice& device;
   std::size_t copy_count;
   std::uint64_t sent_bytes = link.outgoing.total_bytes;
-  Duration service_time = device.get_counters().service_time;
+  Duration send_time{};
+  Duration service_time{};  // At send_time.
   Duration sending_duration{};
   Duration sending_service_time{};
 };
 
 // Runs until etcd lists no copy in the rack, and records how fast the partners sent their copies.
 void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t volume_bytes) {
-  constexpr Duration kPollInterval = 10ms;
   SimulatedCluster& cluster = fleet.get_cluster();
   std::vector<PartnerMeter> partners;
   for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
@@ -155,9 +160,11 @@ void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t vol
   const Duration start_time = fleet.get_time();
   std::vector<std::uint64_t> pending_ids = usage.affected_ids;
   while (!pending_ids.empty() && fleet.get_time() - start_time < Fleet::kTimeout) {
-    fleet.get_simulator().run_for(kPollInterval);
-    for (PartnerMeter& partner : partners) {
-      partner.take_sample(kPollInterval);
+    for (int sample = 0; sample < 20; ++sample) {
+      fleet.get_simulator().run_for(1ms);
+      for (PartnerMeter& partner : partners) {
+        partner.take_sample(fleet.get_time());
+      }
     }
     std::erase_if(pending_ids, [&](auto id) { return !has_copy_in_failing_rack(fleet, id); });
   }
