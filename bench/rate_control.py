@@ -63,7 +63,7 @@ class Scenarios:
         self._rate_scale = arguments.rate_scale
         self._floor_fraction = arguments.floor_fraction
         self._quota_iops = arguments.quota
-        self._real_capacity_iops = float(arguments.quota)
+        self._real_capacity_iops = 0.0
         self.name = ""
 
     def _run_load(self, tenants: list[Tenant], capacity_iops: float | None,
@@ -93,7 +93,9 @@ class Scenarios:
             read_iops = sum(t.paid_iops * (1 - t.write_fraction) for t in self._fleet)
             floor_iops = max(read_iops, floor_iops - read_iops)
         if not self._real_capacity_iops:
-            self._real_capacity_iops = self._testbed.run_load(self._fleet, None).device_iops
+            # This run also lets the shards learn a quota.
+            measured_iops = self._testbed.run_load(self._fleet, None, (), 4).device_iops
+            self._real_capacity_iops = self._quota_iops or measured_iops
         self._scale_rates(floor_fraction * self._real_capacity_iops / floor_iops)
         return self._real_capacity_iops
 

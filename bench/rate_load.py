@@ -193,7 +193,10 @@ class Testbed:
         """Some kernels leave unpinned threads waiting for milliseconds while cores are idle."""
         pids = self.cluster.get_pids().values() if self.is_modelled else []
         tasks = [task for pid in pids for task in sorted(Path(f"/proc/{pid}/task").glob("*"))]
-        cpus = itertools.cycle(CPUS[len(CLIENT_CPUS):] or CPUS)
+        # The first two threads are those of the busiest host, and share no CPU.
+        first_index = len(CLIENT_CPUS)
+        cpus = itertools.chain(
+            CPUS[first_index:], itertools.cycle(CPUS[first_index + 2:] or CPUS))
         for task in tasks:
             with contextlib.suppress(OSError):  # The thread has ended.
                 if (task / "comm").read_text().startswith(("shard", "backend")):

@@ -7,7 +7,8 @@ using namespace std::chrono_literals;
 
 // Reads avoid an expensive shard, so they might never learn that it has recovered.
 constexpr Duration kSignalLifetime = 2s;
-// Other volumes' requests carry a volume's pressure, since its own may be rare.
+// Other volumes' requests carry a volume's pressure, since its own may be rare. That of a
+// write also has to last until the next batch.
 constexpr Duration kPressureLifetime = 15ms;
 // A response is delayed above this multiple of the unloaded latency.
 constexpr int kDelayedLatencyFactor = 2;
@@ -38,7 +39,7 @@ void CongestionTable::record_response(const Response& response, qos::VolumePacer
                                                 now);
   if (pressure > 0 && (pressure >= pressure_ || now >= pressure_expiry_)) {
     pressure_ = pressure;
-    pressure_expiry_ = now + kPressureLifetime;
+    pressure_expiry_ = now + kPressureLifetime + (is_read ? 0s : response.latency);
   }
 }
 

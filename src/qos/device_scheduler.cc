@@ -53,7 +53,7 @@ Future<bool> DeviceScheduler::wait_for_start(TimePoint deadline, Operation opera
 DeviceScheduler::Direction* DeviceScheduler::find_ready_direction(TimePoint now) {
   Direction* best = nullptr;
   for (Direction& direction : directions_) {
-    if (!direction.waiters.empty() && direction.quota.get_start_time() <= now &&
+    if (direction.is_ready(now) &&
         (best == nullptr || best->waiters.front() > direction.waiters.front())) {
       best = &direction;
     }
@@ -61,15 +61,28 @@ DeviceScheduler::Direction* DeviceScheduler::find_ready_direction(TimePoint now)
   return best;
 }
 
-TimePoint DeviceScheduler::start_waiters(TimePoint now) {
-  while (Direction* direction = find_ready_direction(now)) {
-    std::vector<Waiter>& waiters = direction->waiters;
-    if (!depth_.may_start(waiters.front().operation, now)) {
-      break;
+DeviceScheduler::Direction* DeviceScheduler::find_startable_direction(TimePoint now) {
+  Direction* best = find_ready_direction(now);
+  if (best == nullptr || depth_.may_start(best->waiters.front().operation, now)) {
+    return best;
+  }
+  // Operations that wait for the other direction's quota must not block this one.
+  for (Direction& direction : directions_) {
+    if (direction.is_ready(now) && direction.quota.has_short_queue()) {
+      return &direction;
     }
+  }
+  return nullptr;
+}
+
+TimePoint DeviceScheduler::start_waiters(TimePoint now) {
+  while (Direction* direction = find_startable_direction(now)) {
+    std::vector<Waiter>& waiters = direction->waiters;
     std::ranges::pop_heap(waiters, std::greater());
     Waiter& waiter = waiters.back();
-    direction->quota.record_start(waiter.operation.cost, now);
+    direction->quota.record_start(
+        waiter.operation.cost, price_.get_congestion().floor_divisor > kOversubscribedFloorDivisor,
+        now);
     waiting_read_cost_ -= waiter.operation.is_write ? 0 : waiter.operation.cost;
     ++active_count_;
     waiter.start.set_value(depth_.record_start(waiter.operation, now));
@@ -162,13 +175,14 @@ Future<> DeviceScheduler::await_sync(Future<Status> sync, std::uint64_t written_
   ++active_count_;
   QuotaPacer& quota = get_direction(true).quota;
   // A quota also counts the flush that follows a synced write.
-  quota.record_start(written_cost + 1, start_time);
+  quota.record_start(written_cost + 1, false, start_time);
+  const bool is_alone = active_count_ == 1;
   sync_start_time_ = start_time;
   sync_end_time_ = TimePoint::max();
   co_await wait_for_any(sync);
   sync_end_time_ = advance_time();
   quota.record_completion(written_cost + 1, start_time, true, sync_end_time_);
-  price_.record_sync_latency(sync_end_time_ - start_time);
+  price_.record_sync_latency(sync_end_time_ - start_time, is_alone);
   record_completion(std::max<std::uint64_t>(written_cost, 1));
   result.set_value(sync.take_value());
 }
@@ -186,10 +200,17 @@ Future<Result<Buffer>> DeviceScheduler::read(std::uint64_t offset, std::uint64_t
 
 Future<Status> DeviceScheduler::write(std::uint64_t offset, BufferList data,
                                       Durability durability) {
-  if (durability == Durability::kVolatile) {
-    return write_by(loop_.get_time() + kWriteDelay, offset, std::move(data));
-  }
   const std::uint64_t cost = count_paid_ios(get_total_size(data));
+  if (durability == Durability::kVolatile) {
+    // Spaces the deadlines of a checkpoint, which would otherwise take half of a busy device.
+    const TimePoint now = loop_.get_time();
+    const double share = kMinMetadataShare + metadata_urgency_ * metadata_urgency_;
+    const double seconds =
+        static_cast<double>(cost) / std::max(share * price_.get_capacity_iops(), 100.0);
+    metadata_clock_ = std::min(std::max(metadata_clock_, now) + to_duration(seconds),
+                               now + to_duration(kMaxMetadataWriteCount * seconds));
+    return write_by(metadata_clock_ + kWriteDelay, offset, std::move(data));
+  }
   return track_sync(device_.write(offset, std::move(data), durability), cost);
 }
 

@@ -39,6 +39,9 @@ class DeviceScheduler final : public Device {
   // The paid I/Os that were admitted for writing and are not yet durable.
   void set_uncommitted_cost(std::uint64_t cost);
 
+  // From 0 to 1. It raises the share of a busy device that unsynced metadata writes get.
+  void set_metadata_urgency(double urgency) { metadata_urgency_ = urgency; }
+
   // The price is current as of this call.
   const PriceController& update_price();
   // For the response to a request.
@@ -47,6 +50,10 @@ class DeviceScheduler final : public Device {
   std::uint64_t get_completed_cost() const { return completed_cost_; }
 
  private:
+  static constexpr double kMinMetadataShare = 0.05;
+  // Metadata writes that an idle device completes early advance their clock by at most this many.
+  static constexpr double kMaxMetadataWriteCount = 64;
+
   using Operation = DepthController::Operation;
   struct Waiter {
     TimePoint deadline;
@@ -63,6 +70,8 @@ class DeviceScheduler final : public Device {
   struct Direction {
     std::vector<Waiter> waiters;  // A min-heap.
     QuotaPacer quota;
+
+    bool is_ready(TimePoint now) const { return !waiters.empty() && quota.get_start_time() <= now; }
   };
 
   Direction& get_direction(bool is_write) { return directions_[is_write ? 1 : 0]; }
@@ -71,6 +80,7 @@ class DeviceScheduler final : public Device {
   }
   // Returns the direction with the earliest deadline among those within their quota, or null.
   Direction* find_ready_direction(TimePoint now);
+  Direction* find_startable_direction(TimePoint now);
   TimePoint advance_time();
   template <typename T, typename Function>
   Future<T> schedule_operation(TimePoint deadline, Operation operation, Function start_operation);
@@ -99,6 +109,8 @@ class DeviceScheduler final : public Device {
   std::uint64_t waiting_read_cost_ = 0;
   std::uint64_t uncommitted_cost_ = 0;
   std::uint64_t completed_cost_ = 0;
+  double metadata_urgency_ = 0;
+  TimePoint metadata_clock_;
   Future<> next_poll_;
   TimePoint quota_timer_time_;
   Future<> quota_timer_;

@@ -11,7 +11,10 @@ using namespace std::chrono_literals;
 constexpr double kTargetBudgetFraction = 0.8;
 // A longer residence than the budget divided by this is left to the shard's PriceController.
 constexpr int kResidenceDivisor = 8;
+// These keep one late response from removing much of the spare traffic.
 constexpr Duration kSmoothingDuration = 10ms;
+constexpr double kMaxSampleWeight = 0.15;
+constexpr double kMaxBudgetFraction = 4;
 // A latency that outlasts the spare traffic has another cause, so the monitor backs off.
 constexpr Duration kMaxFutileDuration = 1s;
 constexpr Duration kMinSuppressionDuration = 4s;
@@ -25,9 +28,9 @@ double FloorMonitor::record_sample(const Sample& sample, TimePoint now) {
   const Duration latency =
       sample.latency -
       std::max(sample.residence - sample.budget / kResidenceDivisor, Duration::zero());
-  const double fraction = clamp_signal(to_seconds(latency) / budget_seconds, 0, kMaxFloorPressure);
-  budget_fraction_ +=
-      (fraction - budget_fraction_) * to_seconds(gap) / to_seconds(gap + kSmoothingDuration);
+  const double fraction = clamp_signal(to_seconds(latency) / budget_seconds, 0, kMaxBudgetFraction);
+  budget_fraction_ += (fraction - budget_fraction_) *
+                      std::min(to_seconds(gap) / to_seconds(kSmoothingDuration), kMaxSampleWeight);
   const double pressure = budget_fraction_ / kTargetBudgetFraction;
   // If the unloaded latency misses the target, the volume has too few outstanding requests.
   if (!sample.is_behind || pressure <= 1 || now < suppression_end_ ||

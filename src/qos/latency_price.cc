@@ -8,11 +8,12 @@ namespace {
 constexpr Duration kInterval = std::chrono::milliseconds(10);
 // If less of the traffic is delayed, the queue is at the volume's own host.
 constexpr double kMinDelayedFraction = 0.3;
-// The largest reduction of the traffic in one interval, as a fraction.
-constexpr double kMaxReduction = 0.06;
+// The reduction of the traffic in one interval, as a fraction, for each unit of excess pressure.
+constexpr double kReductionGain = 0.06;
+constexpr double kMaxExcessPressure = 2;
 // After t seconds without pressure, the traffic grows by kGrowth + kGrowthAcceleration * t a
 // second.
-constexpr double kGrowth = 0.1;
+constexpr double kGrowth = 0.15;
 constexpr double kGrowthAcceleration = 0.3;
 constexpr double kMinSensitivity = 0.08;
 constexpr double kMaxStep = 0.7;
@@ -47,7 +48,7 @@ void LatencyPrice::finish_interval(double other_price, TimePoint now) {
     // A queue that drains needs no further reduction.
     const bool should_reduce =
         pressure >= previous_pressure_ && traffic.get_spare_fraction() > kMinSpareFraction;
-    reduction = should_reduce ? kMaxReduction * std::min(pressure - 1, 1.0) : 0;
+    reduction = should_reduce ? kReductionGain * std::min(pressure - 1, kMaxExcessPressure) : 0;
   }
   previous_pressure_ = pressure;
   const double step = reduction / std::max(traffic.get_sensitivity(), kMinSensitivity);

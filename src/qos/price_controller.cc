@@ -62,8 +62,9 @@ void PriceController::record_completion(double cost) {
   ++interval_.completed_count;
 }
 
-void PriceController::record_sync_latency(Duration latency) {
-  sync_seconds_ += (to_seconds(latency) - sync_seconds_) / 16;
+void PriceController::record_sync_latency(Duration latency, bool was_alone) {
+  const double change = to_seconds(latency) - sync_seconds_;
+  sync_seconds_ += was_alone || change < 0 ? change / 16 : 0;
 }
 
 void PriceController::finish_interval() {

@@ -24,7 +24,8 @@ class PriceController {
   void advance_time(TimePoint now, const DeviceLoad& load);
   void record_request(double cost, RequestTag tag);
   void record_completion(double cost);
-  void record_sync_latency(Duration latency);
+  // Unless `was_alone`, the latency includes the wait for other operations.
+  void record_sync_latency(Duration latency, bool was_alone);
 
   // That of the latest advance_time().
   TimePoint get_time() const { return time_; }

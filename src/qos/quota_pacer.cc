@@ -18,13 +18,17 @@ constexpr int kMinMatchCount = 2;
 constexpr double kMatchPeriodTolerance = 0.025;
 constexpr double kPeriodTolerance = 0.08;  // Once the period is known.
 constexpr double kCostTolerance = 0.12;
+// Stalls that pacing does not remove have another cause, such as a CPU limit.
+constexpr int kMaxFutileCycleCount = 5;
+constexpr Duration kSuppressionDuration = 10s;
 
 // After t seconds at the limit, it is the quota times kInitialFraction + (t / scale)^4. The
 // scale grows each time that a probe finds the same quota, because a fast probe overshoots it.
 constexpr double kInitialFraction = 0.97;
 constexpr double kMinProbeScaleSeconds = 8;
 constexpr double kMaxProbeScaleSeconds = 32;
-constexpr double kQuotaTolerance = 0.05;
+constexpr double kQuotaTolerance = 0.15;
+constexpr double kOversubscribedProbeFactor = 2;
 // A device that sustains this multiple no longer has the quota.
 constexpr double kMaxFraction = 2;
 
@@ -34,13 +38,15 @@ bool is_near(double value, double expected, double tolerance) {
 
 }  // namespace
 
-void QuotaPacer::record_start(std::uint64_t cost, TimePoint now) {
+void QuotaPacer::record_start(std::uint64_t cost, bool is_oversubscribed, TimePoint now) {
   active_cost_ += cost;
   if (limit_iops_ == 0) {
     return;
   }
   const double seconds = static_cast<double>(cost) / limit_iops_;
-  probe_seconds_ += clock_ - now > kBurstDuration / 2 ? seconds : 0;
+  if (clock_ - now > kBurstDuration / 2) {
+    probe_seconds_ += seconds * (is_oversubscribed ? kOversubscribedProbeFactor : 1);
+  }
   clock_ = std::max(clock_, now) + to_duration(seconds);
   const double fraction = kInitialFraction + std::pow(probe_seconds_ / probe_scale_seconds_, 4);
   limit_iops_ = fraction < kMaxFraction ? fraction * quota_iops_ : 0;
@@ -50,7 +56,11 @@ void QuotaPacer::record_completion(std::uint64_t cost, TimePoint start_time, boo
                                    TimePoint now) {
   const Duration stall_duration = now - std::max(start_time, completion_time_);
   completion_time_ = now;
-  if (stall_duration >= kMinStallDuration) {
+  // The operation's own share of the cycle is no stall.
+  const double own_fraction = static_cast<double>(cost) / (cycle_cost_ + static_cast<double>(cost));
+  if (stall_duration >= kMinStallDuration &&
+      stall_duration >=
+          2 * own_fraction * std::min(now - cycle_start_time_, to_duration(kMaxPeriodSeconds))) {
     record_stall(stall_duration, is_sync_pending, now);
   }
   active_cost_ -= cost;
@@ -58,10 +68,12 @@ void QuotaPacer::record_completion(std::uint64_t cost, TimePoint start_time, boo
 }
 
 void QuotaPacer::set_quota(double quota_iops, TimePoint now) {
-  probe_scale_seconds_ = is_near(quota_iops, quota_iops_, kQuotaTolerance)
-                             ? std::min(2 * probe_scale_seconds_, kMaxProbeScaleSeconds)
-                             : kMinProbeScaleSeconds;
-  quota_iops_ = quota_iops;
+  // A device may save unused quota, so one period can exceed it.
+  const bool is_confirmed = is_near(quota_iops, quota_iops_, kQuotaTolerance);
+  probe_scale_seconds_ = is_confirmed ? std::min(4 * probe_scale_seconds_, kMaxProbeScaleSeconds)
+                                      : kMinProbeScaleSeconds;
+  quota_iops_ =
+      is_confirmed ? std::min(quota_iops, (quota_iops + 3 * quota_iops_) / 4) : quota_iops;
   limit_iops_ = kInitialFraction * quota_iops_;
   probe_seconds_ = 0;
   // The operations that waited inside the device use a part of the new period's quota.
@@ -93,8 +105,14 @@ void QuotaPacer::record_stall(Duration stall_duration, bool is_sync_pending, Tim
   cycle_start_time_ = now;
   cycle_cost_ = 0;
   cycles_[++cycle_count_ % cycles_.size()] = {};
-  if (cycle.seconds < kMinPeriodSeconds || cycle.seconds > kMaxPeriodSeconds ||
-      cycle.cost < kMinCycleCost) {
+  futile_cycle_count_ = is_periodic && limit_iops_ <= quota_iops_ ? futile_cycle_count_ + 1 : 0;
+  if (futile_cycle_count_ >= kMaxFutileCycleCount) {
+    limit_iops_ = 0;
+    quota_iops_ = 0;
+    suppression_end_ = now + kSuppressionDuration;
+  }
+  if (now < suppression_end_ || cycle.seconds < kMinPeriodSeconds ||
+      cycle.seconds > kMaxPeriodSeconds || cycle.cost < kMinCycleCost) {
     return;
   }
   if (is_long && !is_sync_pending && match_cycle(cycle)) {

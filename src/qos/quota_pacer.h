@@ -19,16 +19,21 @@ class QuotaPacer {
   TimePoint get_start_time() const { return clock_ - kBurstDuration; }
   // True while started operations still occupy the quota.
   bool is_busy(TimePoint now) const { return clock_ > now; }
+  // True if the pacing leaves the device lightly loaded in this direction.
+  bool has_short_queue() const { return limit_iops_ > 0 && active_cost_ < kShortQueueCost; }
   // In paid I/Os a second; zero while inactive.
   double get_limit_iops() const { return limit_iops_; }
 
-  void record_start(std::uint64_t cost, TimePoint now);
+  // `is_oversubscribed` makes the probe faster, in case the limit is too low.
+  void record_start(std::uint64_t cost, bool is_oversubscribed, TimePoint now);
   // `is_sync_pending` means that a sync may explain the operation's latency.
   void record_completion(std::uint64_t cost, TimePoint start_time, bool is_sync_pending,
                          TimePoint now);
 
  private:
   static constexpr Duration kBurstDuration = std::chrono::milliseconds(4);
+
+  static constexpr std::uint64_t kShortQueueCost = 8;
 
   // From the end of one stall to the end of the next.
   struct Cycle {
@@ -52,6 +57,8 @@ class QuotaPacer {
   std::uint64_t active_cost_ = 0;
   std::array<Cycle, 8> cycles_;  // The latest ones; empty where the stall was short.
   std::size_t cycle_count_ = 0;
+  int futile_cycle_count_ = 0;  // Consecutive periods with a stall although the rate was paced.
+  TimePoint suppression_end_;
 };
 
 }  // namespace twinblk::qos

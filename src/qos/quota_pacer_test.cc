@@ -20,7 +20,7 @@ class QuotaPacerTest : public ::testing::Test {
   void run_operation(Duration latency, bool is_sync_pending = false) {
     const TimePoint start_time = std::max(now_, pacer_.get_start_time());
     now_ = start_time + latency;
-    pacer_.record_start(1, start_time);
+    pacer_.record_start(1, false, start_time);
     pacer_.record_completion(1, start_time, is_sync_pending, now_);
   }
 
@@ -71,6 +71,15 @@ TEST_F(QuotaPacerTest, IgnoresPeriodicStallsBehindSyncs) {
     run_operation(index % 200 == 0 ? 30ms : kLatency, /*is_sync_pending=*/index % 200 == 0);
     ASSERT_EQ(pacer_.get_limit_iops(), 0);
   }
+}
+
+TEST_F(QuotaPacerTest, StopsPacingIfPeriodicStallsContinue) {
+  int operation_count = 0;
+  for (const TimePoint end = now_ + 60s; now_ < end; ++operation_count) {
+    const Duration phase = std::max(now_, pacer_.get_start_time()).time_since_epoch() % kPeriod;
+    run_operation(kLatency + (phase >= 70ms ? kPeriod - phase : 0s));
+  }
+  EXPECT_GE(operation_count, 0.93 * 0.7 * (60s / kLatency));
 }
 
 TEST_F(QuotaPacerTest, IgnoresSlowDeviceWithoutQuota) {

@@ -133,7 +133,8 @@ double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::
   // Sending a paced batch takes a part of its time, and only the rest is available for latency.
   sample.budget = traffic == Traffic::kWrite ? compute_budget(cost * (1 - 1 / kPeakRateFactor))
                                              : compute_read_budget(cost, 0);
-  sample.is_behind = floor_slack_ < kBehindSlack;
+  // One batch can repay the whole lag that the slack remembers.
+  sample.is_behind = traffic == Traffic::kWrite || floor_slack_ < kBehindSlack;
   sample.has_spare_share = spare_fraction_ > kMinSpareFraction;
   return monitors_[to_integer(traffic)].record_sample(sample, now);
 }

@@ -130,6 +130,9 @@ Future<> ChunkStore::run_commit_loop() {
     if (std::exchange(is_checkpoint_requested_, false) || metadata_->tables.needs_checkpoint()) {
       status = co_await switch_journal_half();
     }
+    // A running checkpoint has to finish before the next one is due.
+    device_.set_metadata_urgency(
+        std::max(metadata_->journal.get_used_fraction(), metadata_->tables.get_dirty_fraction()));
     const std::vector<TableReference> pinned_tables = co_await load_queued_tables();
     CommitRound round(metadata_->index, metadata_->tables);
     if (status.is_ok() && failure_.is_ok()) {
@@ -248,7 +251,9 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
 
 // The next half is free once the previous checkpoint has finished.
 Future<Status> ChunkStore::switch_journal_half() {
+  device_.set_metadata_urgency(1);
   co_await wait_for_any(checkpoint_);
+  device_.set_metadata_urgency(0);
   CO_RETURN_IF_ERROR(checkpoint_.get_value());
   metadata_->journal.switch_half();
   checkpoint_ = write_checkpoint(device_, *metadata_);

@@ -22,6 +22,9 @@ class MetadataJournal {
   Future<Result<std::vector<Buffer>>> replay_entries();
 
   bool has_space(std::size_t payload_bytes) const;
+  double get_used_fraction() const {
+    return static_cast<double>(used_bytes_) / static_cast<double>(half_bytes_);
+  }
   // Completes when the entry is durable. Requires has_space() and no other append in progress.
   Future<Status> append_entry(std::span<const std::byte> payload);
   // Requires that a checkpoint has made the other half obsolete.

@@ -53,7 +53,11 @@ class TableCache {
   void set_entry(std::uint32_t table_index, const TableReference& table, std::uint32_t block_index,
                  const BlockEntry& entry);
   // True when the tables that await a checkpoint take a third of the capacity.
-  bool needs_checkpoint() const { return 3 * dirty_tables_.size() > capacity_; }
+  bool needs_checkpoint() const { return get_dirty_fraction() > 1; }
+  // Relative to the amount that needs a checkpoint.
+  double get_dirty_fraction() const {
+    return static_cast<double>(3 * dirty_tables_.size()) / static_cast<double>(capacity_);
+  }
   DirtyTables take_dirty_tables() { return std::exchange(dirty_tables_, {}); }
   // Writes the dirty entries without a sync. The caller keeps its reference until that completes.
   Future<Status> write_table(std::uint32_t table_index, BlockTable& table);

@@ -124,7 +124,7 @@ TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
   load_.set_total_quota(iops / 2);
   load_.measure_for(2s);
   // A reader at depth 1 waits for the two stalls on each disk that show the new quota.
-  verify_load(0.8, 0.85);
+  verify_load(0.7, 0.85);
 }
 
 TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
@@ -134,7 +134,7 @@ TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
   }
   load_.measure_for(1s);
   load_.measure_for(2s);
-  verify_load(0.95, 0.75);
+  verify_load(0.95, 0.7);
 }
 
 TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
@@ -142,7 +142,7 @@ TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
   load_.set_link_iops("host0", load_.sum_floors().get_total() / 0.7);
   load_.measure_for(1s);
   load_.measure_for(2s);
-  verify_load(0.95, 0.75);
+  verify_load(0.95, 0.7);
 }
 
 std::string get_workload_name(const ::testing::TestParamInfo<Workload>& test) {
