@@ -142,6 +142,7 @@ class Scenarios:
                 for index in indexes if index not in deep],
             "largest_mean_over_paid": round(shares[0], 2),
             "hit_percent": round(100 - 100 * statistics.mean(result.backend_fractions)),
+            "steal_percent": round(100 * result.steal_fraction, 1),
             "status_samples": {
                 "all": len(result.statuses),
                 "saturated": sum(bool(s.get("saturated_shard_count")) for s in result.statuses),

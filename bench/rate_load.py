@@ -61,6 +61,7 @@ class LoadResult:
     window_backend_fractions: list[list[float]]
     device_iops: float
     statuses: list[Figures]  # Sampled during the measured interval.
+    steal_fraction: float  # The share of this machine's CPU time that its hypervisor withheld.
 
     def get_windows(self, index: int) -> list[float]:
         """Omits read hits, which would make a floor easier to reach."""
@@ -160,6 +161,7 @@ class Testbed:
         statuses: list[tuple[float, Figures]] = []
         counters: list[tuple[float, Figures]] = []
         self.pin_threads()
+        first_ticks = read_cpu_ticks()
         start_time = time.time() + self.warm_up_seconds
         with ThreadPoolExecutor(8) as executor:
             bench = executor.submit(
@@ -176,6 +178,7 @@ class Testbed:
             for call in calls:
                 call.result()
         report = bench.result()
+        ticks = [last - first for first, last in zip(first_ticks, read_cpu_ticks())]
         first_time, last_time = report["interval_unix_seconds"][0], start_time + duration_seconds
         statuses = [sample for sample in statuses if first_time <= sample[0] <= last_time]
         volumes = report["groups"][0]["volumes"]
@@ -187,7 +190,8 @@ class Testbed:
              for tenant in tenants],
             [[compute_backend_fraction(counters, tenant, start, start + 1)
               for start in window_starts] for tenant in tenants],
-            compute_device_iops(statuses), [status for _, status in statuses])
+            compute_device_iops(statuses), [status for _, status in statuses],
+            ticks[-1] / sum(ticks))
 
     def pin_threads(self) -> None:
         """Some kernels leave unpinned threads waiting for milliseconds while cores are idle."""
@@ -201,6 +205,11 @@ class Testbed:
             with contextlib.suppress(OSError):  # The thread has ended.
                 if (task / "comm").read_text().startswith(("shard", "backend")):
                     os.sched_setaffinity(int(task.name), {next(cpus)})
+
+
+def read_cpu_ticks() -> list[int]:
+    """The last one is the stolen time."""
+    return [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
 
 
 def sample_until(samples: list[tuple[float, Figures]], read_sample: Callable[[], Figures],

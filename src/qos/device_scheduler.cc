@@ -198,18 +198,30 @@ Future<Result<Buffer>> DeviceScheduler::read(std::uint64_t offset, std::uint64_t
   return read_by(loop_.get_time(), offset, size_bytes);
 }
 
+Future<> DeviceScheduler::write_later(TimePoint start_time, std::uint64_t offset, BufferList data, Promise<Status> result) {
+  co_await loop_.sleep_until(start_time);
+  Future<Status> write = write_by(start_time + kWriteDelay, offset, std::move(data));
+  co_await wait_for_any(write);
+  result.set_value(write.take_value());
+}
+
 Future<Status> DeviceScheduler::write(std::uint64_t offset, BufferList data,
                                       Durability durability) {
   const std::uint64_t cost = count_paid_ios(get_total_size(data));
   if (durability == Durability::kVolatile) {
-    // Spaces the deadlines of a checkpoint, which would otherwise take half of a busy device.
-    const TimePoint now = loop_.get_time();
+    if (uncommitted_cost_ == 0 && update_price().get_congestion().price == 0) {
+      return write_by(loop_.get_time() + kWriteDelay, offset, std::move(data));
+    }
+    // A late deadline is not enough: a checkpoint would fill the device before each of a commit
+    // round's syncs, and so take half of it.
     const double share = kMinMetadataShare + metadata_urgency_ * metadata_urgency_;
-    const double seconds =
-        static_cast<double>(cost) / std::max(share * price_.get_capacity_iops(), 100.0);
-    metadata_clock_ = std::min(std::max(metadata_clock_, now) + to_duration(seconds),
-                               now + to_duration(kMaxMetadataWriteCount * seconds));
-    return write_by(metadata_clock_ + kWriteDelay, offset, std::move(data));
+    const double iops = std::max(share * price_.get_capacity_iops(), kMinMetadataIops);
+    const TimePoint start_time = std::max(metadata_clock_, loop_.get_time());
+    metadata_clock_ = start_time + to_duration(static_cast<double>(cost) / iops);
+    Promise<Status> promise;
+    Future<Status> result = promise.get_future();
+    operations_.add_task(write_later(start_time, offset, std::move(data), std::move(promise)));
+    return result;
   }
   return track_sync(device_.write(offset, std::move(data), durability), cost);
 }

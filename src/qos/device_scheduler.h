@@ -51,8 +51,7 @@ class DeviceScheduler final : public Device {
 
  private:
   static constexpr double kMinMetadataShare = 0.05;
-  // Metadata writes that an idle device completes early advance their clock by at most this many.
-  static constexpr double kMaxMetadataWriteCount = 64;
+  static constexpr double kMinMetadataIops = 200;
 
   using Operation = DepthController::Operation;
   struct Waiter {
@@ -92,6 +91,7 @@ class DeviceScheduler final : public Device {
   TimePoint start_waiters(TimePoint now);
   void dispatch_waiters(TimePoint now);
   Future<> start_waiters_later(TimePoint time);
+  Future<> write_later(TimePoint start_time, std::uint64_t offset, BufferList data, Promise<Status> result);
   Future<> await_sync(Future<Status> sync, std::uint64_t written_cost, Promise<Status> result);
   Future<Status> track_sync(Future<Status> sync, std::uint64_t written_cost);
   void record_completion(std::uint64_t cost);
