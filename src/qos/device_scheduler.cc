@@ -198,7 +198,8 @@ Future<Result<Buffer>> DeviceScheduler::read(std::uint64_t offset, std::uint64_t
   return read_by(loop_.get_time(), offset, size_bytes);
 }
 
-Future<> DeviceScheduler::write_later(TimePoint start_time, std::uint64_t offset, BufferList data, Promise<Status> result) {
+Future<> DeviceScheduler::write_later(TimePoint start_time, std::uint64_t offset, BufferList data,
+                                      Promise<Status> result) {
   co_await loop_.sleep_until(start_time);
   Future<Status> write = write_by(start_time + kWriteDelay, offset, std::move(data));
   co_await wait_for_any(write);

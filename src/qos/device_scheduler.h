@@ -91,7 +91,8 @@ class DeviceScheduler final : public Device {
   TimePoint start_waiters(TimePoint now);
   void dispatch_waiters(TimePoint now);
   Future<> start_waiters_later(TimePoint time);
-  Future<> write_later(TimePoint start_time, std::uint64_t offset, BufferList data, Promise<Status> result);
+  Future<> write_later(TimePoint start_time, std::uint64_t offset, BufferList data,
+                       Promise<Status> result);
   Future<> await_sync(Future<Status> sync, std::uint64_t written_cost, Promise<Status> result);
   Future<Status> track_sync(Future<Status> sync, std::uint64_t written_cost);
   void record_completion(std::uint64_t cost);

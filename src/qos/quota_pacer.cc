@@ -29,6 +29,9 @@ constexpr double kMinProbeScaleSeconds = 8;
 constexpr double kMaxProbeScaleSeconds = 32;
 constexpr double kQuotaTolerance = 0.15;
 constexpr double kOversubscribedProbeFactor = 2;
+// A quota may count operations, in which case large ones can go far beyond the limit.
+constexpr std::uint64_t kLargeOperationCost = 8;
+constexpr double kLargeOperationProbeFactor = 8;
 // A device that sustains this multiple no longer has the quota.
 constexpr double kMaxFraction = 2;
 
@@ -45,7 +48,8 @@ void QuotaPacer::record_start(std::uint64_t cost, bool is_oversubscribed, TimePo
   }
   const double seconds = static_cast<double>(cost) / limit_iops_;
   if (clock_ - now > kBurstDuration / 2) {
-    probe_seconds_ += seconds * (is_oversubscribed ? kOversubscribedProbeFactor : 1);
+    probe_seconds_ += seconds * (is_oversubscribed ? kOversubscribedProbeFactor : 1) *
+                      (cost >= kLargeOperationCost ? kLargeOperationProbeFactor : 1);
   }
   clock_ = std::max(clock_, now) + to_duration(seconds);
   const double fraction = kInitialFraction + std::pow(probe_seconds_ / probe_scale_seconds_, 4);
