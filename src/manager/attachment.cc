@@ -164,12 +164,13 @@ Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& 
   const Result<proto::NodeRecord> host =
       co_await read_usable_host(operation.context, name, *view.mutable_volume());
   CO_RETURN_IF_ERROR(host);
-  CO_RETURN_IF_ERROR(check_host_capacity(operation.context.cache, *host, view.volume()));
+  Result<Transaction> transaction =
+      reserve_host_capacity(operation.context.cache, *host, view.volume());
+  CO_RETURN_IF_ERROR(transaction);
   if (find_view_node(view, name) == nullptr) {
     *view.add_nodes() = *host;
   }
-  Transaction transaction;
-  transaction.comparisons.push_back({make_node_key(name), host->revision()});
+  transaction->comparisons.push_back({make_node_key(name), host->revision()});
   co_return std::move(transaction);
 }
 

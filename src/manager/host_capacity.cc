@@ -20,12 +20,17 @@ std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::stri
   return paid_iops;
 }
 
-Status check_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
-                           const proto::VolumeRecord& volume) {
+Result<Transaction> reserve_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
+                                          const proto::VolumeRecord& volume) {
   const std::uint64_t max_iops = get_max_paid_iops(host);
   const std::uint64_t attached_iops = sum_attached_paid_iops(cache, host.name(), volume.id());
-  if (max_iops == 0 || attached_iops + volume.paid_iops() <= max_iops) {
-    return {};
+  if (max_iops == 0) {
+    return Transaction();
+  }
+  if (attached_iops + volume.paid_iops() <= max_iops) {
+    const std::string key = "reservations/" + host.name();
+    return Transaction{{{key, cache.get_entry_revision(key)}},
+                       {{key, make_volume_key(volume.id())}}};
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "host {} cannot serve paid_iops={} of volume {}: its other volumes have "

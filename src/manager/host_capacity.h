@@ -14,8 +14,9 @@ std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::stri
                                      std::uint64_t excluded_id = 0);
 
 // Fails with kFailedPrecondition if the host cannot serve the volume's paid rate besides those of
-// its other volumes. It uses the cache, so concurrent commands may both pass.
-Status check_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
-                           const proto::VolumeRecord& volume);
+// its other volumes. Otherwise the result is the start of the transaction that stores the
+// volume: it conflicts with every reservation on that host that the cache does not show yet.
+Result<Transaction> reserve_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
+                                          const proto::VolumeRecord& volume);
 
 }  // namespace twinblk

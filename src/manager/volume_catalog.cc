@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "manager/attachment.h"
 #include "manager/host_capacity.h"
 #include "manager/image_catalog.h"
 #include "metadata/lease_transitions.h"
@@ -324,16 +325,17 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   proto::VolumeRecord record = volume->get_record();
   CO_RETURN_IF_ERROR(apply_update(record, request));
   const std::string host = record.attachment().host();
+  Result<Transaction> transaction = Transaction();
   if (const proto::NodeRecord* node = find_view_node(volume->view, host);
       node != nullptr && record.paid_iops() > volume->get_record().paid_iops()) {
-    CO_RETURN_IF_ERROR(check_host_capacity(operation.context.cache, *node, record));
+    transaction = reserve_host_capacity(operation.context.cache, *node, record);
+    CO_RETURN_IF_ERROR(transaction);
   }
   if (!has_same_parameters(record, volume->get_record())) {
-    const Result<proto::VolumeRecord> stored =
-        co_await operation.context.records.write_record(make_volume_key(record.id()), record);
-    CO_RETURN_IF_ERROR(stored);
     proto::VolumeView view = volume->view;
-    *view.mutable_volume() = *stored;
+    *view.mutable_volume() = record;
+    const Status status = co_await commit_volume(operation, view, *std::move(transaction));
+    CO_RETURN_IF_ERROR(status);
     co_await notify_host(operation.context, std::move(view), host);
   }
   co_return describe_volume(volume->name, record);
