@@ -102,8 +102,8 @@ class CopyService {
   BudgetAllocator budgets_;
   WindowAllocator windows_;
   // Bounds the background reads and repair writes that a guest's request can find ahead of it on
-  // the device. Two of the largest records keep the device busy; see journal/fleet-scale.md.
-  Semaphore background_bytes_{512 * kKiB};
+  // the device. Three of the largest records keep the device busy; see journal/fleet-scale.md.
+  Semaphore background_bytes_{768 * kKiB};
   absl::flat_hash_map<VolumeId, VolumeState> volumes_;
 };
 

@@ -100,12 +100,19 @@ void Fleet::set_rates_divided(bool is_divided) {
   }
 }
 
+void Fleet::set_manager_cpu(CpuModel model) {
+  for (const SimulatedNode* manager : cluster_.list_nodes(NodeType::kManager)) {
+    cluster_.get_process(*manager).set_cpu_model(model);
+  }
+}
+
 void Fleet::start_fleet() {
   record_figure("healthy_s", to_seconds(wait_until_healthy()));
   SimulatedMetadataOptions& metadata = cluster_.get_metadata_server().get_options();
   const SimulatedMetadataOptions modelled_metadata = metadata;
   if (options_.is_setup_free) {
     metadata = {.min_latency = 20us, .max_latency = 50us};
+    set_manager_cpu({});
   }
   Duration start_time = get_time();
   const Volumes volumes = create_volumes(options_.volume_count);
@@ -120,6 +127,7 @@ void Fleet::start_fleet() {
       kSetupConcurrency);
   record_figure("attach_s", to_seconds(get_time() - start_time));
   metadata = modelled_metadata;
+  set_manager_cpu(*make_cluster_options(options_).manager_cpu);
   for (FleetVolume* volume : volumes) {
     volume->set_load(options_.background_iops);
   }

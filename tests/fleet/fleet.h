@@ -39,7 +39,8 @@ struct FleetOptions {
   std::uint64_t rate_divisor =
       1;  // Divides these rates, and multiplies the latencies, while data moves.
   bool is_cpu_measured = false;  // See CpuModel.
-  // Spares minutes of real time by letting etcd serve the initial attaches at no cost.
+  // Spares minutes of real time by letting etcd and the managers serve the initial attaches at no
+  // cost.
   bool is_setup_free = true;
   bool is_printing = false;
 };
@@ -105,6 +106,7 @@ class Fleet {
   Future<> run_action(FleetVolume& volume, const Action& action, Semaphore& concurrency,
                       std::vector<Duration>& durations);
   Future<Status> create_volume(FleetVolume& volume, std::string image);
+  void set_manager_cpu(CpuModel model);
   // Includes the computation that the managers were charged for their last event.
   void wait_for_manager_cpu();
 

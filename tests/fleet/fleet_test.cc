@@ -1,4 +1,5 @@
-// Small, deterministic versions of the scenarios, with the same targets. --gtest_random_seed varies them.
+// Small, deterministic versions of the scenarios, with the same targets. --gtest_random_seed varies
+// them.
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -77,9 +78,11 @@ TEST_F(FleetTest, RestartedFleetServesItsData) {
 }
 
 TEST_F(FleetTest, RemirroringOfALostRackSparesOtherVolumes) {
-  options.volume_count = 1000;
+  options.host_count = 64;
+  options.rack_host_count = 1;
+  options.volume_count = 1400;
   options.cache_size_bytes = kGiB;
-  options.rack_dirty_bytes = 400 * kMiB;
+  options.rack_dirty_bytes = 256 * kMiB;
   options.rate_divisor = 10;
   EXPECT_THAT(run_scenario("rack-loss"), IsEmpty());
 }

@@ -45,7 +45,8 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_size("--cache-rate", options.cache_bytes_per_second, "Bytes per second of a cache device");
   add_count("--storage-iops", options.storage_iops, "Of each storage device, at up to 16 KiB");
   add_count("--rate-divisor", options.rate_divisor, "Divides the link and device rates");
-  app.add_flag("!--model-setup", options.is_setup_free, "Model etcd while the fleet is set up");
+  app.add_flag("!--model-setup", options.is_setup_free,
+               "Model the control plane while the fleet is set up");
   app.add_flag("--measure-cpu", options.is_cpu_measured,
                "Add the managers' real CPU time to their modelled time");
 }

@@ -113,7 +113,7 @@ Manager& SimulatedCluster::get_manager(const SimulatedNode& node) const {
   return *node.process->manager;
 }
 
-const SimulatedProcess& SimulatedCluster::get_process(const SimulatedNode& node) const {
+SimulatedProcess& SimulatedCluster::get_process(const SimulatedNode& node) const {
   return node.process->loop.get_process();
 }
 

@@ -84,7 +84,7 @@ class SimulatedCluster {
   SimulatedNode& get_node(const std::string& name);
   // These require that the node is running.
   Manager& get_manager(const SimulatedNode& node) const;
-  const SimulatedProcess& get_process(const SimulatedNode& node) const;
+  SimulatedProcess& get_process(const SimulatedNode& node) const;
   // These omit decommissioned nodes.
   std::vector<SimulatedNode*> list_nodes();
   std::vector<SimulatedNode*> list_nodes(NodeType type);
