@@ -116,7 +116,7 @@ class RestorePlanner {
         general_cause_ = fmt::format("{} has seen changes that no node has kept", shard.first);
       }
     }
-    std::ranges::stable_sort(entries, {}, &proto::MetadataEntry::revision);
+    std::ranges::sort(entries, {}, &proto::MetadataEntry::revision);
     for (const proto::MetadataEntry* entry : entries) {
       merge_entry(*entry);
     }

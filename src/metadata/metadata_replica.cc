@@ -4,6 +4,7 @@
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 #include <span>
+#include <tuple>
 
 #include "base/checksum.h"
 
@@ -85,13 +86,13 @@ std::vector<KeyValue> MetadataReplica::list_changes(std::string_view prefix,
       changes.push_back({change->second, std::nullopt, change->first});
     }
   }
-  const auto deletion_count = static_cast<std::ptrdiff_t>(changes.size());
   for (auto change = writes_.lower_bound(first); change != writes_.end(); ++change) {
     if (change->second.starts_with(prefix)) {
       changes.push_back(entries_.at(change->second));
     }
   }
-  std::ranges::inplace_merge(changes, changes.begin() + deletion_count, {}, &KeyValue::revision);
+  std::ranges::sort(changes, {},
+                    [](const KeyValue& change) { return std::tie(change.revision, change.key); });
   return changes;
 }
 

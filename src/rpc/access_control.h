@@ -28,15 +28,15 @@ struct AccessRequest {
   bool is_read_only = false;
 };
 
-// Every request with a volume_id needs full access, unless it is listed here.
+// Every request with a volume_id needs full access, unless it is listed here. A host serves a
+// ReadImageRequest only to its own shards.
 template <typename Request>
 AccessRequest get_required_access(const Request& request) {
   if constexpr (std::is_same_v<Request, proto::InspectCopyRequest>) {
     // Without a lease it only asks whether the receiver has room for a mirror.
     return {request.lease_epoch() == 0 ? 0 : request.volume_id()};
-  } else if constexpr (std::is_same_v<Request, proto::ReadImageRequest>) {
-    return {};  // A host serves it only to its own shards.
-  } else if constexpr (requires { request.volume_id(); }) {
+  } else if constexpr (requires { request.volume_id(); } &&
+                       !std::is_same_v<Request, proto::ReadImageRequest>) {
     return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
                                      std::is_same_v<Request, proto::FindAllocatedRequest>};
   } else {

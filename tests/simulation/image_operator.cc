@@ -30,6 +30,7 @@ ImageOperator::ImageOperator(Scenario& scenario)
 
 std::vector<std::string> ImageOperator::list_image_names() const {
   std::vector<std::string> names;
+  names.reserve(images_.size());
   for (const auto& [name, image] : images_) {
     names.push_back(name);
   }

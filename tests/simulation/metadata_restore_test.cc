@@ -82,7 +82,7 @@ class RestoreScenario : public Scenario {
   }
 
   Status verify_data() {
-    const Status progress = verify_recovery();
+    Status progress = verify_recovery();
     RETURN_IF_ERROR(check_histories());
     return progress;
   }
@@ -93,7 +93,8 @@ class RestoreScenario : public Scenario {
   KeyValueList etcd_snapshot;
 };
 
-const KeyValueList kEmptyEtcd{.revision = 1};
+KeyValueList make_empty_etcd() { return {.revision = 1}; }
+
 constexpr std::initializer_list<NodeType> kAllTypes{NodeType::kManager, NodeType::kStorage,
                                                     NodeType::kHost};
 
@@ -152,7 +153,8 @@ Status run_random_restore(std::uint64_t seed) {
     for (std::uint64_t count = random.generate_between(1, 6); count > 0; --count) {
       RETURN_IF_ERROR(make_random_change(scenario));
     }
-    const KeyValueList contents = random.generate_bool(0.5) ? scenario.etcd_snapshot : kEmptyEtcd;
+    const KeyValueList contents =
+        random.generate_bool(0.5) ? scenario.etcd_snapshot : make_empty_etcd();
     if (random.generate_bool(0.4)) {
       scenario.replace_etcd(contents, kAllTypes);
     } else if (random.generate_bool(0.6)) {
@@ -273,7 +275,7 @@ TEST_F(RestoreTest, CreationsAndDeletionsAfterTheBackupSurviveAndIdsAreNotReused
   simulator.run_for(2s);
   freeze_replicas(true);
   const std::uint64_t lost_id = create_spare_volume("lost");
-  replace_etcd(kEmptyEtcd, kAllTypes);
+  replace_etcd(make_empty_etcd(), kAllTypes);
 
   ASSERT_OK(get_status(restore_backup()));
   EXPECT_EQ(show_volume("reused")->id(), second_id);
@@ -291,7 +293,7 @@ TEST_F(RestoreTest, MoveThatNoReplicaHasSeenIsRebuiltFromTheHosts) {
   freeze_replicas(true);
   ASSERT_OK(change_attachment(0, "host2"));
   simulator.run_for(1s);
-  replace_etcd(kEmptyEtcd, kAllTypes);
+  replace_etcd(make_empty_etcd(), kAllTypes);
 
   EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
   EXPECT_EQ(show_volume("volume0")->attached_host(), "host2");
@@ -311,7 +313,7 @@ TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvag
   for (SimulatedNode* host : cluster.list_nodes(NodeType::kHost)) {
     host->journals = {""};
   }
-  replace_etcd(kEmptyEtcd, kAllTypes);
+  replace_etcd(make_empty_etcd(), kAllTypes);
 
   EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("volume0"));
   EXPECT_EQ(show_volume("volume0")->state(), "refused");
@@ -342,7 +344,7 @@ TEST_F(RestoreTest, ReplicaWhoseEvictionIsLostServesNoOutdatedBlock) {
     cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
     cluster.get_node(name).journals = journals;
   }
-  replace_etcd(kEmptyEtcd, {NodeType::kManager});
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
   cluster.get_fabric().set_isolated("storage0", false);
   start_nodes(NodeType::kStorage);
 
@@ -368,7 +370,7 @@ TEST_F(RestoreTest, MigrationThatWasPreparedAfterTheBackupCanBeCommitted) {
   {
     SimulatedMigration migration(*get_volumes()[0], "host2");
     ASSERT_OK(run_step("prepare", migration.prepare_destination(kProgressTimeout)));
-    replace_etcd(kEmptyEtcd, {NodeType::kManager});
+    replace_etcd(make_empty_etcd(), {NodeType::kManager});
     ASSERT_OK(get_status(restore_backup()));
     ASSERT_OK(run_step("commit", migration.commit_migration(kProgressTimeout)));
     EXPECT_EQ(show_volume("volume0")->attached_host(), "host2");
@@ -384,7 +386,7 @@ TEST_F(RestoreTest, BackupAloneProvesNothing) {
     cluster.crash_node(*node, CrashMode::kPowerLoss);
     std::ranges::fill(node->journals, "");
   }
-  cluster.get_metadata_server().replace_contents(kEmptyEtcd);
+  cluster.get_metadata_server().replace_contents(make_empty_etcd());
   start_nodes(NodeType::kManager);
   EXPECT_EQ(restore_backup().get_status().get_code(), ErrorCode::kTimeout);
   start_nodes(NodeType::kStorage);
@@ -396,7 +398,7 @@ TEST_F(RestoreTest, WaitsForANodeThatTheBackupDoesNotListUnlessItIsDeclaredLost)
   SimulatedNode& added = cluster.add_node(NodeType::kHost, "rack0");
   simulator.run_for(3s);
   cluster.crash_node(added, CrashMode::kPowerLoss);
-  replace_etcd(kEmptyEtcd, {NodeType::kManager});
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
   simulator.run_for(1s);
 
   api::RestoreMetadataRequest request;
