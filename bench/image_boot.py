@@ -6,8 +6,9 @@ amplification: the bytes that the storage nodes serve for 30 boots on a cold hos
 spread: the busiest storage node's share when every host reads the start of an image, and of a plain
     volume, which is laid out and read as an image would be without striping.
 rate: the read rates of a clone and a plain volume with equal paid rates, on a saturated backend.
+latency: cached reads of a clone and of a plain volume, and writes while images are being created.
 
-Example: bench/image_boot.py amplification spread rate
+Example: bench/image_boot.py amplification spread rate latency
 """
 
 from __future__ import annotations
@@ -116,6 +117,13 @@ def measure_spread(settings: Settings) -> Iterator[Figures]:
                        "busiest_node_percent": round(100 * max(served) / sum(served), 1)}
 
 
+def run_jobs(*options: str) -> list[Figures]:
+    output = run_program("fio", "--output-format=json", "--ioengine=nbd", "--time_based",
+                         "--ramp_time=2", "--runtime=5", *options).stdout
+    jobs: list[Figures] = json.loads(output[output.index("{"):])["jobs"]
+    return jobs
+
+
 def measure_rate(settings: Settings) -> Iterator[Figures]:
     with start_cluster(settings, "--host-shards", 4, "--cache-size", "64MiB", "--storage-nodes", 4,
                        "--storage-iops", 2000) as cluster:
@@ -127,17 +135,42 @@ def measure_rate(settings: Settings) -> Iterator[Figures]:
             for volume, iops in zip((clone, source), paid_iops):
                 cluster.run("volume", "update", volume.name, "--iops", iops)
                 jobs += [f"--name={volume.name}", f"--uri={volume.nbd_uri}"]
-            output = run_program(
-                "fio", "--output-format=json", "--ioengine=nbd", "--rw=randread", "--bs=16k",
-                "--iodepth=128", "--time_based", "--ramp_time=2", "--runtime=5", *jobs).stdout
-            results = json.loads(output[output.index("{"):])["jobs"]
+            results = run_jobs("--rw=randread", "--bs=16k", "--iodepth=128", *jobs)
             yield {"case": "clone, plain volume", "paid_iops": paid_iops,
                    "iops": [round(job["read"]["iops"]) for job in results]}
 
 
+def measure_requests(case: str, volume: Volume, direction: str, *options: str) -> Figures:
+    result = run_jobs(f"--rw=rand{direction}", "--bs=4k", *options, "--name=job",
+                      f"--uri={volume.nbd_uri}")[0][direction]
+    percentiles = result["clat_ns"]["percentile"]
+    return {"case": case, "iops": round(result["iops"]), "p50_us": percentiles["50.000000"] // 1000,
+            "p99_us": percentiles["99.000000"] // 1000, "max_us": result["clat_ns"]["max"] // 1000}
+
+
+def measure_latency(settings: Settings) -> Iterator[Figures]:
+    with start_cluster(settings, "--host-shards", 4, "--cache-size", "2GiB") as cluster:
+        source, contents, _ = create_image(cluster)
+        source.destage()
+        clone = cluster.create_clone("base").attach()
+        for case, volume in (("plain volume hit", source), ("image hit", clone)):
+            verify_bytes(volume.nbd_uri, contents[:32 * MIB])
+            yield measure_requests(case, volume, "read", "--size=32m")
+        write_options = ("--iodepth=16", "--rate_iops=5000")
+        yield measure_requests("write", source, "write", *write_options)
+        with ThreadPoolExecutor() as executor:
+            writes = executor.submit(
+                measure_requests, "write during creation", source, "write", *write_options)
+            while not writes.done():
+                name = f"image{time.monotonic_ns()}"
+                cluster.run("image", "create", name, "--from-volume", source.name)
+                cluster.run("image", "delete", name)
+            yield writes.result()
+
+
 def main() -> int:
     measurements = {"amplification": measure_amplification, "spread": measure_spread,
-                    "rate": measure_rate}
+                    "rate": measure_rate, "latency": measure_latency}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measurements", nargs="+", choices=measurements)

@@ -32,6 +32,11 @@ void CloneVolume::mark_blocks(BlockRange range, bool may_be_written) {
     if (!bits) {
       bits = std::make_unique<std::bitset<kRegionBlockCount>>();
     }
+    if (may_be_written && block % kRegionBlockCount == 0 && end - block >= kRegionBlockCount) {
+      bits->set();
+      block += kRegionBlockCount;
+      continue;
+    }
     do {
       bits->set(block++ % kRegionBlockCount, may_be_written);
     } while (block < end && block % kRegionBlockCount != 0);

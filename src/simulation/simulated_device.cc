@@ -123,6 +123,23 @@ Future<Status> SimulatedDevice::sync() {
   return future;
 }
 
+Future<Status> SimulatedDevice::discard(std::uint64_t offset, std::uint64_t size_bytes) {
+  validate_range(offset, size_bytes);
+  Promise<Status> promise;
+  Future<Status> future = promise.get_future();
+  schedule_completion(
+      write_quota_, 0,
+      [this, process = process_, offset, size_bytes, promise = std::move(promise)]() mutable {
+        for (std::uint64_t position = offset; position < offset + size_bytes;
+             position += kBlockSize) {
+          durable_blocks_.erase(position / kBlockSize);
+          unsynced_blocks_.erase(position / kBlockSize);
+        }
+        deliver_result(*process, std::move(promise), Status());
+      });
+  return future;
+}
+
 Result<Buffer> SimulatedDevice::complete_read(std::uint64_t offset, std::uint64_t size_bytes) {
   if (simulator_.get_random().generate_bool(options_.read_error_probability)) {
     return make_error(ErrorCode::kIoError, "injected read error at offset={}", offset);

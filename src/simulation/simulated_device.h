@@ -68,6 +68,8 @@ class SimulatedDevice final : public Device {
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override;
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override;
   Future<Status> sync() override;
+  // Erases the range durably when it completes, including what was written meanwhile.
+  Future<Status> discard(std::uint64_t offset, std::uint64_t size_bytes) override;
 
   // Delivers the completions of later operations to `loop`. The previous loop may be destroyed.
   void set_event_loop(SimulatedEventLoop& loop) { process_ = &loop.get_process(); }
