@@ -90,6 +90,7 @@ class FaultInjector {
   std::vector<SimulatedDevice::Snapshot> snapshots_;  // Of the next destructive fault's node.
   ImageOperator images_{scenario_};
   int pending_image_count_ = 0;
+  std::uint64_t total_image_bytes_ = 0;
   TaskSet tasks_;
 };
 

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t kMaxVolumeCount = 4;
 constexpr int kMaxPendingImageCount = 2;
+// With the volumes they must fit on a storage shard, since a full one makes writes wait for good.
+constexpr std::uint64_t kMaxTotalImageBytes = 24 * kMiB;
 
 }  // namespace
 
@@ -35,12 +37,13 @@ Future<> FaultInjector::disturb_image_creation(VolumeWorkload& volume) {
 }
 
 Future<> FaultInjector::create_image() {
-  if (pending_image_count_ == kMaxPendingImageCount) {
+  if (pending_image_count_ == kMaxPendingImageCount || total_image_bytes_ > kMaxTotalImageBytes) {
     co_return;
   }
   COUNT_PROBE("fault.create_image");
   ++pending_image_count_;
   VolumeWorkload& source = choose_volume();
+  total_image_bytes_ += source.get_options().size_bytes;
   const Duration first_timeout =
       random_.generate_bool(0.2) ? random_.generate_duration(1ms, 30ms) : 10s;
   tasks_.add_task(disturb_image_creation(source));
