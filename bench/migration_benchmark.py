@@ -82,7 +82,8 @@ class Client:
 
 
 def compute_hit_ratio(first: dict[str, Any], last: dict[str, Any]) -> float:
-    hit_bytes, miss_bytes = (last[key] - first[key] for key in ("read_hit_bytes", "read_miss_bytes"))
+    hit_bytes, miss_bytes = (
+        last[key] - first[key] for key in ("read_hit_bytes", "read_miss_bytes"))
     return float(hit_bytes / (hit_bytes + miss_bytes))
 
 
@@ -160,7 +161,8 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     if dirty_bytes:
         run_fio(volume, BLOCK_BYTES, dirty_bytes + dirty_bytes // 16, "--do_verify=0")
     is_hit_ratio_run = arguments.figure == "hit-ratio"
-    client = Client(volume.nbd_uri, (512 if is_hit_ratio_run else 16) * MIB, arguments.write_fraction)
+    working_set_bytes = (512 if is_hit_ratio_run else 16) * MIB
+    client = Client(volume.nbd_uri, working_set_bytes, arguments.write_fraction)
     migrator = Migrator(volume, client, stack)
     client.run_for(migrator.handle, 15 if is_hit_ratio_run else 1)
     print(f"measuring with core_count={os.cpu_count()} load_average={os.getloadavg()[0]:.1f}",
@@ -189,13 +191,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--write-fraction", type=float, default=0.3)
     parser.add_argument("--forced-attach", action="store_true",
                         help="for comparison, move the volume with `attach --force`")
-    parser.add_argument("--medium", choices=["tmpfs", "disk"], default="tmpfs",
+    parser.add_argument("--medium", choices=["tmpfs", "disk"], default="disk",
                         help="of the cache devices and of etcd")
     parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()),
                         help="on the disk")
     # The cluster redirects standard output to its log.
     parser.set_defaults(output=sys.stdout)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.dirty_gib and arguments.medium == "tmpfs":
+        # A host maps and populates a device on tmpfs, so there it would not stay sparse.
+        parser.error("--dirty-gib needs --medium disk, and 5 times that much space")
+    return arguments
 
 
 if __name__ == "__main__":

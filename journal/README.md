@@ -10,6 +10,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [published-designs](published-designs.md) | What was taken from other systems, and what was not |
 | [concurrency-model](concurrency-model.md) | Eager coroutines that are cancelled by destruction |
 | [lease-protocol](lease-protocol.md) | Corrections to the lease and recovery protocol |
+| [migration](migration.md) | The handover, the return to the source and the hot set |
 | [manager](manager.md) | How stateless managers cache and update etcd |
 | [etcd-member-startup](etcd-member-startup.md) | Starting an etcd member whose disk may be old |
 | [metadata-restore](metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
