@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import os
 import random
+import signal
 import statistics
 import sys
 import tempfile
@@ -20,12 +21,14 @@ from typing import Any
 
 import nbd
 
-from failover_benchmark import CACHE_BYTES_PER_DIRTY_BYTE, run_fio
+from failover_benchmark import run_fio
 from local_cluster import GIB, KIB, MIB, LocalCluster, Volume
 from measurement import Settings, start_cluster
 from nbd_client import connect_nbd, write_bytes
 
 BLOCK_BYTES = 4 * KIB
+# The dirty budget is 35% of the device, and allows one record for each 64 KiB.
+CACHE_BYTES_PER_DIRTY_BYTE = 72
 QUEUE_DEPTH = 16
 ZIPF_EXPONENT = 0.99
 
@@ -151,15 +154,19 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     dirty_bytes = arguments.dirty_gib * GIB
     options: list[object] = ["--host-shards", 1, "--cache-size", "256MiB"]
     if dirty_bytes:
-        # Every new holder starts to destage at once, so only a slow backend keeps the data dirty.
-        options += ["--dirty-fraction", 0.35, "--destage-delay", "1h", "--storage-bandwidth", "4MB"]
+        options += ["--dirty-fraction", 0.35]
     settings = Settings(arguments.medium, arguments.directory, Path("/dev/shm"), 0, [], [])
     cluster = stack.enter_context(start_cluster(settings, *options))
     if dirty_bytes:
-        enlarge_cache_devices(cluster, CACHE_BYTES_PER_DIRTY_BYTE * dirty_bytes * 5 // 4)
+        enlarge_cache_devices(cluster, CACHE_BYTES_PER_DIRTY_BYTE * dirty_bytes)
+        # Every new holder starts to destage at once, so only this keeps the data dirty.
+        cluster.wait_until_healthy()
+        storage_nodes = list(cluster.get_nodes("storage"))
+        cluster.signal_nodes(storage_nodes, signal.SIGSTOP)
+        stack.callback(cluster.signal_nodes, storage_nodes, signal.SIGCONT)
     volume = cluster.create_volume(8 * GIB + dirty_bytes, paid_iops=20000).attach("host0")
     if dirty_bytes:
-        run_fio(volume, BLOCK_BYTES, dirty_bytes + dirty_bytes // 16, "--do_verify=0")
+        run_fio(volume, BLOCK_BYTES, dirty_bytes, "--do_verify=0")
     is_hit_ratio_run = arguments.figure == "hit-ratio"
     working_set_bytes = (512 if is_hit_ratio_run else 16) * MIB
     client = Client(volume.nbd_uri, working_set_bytes, arguments.write_fraction)
