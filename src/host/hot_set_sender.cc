@@ -40,6 +40,7 @@ void HotSetSender::enqueue_block(std::uint64_t block, GroupState& group) {
   if (((group.queued | group.sent) & get_bit(block)) == 0 && queue_.size() < kMaxQueuedBlockCount) {
     group.queued |= get_bit(block);
     queue_.push_back(block);
+    block_queued_.notify_all();
   }
 }
 
@@ -80,10 +81,13 @@ void HotSetSender::record_write(BlockRange range) {
   }
 }
 
+void HotSetSender::add_image_blocks(proto::PullChangesResponse& response) {
+  response.mutable_image_blocks()->Add(image_blocks_.begin(), image_blocks_.end());
+  image_blocks_.clear();
+}
+
 void HotSetSender::add_blocks(Message<proto::PullChangesResponse>& response,
                               std::uint64_t max_bytes) {
-  response.body.mutable_image_blocks()->Add(image_blocks_.begin(), image_blocks_.end());
-  image_blocks_.clear();
   for (std::uint64_t size_bytes = 0; !ready_.empty() && size_bytes < max_bytes;
        size_bytes += kBlockSize) {
     auto& [block, entry] = *ready_.begin();
@@ -115,6 +119,9 @@ Future<> HotSetSender::prepare_continuously() {
         select_block(block);
       }
     } else if (queue_.size() < kBatchBlockCount) {
+      while (is_complete_ && queue_.empty()) {
+        co_await block_queued_.wait();
+      }
       co_await loop_.sleep_for(kQueueInterval);
     }
     for (std::size_t count = 0; count < kBatchBlockCount && !queue_.empty(); ++count) {

@@ -26,6 +26,8 @@ class HotSetSender {
   void record_read(BlockRange range);
   // Call when a record commits, before any suspension.
   void record_write(BlockRange range);
+  void add_image_blocks(proto::PullChangesResponse& response);
+  bool has_ready_blocks() const { return !ready_.empty(); }
   // Moves blocks that are ready into the response, at least one and otherwise within `max_bytes`.
   void add_blocks(Message<proto::PullChangesResponse>& response, std::uint64_t max_bytes);
   // True once every block of the pass through the cache was handed out.
@@ -64,6 +66,7 @@ class HotSetSender {
   Batch reading_;
   Batch ready_;
   bool is_complete_ = false;
+  Condition block_queued_;
   Condition ready_drained_;
   Future<> task_;
 };

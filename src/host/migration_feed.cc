@@ -63,7 +63,8 @@ bool MigrationFeed::fill_response(const proto::PullChangesRequest& request,
     body.add_block_counts(header.range.count);
     body.add_zero_flags(header.is_zero);
   }
-  if (last == committed && !request.should_release()) {
+  sender_.add_image_blocks(body);
+  if (last == committed && !request.should_release() && sender_.has_ready_blocks()) {
     add_hot_blocks(request.window_bytes(), response);
   }
   body.set_is_hot_set_complete(sender_.is_complete());

@@ -3,9 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 #include "base/probe.h"
+#include "metadata/lease_transitions.h"
 #include "mirror/copy_selection.h"
 #include "mirror/record_messages.h"
 
@@ -23,8 +24,9 @@ constexpr Duration kPullTimeout = seconds(2);
 constexpr Duration kReleaseTimeout = milliseconds(500);
 constexpr int kMaxReleaseAttemptCount = 256;
 constexpr Duration kMaxHotSetWait = seconds(20);
-constexpr Duration kProbeInterval = seconds(1);
-constexpr Duration kProbeRetryInterval = milliseconds(50);
+constexpr Duration kClaimDuration = seconds(1);
+constexpr Duration kProbeInterval = seconds(2);
+constexpr Duration kProbeRetryInterval = milliseconds(100);
 constexpr Duration kProbeGracePeriod = milliseconds(20);
 constexpr int kRecordsPerSlice = 256;
 
@@ -87,8 +89,11 @@ Future<Result<proto::PullChangesResponse>> MigrationReplica::pull_changes(bool s
   request.set_stream_id(stream_id_);
   request.set_applied_sequence(to_integer(index_.get_committed_sequence()));
   request.set_should_release(should_release);
-  request.set_window_bytes(context_.transport.local_service.claim_transfer_window(
-      metadata_.get_id(), metadata_.get_rate().weight));
+  // An idle claim would narrow the windows of the shard's volumes.
+  if (!is_hot_set_complete_ || context_.loop.get_time() < claim_end_time_) {
+    request.set_window_bytes(context_.transport.local_service.claim_transfer_window(
+        metadata_.get_id(), metadata_.get_rate().weight));
+  }
   // The release must not queue behind the data of the hot set.
   const CallOptions options = should_release ? CallOptions{kReleaseTimeout, Channel::kControl}
                                              : CallOptions{kPullTimeout, Channel::kBulk};
@@ -165,6 +170,7 @@ Future<Status> MigrationReplica::import_hot_blocks(
   Result<BlockData> data = decode_block_data(body.hot_checksums(), response.payload, blocks.size());
   CO_RETURN_IF_ERROR(data);
   COUNT_PROBE("migration.hot_blocks_imported");
+  claim_end_time_ = context_.loop.get_time() + kClaimDuration;
   HotSet hot_set = cache_view_->get_hot_set();
   hot_set.reserve_space(metadata_.get_rate().paid_iops);
   Future<> insertion = hot_set.insert_blocks(std::move(blocks), *std::move(data));
@@ -172,9 +178,11 @@ Future<Status> MigrationReplica::import_hot_blocks(
   co_return Status();
 }
 
-std::vector<proto::Copy> MigrationReplica::choose_first_copies() const {
-  const CopySelection selection{.destaged_sequence = index_.get_destaged_sequence()};
-  return reports_ ? choose_copies(copies_, selection, *reports_) : std::vector<proto::Copy>();
+std::vector<proto::Copy> MigrationReplica::choose_first_copies(const CopyReports& reports,
+                                                               Sequence destaged_sequence) const {
+  const CopySelection selection{.destaged_sequence = destaged_sequence,
+                                .preferred_hosts = connected_hosts_};
+  return choose_copies(copies_, selection, reports);
 }
 
 Future<> MigrationReplica::probe_continuously() {
@@ -186,29 +194,40 @@ Future<> MigrationReplica::probe_continuously() {
       return reports.size() >= 2;
     };
     CopyReports reports =
-        co_await copies_.probe_hosts(hosts, std::move(is_sufficient), kProbeGracePeriod);
-    // The first write, the release and the first dirty reads must not wait for a TLS handshake.
-    std::vector<Future<Result<Message<proto::EmptyResponse>>>> pings;
-    hosts.insert(link_.get_peer_host());
-    hosts.erase(context_.identity.host());
-    for (const std::string& host : hosts) {
-      const auto endpoint = directory.find_endpoint(host, metadata_.get_record().shard_key());
-      for (const Channel channel : {Channel::kControl, Channel::kSmallWrites, Channel::kBulk}) {
-        if (endpoint) {
-          pings.push_back(context_.transport.rpc_client.call<proto::EmptyResponse>(
-              *endpoint, proto::PingRequest(), {kProbeInterval, channel}));
-        }
-      }
+        co_await copies_.probe_hosts(std::move(hosts), std::move(is_sufficient), kProbeGracePeriod);
+    // The index may trail the copies' trim points now, but not at the handover.
+    const std::vector<proto::Copy> copies = choose_first_copies(reports, Sequence{UINT64_MAX});
+    connected_hosts_.clear();
+    for (const proto::Copy& copy : copies) {
+      connected_hosts_.insert(copy.host());
     }
-    const bool has_partner = reports.size() >= 2;
-    Future<> timer = context_.loop.sleep_for(kProbeRetryInterval);
-    for (auto& ping : pings) {
-      co_await wait_for_any(ping, timer);
-    }
+    Future<> connected = open_connections();
+    co_await wait_at_most(context_.loop, kProbeRetryInterval, std::move(connected));
     reports_ = std::move(reports);
     metadata_.notify_changed();
-    const Duration interval = has_partner ? kProbeInterval : kProbeRetryInterval;
+    const Duration interval = copies.empty() ? kProbeRetryInterval : kProbeInterval;
     co_await context_.loop.sleep_for(interval);
+  }
+}
+
+// The release, the first write and the first dirty reads must not wait for a TLS handshake.
+Future<> MigrationReplica::open_connections() {
+  std::set<std::string> hosts = list_volume_hosts(metadata_.get_record());
+  hosts.insert(connected_hosts_.begin(), connected_hosts_.end());
+  hosts.erase(context_.identity.host());
+  std::vector<Future<Result<Message<proto::EmptyResponse>>>> pings;
+  for (const std::string& host : hosts) {
+    const std::optional<Endpoint> endpoint =
+        context_.transport.directory.find_endpoint(host, metadata_.get_record().shard_key());
+    for (const Channel channel : {Channel::kControl, Channel::kSmallWrites, Channel::kBulk}) {
+      if (endpoint) {
+        pings.push_back(context_.transport.rpc_client.call<proto::EmptyResponse>(
+            *endpoint, proto::PingRequest(), {kProbeInterval, channel}));
+      }
+    }
+  }
+  for (auto& ping : pings) {
+    co_await wait_for_any(ping);
   }
 }
 
@@ -223,7 +242,8 @@ Future<std::optional<Handover>> MigrationReplica::request_handover() {
     }
     if (is_current_ && response->released_epoch() != 0) {
       const std::uint64_t epoch = response->released_epoch();
-      std::vector<proto::Copy> copies = choose_first_copies();
+      std::vector<proto::Copy> copies =
+          choose_first_copies(reports_.value_or(CopyReports()), index_.get_destaged_sequence());
       // I16: the source has stopped destaging, so the placement map may be read from now on.
       Handover handover{std::move(index_), epoch, std::move(copies),
                         context_.backend.open_volume(metadata_.get_id(), Epoch{epoch + 1}),

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "host/dirty_index.h"
@@ -42,7 +44,9 @@ class MigrationReplica {
   Future<Status> import_hot_blocks(const Message<proto::PullChangesResponse>& response);
   void reset_state(Sequence applied_sequence);
   Future<> probe_continuously();
-  std::vector<proto::Copy> choose_first_copies() const;
+  std::vector<proto::Copy> choose_first_copies(const CopyReports& reports,
+                                               Sequence destaged_sequence) const;
+  Future<> open_connections();
 
   ShardContext& context_;
   VolumeMetadata& metadata_;
@@ -58,7 +62,9 @@ class MigrationReplica {
   std::unique_ptr<CacheView> cache_view_;
   bool is_current_ = false;
   bool is_hot_set_complete_ = false;
+  TimePoint claim_end_time_;
   std::optional<CopyReports> reports_;
+  std::set<std::string> connected_hosts_;  // The likely copies of the first fragment.
   std::optional<ImagePrefetcher> image_prefetcher_;
   Future<> probes_;
   Future<> pulls_;

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <tuple>
 
 #include "base/probe.h"
 #include "host/volume_controller.h"
-#include "metadata/lease_transitions.h"
 #include "metadata/migration_transitions.h"
 
 namespace twinblk {
@@ -23,7 +23,8 @@ constexpr Duration kReleaseDuration = seconds(3);
 constexpr Duration kCompletionDelay = milliseconds(200);
 // A destination whose guest is writing gets this long to commit a record before it yields.
 constexpr Duration kFirstWriteTimeout = milliseconds(500);
-constexpr Duration kRetryInterval = milliseconds(50);
+constexpr Duration kMinRetryInterval = milliseconds(10);
+constexpr Duration kMaxRetryInterval = milliseconds(500);
 constexpr Duration kAwaitTimeout = seconds(5);
 constexpr CallOptions kNotificationCall{.timeout = milliseconds(200)};
 
@@ -92,6 +93,7 @@ Future<> VolumeMigration::follow_migration() {
     update_streams();
     Future<> step;
     if (!is_participating()) {
+      retry_interval_ = {};
       step = metadata_.wait_for_change();
     } else if (is_source()) {
       const bool has_lost_lease = !is_in_phase(Migration::PREPARED) || has_released_lease();
@@ -104,6 +106,11 @@ Future<> VolumeMigration::follow_migration() {
     }
     co_await step;
   }
+}
+
+Future<> VolumeMigration::wait_before_retry() {
+  retry_interval_ = std::clamp(2 * retry_interval_, kMinRetryInterval, kMaxRetryInterval);
+  return context_.loop.sleep_for(retry_interval_);
 }
 
 Future<Result<proto::VolumeRecord>> VolumeMigration::commit_step(
@@ -138,7 +145,7 @@ Future<> VolumeMigration::move_volume() {
   // The source has no lease to hand over again, so starting anew would have to fence it.
   while (handover && is_transient(record.get_status()) && metadata_.get_record().epoch() == epoch) {
     COUNT_PROBE("migration.move_repeated");
-    co_await context_.loop.sleep_for(kRetryInterval);
+    co_await wait_before_retry();
     record = co_await commit_step(Migration::MOVED, request);
   }
   is_moving_ = false;
@@ -146,7 +153,7 @@ Future<> VolumeMigration::move_volume() {
   if (!record.is_ok()) {
     COUNT_PROBE("migration.move_failed");
     handover.reset();
-    co_await context_.loop.sleep_for(kRetryInterval);
+    co_await wait_before_retry();
     co_return;
   }
   if (handover) {
@@ -179,7 +186,7 @@ Future<> VolumeMigration::decide_outcome() {
       if (record.is_ok()) {
         COUNT_PROBE("migration.completed");
       } else {
-        co_await context_.loop.sleep_for(kRetryInterval);
+        co_await wait_before_retry();
       }
       continue;
     }
@@ -220,7 +227,7 @@ Future<> VolumeMigration::reclaim_volume() {
     }
   }
   if (is_participating()) {
-    co_await context_.loop.sleep_for(kRetryInterval);
+    co_await wait_before_retry();
   }
 }
 

@@ -40,6 +40,7 @@ class VolumeMigration {
 
   Future<> follow_migration();
   void update_streams();
+  Future<> wait_before_retry();
   Future<Result<proto::VolumeRecord>> commit_step(proto::Migration::Phase phase,
                                                   proto::UpdateLeaseRequest request);
   Future<> move_volume();
@@ -55,6 +56,7 @@ class VolumeMigration {
   std::uint64_t demanded_migration_id_ = 0;
   std::uint64_t released_migration_id_ = 0;
   TimePoint release_time_;
+  Duration retry_interval_{};
   bool is_moving_ = false;
   std::unique_ptr<MigrationReplica> replica_;
   Future<> task_;

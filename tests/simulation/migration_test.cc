@@ -47,6 +47,13 @@ class MigrationTest : public ScriptedFixture {
                                 kTimeout);
   }
 
+  // Requests are delayed until the partition ends, not lost.
+  void set_managers_reachable(const SimulatedNode& host, bool is_reachable) {
+    for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+      cluster->get_fabric().set_partitioned(host.name, manager->name, !is_reachable);
+    }
+  }
+
   // Puts the blocks into the read cache of `host`.
   void cache_blocks(const SimulatedNode& host, BlockRange range, int value) {
     ASSERT_OK(run_operation(get_guest(host).write_blocks(range, value)));
@@ -178,9 +185,7 @@ TEST_F(MigrationTest, DestinationFencesIsolatedSource) {
 
 TEST_F(MigrationTest, SourceResumesIfDestinationDiesAfterRelease) {
   start_prepared();
-  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
-    cluster->get_fabric().set_partitioned(destination->name, manager->name, true);
-  }
+  set_managers_reachable(*destination, false);
   const std::uint64_t lease_epoch = read_record().lease().epoch();
   const Future<Status> write = get_guest(*destination).write_blocks({0, 1}, 2);
   simulator->run_for(100ms);
@@ -188,6 +193,20 @@ TEST_F(MigrationTest, SourceResumesIfDestinationDiesAfterRelease) {
   ASSERT_OK(write_block(*owner, 1, 3));
   EXPECT_GT(read_record().lease().epoch(), lease_epoch);
   EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(MigrationTest, DelayedHandoverDoesNotSealBeforeLaterWritesOfSource) {
+  start_prepared();
+  set_managers_reachable(*destination, false);
+  Future<Status> write = get_guest(*destination).write_blocks({0, 1}, 2);
+  simulator->run_for(100ms);
+  cluster->set_paused(*destination, true);
+  ASSERT_OK(write_block(*owner, 1, 3));
+  set_managers_reachable(*destination, true);
+  simulator->run_for(1s);
+  cluster->set_paused(*destination, false);
+  ASSERT_OK(run_operation(std::move(write)));
+  EXPECT_EQ(read_block(*destination, 1), 3);
 }
 
 TEST_F(MigrationTest, ForcedAttachToDestinationEndsRightToReturn) {
