@@ -99,7 +99,8 @@ def add_scenario_options(parser: argparse.ArgumentParser) -> None:
         ("iops", 0.5, "Of most volumes; half are writes"),
         ("busy-iops", 40.0, "Of the busy volumes"),
         ("busy-percent", 1, "Share of busy volumes"),
-        ("count", 3000, "Volumes to move, among those that have not moved yet"),
+        ("count", 3000, "Volumes to boot, or to move among those that have not moved yet"),
+        ("image-mib", 4, "Size of the image"),
         ("rack", 0, "The reserved rack that is lost; without --fail, cut it off during the run"),
         ("clients", 3000, "Concurrent API clients"),
     ):

@@ -43,6 +43,7 @@ def summarize_operations(operations: list[Json]) -> Json:
 def summarize_guests(guests: list[Json], event_time: float) -> Json:
     staying = [guest for guest in guests if not guest["is_moving"] and guest["connection_count"]]
     arriving = [guest for guest in guests if guest["is_arriving"]]
+    writers = [guest for guest in arriving if guest["iops"]]
     worst_shares = []
     for guest in staying:
         seconds = range(guest["start_ns"] // 10**9 + 3, guest["end_ns"] // 10**9)
@@ -56,11 +57,12 @@ def summarize_guests(guests: list[Json], event_time: float) -> Json:
         "staying_stalled_1s_count": sum(guest["max_latency_ns"] > 1e9 for guest in staying),
         "busy_volumes": {"count": len(worst_shares), "worst_window": min(worst_shares, default=1),
                          "below_90_percent_count": sum(share < 0.9 for share in worst_shares)},
-        "arriving_unwritten_count": sum(not guest["first_write_end_ns"] for guest in arriving),
+        "arriving_unwritten_count": sum(not guest["first_write_end_ns"] for guest in writers),
+        "unread_count": sum(guest["should_scan"] and not guest["scan_end_ns"] for guest in guests),
         "arriving_first_write_ms": summarize_values(
-            guest["first_write_latency_ns"] / 1e6 for guest in arriving),
+            guest["first_write_latency_ns"] / 1e6 for guest in writers),
         "arriving_writable_after_event_seconds": summarize_values(
-            guest["first_write_end_ns"] / 1e9 - event_time for guest in arriving),
+            guest["first_write_end_ns"] / 1e9 - event_time for guest in writers),
         "arriving_read_after_event_seconds": summarize_values(
             guest["scan_end_ns"] / 1e9 - event_time for guest in arriving),
     }

@@ -25,9 +25,12 @@ SCENARIOS = {
     "attach": "Forcibly attach idle volumes elsewhere, whose guests then write and read everything",
     "migrate": "Migrate volumes, whose guests all switch over at --switchover-seconds",
     "rack-loss": "Attach the volumes of --rack elsewhere once it fails",
+    "image": "Write a volume, and make it the image",
+    "boot": "Create and attach clones of the image, whose guests then read all of it",
     "verify": "Read every block, which the history check requires last",
 }
 PAID_IOPS = 500
+IMAGE_NAME = "base"  # Also of its source volume.
 # The source's guest stops this long before the destination's starts, to cover clock differences.
 SWITCHOVER_GAP_SECONDS = 0.5
 
@@ -58,6 +61,13 @@ class Scenario:
         machine.add_moved_volumes(moving_indexes)
         self.destinations = {format_volume_name(index): self.layout.choose_destination(index)
                              for index in moving_indexes}
+        self.new_volumes: dict[str, Node] = {}
+        if options.scenario == "image":
+            self.new_volumes = {IMAGE_NAME: self.layout.hosts[-1]}
+        elif options.scenario == "boot":
+            self.new_volumes = {f"clone{options.start_time}-{index}":
+                                self.layout.choose_destination(index)
+                                for index in range(options.count)}
 
     def select_moving_volumes(self, moved_indexes: set[int]) -> list[int]:
         layout = self.layout
@@ -110,12 +120,19 @@ class Scenario:
                 "deadline_ns": convert_to_ns(end_time + drain_seconds),
                 "is_arriving": is_arriving, "is_moving": volume in self.destinations}
 
+    def plan_image_guest(self, volume: str, host: Node) -> Json:
+        return self.plan_guest(volume, host, True) | {
+            "history_path": "", "writer_name": IMAGE_NAME, "is_moving": True,
+            "size_bytes": self.options.image_mib << 20, "iops": 2000 if volume == IMAGE_NAME else 0}
+
     def run_guests(self) -> Json:
         if self.options.scenario == "create":
             return {}
         plans = [self.plan_guest(volume, host, locations is self.destinations)
                  for locations in (self.locations, self.destinations)
                  for volume, host in locations.items() if host.machine == self.machine.address]
+        plans += [self.plan_image_guest(volume, host) for volume, host in self.new_volumes.items()
+                  if host.machine == self.machine.address]
         return dict(self.machine.run_program("fleet_client", "load", standard_input=plans))
 
     def inject_faults(self) -> Json:
@@ -160,15 +177,13 @@ class Scenario:
                 history.writelines(f"{line}\n" for line in lines)
         return operations
 
-    def create_volumes(self) -> list[Json]:
-        wait_for_backend(self.machine)
+    def create_volumes(self, hosts: dict[str, Node], attach_time: float,
+                       **parameters: object) -> list[Json]:
         operations = []
-        for operation_type in ("create", "attach"):
+        for operation_type, start_time in (("create", 0), ("attach", attach_time)):
             operations += self.call_api([
-                {"type": operation_type, "volume": format_volume_name(index),
-                 "size_bytes": 128 << 30, "paid_iops": PAID_IOPS,
-                 "host": self.layout.get_first_host(index).name}
-                for index in range(self.layout.volume_count)], 0)
+                {"type": operation_type, "volume": volume, "paid_iops": PAID_IOPS,
+                 "host": host.name, **parameters} for volume, host in hosts.items()], start_time)
         return operations
 
     def wait_for_partition(self) -> float:
@@ -194,7 +209,15 @@ class Scenario:
         if self.options.status_seconds:
             watcher.start()
         if name == "create":
-            result["operations"] = self.create_volumes()
+            wait_for_backend(self.machine)
+            result["operations"] = self.create_volumes(self.locations, 0, size_bytes=128 << 30)
+        elif name == "image":
+            self.create_volumes(self.new_volumes, 0, size_bytes=self.options.image_mib << 20)
+            sleep_until(self.end_time)
+            self.machine.run_command("image", "create", IMAGE_NAME, "--from-volume", IMAGE_NAME)
+        elif name == "boot":
+            result["operations"] = self.create_volumes(self.new_volumes, self.event_time,
+                                                       image=IMAGE_NAME)
         elif name == "migrate":
             result["operations"] = (self.move_volumes("migrate", self.event_time)
                                     + self.move_volumes("commit", self.end_time))

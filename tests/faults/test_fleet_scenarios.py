@@ -70,6 +70,9 @@ def test_histories_are_correct_after_every_scenario(fleet: Fleet) -> None:
     assert fleet.run_scenario("create", "--seconds", 1)["attach"]["count"] == VOLUME_COUNT
     assert fleet.run_scenario("migrate")["commit"]["count"] == 4
     assert fleet.run_scenario("attach")["attach"]["count"] == 4
+    fleet.run_scenario("image", "--seconds", 1)
+    report = fleet.run_scenario("boot", "--seconds", 1, "--event-seconds", 0)
+    assert (report["unread_count"], report["guest_error_count"]) == (0, 0)
     report = fleet.run_scenario("rack-loss", "--fail", "host-rack0", "--restart-seconds", 2.5)
     assert report["attach"]["count"] == VOLUME_COUNT / 3
     fleet.run_scenario("steady", "--fail", "host", "storage", "manager", "etcd",
