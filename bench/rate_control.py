@@ -30,6 +30,7 @@ WRITE_FRACTIONS = {"reads": [0.0], "writes": [1.0], "mixed": [0.5, 1.0, 0.0]}
 # readers a working set far beyond the cache.
 SIZES = {"reads": (128 * MIB, 3 * GIB), "writes": (GIB, 3 * GIB), "mixed": (512 * MIB, 6 * GIB)}
 EVENT_SECONDS = 2
+CALIBRATION_SCALE = 0.04
 # The volumes are tiny. With the default chunks, each would load only a few of the storage nodes.
 CHUNK_SIZE_BYTES = 256 * KIB
 
@@ -93,15 +94,17 @@ class Scenarios:
             read_iops = sum(t.paid_iops * (1 - t.write_fraction) for t in self._fleet)
             floor_iops = max(read_iops, floor_iops - read_iops)
         if not self._real_capacity_iops:
-            # This run also lets the shards learn a quota.
+            # This run also lets the shards learn a quota. Its floors are low, so that they fit.
+            self._scale_rates(CALIBRATION_SCALE)
             measured_iops = self._testbed.run_load(self._fleet, None, (), 4).device_iops
+            self._testbed.drop_cached_data(self._fleet)
             self._real_capacity_iops = self._quota_iops or measured_iops
         self._scale_rates(floor_fraction * self._real_capacity_iops / floor_iops)
         return self._real_capacity_iops
 
     def _scale_rates(self, scale: float) -> None:
-        for tenant in self._fleet:
-            tenant.paid_iops = max(1, round(tenant.paid_iops * scale))
+        for tenant, paid_iops in zip(self._fleet, self._initial_rates):
+            tenant.paid_iops = max(1, round(paid_iops * scale))
         self._testbed.update_rates(self._fleet)
 
     def _limit_depth_1_rates(self, idle_latency_us: float) -> None:

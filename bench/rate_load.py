@@ -25,6 +25,7 @@ REPLICA_COUNT = 3
 UNLIMITED_IOPS = 10_000_000
 WINDOW_STEP_SECONDS = 0.1
 SAMPLE_INTERVAL_SECONDS = 0.5
+MIN_BACKEND_FRACTION = 0.02
 CPUS = sorted(os.sched_getaffinity(0))
 CLIENT_CPUS = CPUS[:max(1, min(3, len(CPUS) // 8))]
 # Seconds after the start of the measured interval, and what to do then.
@@ -228,7 +229,9 @@ def compute_backend_fraction(counters: list[tuple[float, Figures]], tenant: Tena
     hit_bytes, miss_bytes, write_bytes = (
         (last[key] or 0) - (first[key] or 0)
         for key in ("read_hit_bytes", "read_miss_bytes", "write_bytes"))
-    return 1 - float(hit_bytes) / max(1, int(hit_bytes + miss_bytes + write_bytes))
+    fraction = 1 - float(hit_bytes) / max(1, int(hit_bytes + miss_bytes + write_bytes))
+    # A tenant that is almost entirely cached offers the backend less than its floor.
+    return fraction if fraction >= MIN_BACKEND_FRACTION else 1
 
 
 def compute_device_iops(samples: list[tuple[float, Figures]]) -> float:

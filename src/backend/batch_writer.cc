@@ -116,6 +116,7 @@ Future<Status> PieceWriter::write_pieces() {
   Future<Status> result = result_.get_future();
   TimePoint warning_time = context_.loop.get_time() + kWarningDelay;
   Future<> timer = context_.loop.sleep_for(kProgressCheckInterval);
+  pacer_.start_batch(context_.loop.get_time());
   const Future<> release = release_pieces();
   while (!result.is_ready()) {
     send_outdated_pieces(0);
@@ -135,6 +136,7 @@ Future<Status> PieceWriter::write_pieces() {
       }
     }
   }
+  pacer_.finish_batch(context_.loop.get_time());
   co_return result.take_value();
 }
 

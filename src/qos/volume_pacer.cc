@@ -40,6 +40,9 @@ void VolumePacer::set_options(const PacerOptions& options) {
   const double floor_ratio = options_.paid_iops / options.paid_iops;
   const double weight_ratio = options_.weight / options.weight;
   options_ = options;
+  if (!options.is_write_urgent) {
+    urgent_batch_end_.reset();
+  }
   const TimePoint now = loop_.get_time();
   const auto reduce_debt = [now](TimePoint& clock, double ratio) {
     if (clock > now && ratio < 1) {
@@ -125,6 +128,14 @@ Duration VolumePacer::compute_budget(double outstanding_cost) const {
   return to_duration(outstanding_cost * floor_divisor_ / options_.paid_iops);
 }
 
+void VolumePacer::start_batch(TimePoint now) {
+  batch_gap_ = now - std::exchange(urgent_batch_end_, std::nullopt).value_or(now);
+}
+
+void VolumePacer::finish_batch(TimePoint now) {
+  urgent_batch_end_ = options_.is_write_urgent ? std::optional(now) : std::nullopt;
+}
+
 double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::Sample sample,
                                     TimePoint now) {
   if (traffic == Traffic::kWrite ? !options_.is_write_urgent : is_write_bound()) {
@@ -133,6 +144,7 @@ double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::
   // Sending a paced batch takes a part of its time, and only the rest is available for latency.
   sample.budget = traffic == Traffic::kWrite ? compute_budget(cost * (1 - 1 / kPeakRateFactor))
                                              : compute_read_budget(cost, 0);
+  sample.latency += traffic == Traffic::kWrite ? batch_gap_ : 0s;
   // One batch can repay the whole lag that the slack remembers.
   sample.is_behind = traffic == Traffic::kWrite || floor_slack_ < kBehindSlack;
   sample.has_spare_share = spare_fraction_ > kMinSpareFraction;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "base/synchronization.h"
@@ -57,6 +58,9 @@ class VolumePacer {
   // Call them around each read that has had its turn.
   void start_read() { ++active_read_count_; }
   void finish_read() { --active_read_count_; }
+  // Call them around each batch of writes.
+  void start_batch(TimePoint now);
+  void finish_batch(TimePoint now);
   // Returns the floor pressure. `cost` is that of the read, or of the write's whole batch.
   double record_response(Traffic traffic, double cost, FloorMonitor::Sample sample, TimePoint now);
 
@@ -95,6 +99,9 @@ class VolumePacer {
   TimePoint deadline_clock_;
   TimePoint peak_clock_;  // For writes.
   TimePoint charge_time_;
+  std::optional<TimePoint> urgent_batch_end_;
+  // The time that a backlog of writes waited for the host's thread before the current batch.
+  Duration batch_gap_{};
   TimePoint write_time_;  // Of the latest write.
   Duration credit_limit_{};
   TimePoint delay_time_ = TimePoint::min();  // The end of the latest wait for credit.
