@@ -13,6 +13,8 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kUpdateStepBlockCount = 4;
+// A copy increments a reference count that is usually not in the processor's cache.
+constexpr std::size_t kExtentCopiesPerSlice = 64;
 constexpr std::uint64_t kRemovalStepsPerPermit = 16;
 // While this many blocks wait for the device, writes evict the blocks that they would update.
 constexpr std::uint64_t kMaxPendingUpdateCount = 48 * kMiB / kBlockSize;
@@ -98,7 +100,15 @@ Future<Status> CachedVolume::write(std::vector<Extent> extents) {
   if (!extents.empty()) {
     volume_range_.count = std::max(volume_range_.count, extents.back().range.get_end());
   }
-  Future<Status> backend_write = backend_->write(extents);
+  std::vector<Extent> copies;
+  copies.reserve(extents.size());
+  for (const Extent& extent : extents) {
+    copies.push_back(extent);
+    if (copies.size() % kExtentCopiesPerSlice == 0) {
+      co_await cache_.loop.yield_to_requests();
+    }
+  }
+  Future<Status> backend_write = backend_->write(std::move(copies));
   Status status = co_await backend_write;
   if (!status.is_ok() || !tenant_id_) {
     co_return status;
