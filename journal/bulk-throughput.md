@@ -30,8 +30,8 @@ everything on one disk (26,000) is more than three in-place replicas can get fro
 **Wrong guess: a pacer or a window limits it.** The shard's thread was saturated, at about 1 ns a byte.
 A fifth of that was page faults of the tmpfs mapping, which prefaulting has since removed. Of the rest,
 39% was encrypting and sending to the mirror, 21% receiving from the guest, 8% checksums and 6% the
-copy into the log. Doubling the uncommitted bytes, the memory for recent data or the commits in flight,
-or starting destage earlier, all stayed within 600 to 730 MB/s on tmpfs (A).
+copy into the log. Doubling the uncommitted bytes or the memory for recent data, or starting destage
+earlier, all stayed within 600 to 730 MB/s on tmpfs (A).
 
 A volume that has written 16 large records in a row now uses a connection that runs on another thread
 (`create_threaded_network`). Other traffic stays on the shard, because the thread costs two wakeups.
@@ -106,7 +106,7 @@ At depth 1, letting a trim wait for the next commit instead of its own changed n
 to 552 without and 536 to 569 with it. A synced write of 8 KiB takes as long as one of 4 KiB (218 µs on
 B), so a smaller batch header would save only wear.
 
-Full host on A, 4 KiB writes, one run for each figure:
+Full host on A, 4 KiB writes, one run for each figure, all with the copy into huge pages:
 
 | Variant | Series 1, 2 s | Series 2, 3 s | Read misses in series 2 |
 |---|---|---|---|
@@ -132,7 +132,7 @@ copy of a round's extents was divided into slices after that measurement.
 ## Memory
 
 An own record takes 35 bytes in the dirty index, and every record 28 in the log's. With a 2 TB device,
-budgets full of 4 KiB records would need 4.2 GB (computed), beside the read cache's 4.1 GB. A budget now also
+budgets full of 4 KiB records would need 4.3 GB (computed), beside the read cache's 4.1 GB. A budget now also
 limits the number of records, to one for each 64 KiB (`compute_record_limit`), so that
 `host_memory_benchmark` measures 4.65 GB in all. The price is that scattered 4 KiB writes can use only an
 eighth of a large budget: 25 GB of data for the host. Shrinking the read cache's index while the log grows
@@ -153,4 +153,4 @@ would avoid that, and was not built.
 | 32 MiB writes and cached reads on two cores | 420 and 1,577 MB/s | 1,805 and 2,569 |
 
 The largest gap is the partial write to a cold block, which still needs the format change that
-`partial-writes.md` describes. The trace and the large writes run at about the sustained destage rate.
+`partial-writes.md` describes. The trace and the large writes are probably limited by destage.
