@@ -40,6 +40,8 @@ struct VolumeRate {
   bool is_destage_urgent = false;
   // Destage's share of the volume's rate while read misses also wait, if that exceeds a tenth.
   double destage_share = 0;
+  // write() fails with kNoSpace instead of waiting for a full storage node.
+  bool reports_no_space = false;
 
   bool operator==(const VolumeRate&) const = default;
 };
@@ -66,6 +68,8 @@ class BackendVolume {
   // At most one call may be outstanding, and none follows an abandoned or failed one: the next
   // lease holder writes those blocks again, with the same or newer contents, in batches of its own
   // choice. Fails with kFenced if a higher epoch has written one of the chunks.
+  // After kNoSpace (see VolumeRate) the same holder may continue. Any part of that batch may be
+  // stored, even later, until another batch covers its blocks.
   virtual Future<Status> write(std::vector<Extent> extents) = 0;
 
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.

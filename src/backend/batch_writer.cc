@@ -24,6 +24,8 @@ constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kMinSlowLatency = 1s;
 constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kWarningDelay = 5s;
+// Long enough for the managers to evict a replica that is the only full one of its group.
+constexpr Duration kNoSpaceTimeout = 1500ms;
 // In paid I/Os. Zeroing only adds to a journal entry that many extents share.
 constexpr double kZeroPieceCost = 1.0 / 16;
 // A bit of Piece::pending_mask that no replica clears.
@@ -205,6 +207,7 @@ void PieceWriter::send_outdated_pieces(std::size_t first_index) {
 Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delivery> deliveries) {
   ShardProgress& progress = progress_[shard_id];
   Duration backoff = kInitialBackoff;
+  const TimePoint no_space_deadline = context_.loop.get_time() + kNoSpaceTimeout;
   while (!deliveries.empty()) {
     const TimePoint start_time = context_.loop.get_time();
     const Result<Message<proto::WriteBlocksResponse>> response =
@@ -223,6 +226,14 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
     if (code == ErrorCode::kFenced || code == ErrorCode::kInvalidArgument ||
         (code == ErrorCode::kCorruption && !verify_deliveries(deliveries).is_ok())) {
       result_.set_value(response.get_status());
+      co_return;
+    }
+    if (code == ErrorCode::kNoSpace && batch_id_.reports_no_space &&
+        start_time >= no_space_deadline) {
+      COUNT_PROBE("backend.write_found_no_space");
+      result_.set_value(make_error(code, "the backend is full: storage node {}: {}",
+                                   context_.placement.get_endpoint(shard_id).name,
+                                   progress.last_error));
       co_return;
     }
     COUNT_PROBE("backend.write_retried");

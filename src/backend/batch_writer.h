@@ -23,6 +23,7 @@ struct BatchId {
   VolumeId volume_id;
   Epoch epoch;
   std::uint64_t batch_number;
+  bool reports_no_space = false;  // See VolumeRate.
 };
 
 // Implements BackendVolume::write. A part of the batch is complete when every active replica of its

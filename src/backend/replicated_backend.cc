@@ -41,6 +41,7 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
   void set_rate(const VolumeRate& rate) override {
+    last_batch_id_.reports_no_space = rate.reports_no_space;
     pacer_.set_options(
         {.paid_iops = std::max(static_cast<double>(rate.paid_iops), 1.0),
          .weight = std::max(static_cast<double>(rate.weight), 1.0),

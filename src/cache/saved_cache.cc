@@ -65,8 +65,12 @@ Future<Result<Page>> read_page(Device& device, std::uint64_t offset, std::uint64
   Page page;
   if (compute_crc32c(payload) != header.checksum.value() ||
       !page.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
-      page.format_version() != kFormatVersion || page.format_id() != format_id) {
+      page.format_id() != format_id) {
     co_return make_error(ErrorCode::kNotFound, "offset={} holds no page of a saved index", offset);
+  }
+  if (page.format_version() != kFormatVersion) {
+    co_return make_error(ErrorCode::kUnsupported, "the index has format_version={}, expected {}",
+                         page.format_version(), kFormatVersion);
   }
   co_return std::move(page);
 }

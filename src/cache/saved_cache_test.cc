@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cstring>
+
 #include "cache/model_backend.h"
 #include "cache/read_cache.h"
 #include "simulation/simulated_device.h"
@@ -105,6 +107,23 @@ TEST_F(SavedCacheTest, SavedIndexIsLoadedOnlyOnce) {
 TEST_F(SavedCacheTest, IndexOfAnotherFormatIsIgnored) {
   stop_cache();
   start_cache(kStamp, kFormatId + 1);
+  EXPECT_EQ(count_hits(kRange), 0);
+}
+
+TEST_F(SavedCacheTest, IndexOfAnotherVersionIsReportedAndGivesMisses) {
+  stop_cache();
+  SimulatedDevice::Snapshot snapshot = device.take_snapshot();
+  Buffer& root = snapshot.at(kDeviceSizeBytes / kBlockSize - 1);
+  root = Buffer::copy_from(root.get_bytes());
+  const std::span<std::byte> bytes = root.get_mutable_bytes();
+  // A checksum, the payload's size, and the payload, whose first field is format_version.
+  bytes[9] = std::byte{2};
+  const std::uint32_t checksum =
+      compute_crc32c(bytes.subspan(8, std::to_integer<std::size_t>(bytes[4])));
+  std::memcpy(bytes.data(), &checksum, sizeof(checksum));
+  device.restore_snapshot(snapshot);
+  start_cache(kStamp);
+  EXPECT_EQ(load_status.get_message(), "the index has format_version=2, expected 1");
   EXPECT_EQ(count_hits(kRange), 0);
 }
 

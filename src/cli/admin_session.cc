@@ -29,6 +29,9 @@ std::string format_health(const admin::v1::ClusterStatus& status) {
   for (const std::string& problem : status.problems()) {
     text += fmt::format("  - {}\n", problem);
   }
+  for (const std::string& warning : status.warnings()) {
+    text += fmt::format("  - warning: {}\n", warning);
+  }
   return text;
 }
 

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 
@@ -7,6 +9,10 @@ namespace {
 using namespace admin::v1;
 
 constexpr Duration kRebalanceTimeout = std::chrono::hours(24);
+constexpr Duration kMinPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
+// A poll waits up to a second for hosts that do not answer.
+constexpr Duration kMinPollTimeout = std::chrono::seconds(3);
 
 Json convert_to_json(const Node& node) {
   return {{"name", node.name()},
@@ -37,7 +43,8 @@ Status print_status(const Invocation& invocation) {
     nodes.back()["max_paid_iops"] = node.max_paid_iops() != 0 ? Json(node.max_paid_iops()) : Json();
     for (const auto& [key, value] : {std::pair{"size_bytes", node.size_bytes()},
                                      std::pair{"allocated_bytes", node.allocated_bytes()},
-                                     std::pair{"read_bytes", node.read_bytes()}}) {
+                                     std::pair{"read_bytes", node.read_bytes()},
+                                     std::pair{"copied_bytes", node.copied_bytes()}}) {
       nodes.back()[key] = node.size_bytes() != 0 ? Json(value) : Json();
     }
   }
@@ -45,6 +52,7 @@ Status print_status(const Invocation& invocation) {
       invocation,
       {{"health", status->health()},
        {"problems", std::vector(status->problems().begin(), status->problems().end())},
+       {"warnings", std::vector(status->warnings().begin(), status->warnings().end())},
        {"nodes", nodes},
        {"volume_count", status->volume_count()},
        {"attached_volume_count", status->attached_volume_count()},
@@ -73,6 +81,51 @@ Status change_node(const Invocation& invocation, const Request& request) {
                       fmt::format("{} is {}.\n", node->name(), node->state()));
 }
 
+std::string format_remainder(const Node& node) {
+  const DrainProgress& drain = node.drain();
+  return fmt::format("{} still holds {} {} and {}", node.name(),
+                     drain.volume_count() + drain.placement_group_count(),
+                     node.role() == "host" ? "volumes" : "placement groups",
+                     format_size(drain.remaining_bytes()));
+}
+
+// Returns when the drain is complete or blocked, or after the timeout.
+Result<Node> follow_drain(const Invocation& invocation, DrainNodeRequest request) {
+  using Clock = std::chrono::steady_clock;
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  ProgressLine progress("draining " + request.name());
+  const Clock::time_point deadline = Clock::now() + invocation.timeout;
+  request.set_mode(DrainNodeRequest::START);
+  for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    Result<Node> node =
+        client->call<Node>(request, std::max<Duration>(deadline - Clock::now(), kMinPollTimeout));
+    if (!node.is_ok() || node->drain().wait_reasons().empty() || node->drain().is_blocked() ||
+        Clock::now() >= deadline) {
+      return node;
+    }
+    progress.set_text(
+        fmt::format("{}: {}", format_remainder(*node), node->drain().wait_reasons(0)));
+    request.set_mode(DrainNodeRequest::POLL);
+    std::this_thread::sleep_for(std::min<Duration>(interval, deadline - Clock::now()));
+  }
+}
+
+Status drain_node(const Invocation& invocation, const DrainNodeRequest& request) {
+  const Result<Node> node = follow_drain(invocation, request);
+  RETURN_IF_ERROR(node);
+  const DrainProgress& drain = node->drain();
+  if (!drain.wait_reasons().empty()) {
+    return make_error(
+        drain.is_blocked() ? ErrorCode::kFailedPrecondition : ErrorCode::kTimeout,
+        "{}:\n  - {}\nThe drain continues. Repeat the command to wait for it, or end it with "
+        "`twinblk node undrain {}`",
+        format_remainder(*node), fmt::join(drain.wait_reasons(), "\n  - "), node->name());
+  }
+  return print_result(invocation, convert_to_json(*node),
+                      fmt::format("{} is empty and can be switched off.\n", node->name()));
+}
+
 }  // namespace
 
 void add_fleet_commands(Command root) {
@@ -82,9 +135,9 @@ void add_fleet_commands(Command root) {
   const Command group =
       root.add_group({"node", "Retire hosts and storage nodes", "node drain host2"});
   add_request_command(group,
-                      {"drain", "Assign nothing new to a node, and move a storage node's data away",
+                      {"drain", "Assign nothing new to a node, and move its data away",
                        "node drain storage3", kRebalanceTimeout},
-                      change_node<DrainNodeRequest>);
+                      drain_node);
   add_request_command(group, {"undrain", "Use a drained node again", "node undrain storage3"},
                       change_node<UndrainNodeRequest>);
   const auto [remove, request] =

@@ -41,6 +41,7 @@ Json convert_to_json(const Volume& volume) {
           {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
           {"write_bytes", make_statistic(volume.write_bytes())},
           {"destaged_bytes", make_statistic(volume.destaged_bytes())},
+          {"remirrored_bytes", make_statistic(volume.remirrored_bytes())},
           {"delivered_iops", make_statistic(volume.delivered_iops())},
           {"throttle_reason",
            make_nullable(fmt::format("{}", fmt::join(volume.throttle_reasons(), ",")))},

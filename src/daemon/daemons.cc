@@ -129,6 +129,13 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   co_return co_await serve_until_cancelled(options.shard.listen_address);
 }
 
+Future<> stop_host_shard(HostShard* shard) {
+  if (shard != nullptr) {
+    co_await shard->announce_stop();
+    co_await shard->stop_and_save_cache();
+  }
+}
+
 // Lets a test change the speed of a modelled device by replacing the configuration file.
 Future<> follow_throttle_limits(StorageConfig config, const ShardedNode& node, EventLoop& loop,
                                 ThrottledDevice& device) {
@@ -202,10 +209,7 @@ Status run_host_daemon(const HostConfig& config) {
   return run_shard_threads(
       node->get_shard_count(), config.node.threads,
       std::bind_front(serve_host_shard, std::cref(config), std::cref(*node), std::span(shards)),
-      [&shards](std::uint32_t index) {
-        return shards[index] != nullptr ? shards[index]->stop_and_save_cache()
-                                        : Future<>::make_ready();
-      });
+      [&shards](std::uint32_t index) { return stop_host_shard(shards[index]); });
 }
 
 Status run_storage_daemon(const StorageConfig& config) {

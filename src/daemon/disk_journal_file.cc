@@ -7,6 +7,7 @@
 #include "io/atomic_file.h"
 #include "io/file_descriptor.h"
 #include "io/whole_file.h"
+#include "metadata/metadata_replica.h"
 
 namespace twinblk {
 namespace {
@@ -62,6 +63,14 @@ Result<std::unique_ptr<JournalFile>> open_journal_file(UringEventLoop& loop,
     contents = read_whole_file(path);
   }
   RETURN_IF_ERROR(contents);
+  // A damaged tail is dropped and overwritten later, which must not happen to another version.
+  std::string_view remainder = *contents;
+  proto::JournalUpdate update;
+  if (const Status status = take_file_frame(remainder, update);
+      status.get_code() == ErrorCode::kUnsupported) {
+    return make_error(ErrorCode::kUnsupported, "cannot use the metadata journal {}: {}",
+                      path.native(), status);
+  }
   Result<std::unique_ptr<WorkerThread>> worker = WorkerThread::start_thread(loop, "journal");
   RETURN_IF_ERROR(worker);
   return std::make_unique<DiskJournalFile>(std::move(path), *std::move(contents),

@@ -13,6 +13,7 @@ struct DirtyUsage {
   std::uint64_t budget_bytes = 0;
   std::uint64_t cost_bytes = 0;
   std::uint64_t record_count = 0;
+  bool is_backend_full = false;
 };
 
 // The number of records that fills a volume's budget, however small they are. It bounds the memory

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/probe.h"
 #include "host/admission.h"
@@ -104,6 +105,7 @@ std::uint64_t Destager::get_max_round_io_count() const {
 void Destager::handle_new_work() {
   became_dirty_.notify_all();
   VolumeRate rate = scope_.metadata.get_rate();
+  rate.reports_no_space = true;
   rate.is_destage_urgent = is_under_pressure();
   if (rate.is_destage_urgent) {
     rate.destage_share = destage_share_;
@@ -149,6 +151,10 @@ Future<> Destager::destage_continuously() {
       continue;
     }
     status_ = co_await run_round(target);
+    is_backend_full_ = status_.get_code() == ErrorCode::kNoSpace;
+    if (is_backend_full_) {
+      co_await write_discards_early();
+    }
     if (scope_.is_ended) {
       co_return;
     }
@@ -197,10 +203,33 @@ Future<Sequence> Destager::plan_round(Sequence target, RoundContents& round) {
   co_return sequence;
 }
 
-Future<Status> Destager::run_round(Sequence target) {
-  co_await loop_.yield_to_requests();
-  RoundContents round(scope_, contents_);
-  const Sequence last_sequence = co_await plan_round(target, round);
+// Their records stay in the log, and are written again in their turn.
+Future<> Destager::write_discards_early() {
+  Sequence& sequence = early_discard_sequence_;
+  sequence = std::max(sequence, index_.get_destaged_sequence());
+  for (const Sequence last = index_.get_committed_sequence();
+       sequence < last && !scope_.is_ended;) {
+    RoundContents round(scope_, contents_);
+    for (std::uint64_t zero_blocks = 0; sequence < last && zero_blocks < kMaxRoundZeroBlocks;) {
+      if (const RecordHeader header = index_.get_header(++sequence); header.is_zero) {
+        for (const DirtyExtent& extent : index_.find_extents(header.range)) {
+          if (extent.sequence == sequence) {
+            COUNT_PROBE("host.discard_destaged_early");
+            round.add_extent(extent);
+            zero_blocks += extent.range.count;
+          }
+        }
+      }
+      if (to_integer(sequence) % kRecordsPerSlice == 0) {
+        co_await loop_.yield_to_requests();
+      }
+    }
+    // A part that is refused needs a new chunk record or block table, so it frees no space.
+    std::ignore = co_await write_round(round);
+  }
+}
+
+Future<Status> Destager::write_round(RoundContents& round) {
   Result<std::vector<Extent>> extents = co_await round.read_extents();
   CO_RETURN_IF_ERROR(extents);
   if (!extents->empty()) {
@@ -212,6 +241,9 @@ Future<Status> Destager::run_round(Sequence target) {
     write_start_time_ = loop_.get_time();
     const Status status = co_await contents_.get_backend().write(std::move(*extents));
     write_start_time_.reset();
+    if (status.get_code() == ErrorCode::kNoSpace) {
+      co_return status;
+    }
     if (!status.is_ok()) {
       // No write may follow a failed one under the same lease.
       spdlog::warn("volume={}: destage failed: {}", scope_.metadata.get_record().name(), status);
@@ -220,6 +252,15 @@ Future<Status> Destager::run_round(Sequence target) {
     }
     statistics_.destaged_bytes += size_bytes;
   }
+  co_return Status();
+}
+
+Future<Status> Destager::run_round(Sequence target) {
+  co_await loop_.yield_to_requests();
+  RoundContents round(scope_, contents_);
+  const Sequence last_sequence = co_await plan_round(target, round);
+  const Status status = co_await write_round(round);
+  CO_RETURN_IF_ERROR(status);
   for (std::uint64_t count = 0; index_.get_destaged_sequence() < last_sequence; ++count) {
     if (count % kRecordsPerSlice == 0) {
       co_await loop_.yield_to_requests();

@@ -18,6 +18,8 @@ namespace twinblk {
 // A round writes only the latest committed contents of a block. So replaying records that an
 // earlier holder has already destaged never moves the backend backwards, whatever trim point a
 // later holder starts from.
+//
+// While the backend is full, the round is repeated and later discards are written ahead of it.
 class Destager {
  public:
   struct Callbacks {
@@ -38,6 +40,7 @@ class Destager {
   std::optional<BackendThrottling> get_throttling() const;
   // An error if the last round failed, or if the present one has long waited for the backend.
   Status get_status() const;
+  bool is_backend_full() const { return is_backend_full_; }
 
  private:
   Future<> destage_continuously();
@@ -49,6 +52,8 @@ class Destager {
   // Adds the next records' live extents to `round`, and returns the last sequence that it covers.
   Future<Sequence> plan_round(Sequence target, RoundContents& round);
   Future<Status> run_round(Sequence target);
+  Future<Status> write_round(RoundContents& round);
+  Future<> write_discards_early();
 
   LeaseScope& scope_;
   EventLoop& loop_;
@@ -61,6 +66,8 @@ class Destager {
   // The committed sequence at recent times, which gives the age of the records.
   std::deque<std::pair<TimePoint, Sequence>> checkpoints_;
   Status status_;
+  bool is_backend_full_ = false;
+  Sequence early_discard_sequence_{};  // write_discards_early() has passed this record.
   std::optional<TimePoint> write_start_time_;
   Condition became_dirty_;
   Condition became_urgent_;

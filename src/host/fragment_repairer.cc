@@ -22,10 +22,11 @@ constexpr Duration kInspectionGracePeriod = milliseconds(200);
 }  // namespace
 
 FragmentRepairer::FragmentRepairer(LeaseScope& scope, const DirtyIndex& index,
-                                   RefusalTracker& refusal_tracker)
+                                   RefusalTracker& refusal_tracker, VolumeStatistics& statistics)
     : scope_(scope),
       index_(index),
       refusal_tracker_(refusal_tracker),
+      statistics_(statistics),
       task_(repair_continuously()) {}
 
 bool FragmentRepairer::is_redundant(const proto::Fragment& fragment) const {
@@ -115,6 +116,11 @@ Future<bool> FragmentRepairer::run_round() {
   }
   status_ = round_status;
   const bool is_healthy = degraded.empty();
+  if (is_healthy) {
+    for (const proto::Fragment& fragment : record.fragments()) {
+      co_await move_draining_copies(fragment);
+    }
+  }
   co_return is_healthy;
 }
 
@@ -137,7 +143,34 @@ Future<Status> FragmentRepairer::repair_fragment(const proto::Fragment& fragment
   if (!status.is_ok() || retained.size() == 2 || !fragment.is_sealed()) {
     co_return status;
   }
+  for (const proto::Copy& copy : fragment.copies()) {
+    // Its device is intact, and it will probably return before a new copy would be complete.
+    if (!reports.contains(copy.host()) &&
+        scope_.context.transport.local_service.is_restart_expected(scope_.metadata.get_id(),
+                                                                   copy.host())) {
+      COUNT_PROBE("host.remirror_deferred");
+      co_return Status();
+    }
+  }
   co_return co_await replace_copies(fragment, std::move(retained_hosts));
+}
+
+// The old copies stay listed until the new ones are complete. The next round repeats a failure.
+Future<> FragmentRepairer::move_draining_copies(const proto::Fragment& fragment) {
+  std::vector<std::string> retained;
+  for (const proto::Copy& copy : fragment.copies()) {
+    if (!is_draining_mirror(scope_.copies, copy.host())) {
+      retained.push_back(copy.host());
+    }
+  }
+  if (retained.size() == 2 || !fragment.is_sealed() ||
+      get_required_range(fragment, index_.get_committed_sequence()).is_empty()) {
+    co_return;
+  }
+  const Status status = co_await replace_copies(fragment, std::move(retained));
+  if (status.is_ok()) {
+    COUNT_PROBE("host.draining_copy_moved");
+  }
 }
 
 Future<Status> FragmentRepairer::complete_copies(const proto::Fragment& fragment,
@@ -147,6 +180,7 @@ Future<Status> FragmentRepairer::complete_copies(const proto::Fragment& fragment
     const Status status = co_await scope_.log_reader.copy_records(
         Epoch{fragment.epoch()}, find_missing_records(fragment, committed, report), host,
         index_.get_destaged_sequence());
+    statistics_.remirrored_bytes += scope_.log_reader.take_copied_bytes();
     if (first_error.is_ok()) {
       first_error = status;
     }

@@ -10,11 +10,13 @@
 namespace twinblk {
 
 // Verifies that every record that is not destaged has two intact copies, and restores them: it
-// rewrites damaged or missing records in place and replaces unreachable copies of sealed fragments.
-// FragmentWriter watches the reachability of the open fragment's copies.
+// rewrites damaged or missing records in place and replaces unreachable copies of sealed fragments,
+// and those on draining hosts. FragmentWriter watches the reachability of the open fragment's
+// copies.
 class FragmentRepairer {
  public:
-  FragmentRepairer(LeaseScope& scope, const DirtyIndex& index, RefusalTracker& refusal_tracker);
+  FragmentRepairer(LeaseScope& scope, const DirtyIndex& index, RefusalTracker& refusal_tracker,
+                   VolumeStatistics& statistics);
 
   // As of the last inspection. A sealed fragment is not redundant before it has been inspected.
   bool is_redundant(const proto::Fragment& fragment) const;
@@ -37,12 +39,14 @@ class FragmentRepairer {
                                  const CopyReports& reports);
   Future<Status> repair_fragment(const proto::Fragment& fragment, Sequence committed,
                                  const CopyReports& reports);
+  Future<> move_draining_copies(const proto::Fragment& fragment);
   Future<> advance_revision();
   Future<Status> replace_copies(const proto::Fragment& fragment, std::vector<std::string> retained);
 
   LeaseScope& scope_;
   const DirtyIndex& index_;
   RefusalTracker& refusal_tracker_;
+  VolumeStatistics& statistics_;
   // By fragment epoch and whether it was sealed at the inspection.
   std::map<std::pair<std::uint64_t, bool>, bool> redundancy_;
   Status status_;

@@ -23,6 +23,13 @@ constexpr Duration kFailureMemory = seconds(10);
 // stalls are brief, but each attempt on a device that is still slow delays writes by kStallTimeout.
 constexpr Duration kMinLocalRetryInterval = seconds(2);
 constexpr Duration kMaxLocalRetryInterval = seconds(30);
+constexpr Duration kDrainSearchInterval = seconds(1);
+
+template <typename Copies>
+std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& copies) {
+  return std::ranges::count_if(
+      copies, [&](const proto::Copy& copy) { return is_draining_mirror(client, copy.host()); });
+}
 
 bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::Copy>& copies) {
   const auto is_same = [](const proto::Copy& first, const proto::Copy& second) {
@@ -72,6 +79,31 @@ bool FragmentSupervisor::is_local_retry_due() const {
          scope_.context.transport.local_service.can_store_records();
 }
 
+bool FragmentSupervisor::has_draining_mirror() const {
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  return open != nullptr && count_draining_mirrors(scope_.copies, open->copies()) > 0;
+}
+
+bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
+                                         const CopySelection& selection) const {
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  const auto is_avoided = [&](const proto::Copy& copy) {
+    return selection.avoided_hosts.contains(copy.host());
+  };
+  return open != nullptr && !copies.empty() && std::ranges::none_of(copies, is_avoided) &&
+         count_draining_mirrors(scope_.copies, copies) <
+             count_draining_mirrors(scope_.copies, open->copies());
+}
+
+// It runs beside the supervision, so that a search that finds nothing delays no failover.
+Future<> FragmentSupervisor::search_drain_target() {
+  const CopySelection selection = make_selection();
+  const std::vector<proto::Copy> copies = co_await select_copies(scope_.copies, selection);
+  has_drain_target_ = is_drain_target(copies, selection);
+  scope_.metadata.notify_changed();
+  co_await loop_.sleep_for(kDrainSearchInterval);
+}
+
 Future<> FragmentSupervisor::supervise_fragments() {
   // A migration opens the first fragment in the transaction that grants the lease.
   const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
@@ -80,7 +112,10 @@ Future<> FragmentSupervisor::supervise_fragments() {
   }
   Duration retry_interval = kRetryInterval;
   while (true) {
-    if (!needs_new_fragment()) {
+    if (!needs_new_fragment() && !std::exchange(has_drain_target_, false)) {
+      if (!drain_search_.is_pending() && has_draining_mirror()) {
+        drain_search_ = search_drain_target();
+      }
       co_await scope_.metadata.wait_for_change();
       continue;
     }
@@ -111,6 +146,11 @@ CopySelection FragmentSupervisor::make_selection() {
   for (const auto& [host, time] : failure_times_) {
     selection.avoided_hosts.insert(host);
   }
+  for (const std::string& host : list_volume_hosts(scope_.metadata.get_record())) {
+    if (is_draining_mirror(scope_.copies, host)) {
+      selection.fallback_hosts.insert(host);
+    }
+  }
   return selection;
 }
 
@@ -127,7 +167,7 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     CO_RETURN_IF_ERROR(status);
   }
   const std::vector<proto::Copy> copies = co_await selected;
-  if (!needs_new_fragment()) {
+  if (!needs_new_fragment() && !is_drain_target(copies, selection)) {
     COUNT_PROBE("host.suspect_copy_recovered");
     co_return Status();
   }
@@ -160,8 +200,14 @@ Future<Status> FragmentSupervisor::replace_fragment() {
 
 void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   const std::string problem = writer_->describe_problem();
+  const bool is_drain = problem.empty() && has_draining_mirror();
+  if (is_drain) {
+    COUNT_PROBE("host.draining_mirror_replaced");
+  }
+  const char* planned_cause =
+      is_drain ? "its mirror is draining" : "the local cache device is usable again";
   spdlog::warn("volume={}: sealing the open fragment: {}", scope_.metadata.get_record().name(),
-               problem.empty() ? "the local cache device is usable again" : problem);
+               problem.empty() ? planned_cause : problem);
   COUNT_PROBE("host.live_fragment_sealed");
   const TimePoint now = loop_.get_time();
   for (const std::string& host : suspects) {

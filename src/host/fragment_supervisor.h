@@ -13,7 +13,7 @@
 namespace twinblk {
 
 // Keeps a fragment with two working copies open for an attachment. It seals a fragment whose copy
-// fails, opens the next, and connects its writer to the CommitQueue.
+// fails or drains, opens the next, and connects its writer to the CommitQueue.
 class FragmentSupervisor {
  public:
   // `on_commit` must pop the CommitQueue's oldest record and add it to `index`. No fragment is
@@ -33,6 +33,12 @@ class FragmentSupervisor {
   Future<> supervise_fragments();
   bool needs_new_fragment() const;
   bool is_local_retry_due() const;
+  // True if `copies` has fewer draining mirrors than the open fragment, and no host that is
+  // avoided.
+  bool is_drain_target(const std::vector<proto::Copy>& copies,
+                       const CopySelection& selection) const;
+  bool has_draining_mirror() const;
+  Future<> search_drain_target();
   CopySelection make_selection();
   Future<Status> replace_fragment();
   void record_failure(const std::set<std::string>& suspects);
@@ -53,8 +59,10 @@ class FragmentSupervisor {
   Duration local_retry_interval_{};
   // A fragment that opens without a local copy before this time doubles local_retry_interval_.
   TimePoint local_backoff_end_time_;
+  bool has_drain_target_ = false;
   Status status_;
   std::unique_ptr<FragmentWriter> writer_;
+  Future<> drain_search_;
   Future<> task_;
 };
 

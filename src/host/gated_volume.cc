@@ -32,7 +32,7 @@ Future<Status> GatedVolume::write(std::vector<Extent> extents) {
     write = backend_->write(std::move(extents));
   }
   const Status status = co_await write;
-  started_write_count_ -= status.is_ok() ? 1 : 0;
+  started_write_count_ -= status.is_ok() || status.get_code() == ErrorCode::kNoSpace ? 1 : 0;
   write_completed_.notify_all();
   co_return status;
 }

@@ -40,7 +40,9 @@ class GatedVolume final : public BackendVolume {
   std::unique_ptr<BackendVolume> backend_;
   Gate gate_;
   std::uint64_t gate_number_ = 0;
-  int started_write_count_ = 0;  // A failed write stays counted, since it may still take effect.
+  // A failed write stays counted, since it may still take effect. One that found no space does not:
+  // its blocks stay dirty until a later batch, which has a higher version, covers them.
+  int started_write_count_ = 0;
   Condition write_completed_;
   Semaphore write_order_{1};
 };

@@ -32,6 +32,10 @@ class RunningHostShard final : public HostShard {
     startup_ = register_and_serve(export_factory, std::move(listener));
   }
 
+  Future<> announce_stop() override {
+    return copy_service_ ? copy_service_->announce_stop() : Future<>::make_ready();
+  }
+
   Future<> stop_and_save_cache() override {
     startup_ = {};
     server_.reset();

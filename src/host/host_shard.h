@@ -49,6 +49,9 @@ class HostShard {
  public:
   virtual ~HostShard() = default;
 
+  // Tells the hosts that share a volume with this one to wait for a restart instead of replacing
+  // its copies. It keeps serving, and completes within half a second.
+  virtual Future<> announce_stop() = 0;
   // A planned stop: it ends all service at once, like destruction, and then saves the read cache.
   // Afterwards the shard can only be destroyed.
   virtual Future<> stop_and_save_cache() = 0;

@@ -49,7 +49,7 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   const Sequence trimmed = index.get_trim_sequence();
   const Sequence committed = index.get_committed_sequence();
   return DirtyUsage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
-                    committed - trimmed};
+                    committed - trimmed, destager_ && destager_->is_backend_full()};
 }
 
 Future<> LeaseSession::run_session(std::optional<Handover> handover) {
@@ -110,7 +110,7 @@ Future<> LeaseSession::seal_recovered_fragment() {
 }
 
 void LeaseSession::start_background_work() {
-  repairer_.emplace(scope_, contents_->get_index(), refusal_tracker_);
+  repairer_.emplace(scope_, contents_->get_index(), refusal_tracker_, statistics_);
   trimmer_.emplace(scope_, *contents_, [this] {
     scope_.metadata.notify_changed();
     if (commit_queue_ != nullptr) {
@@ -248,6 +248,9 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   report.set_is_serving(is_serving());
   report.set_problem(describe_problem());
   report.set_dirty_budget_bytes(get_usage().value_or(DirtyUsage()).budget_bytes);
+  if (destager_ && destager_->is_backend_full()) {
+    report.add_throttle_reasons("backend_full");
+  }
   if (const auto throttling = destager_ ? destager_->get_throttling() : std::nullopt) {
     report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
                                                               : "backend_saturated");

@@ -30,6 +30,7 @@ struct VolumeStatistics {
   ReadStatistics reads;
   std::uint64_t write_bytes = 0;
   std::uint64_t destaged_bytes = 0;
+  std::uint64_t remirrored_bytes = 0;
 };
 
 }  // namespace twinblk

@@ -336,6 +336,7 @@ proto::VolumeReport VolumeController::create_report() const {
   report.set_read_miss_bytes(statistics_.reads.miss_bytes);
   report.set_write_bytes(statistics_.write_bytes);
   report.set_destaged_bytes(statistics_.destaged_bytes);
+  report.set_remirrored_bytes(statistics_.remirrored_bytes);
   if (attached_) {
     attached_->fill_report(report);
   }

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
 #include "mirror/record_messages.h"
 
@@ -15,6 +16,9 @@ constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
 constexpr std::size_t kMaxBlockedPieces = 128;
 // How long after a small write the large ones are interleaved.
 constexpr Duration kInterleavingDuration = std::chrono::milliseconds(100);
+// How far discards may exceed the dirty budget while the backend is full.
+constexpr std::uint64_t kDiscardReserveDivisor = 8;
+constexpr std::uint64_t kMinDiscardReserveBytes = 512 * kKiB;
 
 // The size of the first record's share of `range`.
 std::uint64_t get_first_piece_size(ByteRange range, bool is_zero, bool is_interleaved) {
@@ -119,6 +123,7 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
     share.record_backlog(now);
     return retry_time;
   }
+  early_discard_bytes_ = 0;
   share.record_write_admission(piece.data.get_size(), now);
   piece.is_sliced = !piece.is_partial() && share.has_write_window(now) &&
                     piece.data.get_size() > kMaxSmallRecordBlocks * kBlockSize;
@@ -140,13 +145,65 @@ Future<> WriteScheduler::admit_waiting_pieces() {
     const std::optional<TimePoint> retry_time = try_admit_piece(waiting_.front());
     if (!retry_time) {
       waiting_.pop_front();
-    } else if (*retry_time == TimePoint::max()) {
+      continue;
+    }
+    admit_discards_early();
+    if (*retry_time == TimePoint::max()) {
       co_await commit_queue_.wait_for_progress();
     } else {
       co_await wait_at_most(loop_, *retry_time - loop_.get_time(),
                             commit_queue_.wait_for_progress());
     }
   }
+}
+
+void WriteScheduler::admit_discards_early() {
+  const std::optional<DirtyUsage> usage = callbacks_.get_usage();
+  const auto is_discard = [](const Piece& piece) { return piece.data.is_empty(); };
+  if (!usage || !usage->is_backend_full || std::ranges::none_of(waiting_, is_discard)) {
+    return;
+  }
+  const std::uint64_t reserve_bytes =
+      std::max(usage->budget_bytes / kDiscardReserveDivisor, kMinDiscardReserveBytes);
+  std::vector<BlockRange> earlier_ranges;
+  for (const BlockedRange& blocked : blocked_ranges_) {
+    earlier_ranges.push_back(blocked.range);
+  }
+  for (Piece& piece : std::exchange(waiting_, {})) {
+    const std::vector<BlockRange> blocks{piece.get_blocks()};
+    std::vector<BlockRange> free_ranges;
+    if (is_discard(piece) && early_discard_bytes_ < reserve_bytes) {
+      earlier_ranges = merge_ranges(std::move(earlier_ranges));
+      free_ranges = subtract_ranges(blocks, earlier_ranges);
+    }
+    if (free_ranges.empty()) {
+      earlier_ranges.push_back(blocks.front());
+      waiting_.push_back(std::move(piece));
+      continue;
+    }
+    COUNT_PROBE("host.discard_admitted_early");
+    std::vector<Future<Status>> completions;
+    const auto make_part = [&](BlockRange range) {
+      Piece part{.range = {range.first * kBlockSize, range.get_size_bytes()},
+                 .limit_position = piece.limit_position};
+      completions.push_back(part.completion.get_future());
+      return part;
+    };
+    for (const BlockRange& range : free_ranges) {
+      early_discard_bytes_ += RecordHeader{range, true}.get_cost_bytes();
+      submit_piece(make_part(range));
+    }
+    for (const BlockRange& range : subtract_ranges(blocks, free_ranges)) {
+      waiting_.push_back(make_part(range));
+    }
+    tasks_.add_task(complete_after(std::move(completions), std::move(piece.completion)));
+  }
+}
+
+Future<> WriteScheduler::complete_after(std::vector<Future<Status>> completions,
+                                        Promise<Status> promise) {
+  const Status status = co_await wait_for_all(std::move(completions));
+  promise.set_value(status);
 }
 
 WriteScheduler::BlockedRange* WriteScheduler::find_blocked_range(BlockRange range,

@@ -19,6 +19,9 @@ namespace twinblk {
 // A record waits for all earlier ones of its volume (I2). So while a volume also has small writes,
 // a large one enters the log in small records, one per iteration of the event loop, and the small
 // writes pass the rest of it (journal/shard-scheduling.md).
+//
+// While the backend is full, a discard passes the waiting writes that it does not overlap, because
+// they may be waiting for the space that it frees.
 class WriteScheduler {
  public:
   struct Callbacks {
@@ -62,6 +65,8 @@ class WriteScheduler {
   // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece);
   Future<> admit_waiting_pieces();
+  void admit_discards_early();
+  Future<> complete_after(std::vector<Future<Status>> completions, Promise<Status> promise);
   // Returns the last element before `end` that overlaps `range`, or null.
   BlockedRange* find_blocked_range(BlockRange range, BlockedRanges::iterator end);
   Future<> wait_for_earlier_pieces(BlockRange range, BlockedRanges::iterator position);
@@ -82,8 +87,9 @@ class WriteScheduler {
   // Admitted pieces that wait for a read, their turn or an earlier one that does, in call order.
   BlockedRanges blocked_ranges_;
   std::uint64_t blocked_cost_bytes_ = 0;
-  std::uint64_t sliced_bytes_ = 0;   // Of the pieces whose checksums are being computed.
-  std::uint64_t failure_count_ = 0;  // Calls of fail_waiting_writes().
+  std::uint64_t early_discard_bytes_ = 0;  // Their cost since the last admission in call order.
+  std::uint64_t sliced_bytes_ = 0;         // Of the pieces whose checksums are being computed.
+  std::uint64_t failure_count_ = 0;        // Calls of fail_waiting_writes().
   Status last_failure_;
   TaskSet tasks_;
 };

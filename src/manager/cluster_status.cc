@@ -110,6 +110,7 @@ void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status
       node.set_size_bytes(usage->second.size_bytes);
       node.set_allocated_bytes(usage->second.allocated_bytes);
       node.set_read_bytes(usage->second.read_bytes);
+      node.set_copied_bytes(usage->second.copied_bytes);
     }
   }
 }
@@ -163,11 +164,13 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   for (const std::string& description : expiring_certificates) {
     problems.push_back({.description = description});
   }
-  for (const std::string& key : cache.get_unreadable_keys()) {
-    problems.push_back({RedundancyLevel::kCritical, fmt::format("etcd key {} is unreadable", key)});
+  for (const auto& [key, cause] : cache.get_unreadable_keys()) {
+    problems.push_back(
+        {RedundancyLevel::kCritical, fmt::format("etcd key {} is unreadable: {}", key, cause)});
   }
   add_nodes(cache, survey, status, problems);
   add_storage_usage(backend.load, status);
+  status.mutable_warnings()->Add(backend.warnings.begin(), backend.warnings.end());
   status.set_is_backend_ready(services.placement.is_ready() &&
                               backend.level != RedundancyLevel::kCritical);
   status.set_is_oversubscribed(backend.load.is_oversubscribed);

@@ -20,7 +20,7 @@ Status require_no_clone(const MetadataCache& cache, const proto::ImageReference&
                         image.name(), count_clones(cache, image.id()), volume.name());
     }
   }
-  for (const std::string& key : cache.get_unreadable_keys()) {
+  for (const auto& [key, cause] : cache.get_unreadable_keys()) {
     if (key.starts_with(kVolumeKeyPrefix)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "image {} may be in use by the unreadable record with etcd key={}",

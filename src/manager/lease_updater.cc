@@ -51,7 +51,25 @@ std::optional<proto::VolumeView> find_cached_view(const MetadataCache& cache,
   return view;
 }
 
+// Once no volume names a draining host, it may be switched off.
+Status validate_new_hosts(const proto::VolumeView& view, const proto::UpdateLeaseRequest& request) {
+  for (const auto* copies : {&request.reconfigure().copies(), &request.replace_copies().copies()}) {
+    for (const proto::Copy& copy : *copies) {
+      const proto::NodeRecord* node = find_view_node(view, copy.host());
+      if (node != nullptr && node->is_draining() &&
+          !list_volume_hosts(view.volume()).contains(copy.host())) {
+        COUNT_PROBE("manager.draining_mirror_refused");
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "volume={}: host={} is draining and accepts no new copy",
+                          view.volume().name(), copy.host());
+      }
+    }
+  }
+  return {};
+}
+
 Status apply_request(proto::VolumeView& view, const proto::UpdateLeaseRequest& request) {
+  RETURN_IF_ERROR(validate_new_hosts(view, request));
   const RackLookup find_rack = [&view](const std::string& host) -> std::optional<std::string> {
     const proto::NodeRecord* node = find_view_node(view, host);
     if (node == nullptr || node->role() != proto::NODE_ROLE_HOST) {

@@ -146,7 +146,7 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
   }
   if (status.is_ok()) {
     records_.unreadable_keys.erase(entry.key);
-  } else if (records_.unreadable_keys.insert(entry.key).second) {
+  } else if (records_.unreadable_keys.insert_or_assign(entry.key, status).second) {
     spdlog::error("{}", status);
   }
 }

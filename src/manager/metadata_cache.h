@@ -52,7 +52,10 @@ class MetadataCache {
   const std::map<std::string, proto::NameRecord>& get_names() const { return records_.names; }
   const std::map<std::string, proto::NodeRecord>& get_nodes() const { return records_.nodes; }
   const ImageTable& get_image_table() const { return records_.images; }
-  const std::set<std::string>& get_unreadable_keys() const { return records_.unreadable_keys; }
+  // With the cause.
+  const std::map<std::string, Status>& get_unreadable_keys() const {
+    return records_.unreadable_keys;
+  }
   // The volumes that name `host` as attachment, lease holder or copy.
   const std::set<std::uint64_t>& get_host_volume_ids(const std::string& host) const;
   const std::vector<std::string>& select_partners(const proto::NodeRecord& host) {
@@ -76,7 +79,7 @@ class MetadataCache {
     std::map<std::string, proto::NodeRecord> nodes;
     std::map<std::string, proto::HighWaterMarkRecord> marks;  // By key.
     std::map<std::string, std::set<std::uint64_t>> volume_ids_by_host;
-    std::set<std::string> unreadable_keys;
+    std::map<std::string, Status> unreadable_keys;
     ImageTable images;
     PartnerSelector partner_selector;
     std::optional<std::set<std::string>> replica_keepers;  // Computed on demand.

@@ -2,17 +2,20 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/probe.h"
+#include "manager/drain_progress.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
 namespace {
 
 constexpr std::size_t kReplicaRackCount = 3;
+constexpr std::size_t kCopyRackCount = 2;
 constexpr std::size_t kMaxListedVolumeCount = 5;
 
 // Afterward the cache reflects everything that was committed before the call.
@@ -41,60 +44,45 @@ Future<Status> write_node_flags(ManagerContext& context, proto::NodeRecord& node
   co_return Status();
 }
 
-Status check_remaining_racks(const MetadataCache& cache, const std::string& drained_name) {
+Status check_remaining_racks(const MetadataCache& cache, const proto::NodeRecord& drained,
+                             std::size_t min_rack_count) {
   std::set<std::string> racks;
   for (const auto& [name, node] : cache.get_nodes()) {
-    if (node.role() == proto::NODE_ROLE_STORAGE && name != drained_name && !node.is_draining() &&
+    if (node.role() == drained.role() && name != drained.name() && !node.is_draining() &&
         !node.is_removed()) {
       racks.insert(node.rack());
     }
   }
-  if (racks.size() < kReplicaRackCount) {
+  if (racks.size() < min_rack_count) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "without {} the storage nodes are in {} racks, but the replicas need {}; add "
-                      "a storage node in another rack first",
-                      drained_name, racks.size(), kReplicaRackCount);
+                      "without {0} the {1} nodes are in {2} racks, but the copies need {3}; add or "
+                      "undrain a {1} node in another rack first",
+                      drained.name(), get_role_name(drained.role()), racks.size(), min_rack_count);
   }
   return {};
 }
 
-Future<Status> check_storage_node_empty(Operation& operation, std::string name) {
-  const PlacementController& placement = operation.services.placement;
-  if (!placement.is_ready()) {
-    // The count is also zero while the controller has not loaded the map.
-    const Result<bool> has_map =
-        co_await operation.context.records.has_key_with_prefix("placement/");
-    CO_RETURN_IF_ERROR(has_map);
-    if (*has_map) {
-      co_return make_error(ErrorCode::kTimeout, "the placement map is not loaded yet");
-    }
-  }
-  if (const std::uint32_t group_count = placement.count_groups_on_node(name); group_count > 0) {
-    co_return make_error(ErrorCode::kTimeout, "{} is draining and still holds {} placement groups",
-                         name, group_count);
-  }
-  co_return Status();
-}
-
-// Succeeds once the node is draining and, if it is a storage node, holds nothing.
-Future<Status> drain_node(Operation& operation, proto::NodeRecord& node) {
-  const bool is_storage = node.role() == proto::NODE_ROLE_STORAGE;
+Future<Status> start_drain(Operation& operation, proto::NodeRecord& node) {
   if (!node.is_draining()) {
     if (operation.has_set_draining) {
       co_return make_error(ErrorCode::kFailedPrecondition, "a concurrent command undrained {}",
                            node.name());
     }
-    if (is_storage) {
-      CO_RETURN_IF_ERROR(check_remaining_racks(operation.context.cache, node.name()));
+    if (node.role() == proto::NODE_ROLE_STORAGE) {
+      CO_RETURN_IF_ERROR(check_remaining_racks(operation.context.cache, node, kReplicaRackCount));
     }
     const Status status = co_await write_node_flags(operation.context, node, true, false);
     CO_RETURN_IF_ERROR(status);
   }
   operation.has_set_draining = true;
-  if (is_storage) {
-    co_return co_await check_storage_node_empty(operation, node.name());
-  }
   co_return Status();
+}
+
+bool has_volume_attached_elsewhere(const MetadataCache& cache, const std::string& host) {
+  return std::ranges::any_of(cache.get_volumes(), [&](const auto& entry) {
+    const std::string& attached_host = entry.second.attachment().host();
+    return !attached_host.empty() && attached_host != host;
+  });
 }
 
 Status check_no_dependent_volume(const MetadataCache& cache, const std::string& host) {
@@ -155,9 +143,22 @@ Future<Result<admin::v1::Node>> try_drain_node(Operation& operation,
                                                const admin::v1::DrainNodeRequest& request) {
   Result<proto::NodeRecord> node = co_await read_current_node(operation.context, request.name());
   CO_RETURN_IF_ERROR(node);
-  const Status status = co_await drain_node(operation, *node);
+  const MetadataCache& cache = operation.context.cache;
+  operation.has_set_draining |= request.mode() == admin::v1::DrainNodeRequest::POLL;
+  if (node->role() == proto::NODE_ROLE_HOST && !node->is_draining() &&
+      has_volume_attached_elsewhere(cache, node->name())) {
+    CO_RETURN_IF_ERROR(check_remaining_racks(cache, *node, kCopyRackCount));
+  }
+  const Status status = co_await start_drain(operation, *node);
   CO_RETURN_IF_ERROR(status);
-  co_return describe_node(*node);
+  auto progress = co_await measure_drain(operation.services, *node);
+  CO_RETURN_IF_ERROR(progress);
+  if (request.mode() == admin::v1::DrainNodeRequest::WAIT) {
+    CO_RETURN_IF_ERROR(validate_drain_complete(node->name(), *progress));
+  }
+  admin::v1::Node description = describe_node(*node);
+  *description.mutable_drain() = *std::move(progress);
+  co_return std::move(description);
 }
 
 Future<Result<admin::v1::Node>> try_undrain_node(Operation& operation,
@@ -178,8 +179,13 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
     CO_RETURN_IF_ERROR(check_no_dependent_volume(context.cache, node->name()));
   }
   const bool was_draining = node->is_draining();
-  Status status = co_await drain_node(operation, *node);
+  Status status = co_await start_drain(operation, *node);
   CO_RETURN_IF_ERROR(status);
+  if (node->role() == proto::NODE_ROLE_STORAGE) {
+    const auto progress = co_await measure_drain(operation.services, *node);
+    CO_RETURN_IF_ERROR(progress);
+    CO_RETURN_IF_ERROR(validate_drain_complete(node->name(), *progress));
+  }
   if (!was_draining) {
     // The next attempt sees any attachment that was committed before the flag.
     co_return make_error(ErrorCode::kConflict, "{} is draining but not removed", node->name());

@@ -62,7 +62,14 @@ Result<Record> parse_record(const KeyValue& entry) {
   if constexpr (std::is_same_v<Record, proto::NodeRecord>) {
     is_valid = is_valid && !record.shards().empty();
   }
-  if (!is_valid || record.format_version() != kRecordFormatVersion) {
+  // Another version may have changed the other fields, so this comes first.
+  if (record.format_version() != 0 && record.format_version() != kRecordFormatVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "etcd key={} has format_version={}, expected {}; run the version of twinblk "
+                      "that wrote it",
+                      entry.key, record.format_version(), kRecordFormatVersion);
+  }
+  if (!is_valid || record.format_version() == 0) {
     return make_error(ErrorCode::kCorruption,
                       "etcd key={} is not a valid record with format_version={}", entry.key,
                       kRecordFormatVersion);

@@ -216,6 +216,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   volume.set_read_miss_bytes(report.read_miss_bytes());
   volume.set_write_bytes(report.write_bytes());
   volume.set_destaged_bytes(report.destaged_bytes());
+  volume.set_remirrored_bytes(report.remirrored_bytes());
   volume.set_dirty_budget_bytes(report.dirty_budget_bytes());
   volume.set_delivered_iops(report.delivered_iops());
   *volume.mutable_throttle_reasons() = report.throttle_reasons();

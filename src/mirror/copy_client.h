@@ -35,6 +35,7 @@ class CopyClient {
 
   EventLoop& get_loop() const { return transport_.loop; }
   const HostDirectory& get_directory() const { return transport_.directory; }
+  CopyService& get_local_service() const { return transport_.local_service; }
   const std::string& get_local_host() const { return transport_.local_host; }
   VolumeId get_volume_id() const { return volume_id_; }
   Epoch get_lease_epoch() const { return lease_epoch_; }

@@ -12,13 +12,13 @@ constexpr std::uint64_t kLoadJitterIops = 1000;
 
 std::vector<std::string> rank_hosts(const CopyClient& client, const CopySelection& selection,
                                     const CopyReports& reports) {
-  std::vector<std::tuple<bool, bool, bool, bool, std::uint64_t, std::string>> candidates;
+  std::vector<std::tuple<bool, bool, bool, bool, bool, std::uint64_t, std::string>> candidates;
   for (const auto& [host, report] : reports) {
     if (!report.body.is_device_failed() &&
         Sequence{report.body.trim_sequence()} <= selection.destaged_sequence) {
       const std::uint64_t jitter = client.get_loop().generate_random() % kLoadJitterIops;
       candidates.emplace_back(selection.avoided_hosts.contains(host), report.body.is_full(),
-                              host != client.get_local_host(),
+                              is_draining_mirror(client, host), host != client.get_local_host(),
                               !selection.preferred_hosts.contains(host),
                               report.body.mirrored_iops() + jitter, host);
     }
@@ -46,6 +46,10 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
 
 }  // namespace
 
+bool is_draining_mirror(const CopyClient& client, const std::string& host) {
+  return host != client.get_local_host() && client.get_directory().is_draining(host);
+}
+
 std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
                                        const CopyReports& reports) {
   std::vector<proto::Copy> copies;
@@ -67,9 +71,11 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
   const std::vector<std::string>& partners = client.get_directory().get_partners();
   std::set<std::string> hosts(partners.begin(), partners.end());
   hosts.insert(client.get_local_host());
+  hosts.insert(selection.fallback_hosts.begin(), selection.fallback_hosts.end());
   CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
     const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
-    return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back());
+    return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back()) &&
+           !is_draining_mirror(client, chosen.back());
   };
   const CopyReports reports =
       co_await client.probe_hosts(std::move(hosts), std::move(is_sufficient), kProbeGracePeriod);

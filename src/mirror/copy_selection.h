@@ -16,7 +16,12 @@ struct CopySelection {
   std::vector<std::string> retained_hosts;  // Copies that the fragment already has.
   std::set<std::string> preferred_hosts;    // Chosen before any other partner.
   std::set<std::string> avoided_hosts;      // Chosen only if no other host answers.
+  // Draining hosts that already have a copy. They are no partners, but a last resort.
+  std::set<std::string> fallback_hosts;
 };
+
+// True if `host` is draining and not the lease holder, whose own copy stays as long as its lease.
+bool is_draining_mirror(const CopyClient& client, const std::string& host);
 
 // Returns two copies in different racks: the retained ones, then this host, then its partners with
 // free space and the least load. Returns an empty list if not enough hosts answer.

@@ -13,6 +13,8 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kMaxListedRecords = 16384;
+// How long the copies of a host that made a planned stop are not replaced.
+constexpr Duration kRestartTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -43,6 +45,25 @@ Status CopyService::get_device_status() const {
 TimePoint CopyService::get_last_contact_time(VolumeId volume_id) const {
   const auto state = volumes_.find(volume_id);
   return state == volumes_.end() ? TimePoint() : state->second.last_contact_time;
+}
+
+Future<> CopyService::announce_stop() {
+  is_stopping_ = true;
+  const bool has_lease = std::ranges::any_of(
+      volumes_, [&](const auto& entry) { return entry.second.lease_expiry > loop_.get_time(); });
+  return has_lease ? loop_.sleep_for(kRenewalInterval * 3 / 2) : Future<>::make_ready();
+}
+
+void CopyService::record_stop_notice(VolumeId volume_id, const std::string& host) {
+  VolumeState& state = volumes_[volume_id];
+  state.stopping_host = host;
+  state.restart_deadline = loop_.get_time() + kRestartTimeout;
+}
+
+bool CopyService::is_restart_expected(VolumeId volume_id, const std::string& host) const {
+  const auto state = volumes_.find(volume_id);
+  return state != volumes_.end() && state->second.stopping_host == host &&
+         loop_.get_time() < state->second.restart_deadline;
 }
 
 bool CopyService::is_full() const {
@@ -127,6 +148,9 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   CO_RETURN_IF_ERROR(
       validate_open_fragment(volume_id, Epoch{request.body.epoch()}, request.body.incarnation()));
   CO_RETURN_IF_ERROR(get_device_status());
+  if (!request.body.stopping_host().empty()) {
+    record_stop_notice(volume_id, request.body.stopping_host());
+  }
   VolumeState& state = volumes_[volume_id];
   state.last_contact_time = loop_.get_time();
   state.lease_expiry = state.last_contact_time + kLeasePeriod;
@@ -135,6 +159,7 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   Message<proto::RenewLeaseResponse> response;
   response.body.set_dirty_budget_bytes(budgets_.grant_budget(
       volume_id, claim, (*log_)->get_cost_bytes(volume_id), (*log_)->get_total_cost_bytes()));
+  response.body.set_is_stopping(is_stopping_);
   response.body.set_window_bytes(windows_.grant_window(
       volume_id, {request.body.activity(), request.body.weight(), state.lease_expiry}));
   co_return response;

@@ -21,6 +21,7 @@ class RpcServer;
 
 // How long a copy's grant lasts, on the grantor's clock.
 inline constexpr Duration kLeasePeriod = std::chrono::seconds(1);
+inline constexpr Duration kRenewalInterval = kLeasePeriod / 4;
 
 struct CopyServiceOptions {
   std::uint64_t incarnation = 0;
@@ -73,6 +74,14 @@ class CopyService {
   // period, and returns its window. Zero is unlimited.
   std::uint64_t claim_transfer_window(VolumeId volume_id, std::uint64_t weight);
 
+  // Makes the renewals that this shard sends and answers announce a planned stop. Completes when
+  // every open fragment has had one.
+  Future<> announce_stop();
+  bool is_stopping() const { return is_stopping_; }
+  void record_stop_notice(VolumeId volume_id, const std::string& host);
+  // True if `host` has recently announced a planned stop in a renewal for this volume.
+  bool is_restart_expected(VolumeId volume_id, const std::string& host) const;
+
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
@@ -86,6 +95,8 @@ class CopyService {
     Epoch fence_epoch{};
     TimePoint lease_expiry;
     TimePoint last_contact_time;
+    std::string stopping_host;
+    TimePoint restart_deadline;
   };
 
   Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
@@ -99,6 +110,7 @@ class CopyService {
   Result<WriteLog*> log_;
   CopyServiceOptions options_;
   TimePoint start_time_;
+  bool is_stopping_ = false;
   BudgetAllocator budgets_;
   WindowAllocator windows_;
   // Bounds the background reads and repair writes that a guest's request can find ahead of it on

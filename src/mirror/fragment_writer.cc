@@ -12,7 +12,6 @@ using std::chrono::milliseconds;
 
 // The holder's view of a grant is shorter than the grantor's, to allow for clock drift.
 constexpr Duration kUsableLeasePeriod = kLeasePeriod * 9 / 10;
-constexpr Duration kRenewalInterval = kLeasePeriod / 4;
 constexpr Duration kRetryInterval = milliseconds(25);
 // A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration.
 constexpr Duration kMaxLag = milliseconds(25);
@@ -90,6 +89,9 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
   while (true) {
     const CallOptions options{.timeout = options_.get_stall_timeout() + kRenewalInterval};
     options_.describe_demand(request.body);
+    if (client_.get_local_service().is_stopping()) {
+      request.body.set_stopping_host(client_.get_local_host());
+    }
     const TimePoint send_time = loop_.get_time();
     const auto response =
         co_await client_.call<proto::RenewLeaseResponse>(state.copy.host(), request, options);
@@ -98,6 +100,9 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
       state.lease_expiry = send_time + kUsableLeasePeriod;
       state.budget_bytes = response->body.dirty_budget_bytes();
       options_.on_window(request.body.is_local(), response->body.window_bytes());
+      if (response->body.is_stopping()) {
+        client_.get_local_service().record_stop_notice(client_.get_volume_id(), state.copy.host());
+      }
     }
     options_.on_change();
     // All volumes renew at the same instants, so each pair of shards exchanges one packet.

@@ -28,6 +28,11 @@ std::optional<Endpoint> HostDirectory::find_endpoint(const std::string& name,
   return Endpoint{name, address};
 }
 
+bool HostDirectory::is_draining(const std::string& name) const {
+  const proto::NodeRecord* host = find_host(name);
+  return host != nullptr && host->is_draining();
+}
+
 bool HostDirectory::are_in_different_racks(const std::string& first,
                                            const std::string& second) const {
   const proto::NodeRecord* first_host = find_host(first);

@@ -22,6 +22,7 @@ class HostDirectory {
   const proto::NodeRecord* find_host(const std::string& name) const;
   // The shard of host `name` that the key selects, if it has registered.
   std::optional<Endpoint> find_endpoint(const std::string& name, std::uint32_t shard_key) const;
+  bool is_draining(const std::string& name) const;
   // False if either host is unknown.
   bool are_in_different_racks(const std::string& first, const std::string& second) const;
 

@@ -204,6 +204,7 @@ Future<Status> LogReader::copy_record(RecordKey key, RecordHeader header, const 
   const CallOptions options{kCallTimeout, Channel::kBulk};
   const auto response = co_await client_.call<proto::EmptyResponse>(host, request, options);
   COUNT_PROBE("mirror.record_copied");
+  copied_bytes_ += response.is_ok() ? record.data.bytes.get_size() : 0;
   co_return response.get_status();
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "log/record.h"
@@ -35,6 +36,8 @@ class LogReader {
   // oldest meanwhile. Records at or below `trim_sequence`, which may rise, are skipped.
   Future<Status> copy_records(Epoch epoch, SequenceSet sequences, std::string host,
                               const Sequence& trim_sequence);
+  // The data that copy_records() has stored since the previous call.
+  std::uint64_t take_copied_bytes() { return std::exchange(copied_bytes_, 0); }
 
   // Nothing unless this host has a copy of the record's fragment and has not failed recently.
   std::optional<RecordKey> find_local_key(Sequence sequence) const;
@@ -56,6 +59,7 @@ class LogReader {
   const CopyClient& client_;
   const proto::VolumeRecord& record_;
   std::map<std::string, TimePoint> failure_times_;
+  std::uint64_t copied_bytes_ = 0;
 };
 
 }  // namespace twinblk

@@ -54,6 +54,18 @@ bool record_high_water_marks(proto::PlacementMap& map,
   return has_changed;
 }
 
+std::uint32_t count_groups(const proto::PlacementMap& map, const std::string& node_name,
+                           bool requires_joining) {
+  const auto is_on_node = [&](const proto::Replica& replica) {
+    return map.shards(static_cast<int>(replica.shard_id())).node_name() == node_name;
+  };
+  return static_cast<std::uint32_t>(
+      std::ranges::count_if(map.groups(), [&](const proto::PlacementGroup& group) {
+        return std::ranges::any_of(group.replicas(), is_on_node) &&
+               (!requires_joining || std::ranges::any_of(group.replicas(), placement::is_joining));
+      }));
+}
+
 }  // namespace
 
 class PlacementController::Implementation {
@@ -275,12 +287,14 @@ Future<RedundancyReport> PlacementController::Implementation::check_redundancy()
       placement::poll_shards(rpc_client_, *map, list_storage_nodes_(), kReportTimeout);
   const std::vector<ShardObservation> observations = co_await poll;
   RedundancyReport report = placement::assess_redundancy(*map, observations);
+  report.warnings = placement::list_space_warnings(observations);
   for (const ShardObservation& observation : observations) {
     if (const std::optional<proto::ShardStatus>& shard = observation.status) {
       StorageUsage& usage = report.load.usage_by_node[observation.node_name];
       usage.size_bytes += shard->size_bytes();
       usage.allocated_bytes += shard->allocated_bytes();
       usage.read_bytes += shard->read_bytes();
+      usage.copied_bytes += shard->copied_bytes();
       report.load.capacity_iops += shard->capacity_iops();
       report.load.completed_io_count += shard->completed_io_count();
       report.load.saturated_shard_count += shard->is_saturated() ? 1 : 0;
@@ -309,14 +323,12 @@ Future<RedundancyReport> PlacementController::check_redundancy() {
 }
 
 std::uint32_t PlacementController::count_groups_on_node(const std::string& node_name) const {
-  const proto::PlacementMap& map = implementation_->get_map();
-  const auto is_on_node = [&](const proto::Replica& replica) {
-    return map.shards(static_cast<int>(replica.shard_id())).node_name() == node_name;
-  };
-  return static_cast<std::uint32_t>(
-      std::ranges::count_if(map.groups(), [&](const proto::PlacementGroup& group) {
-        return std::ranges::any_of(group.replicas(), is_on_node);
-      }));
+  return count_groups(implementation_->get_map(), node_name, /*requires_joining=*/false);
+}
+
+std::uint32_t PlacementController::count_copying_groups_on_node(
+    const std::string& node_name) const {
+  return count_groups(implementation_->get_map(), node_name, /*requires_joining=*/true);
 }
 
 }  // namespace twinblk

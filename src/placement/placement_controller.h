@@ -44,6 +44,7 @@ struct StorageUsage {
   std::uint64_t size_bytes = 0;
   std::uint64_t allocated_bytes = 0;
   std::uint64_t read_bytes = 0;
+  std::uint64_t copied_bytes = 0;
 };
 
 struct BackendLoad {
@@ -57,6 +58,7 @@ struct BackendLoad {
 struct RedundancyReport {
   RedundancyLevel level = RedundancyLevel::kCritical;
   std::vector<std::string> problems;  // A few lines for an operator; empty if level is kOk.
+  std::vector<std::string> warnings;  // Storage nodes that will soon be full.
   BackendLoad load;
 };
 
@@ -83,6 +85,8 @@ class PlacementController {
   // The number of groups that still need the node's data. A node that is draining or removed can
   // be switched off once this is zero.
   std::uint32_t count_groups_on_node(const std::string& node_name) const;
+  // Those among them that have a joining replica.
+  std::uint32_t count_copying_groups_on_node(const std::string& node_name) const;
 
  private:
   class Implementation;

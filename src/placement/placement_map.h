@@ -19,6 +19,8 @@ inline constexpr std::uint32_t kMaxGroupCount = 16384;
 inline constexpr int kMaxShardCount = 3072;
 inline constexpr std::uint64_t kMinChunkSizeBytes = 16 * kKiB;
 inline constexpr std::uint64_t kMaxChunkSizeBytes = 16 * kMiB;
+// A suspended shard whose device is slower than this stays suspended, and measures it again.
+inline constexpr Duration kMaxReadmissionOperationTime = std::chrono::milliseconds(50);
 // The most data blocks in one message to or from a storage shard.
 inline constexpr std::uint32_t kMaxMessageBlockCount = 256;
 
@@ -63,6 +65,9 @@ Geometry get_geometry(const proto::PlacementMap& map);
 // True if writes go to the replica and wait for it.
 inline bool is_active(const proto::Replica& replica) {
   return replica.state() != proto::REPLICA_STATE_EVICTED;
+}
+inline bool is_joining(const proto::Replica& replica) {
+  return replica.state() == proto::REPLICA_STATE_JOINING;
 }
 inline bool is_in_sync(const proto::Replica& replica) {
   return replica.state() == proto::REPLICA_STATE_IN_SYNC;

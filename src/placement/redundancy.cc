@@ -9,6 +9,7 @@ namespace twinblk::placement {
 namespace {
 
 constexpr std::size_t kMaxNodeProblemCount = 10;
+constexpr int kWarningFillPercent = 80;
 
 struct GroupCounts {
   int unreadable_count = 0;
@@ -56,7 +57,7 @@ void assess_group(const proto::PlacementMap& map, const proto::PlacementGroup& g
     }
     if (observation.status->is_out_of_space()) {
       node_problems[observation.node_name] =
-          "is full, which delays writes; delete volumes, discard data or add storage nodes";
+          "is full; delete volumes, discard data or add storage nodes";
       is_out_of_space |= is_in_sync(replica);
     }
     reachable_count += is_in_sync(replica) ? 1 : 0;
@@ -110,6 +111,24 @@ RedundancyReport assess_redundancy(const proto::PlacementMap& map,
     report.problems.push_back(fmt::format("storage node {} {}", node_name, problem));
   }
   return report;
+}
+
+std::vector<std::string> list_space_warnings(std::span<const ShardObservation> observations) {
+  std::multimap<int, std::string, std::greater<>> nodes_by_percent;
+  for (const ShardObservation& shard : observations) {
+    nodes_by_percent.emplace(static_cast<int>(100 * shard.get_fill_fraction()), shard.node_name);
+  }
+  std::set<std::string> listed_nodes;
+  std::vector<std::string> warnings;
+  for (const auto& [percent, name] : nodes_by_percent) {
+    if (percent >= kWarningFillPercent && warnings.size() < kMaxNodeProblemCount &&
+        listed_nodes.insert(name).second) {
+      warnings.push_back(fmt::format(
+          "storage node {} is {}% full; delete volumes, discard data or add storage nodes", name,
+          percent));
+    }
+  }
+  return warnings;
 }
 
 }  // namespace twinblk::placement

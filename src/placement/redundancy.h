@@ -11,4 +11,7 @@ namespace twinblk::placement {
 RedundancyReport assess_redundancy(const proto::PlacementMap& map,
                                    std::span<const ShardObservation> observations);
 
+// One line for each of the fullest storage nodes that have a shard above 80%.
+std::vector<std::string> list_space_warnings(std::span<const ShardObservation> observations);
+
 }  // namespace twinblk::placement

@@ -18,6 +18,13 @@ using RackSet = absl::InlinedVector<std::size_t, kMaxReplicaCount>;
 
 // Rebalancing starts no further move to a shard with this many joining replicas.
 constexpr int kMaxJoiningCount = 16;
+// The most that a move may fill its target. A shard starts to give groups away at 95%, so the gaps
+// keep a group from moving back and forth.
+constexpr double kMaxReplacementFill = 0.95;
+constexpr double kMaxReliefFill = 0.9;
+constexpr double kMaxRebalanceFill = 0.85;
+// The planner runs again when a shard's fill crosses one of this many steps.
+constexpr double kFillStepCount = 100;
 
 bool contains_rack(const RackSet& racks, std::size_t rack) {
   return std::ranges::find(racks, rack) != racks.end();
@@ -29,12 +36,14 @@ class ReplicaPlanner {
 
   bool create_groups();
   void update_group(PlacementGroup& group);
+  void rebalance_group(PlacementGroup& group);
 
  private:
   struct ShardLoad {
     std::size_t rack = 0;
     int replica_count = 0;  // Active and not outgoing.
     int joining_count = 0;
+    int outgoing_count = 0;
   };
   struct Rack {
     std::vector<std::uint32_t> candidates;        // The shards that may receive replicas.
@@ -73,6 +82,12 @@ class ReplicaPlanner {
            (static_cast<double>(observations_[shard_id].status->size_bytes()) + 1);
   }
 
+  // Once its joining replicas and one more have copied groups of average size.
+  double get_projected_fill(std::uint32_t shard_id) const {
+    return observations_[shard_id].get_fill_fraction((loads_[shard_id].joining_count + 1) *
+                                                     group_bytes_);
+  }
+
   template <typename Predicate>
   RackSet collect_racks(const PlacementGroup& group, Predicate predicate) const {
     RackSet racks;
@@ -94,18 +109,20 @@ class ReplicaPlanner {
   void remove_replica(PlacementGroup& group, int position);
 
   bool may_evict_from(const PlacementGroup& group, const Replica& replica) const;
+  bool is_only_full_replica(const PlacementGroup& group, const Replica& replica) const;
+  bool is_useful_move(const Replica& replica, std::uint32_t target_id) const;
   void promote_replicas(PlacementGroup& group);
   void evict_replicas(PlacementGroup& group);
   void remove_surplus_replicas(PlacementGroup& group);
   void readmit_replicas(PlacementGroup& group);
   bool make_room_for_replica(PlacementGroup& group);
   void add_replacements(PlacementGroup& group);
-  void rebalance_group(PlacementGroup& group);
 
   proto::PlacementMap& map_;
   std::span<const ShardObservation> observations_;
   std::vector<ShardLoad> loads_;
   std::vector<Rack> racks_;
+  double group_bytes_ = 0;  // The average size of a replica.
 };
 
 ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
@@ -127,13 +144,23 @@ ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
       count_replica(replica, 1);
     }
   }
+  std::uint64_t allocated_bytes = 0;
+  int replica_count = 0;
+  for (const ShardObservation& observation : observations) {
+    if (observation.status) {
+      allocated_bytes += observation.status->allocated_bytes();
+      replica_count += observation.status->replicas_size();
+    }
+  }
+  group_bytes_ = static_cast<double>(allocated_bytes) / std::max(replica_count, 1);
 }
 
 // Ties are broken differently at each load, which spreads a shard's groups over many peers.
 bool ReplicaPlanner::is_better_candidate(std::uint32_t left_id, std::uint32_t right_id) const {
   const auto get_rank = [&](std::uint32_t shard_id) {
     const auto replica_count = static_cast<std::uint64_t>(loads_[shard_id].replica_count);
-    return std::pair(get_load(shard_id, 1), combine_hash(shard_id, replica_count));
+    return std::tuple(std::max(get_projected_fill(shard_id), kMaxRebalanceFill),
+                      get_load(shard_id, 1), combine_hash(shard_id, replica_count));
   };
   return get_rank(left_id) < get_rank(right_id);
 }
@@ -161,7 +188,8 @@ std::optional<std::uint32_t> ReplicaPlanner::choose_shard(const PlacementGroup& 
 void ReplicaPlanner::count_replica(const Replica& replica, int sign) {
   ShardLoad& load = loads_[replica.shard_id()];
   load.replica_count += is_active(replica) && !replica.is_outgoing() ? sign : 0;
-  load.joining_count += replica.state() == proto::REPLICA_STATE_JOINING ? sign : 0;
+  load.joining_count += is_joining(replica) ? sign : 0;
+  load.outgoing_count += replica.is_outgoing() ? sign : 0;
   racks_[load.rack].best_candidate.reset();
 }
 
@@ -230,11 +258,23 @@ bool ReplicaPlanner::may_evict_from(const PlacementGroup& group, const Replica& 
   return std::ssize(remaining_racks) >= (is_abandoned ? 1 : kMinInSyncCount);
 }
 
+// A full shard is then treated like a failed one. When the others are about to fill too, writes
+// wait with three replicas instead.
+bool ReplicaPlanner::is_only_full_replica(const PlacementGroup& group,
+                                          const Replica& replica) const {
+  const auto has_space = [&](const Replica& other) {
+    return &other == &replica || !is_in_sync(other) ||
+           (!is_out_of_space(other) && get_observation(other).get_fill_fraction() < kMaxReliefFill);
+  };
+  return is_out_of_space(replica) && std::ranges::all_of(group.replicas(), has_space);
+}
+
 void ReplicaPlanner::evict_replicas(PlacementGroup& group) {
   for (Replica& replica : *group.mutable_replicas()) {
-    const bool is_evictable = is_in_sync(replica)
-                                  ? is_suspended(replica) && may_evict_from(group, replica)
-                                  : is_suspended(replica) || is_out_of_space(replica);
+    const bool is_evictable =
+        is_in_sync(replica) ? (is_suspended(replica) || is_only_full_replica(group, replica)) &&
+                                  may_evict_from(group, replica)
+                            : is_suspended(replica) || is_out_of_space(replica);
     if (is_active(replica) && is_evictable) {
       COUNT_PROBE("placement.replica_evicted");
       set_replica(group, replica, proto::REPLICA_STATE_EVICTED);
@@ -324,7 +364,8 @@ void ReplicaPlanner::add_replacements(PlacementGroup& group) {
   });
   while (std::ssize(racks) < kReplicaCount) {
     const std::optional<std::uint32_t> shard_id = choose_shard(group, racks);
-    if (!shard_id || !make_room_for_replica(group)) {
+    if (!shard_id || get_projected_fill(*shard_id) > kMaxReplacementFill ||
+        !make_room_for_replica(group)) {
       return;
     }
     COUNT_PROBE("placement.replacement_added");
@@ -333,11 +374,18 @@ void ReplicaPlanner::add_replacements(PlacementGroup& group) {
   }
 }
 
+bool ReplicaPlanner::is_useful_move(const Replica& replica, std::uint32_t target_id) const {
+  if (get_observation(replica).status->is_nearly_full() &&
+      loads_[replica.shard_id()].outgoing_count == 0 &&
+      get_projected_fill(target_id) <= kMaxReliefFill) {
+    return true;
+  }
+  return get_load(target_id, 1) <= get_load(replica.shard_id(), -1) &&
+         get_projected_fill(target_id) <= kMaxRebalanceFill;
+}
+
 void ReplicaPlanner::rebalance_group(PlacementGroup& group) {
   const auto& replicas = group.replicas();
-  const auto is_joining = [](const Replica& replica) {
-    return replica.state() == proto::REPLICA_STATE_JOINING;
-  };
   if (group.version() == map_.version() || std::ranges::any_of(replicas, is_joining)) {
     return;
   }
@@ -356,7 +404,7 @@ void ReplicaPlanner::rebalance_group(PlacementGroup& group) {
   for (Replica& replica : *group.mutable_replicas()) {
     const std::optional<std::uint32_t> target_id = choose_shard(
         group, collect_racks(group, [&](const Replica& other) { return &other != &replica; }));
-    if (target_id && get_load(*target_id, 1) <= get_load(replica.shard_id(), -1) &&
+    if (target_id && is_useful_move(replica, *target_id) &&
         loads_[*target_id].joining_count < kMaxJoiningCount &&
         get_shard(*target_id).suspension_count() <= 1) {
       COUNT_PROBE("placement.replica_rebalanced");
@@ -375,7 +423,6 @@ void ReplicaPlanner::update_group(PlacementGroup& group) {
   }
   readmit_replicas(group);
   add_replacements(group);
-  rebalance_group(group);
 }
 
 }  // namespace
@@ -389,6 +436,10 @@ void update_groups(proto::PlacementMap& map, std::span<const ShardObservation> o
   for (PlacementGroup& group : *map.mutable_groups()) {
     planner.update_group(group);
   }
+  // A shard that has returned seems empty until all of its replicas are readmitted.
+  for (PlacementGroup& group : *map.mutable_groups()) {
+    planner.rebalance_group(group);
+  }
 }
 
 std::uint64_t compute_input_digest(const proto::PlacementMap& map,
@@ -399,7 +450,8 @@ std::uint64_t compute_input_digest(const proto::PlacementMap& map,
     add_values(shard.is_leaving, shard.is_removed, shard.is_overdue, shard.status.has_value());
     if (shard.status) {
       add_values(shard.status->size_bytes(), shard.status->is_nearly_full(),
-                 shard.status->is_out_of_space());
+                 shard.status->is_out_of_space(),
+                 static_cast<std::uint64_t>(kFillStepCount * shard.get_fill_fraction()));
       for (const proto::ReplicaStatus& replica : shard.status->replicas()) {
         add_values(replica.group_index(), replica.group_version(), replica.is_caught_up(),
                    replica.is_complete(), replica.has_bad_blocks());

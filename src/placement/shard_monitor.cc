@@ -86,6 +86,12 @@ bool has_normal_speed(const proto::ShardStatus& status, std::uint64_t typical_ti
          std::max(kAcceptableOperationTimeUs, kSlowOperationFactor * typical_time_us);
 }
 
+// The limit is lenient, because an idle shard measures single synced writes.
+bool has_recovered_speed(const proto::ShardStatus& status, std::uint64_t typical_time_us) {
+  return std::chrono::microseconds(status.operation_time_us()) <= kMaxReadmissionOperationTime ||
+         has_normal_speed(status, typical_time_us);
+}
+
 // The rate controller keeps a slow device's queue short by slowing every volume, so no host
 // notices.
 bool is_limiting_floors(const proto::ShardStatus& status, std::uint64_t typical_time_us) {
@@ -209,7 +215,8 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
     const std::uint32_t count = std::clamp(shard.suspension_count(), 1U, kMaxSuspensionCount);
     observation.is_overdue =
         state_duration >= options_.replacement_delay || count == kMaxSuspensionCount;
-    if (observation.status && state_duration >= options_.eviction_delay * (1 << (count - 1))) {
+    if (status && has_recovered_speed(*status, typical_operation_time_us) &&
+        state_duration >= options_.eviction_delay * (1 << (count - 1))) {
       shard.set_is_suspended(false);
     }
   } else if (is_down || is_slow) {

@@ -23,6 +23,14 @@ struct ShardObservation {
   std::string error;
   bool has_timed_out = false;
 
+  // The allocated part of the shard's data slots with `extra_bytes` more. Zero if it is unknown.
+  double get_fill_fraction(double extra_bytes = 0) const {
+    return !status || status->slot_capacity_bytes() == 0
+               ? 0
+               : (static_cast<double>(status->allocated_bytes()) + extra_bytes) /
+                     static_cast<double>(status->slot_capacity_bytes());
+  }
+
   // Returns the default value if the shard did not report the group.
   const proto::ReplicaStatus& get_replica_status(std::uint32_t group_index) const {
     if (status) {

@@ -110,6 +110,7 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
       co_return make_error(ErrorCode::kUnavailable, "node={} restarted or made no progress",
                            source.endpoint.name);
     }
+    store.add_copied_bytes(get_total_size(response->payload));
     pacer.charge_transfer(
         count_paid_ios(get_total_size(response->payload)),
         {1 - qos::clamp_signal(response->body.floor_fraction(), 0, 1),

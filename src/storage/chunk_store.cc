@@ -208,7 +208,7 @@ void ChunkStore::stage_queued_updates(CommitRound& round) {
 }
 
 Future<Status> ChunkStore::write_round(CommitRound& round) {
-  if (round.is_empty()) {
+  if (!std::exchange(is_speed_probe_requested_, false) && round.is_empty()) {
     co_return Status();
   }
   const std::vector<std::byte> payload = round.encode_journal_payload();
@@ -370,6 +370,13 @@ void ChunkStore::fill_status(proto::ShardStatus& status) {
   }
   status.set_queue_delay_us(static_cast<std::uint64_t>(queue_delay / 1us));
   status.set_operation_time_us(static_cast<std::uint64_t>(operation_time / 1us));
+  if (queue_.empty() && failure_.is_ok() &&
+      operation_time_ > placement::kMaxReadmissionOperationTime) {
+    COUNT_PROBE("storage.speed_probed");
+    is_speed_probe_requested_ = true;
+    queue_.push_back({.submit_time = now, .deadline = now});
+    start_commit_loop();
+  }
 
   const qos::PriceController& price = device_.update_price();
   status.set_completed_io_count(device_.get_completed_cost());

@@ -55,7 +55,11 @@ class ChunkStore {
   std::uint64_t get_sequence() const { return metadata_->journal.get_sequence(); }
   // After a device failure every update fails with this error.
   const Status& get_failure() const { return failure_; }
-  // Sets the fields that describe space and speed.
+  // Counts the data received from other replicas.
+  void add_copied_bytes(std::uint64_t size_bytes) { copied_bytes_ += size_bytes; }
+  std::uint64_t get_copied_bytes() const { return copied_bytes_; }
+  // Sets the fields that describe space and speed. If the device was slow at its last write, this
+  // starts another one, so that a later call reports the present speed.
   void fill_status(proto::ShardStatus& status);
 
  private:
@@ -89,6 +93,8 @@ class ChunkStore {
   std::function<void(std::uint32_t)> on_loss_;
   std::deque<Submission> queue_;
   Status failure_;
+  std::uint64_t copied_bytes_ = 0;
+  bool is_speed_probe_requested_ = false;  // The next round writes a journal entry, even if empty.
   std::uint64_t uncommitted_cost_ = 0;
   int consecutive_read_error_count_ = 0;
   bool is_checkpoint_requested_ = false;

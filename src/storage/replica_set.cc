@@ -123,6 +123,8 @@ Status ReplicaSet::admit_read(std::uint32_t group_index, std::uint64_t map_versi
 
 void ReplicaSet::fill_status(proto::ShardStatus& status) const {
   const ChunkIndex& index = context_.store.get_index();
+  status.set_copied_bytes(context_.store.get_copied_bytes());
+  status.set_slot_capacity_bytes(index.get_layout().slot_capacity * index.get_layout().slot_bytes);
   for (const auto& [group_index, replica] : replicas_) {
     proto::ReplicaStatus& entry = *status.add_replicas();
     entry.set_group_index(group_index);

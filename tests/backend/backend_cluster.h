@@ -99,6 +99,10 @@ class BackendCluster {
   // These do nothing if the process is already in that state.
   void start_node(TestStorageNode& node);
   void stop_node(TestStorageNode& node, CrashMode mode = CrashMode::kProcessKill);
+  // Gives a stopped node's first shard an empty device.
+  void replace_device(TestStorageNode& node, std::uint64_t size_bytes) {
+    node.devices.front() = std::make_unique<SimulatedDevice>(setup_loop_, size_bytes);
+  }
   void start_manager(TestManager& manager);
   void delete_volume(VolumeId volume_id) { deleted_volume_ids_.insert(to_integer(volume_id)); }
 

@@ -58,6 +58,22 @@ TEST_F(OperationsTest, NodeWithSlowDeviceIsReplaced) {
   });
 }
 
+TEST_F(OperationsTest, SlowNodeIsReadmittedOnlyOnceItsDeviceIsFast) {
+  start_three_nodes();
+  get_device(0).get_options() = {.min_latency = 1s, .max_latency = 2s};
+  write_blocks(kFilledRange, 7);
+  while (get_simulator().get_elapsed_time() < 120s) {
+    Future<Status> write = start_write(kFilledRange, 8);
+    ASSERT_TRUE(completes_within(write, 100ms));
+    get_simulator().run_for(500ms);
+  }
+  get_device(0).get_options() = {};
+  EXPECT_TRUE(cluster_->wait_until_healthy(10s));
+  restart_with_contents(0, get_device(0).take_snapshot());
+  ASSERT_TRUE(cluster_->wait_until_healthy());
+  EXPECT_THAT(read_replica(0, {0, 1}), ElementsAre(8));
+}
+
 TEST_F(OperationsTest, NodeWithFailedDeviceIsReplaced) {
   expect_service_after([](TestStorageNode& node) {
     node.devices.front()->get_options() = {.read_error_probability = 1,

@@ -61,7 +61,7 @@ Future<bool> FaultInjector::wait_for_full_redundancy() {
   while (is_injecting_) {
     const std::size_t initial_crash_count = host_crash_count_;
     const Status status = co_await cluster_.wait_for_health("ok", 0s);
-    if (status.is_ok() && host_crash_count_ == initial_crash_count) {
+    if (status.is_ok() && host_crash_count_ == initial_crash_count && stopping_host_count_ == 0) {
       co_return true;
     }
     co_await loop_.sleep_for(random_.generate_duration(100ms, 1s));

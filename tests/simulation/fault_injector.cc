@@ -30,7 +30,7 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
       {&FaultInjector::degrade_metadata, 3}, {&FaultInjector::change_attachment, 8},
       {&FaultInjector::fail_over, 6},        {&FaultInjector::destage_volume, 2},
       {&FaultInjector::create_image, 16},    {&FaultInjector::restart_host_as_planned, 8},
-      {&FaultInjector::migrate_volume, 16}};
+      {&FaultInjector::migrate_volume, 16},  {&FaultInjector::drain_host, 8}};
   // Omitting many kinds of fault in each seed reaches states that a uniform mix disturbs too soon.
   const double enabled_fraction = random_.generate_bool(0.5) ? 0.25 : 0.7;
   while (enabled_faults_.empty()) {

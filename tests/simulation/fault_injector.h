@@ -59,6 +59,9 @@ class FaultInjector {
   Future<> disturb_migration(std::string source, std::string destination);
   Future<> sleep_between_migration_steps();
 
+  // drain_faults.cc
+  Future<> drain_host();
+
   // image_faults.cc
   Future<> create_image();
   Future<> disturb_image_creation(VolumeWorkload& volume);
@@ -84,9 +87,11 @@ class FaultInjector {
   Duration max_fault_interval_;
   Duration max_fault_duration_;
   bool is_injecting_ = false;
+  bool is_draining_host_ = false;
   // While a host's copies are lost, no other host may crash (I9).
   SimulatedNode* damaged_host_ = nullptr;
   std::size_t host_crash_count_ = 0;
+  std::size_t stopping_host_count_ = 0;  // They still look healthy, but are about to exit.
   std::vector<SimulatedDevice::Snapshot> snapshots_;  // Of the next destructive fault's node.
   ImageOperator images_{scenario_};
   int pending_image_count_ = 0;

@@ -44,6 +44,8 @@ TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
                                           "cache.kept_blocks_adopted",
                                           "cache.kept_blocks_outdated",
                                           "host.dirty_budget_full",
+                                          "host.draining_copy_moved",
+                                          "host.draining_mirror_replaced",
                                           "host.fragment_remirrored",
                                           "host.lease_released_by_fence",
                                           "host.lease_taken_over",

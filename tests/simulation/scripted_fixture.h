@@ -21,6 +21,9 @@ class ScriptedGuest final : public Export {
 
   Future<Status> write_bytes(ByteRange range, int value);
   Future<Status> write_blocks(BlockRange range, int value);
+  Future<Status> discard_blocks(BlockRange range) {
+    return volume_.write_zeroes({range.first * kBlockSize, range.get_size_bytes()});
+  }
   // Fails with kInternal if the block holds more than one value.
   Future<Result<int>> read_block(std::uint64_t block);
   void start_ring() { tasks_.add_task(run_ring_start()); }
@@ -39,10 +42,7 @@ class ScriptedGuest final : public Export {
 // One idle volume on host0, for tests that need an exact interleaving. While its fragment stays
 // open, nothing is destaged for 30 s. SPDLOG_LEVEL=debug prints the log.
 class ScriptedFixture : public testing::Test {
- protected:
-  static constexpr const char* kVolumeName = "volume0";
-  static constexpr Duration kTimeout = Scenario::kProgressTimeout;
-
+ public:
   // A client with a host's certificate, which no fault affects.
   struct Observer {
     SimulatedNetwork network;
@@ -52,6 +52,10 @@ class ScriptedFixture : public testing::Test {
 
     explicit Observer(SimulatedCluster& cluster);
   };
+
+ protected:
+  static constexpr const char* kVolumeName = "volume0";
+  static constexpr Duration kTimeout = Scenario::kProgressTimeout;
 
   void start_cluster(std::uint64_t seed = 1);
   void create_volume();

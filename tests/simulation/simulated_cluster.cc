@@ -50,13 +50,20 @@ struct NodeProcess final : ExportFactory {
     return fmt::format("/{}/{}.sock", loop.get_process().get_name(), volume_name);
   }
 
-  Future<> stop_host_shards() {
+  static Future<> stop_host_shard(HostShard& shard, bool is_announced) {
+    if (is_announced) {
+      co_await shard.announce_stop();
+    }
+    co_await shard.stop_and_save_cache();
+  }
+
+  Future<> stop_host_shards(bool is_announced) {
     co_await loop.yield();
     startup = {};
     std::vector<Future<>> stops;
     stops.reserve(host_shards.size());
     for (const std::unique_ptr<HostShard>& shard : host_shards) {
-      stops.push_back(shard->stop_and_save_cache());
+      stops.push_back(stop_host_shard(*shard, is_announced));
     }
     for (Future<>& stop : stops) {
       co_await stop;
@@ -270,7 +277,7 @@ void SimulatedCluster::crash_node(SimulatedNode& node, CrashMode mode) {
   }
 }
 
-Future<> SimulatedCluster::stop_host(SimulatedNode& node) {
+Future<> SimulatedCluster::stop_host(SimulatedNode& node, bool is_announced) {
   if (!node.process || node.process->loop.is_paused() ||
       std::exchange(node.process->is_stopping, true)) {
     co_return;
@@ -278,7 +285,7 @@ Future<> SimulatedCluster::stop_host(SimulatedNode& node) {
   spdlog::info("operator: stopping {}", node.name);
   const std::weak_ptr<NodeProcess> process = node.process;
   Future<> stopped = node.process->stopped.wait();
-  node.process->shutdown = node.process->stop_host_shards();
+  node.process->shutdown = node.process->stop_host_shards(is_announced);
   co_await stopped;
   if (!process.expired()) {
     crash_node(node, CrashMode::kProcessKill);

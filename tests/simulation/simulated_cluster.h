@@ -96,7 +96,8 @@ class SimulatedCluster {
   // Any mode but kProcessKill also removes power, which makes the node silent.
   void crash_node(SimulatedNode& node, CrashMode mode);
   // A planned stop of a host, which saves its read cache. Completes when that process has ended.
-  Future<> stop_host(SimulatedNode& node);
+  // An announced one keeps serving for a moment first, as the daemon does.
+  Future<> stop_host(SimulatedNode& node, bool is_announced = false);
   void set_paused(SimulatedNode& node, bool is_paused);
   // Applies to the current process of a manager.
   void set_metadata_reachable(SimulatedNode& node, bool is_reachable);
