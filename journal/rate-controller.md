@@ -39,8 +39,8 @@ price controller was tuned on the simulated scenarios, so those favour the price
 The real runs, one each, do not favour the price: dmClock is ahead in five of seven, and both miss
 every target. In them the queue was largely not in the scheduler, but in CPU-bound threads, a stalled
 disk or the network. The price stayed because it meets the targets where the device is the bottleneck,
-bounds the shards' queues, and gives the oversubscription signal. The choice deserves a repeat on
-hardware with spare CPU.
+bounds the shards' queues, and gives the oversubscription signal. A repeat on quiet machines
+favoured the price; see [rate-control-bottlenecks](rate-control-bottlenecks.md).
 
 ## What the real system needed, in the order found
 
@@ -83,13 +83,14 @@ is a latency allowance of about 500 µs instead of 100 µs, on an idle machine.
 With one host shard, the busiest host was CPU-bound and its depth-1 readers got 0.03. A storage shard
 needs about 44 µs of CPU for each modelled read on this virtual machine.
 
-## Not solved: disks with a quota
+## First attempt at disks with a quota
 
 A cgroup IOPS limit serves 100 ms of operations at once and then stalls. Depth-1 reads took over
 100 ms, and the price did not bind. A model of it was added to the simulated device, to try counting
 time inside the device as backlog, lengthening the interval to four stalls, and muting the idle term
 under backlog. The model still gave 0.06 (reads), 0.31 (writes) and 0.09 (mixed), so none of it was
 kept. Floors there need a rate held just below the quota, which a backlog signal alone did not find.
+[rate-control-bottlenecks](rate-control-bottlenecks.md) has the solution.
 
 ## Admission
 
@@ -104,8 +105,8 @@ rate loses less than 30% in any second.
 These first runs on real processes shared the machine with builds (load average above 50). They missed
 nearly every floor, and suggested a fault in the device depth rule. On an idle machine the same
 controller holds the floors when saturated (`docs/rate-control.md`), so the cause was mostly threads
-that waited for a core. The comparison with dmClock was made under the same overload and has not been
-repeated. Rows marked * used the earlier depth rule.
+that waited for a core. The first comparison with dmClock was made under the same
+overload. Rows marked * used the earlier depth rule.
 
 | Scenario | Deep queues | Depth 1, 500 IOPS | Utilization | Other |
 |---|---|---|---|---|
