@@ -47,6 +47,9 @@ rate. `LatencyPrice` rises on its host, and on shards where most traffic is dela
 | 5 | Holding a write's pressure longer would cure that | | None by itself |
 | 6 | On a saturated host thread, destage waited between its rounds, where nothing measured it | The gap counts as latency | Modelled mixed, halved, on one machine: 0.02 and 0.27 before, 0.84 after |
 
+Saturated mixed runs gave 0.97 and 0.98 before step 6 at a scale of 0.15, and 0.81 and 0.84 after it
+at 0.2. The two changes were not separated.
+
 The cost is utilization. With depth-1 tenants at the limit of the promise on a network with jitter,
 the backend ran at 54% of its flooded throughput. The queue of a host's shard thread still gives no
 signal for reads.
