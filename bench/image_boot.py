@@ -79,12 +79,14 @@ def measure_boots(cluster: LocalCluster, host: str, contents: bytes, files: list
     with ThreadPoolExecutor(len(clones)) as executor:
         list(executor.map(lambda clone, delay: boot_clone(clone, contents, files, delay),
                           clones, delays))
-    return {"clone_count": len(clones), "seconds": round(time.monotonic() - start_time, 2),
-            "backend_bytes": sum(cluster.get_storage_figures("read_bytes").values()) - initial_bytes}
+    seconds = round(time.monotonic() - start_time, 2)
+    backend_bytes = sum(cluster.get_storage_figures("read_bytes").values()) - initial_bytes
+    return {"clone_count": len(clones), "seconds": seconds, "backend_bytes": backend_bytes}
 
 
 def measure_amplification(settings: Settings) -> Iterator[Figures]:
-    with start_cluster(settings, "--hosts", 4, "--host-shards", 4, "--cache-size", "1GiB") as cluster:
+    options = ("--hosts", 4, "--host-shards", 4, "--cache-size", "1GiB")
+    with start_cluster(settings, *options) as cluster:
         _, contents, creation = create_image(cluster)
         yield creation
         files = generate_boot()

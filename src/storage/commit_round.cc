@@ -292,6 +292,7 @@ std::vector<BlockRange> CommitRound::list_freed_ranges() const {
     return (layout.slots_offset + slot_index * layout.slot_bytes) / kBlockSize;
   };
   std::vector<BlockRange> ranges;
+  ranges.reserve(released_slots_.size());
   for (const std::uint32_t slot_index : released_slots_) {
     ranges.push_back({get_first_block(slot_index), layout.slot_bytes / kBlockSize});
   }

@@ -36,7 +36,8 @@ def test_clones_are_independent_of_source_and_each_other(shared_cluster: LocalCl
     source.delete()
     first = shared_cluster.create_clone(image).attach()
     second = shared_cluster.create_clone(image, "--size", "64MiB").attach()
-    assert (first.get_report()["size_bytes"], first.get_report()["image"]) == (16 * MIB + 512, image)
+    report = first.get_report()
+    assert (report["size_bytes"], report["image"]) == (16 * MIB + 512, image)
 
     expected = bytearray(contents + bytes(56 * MIB))
     with connect_nbd(second.nbd_uri) as handle:

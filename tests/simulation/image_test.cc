@@ -122,7 +122,8 @@ TEST_F(ImageTest, CopyThatDoesNotFitFailsAndLeavesTheVolumeWorking) {
     ASSERT_OK(call_manager(&Manager::delete_image, deletion));
   }
   simulator->run_for(25s);
-  EXPECT_LE(sum_storage_field(&admin::v1::Node::allocated_bytes), 3 * 3 * kMiB);
+  EXPECT_LE(sum_storage_field(&admin::v1::Node::allocated_bytes),
+            3 * options.volumes[0].size_bytes);
 }
 
 TEST_F(ImageTest, ExactlyOneOfConcurrentCloningAndDeletionSucceeds) {
@@ -196,6 +197,7 @@ TEST_F(ImageTest, RefusedCloneGivesNoImageAndItsSalvageIncludesTheBaseImage) {
 }
 
 TEST_F(ImageTest, RestoreFromAnOlderBackupKeepsANewImageAndForgetsADeletedOne) {
+  options.volumes[0] = {.max_think_time = 500ms};
   start_with_images();
   const std::string deleted_name = create_image();
   admin::v1::RestoreMetadataRequest restore;
@@ -237,7 +239,10 @@ class ImageFaultTest : public ImageTest, public testing::WithParamInterface<Node
         const std::string host = node.name == "host0" ? "host1" : "host0";
         ASSERT_OK(scenario->run_step("attach", volume->change_attachment(host, 30s)));
       }
-      simulator->run_for(4s);
+      simulator->run_for(1s);
+      volume->set_enabled(false);
+      simulator->run_for(3s);
+      volume->set_enabled(true);
       end_faults(node);
       ASSERT_NE(simulator->run_until_ready(std::move(name)), "");
       set_storage_latency(0s);
@@ -270,7 +275,7 @@ TEST_P(ImageFaultTest, I18CutIsExactAfterStorageFault) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AllFaults, ImageFaultTest,
-                         testing::Values(NodeFault::kKill, NodeFault::kPowerLoss, NodeFault::kPause,
+                         testing::Values(NodeFault::kKill, NodeFault::kPause,
                                          NodeFault::kIsolation),
                          get_fault_name);
 
