@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import os
 import random
+import re
 import signal
 import statistics
 import sys
@@ -78,10 +79,12 @@ class Client:
         deadline = time.monotonic() + duration_seconds
         self.run_until(handle, lambda: time.monotonic() >= deadline)
 
-    def write_then_read(self, handle: Any) -> None:
+    def time_write_and_read(self, handle: Any) -> float:
+        start_time = time.monotonic()
         for is_write in (True, False):
             self._start_request(handle, next(self._offsets), is_write)
             self._wait_for_requests(handle)
+        return (time.monotonic() - start_time) * 1000
 
 
 def compute_hit_ratio(first: dict[str, Any], last: dict[str, Any]) -> float:
@@ -121,13 +124,18 @@ class Migrator:
         first_report = self.get_report()
         self._client.run_for(source, load_seconds)
         report = self.get_report()
+        result["same_requests_on_source_ms"] = self._client.time_write_and_read(source)
         start_time = time.monotonic()
         if is_forced_attach:
             uri = volume.attach(host, "--force").nbd_uri
             destination = self._stack.enter_context(connect_nbd(uri))
-        self._client.write_then_read(destination)
+        self._client.time_write_and_read(destination)
         result["pause_ms"] = (time.monotonic() - start_time) * 1000
         self.handle = destination
+        log = (volume.cluster.directory / host / "node.log").read_text()
+        for duration_us in re.findall(r"transaction_us=(\d+)", log)[-1:]:
+            result["transaction_ms"] = int(duration_us) / 1000
+            result["rest_of_pause_ms"] = result["pause_ms"] - result["transaction_ms"]
         with contextlib.suppress(nbd.Error):
             source.shutdown()
         return result | {"dirty_gib": report["dirty_bytes"] / GIB,
@@ -136,7 +144,7 @@ class Migrator:
 
 def print_distribution(name: str, values: list[float]) -> None:
     values = sorted(values)
-    print(f"{name:22} count={len(values)} min={values[0]:.3f} p50={statistics.median(values):.3f} "
+    print(f"{name:26} count={len(values)} min={values[0]:.3f} p50={statistics.median(values):.3f} "
           f"p99={values[-1 - len(values) // 100]:.3f} max={values[-1]:.3f}", flush=True)
 
 

@@ -14,7 +14,7 @@ constexpr std::array kExportOrder{CacheSet::Queue::kMain, CacheSet::Queue::kProb
 constexpr std::uint64_t kMaxPendingBlockCount = 4 * kMiB / kBlockSize;
 constexpr Duration kDevicePollInterval = std::chrono::milliseconds(1);
 // Longer ranges are removed in slices.
-constexpr std::uint64_t kMaxImmediateRemovalCount = 4 * kLineBlockCount;
+constexpr std::uint64_t kMaxImmediateRemovalCount = std::uint64_t{4} * kLineBlockCount;
 
 }  // namespace
 
