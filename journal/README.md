@@ -45,6 +45,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [destage-replication](destage-replication.md) | Host fan-out against chain replication |
 | [backend-overload](backend-overload.md) | Telling a slow storage node from an overloaded one |
 | [rate-controller](rate-controller.md) | Prices against dmClock, and the admission curve |
+| [rate-control-bottlenecks](rate-control-bottlenecks.md) | Floors on disks with a quota and behind saturated links |
 
 ## I/O and transport
 
