@@ -58,3 +58,10 @@ A suspended shard got no writes, so its speed was unknown and each readmission w
 stalled destage for over a second. A shard whose last write was slow now commits an empty journal
 entry at each status poll, and stays suspended above 50 ms for each operation. The limit for
 suspension, 2 ms, would be wrong here: a single synced write costs more than one of a batch.
+
+## Scrubbing the write log
+
+Dirty data normally lives for under a second, but for as long as the backend is full or down. Each
+host now reads the records that it listed 30 s earlier, using at most 5% of its device's time. A failed
+read already marked a record as damaged and made the holder rewrite it, so the scrub needs no repair
+logic, and a log that destages normally costs no read.

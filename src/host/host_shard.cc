@@ -7,6 +7,7 @@
 #include "host/cache_device.h"
 #include "host/volume_registry.h"
 #include "metadata/capability_fetcher.h"
+#include "mirror/log_scrubber.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -38,6 +39,7 @@ class RunningHostShard final : public HostShard {
 
   Future<> stop_and_save_cache() override {
     startup_ = {};
+    scrub_ = {};
     server_.reset();
     if (registry_) {
       registry_->keep_cached_blocks();
@@ -71,6 +73,9 @@ class RunningHostShard final : public HostShard {
         options_.shard, proto::NODE_ROLE_HOST, format_id, high_water_mark);
     start_services(export_factory, device_generation);
     server_->start(std::move(listener));
+    if (log.is_ok()) {
+      scrub_ = scrub_log(loop_, **log);
+    }
     spdlog::info("host={} shard_index={} is serving with device_generation={}",
                  options_.shard.node_name, options_.shard.shard_index, device_generation);
   }
@@ -126,6 +131,7 @@ class RunningHostShard final : public HostShard {
   std::optional<ShardContext> context_;
   std::optional<VolumeRegistry> registry_;
   std::optional<RpcServer> server_;
+  Future<> scrub_;
   Future<> startup_;
 };
 
