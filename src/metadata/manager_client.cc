@@ -15,6 +15,7 @@ constexpr Duration kRegistrationTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxRegistrationTimeout = std::chrono::seconds(4);
 constexpr Duration kPingDelay = std::chrono::milliseconds(300);
 constexpr Duration kPingTimeout = std::chrono::milliseconds(600);
+constexpr Duration kSilenceMemory = std::chrono::seconds(10);
 constexpr Duration kInitialBackoff = std::chrono::milliseconds(20);
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
 constexpr std::uint64_t kFirstLoggedFailureCount = 8;
@@ -45,18 +46,50 @@ ManagerClient::ManagerClient(EventLoop& loop, RpcClient& rpc_client, std::vector
       rpc_client_(rpc_client),
       managers_(std::move(managers)),
       journal_(journal),
-      current_index_(managers_.empty() ? 0 : loop.generate_random() % managers_.size()) {}
+      current_index_(managers_.empty() ? 0 : loop.generate_random() % managers_.size()),
+      response_times_(managers_.size()),
+      silence_times_(managers_.size(), loop.get_time() - kSilenceMemory) {
+  for (std::size_t index = 0; index < managers_.size(); ++index) {
+    pings_.emplace_back([this, index] { return ping_manager(index); });
+  }
+}
+
+Future<Status> ManagerClient::ping_manager(std::size_t index) {
+  if (loop_.get_time() < response_times_[index] + kPingDelay) {
+    co_return Status();
+  }
+  if (loop_.get_time() < silence_times_[index] + kPingDelay) {
+    co_return make_silence_error(index);
+  }
+  const TimePoint start_time = loop_.get_time();
+  const CallOptions options{.timeout = kPingTimeout, .presents_capability = false};
+  const Result<Message<proto::EmptyResponse>> ping =
+      co_await rpc_client_.call<proto::EmptyResponse>(managers_[index], proto::PingRequest(),
+                                                      options);
+  if (ping.is_ok()) {
+    response_times_[index] = loop_.get_time();
+  }
+  if (response_times_[index] >= start_time) {
+    co_return Status();
+  }
+  silence_times_[index] = loop_.get_time();
+  co_return ping.get_status();
+}
 
 Future<> ManagerClient::wait_for_silence(std::size_t index) {
   while (true) {
     co_await loop_.sleep_for(kPingDelay);
-    const CallOptions options{.timeout = kPingTimeout, .presents_capability = false};
-    const Result<Message<proto::EmptyResponse>> ping =
-        co_await rpc_client_.call<proto::EmptyResponse>(managers_[index], proto::PingRequest(),
-                                                        options);
-    if (!ping.is_ok() && managers_.size() > 1) {
-      COUNT_PROBE("manager_client.silent_manager_abandoned");
-      co_return;
+    // If another one was silent too, they are more likely overloaded, and a repetition adds to
+    // that.
+    const TimePoint horizon = loop_.get_time() - kSilenceMemory;
+    const auto recent_count =
+        std::ranges::count_if(silence_times_, [&](TimePoint time) { return time > horizon; });
+    if (managers_.size() > 1 && recent_count == (silence_times_[index] > horizon ? 1 : 0)) {
+      const Status status = co_await pings_[index].request_read();
+      if (!status.is_ok()) {
+        COUNT_PROBE("manager_client.silent_manager_abandoned");
+        co_return;
+      }
     }
   }
 }

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -10,6 +14,7 @@
 #include "base/synchronization.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "metadata/coalesced_read.h"
 #include "metadata/node_journal.h"
 #include "metadata/shard_options.h"
 #include "proto/control.pb.h"
@@ -27,10 +32,12 @@ class ManagerClient {
 
   // After kUnavailable it sends the request to each other manager within `timeout`, so a request
   // may run more than once. kConflict, kFenced and kFailedPrecondition mean that it had no effect.
+  // `timeout` starts when few enough earlier calls are outstanding; a call that was sent just
+  // before its deadline would only add to an overload.
   // `request` is consumed before the function returns.
   template <typename Response, typename Request>
   Future<Result<Response>> call(const Request& request, Duration timeout) {
-    return call_with_failover<Response, Request>(request, loop_.get_time() + timeout);
+    return call_with_failover<Response, Request>(request, timeout);
   }
 
   // Retries until the shard is registered, and returns its device generation.
@@ -39,16 +46,17 @@ class ManagerClient {
 
  private:
   template <typename Response, typename Request>
-  Future<Result<Response>> call_with_failover(Request request, TimePoint deadline) {
+  Future<Result<Response>> call_with_failover(Request request, Duration timeout) {
     Status error(ErrorCode::kUnavailable, "no manager is configured");
-    Future<Semaphore::Permit> permit = call_limit_.acquire();
-    if (!permit.is_ready()) {
-      Future<> timer = loop_.sleep_until(deadline);
-      co_await wait_for_any(permit, timer);
-      if (!permit.is_ready()) {
-        co_return make_error(ErrorCode::kTimeout, "earlier calls to the managers are outstanding");
-      }
+    while (outstanding_count_ + 1 > call_window_) {
+      co_await call_ended_.wait();
     }
+    ++outstanding_count_;
+    const absl::Cleanup end_call = [this] {
+      --outstanding_count_;
+      call_ended_.notify_all();
+    };
+    const TimePoint deadline = loop_.get_time() + timeout;
     const std::size_t first_index = current_index_;
     for (std::size_t attempt = 0; attempt < managers_.size(); ++attempt) {
       const std::size_t index = (first_index + attempt) % managers_.size();
@@ -63,6 +71,12 @@ class ManagerClient {
       Result<Message<Response>> result =
           call.is_ready() ? call.take_value() : make_silence_error(index);
       call = {};
+      if (result.is_ok()) {
+        response_times_[index] = loop_.get_time();
+        call_window_ = std::min(call_window_ + 1 / call_window_, kMaxCallWindow);
+      } else if (result.get_status().get_code() == ErrorCode::kTimeout) {
+        call_window_ = std::max(call_window_ / 2, 1.0);
+      }
       if (result.is_ok() && journal_ != nullptr) {
         const Status status =
             co_await journal_->accept_response(managers_[index], result->body, result->payload);
@@ -88,6 +102,7 @@ class ManagerClient {
   // Completes if the manager does not answer a ping while a call is outstanding. That tells a
   // machine without power from a slow etcd long before the call's timeout.
   Future<> wait_for_silence(std::size_t index);
+  Future<Status> ping_manager(std::size_t index);
   Status make_silence_error(std::size_t index) const;
   // Selects the manager for later calls, and returns the error for the caller.
   Status record_failure(std::size_t index, bool was_sent_before, const Status& error);
@@ -98,7 +113,15 @@ class ManagerClient {
   NodeJournal* journal_;
   std::size_t current_index_;
   // When a fleet restarts, the backlog waits on the hosts instead of expiring in the managers.
-  Semaphore call_limit_{8};
+  // A timeout halves the number of calls that may be outstanding, and responses restore it.
+  static constexpr double kMaxCallWindow = 8;
+  double call_window_ = kMaxCallWindow;
+  int outstanding_count_ = 0;
+  Condition call_ended_;
+  // By manager. The outstanding calls share their pings.
+  std::vector<TimePoint> response_times_;
+  std::vector<TimePoint> silence_times_;
+  std::deque<CoalescedRead> pings_;
 };
 
 }  // namespace twinblk

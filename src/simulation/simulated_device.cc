@@ -144,8 +144,17 @@ Result<Buffer> SimulatedDevice::complete_read(std::uint64_t offset, std::uint64_
   if (simulator_.get_random().generate_bool(options_.read_error_probability)) {
     return make_error(ErrorCode::kIoError, "injected read error at offset={}", offset);
   }
-  Buffer result = get_contents(offset, size_bytes);
   const BlockRange read_range{offset / kBlockSize, size_bytes / kBlockSize};
+  bool is_zero = options_.is_zero_elided && pending_writes_.empty();
+  for (std::uint64_t block = read_range.first; is_zero && block < read_range.get_end(); ++block) {
+    is_zero = !durable_blocks_.contains(block) && !unsynced_blocks_.contains(block);
+  }
+  if (is_zero) {
+    BufferList zeroes;
+    append_zeroes(zeroes, size_bytes);
+    return concatenate_buffers(zeroes);
+  }
+  Buffer result = get_contents(offset, size_bytes);
   for (const auto& [write_id, write] : pending_writes_) {
     const BlockRange write_range{write.first_block, write.bytes.get_size() / kBlockSize};
     if (!write_range.overlaps(read_range)) {

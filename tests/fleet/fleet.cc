@@ -37,7 +37,8 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
                    .kibibyte_service_time = 10us,
                    .commit_latency = 2ms,
                    .client_cpu_time = 60us},
-      .manager_cpu = CpuModel{.event_time = 5us, .is_measured = fleet.is_cpu_measured},
+      .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
+                              .is_measured = fleet.is_cpu_measured},
       .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
         host.dirty_fraction = fraction;
       }};

@@ -77,6 +77,12 @@ TEST_F(FleetTest, RestartedFleetServesItsData) {
   EXPECT_THAT(run_scenario("restart"), IsEmpty());
 }
 
+TEST_F(FleetTest, RestartCompletesAlthoughTheManagersAreOverloaded) {
+  options.volume_count = 1400;
+  options.manager_event_us = 2500;
+  EXPECT_THAT(run_scenario("restart"), IsEmpty());
+}
+
 TEST_F(FleetTest, RemirroringOfALostRackSparesOtherVolumes) {
   options.host_count = 64;
   options.rack_host_count = 1;

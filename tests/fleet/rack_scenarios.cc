@@ -249,13 +249,13 @@ void run_rack_loss(Fleet& fleet) {
   fleet.require_at_most("write_p99_ratio", observer.get_latency_ratio(), 2);
 
   fleet.set_rates_divided(false);
-  const Duration start_time = fleet.get_time();
-  fleet.get_status();
-  fleet.require_at_most("status_s", to_seconds(fleet.get_time() - start_time), 2);
   const std::vector<Duration> later_moves = fleet.run_actions(
       select_restarted_volumes(usage, 1), std::bind_front(move_and_write, std::ref(fleet)));
   fleet.require_at_most("writable_after_takeover_s", get_quantile(later_moves, 1), 5);
   set_backend_paused(fleet, false);
+  const Duration start_time = fleet.get_time();
+  fleet.get_status();
+  fleet.require_at_most("status_s", to_seconds(fleet.get_time() - start_time), 2);
   fleet.verify_histories(usage.affected_volumes);
   for (SimulatedNode* host : usage.hosts) {
     fleet.get_cluster().start_node(*host);

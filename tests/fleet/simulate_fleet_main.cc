@@ -17,7 +17,7 @@ namespace {
 
 void add_fleet_options(CLI::App& app, FleetOptions& options) {
   const auto add_count = [&](const char* name, auto& value, const char* description) {
-    return app.add_option(name, value, description)->check(CLI::PositiveNumber);
+    return app.add_option(name, value, description)->check(CLI::PositiveNumber)->take_last();
   };
   const auto add_size = [&](const char* name, std::uint64_t& value, const char* description) {
     add_count(name, value, description)->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
@@ -33,7 +33,8 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_count("--groups", options.group_count, "Placement groups");
   add_count("--paid-iops", options.paid_iops, "Of each volume");
   app.add_option("--background-iops", options.background_iops, "The load of each volume")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::NonNegativeNumber)
+      ->take_last();
   add_count("--observed-volumes", options.observed_volume_count, "Volumes at their paid rate");
   add_size("--chunk-size", options.chunk_size_bytes, "Of the backend");
   add_size("--cache-size", options.cache_size_bytes, "Of each host");
@@ -45,6 +46,7 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_size("--cache-rate", options.cache_bytes_per_second, "Bytes per second of a cache device");
   add_count("--storage-iops", options.storage_iops, "Of each storage device, at up to 16 KiB");
   add_count("--rate-divisor", options.rate_divisor, "Divides the link and device rates");
+  add_count("--manager-event-us", options.manager_event_us, "CPU time of each event");
   app.add_flag("!--model-setup", options.is_setup_free,
                "Model the control plane while the fleet is set up");
   app.add_flag("--measure-cpu", options.is_cpu_measured,
