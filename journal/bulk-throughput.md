@@ -97,6 +97,9 @@ A trace on B (46,000 IOPS) shows why. A commit takes about 250 µs and carries 7
 waits for a free commit, for the slower copy and for earlier records. More commits in flight shorten that
 wait but queue at the disk's flush, and cost more system calls on a shard that is already mostly busy.
 
+Three alternating runs of commits 94799b4 and 77b562b, which span this entry's changes and others, gave
+38.7, 32.8 and 37.4 against 39.5, 36.5 and 38.9. Only the p99 moved: from 2,343 to 2,900, to 1,384 to 1,499.
+
 With everything on the disk, rounds of 4,096 writes or one commit in flight gave the same 15,700 to
 18,300 IOPS. Only a chunk store that redirects writes could reduce the three scattered writes.
 
