@@ -11,8 +11,6 @@ namespace {
 
 using Operation = BlockRequest::Operation;
 
-static_assert(std::uint64_t{kMaxDataSegmentCount} * kMaxSegmentBytes <= kMaxRequestBytes);
-
 std::uint64_t count_bytes(const SegmentList& segments) {
   std::uint64_t size_bytes = 0;
   for (const Segment& segment : segments) {
@@ -49,14 +47,30 @@ Segment take_last_byte(SegmentList& segments) {
   return result;
 }
 
+void remove_prefix(SegmentList& segments, std::uint64_t size_bytes) {
+  auto segment = segments.begin();
+  for (; size_bytes >= segment->bytes.size(); ++segment) {
+    size_bytes -= segment->bytes.size();
+  }
+  *segment = {segment->bytes.subspan(size_bytes), segment->guest_address + size_bytes};
+  segments.erase(segments.begin(), segment);
+}
+
+// A part ends at a block boundary, so that the write of each block stays atomic.
+void select_part(BlockRequest& request, ByteRange rest) {
+  const bool is_last =
+      rest.size_bytes <= kMaxRequestBytes || request.operation == Operation::kWriteZeroes;
+  request.range = {rest.offset,
+                   is_last ? rest.size_bytes : kMaxRequestBytes - rest.offset % kBlockSize};
+  request.remaining_bytes = rest.size_bytes - request.range.size_bytes;
+}
+
 Status set_range(BlockRequest& request, Operation operation, std::uint64_t sector,
                  std::uint64_t size_bytes, std::uint64_t volume_size_bytes) {
-  const std::uint64_t max_bytes = operation == Operation::kWriteZeroes
-                                      ? kMaxZeroedSectorCount * kSectorBytes
-                                      : kMaxRequestBytes;
-  if (size_bytes % kSectorBytes != 0 || size_bytes > max_bytes) {
+  constexpr std::uint64_t kMaxBytes = kMaxSectorCount * kSectorBytes;
+  if (size_bytes % kSectorBytes != 0 || size_bytes > kMaxBytes) {
     return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not a multiple of {} up to {}",
-                      size_bytes, kSectorBytes, max_bytes);
+                      size_bytes, kSectorBytes, kMaxBytes);
   }
   if (sector > volume_size_bytes / kSectorBytes ||
       size_bytes > volume_size_bytes - sector * kSectorBytes) {
@@ -64,8 +78,9 @@ Status set_range(BlockRequest& request, Operation operation, std::uint64_t secto
                       "sector={} and size_bytes={} exceed the volume's size_bytes={}", sector,
                       size_bytes, volume_size_bytes);
   }
-  request.range = {sector * kSectorBytes, size_bytes};
   request.operation = size_bytes > 0 ? operation : Operation::kNone;
+  request.total_bytes = size_bytes;
+  select_part(request, {sector * kSectorBytes, size_bytes});
   return {};
 }
 
@@ -88,7 +103,7 @@ Status decode_zeroed_range(BlockRequest& request, std::uint32_t type,
 Status decode_operation(BlockRequest& request, const virtio_blk_outhdr& header,
                         std::uint64_t volume_size_bytes) {
   const std::uint64_t readable_bytes = count_bytes(request.chain.readable);
-  const std::uint64_t writable_bytes = count_bytes(request.chain.writable);
+  const std::uint64_t writable_bytes = request.writable_bytes;
   switch (header.type) {
     case VIRTIO_BLK_T_IN:
     case VIRTIO_BLK_T_OUT: {
@@ -105,7 +120,7 @@ Status decode_operation(BlockRequest& request, const virtio_blk_outhdr& header,
       return {};
     case VIRTIO_BLK_T_GET_ID:
       request.operation = Operation::kGetId;
-      request.range.size_bytes = std::min<std::uint64_t>(writable_bytes, VIRTIO_BLK_ID_BYTES);
+      request.total_bytes = std::min<std::uint64_t>(writable_bytes, VIRTIO_BLK_ID_BYTES);
       return {};
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES:
@@ -192,10 +207,10 @@ virtio_blk_config make_block_config(std::uint64_t size_bytes) {
   config.physical_block_exp = std::countr_zero(kSectorsPerBlock);
   config.min_io_size = kSectorsPerBlock;
   config.num_queues = kMaxQueueCount;
-  config.max_discard_sectors = kMaxZeroedSectorCount;
+  config.max_discard_sectors = kMaxSectorCount;
   config.max_discard_seg = 1;
   config.discard_sector_alignment = kSectorsPerBlock;
-  config.max_write_zeroes_sectors = kMaxZeroedSectorCount;
+  config.max_write_zeroes_sectors = kMaxSectorCount;
   config.max_write_zeroes_seg = 1;
   config.write_zeroes_may_unmap = 1;
   return config;
@@ -218,8 +233,14 @@ Status BlockRequest::decode_chain(std::uint64_t volume_size_bytes) {
                       "the request at head={} lacks a header or a status byte", chain.head);
   }
   status_segment = take_last_byte(chain.writable);
+  writable_bytes = count_bytes(chain.writable);
   status = decode_operation(*this, header, volume_size_bytes);
   return {};
+}
+
+void BlockRequest::advance_range() {
+  remove_prefix(operation == Operation::kRead ? chain.writable : chain.readable, range.size_bytes);
+  select_part(*this, {range.offset + range.size_bytes, remaining_bytes});
 }
 
 std::uint32_t BlockRequest::store_status(const DirtyLog& log) const {
@@ -233,7 +254,10 @@ std::uint32_t BlockRequest::store_status(const DirtyLog& log) const {
   log.mark_written(status_segment.guest_address, 1);
   const bool has_data =
       status.is_ok() && (operation == Operation::kRead || operation == Operation::kGetId);
-  return static_cast<std::uint32_t>(1 + (has_data ? range.size_bytes : 0));
+  // The length describes a prefix of the buffers, so it includes the status only if none is
+  // skipped.
+  const std::uint64_t data_bytes = has_data ? total_bytes : 0;
+  return static_cast<std::uint32_t>(data_bytes + (data_bytes == writable_bytes ? 1 : 0));
 }
 
 Future<> copy_from_guest(DeviceState& device, const SegmentList& segments, BufferList& buffers) {

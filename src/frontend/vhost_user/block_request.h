@@ -2,6 +2,7 @@
 
 // The virtio-blk device: its configuration space and its requests.
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
 
@@ -24,8 +25,11 @@ struct BlockRequest {
 
   // The memory that executing it takes.
   std::uint64_t get_buffer_bytes() const {
-    return operation == Operation::kWriteZeroes ? 0 : range.size_bytes;
+    return operation == Operation::kWriteZeroes ? 0 : std::min(total_bytes, kMaxRequestBytes);
   }
+
+  // Moves `range` and `chain` to the next part of a read or write of more than kMaxRequestBytes.
+  void advance_range();
 
   // Stores `status` for the guest, and returns the length for the used ring. Requires a
   // MappedAccess.
@@ -34,7 +38,10 @@ struct BlockRequest {
   DescriptorChain chain;
   Segment status_segment;
   Operation operation = Operation::kNone;
-  ByteRange range;
+  ByteRange range;                    // The part that is being executed.
+  std::uint64_t total_bytes = 0;      // Of all parts.
+  std::uint64_t remaining_bytes = 0;  // Of the parts after `range`.
+  std::uint64_t writable_bytes = 0;   // Of the chain, without the status.
   Status status;
 };
 

@@ -29,6 +29,10 @@ InflightTracker::InflightTracker(std::shared_ptr<SharedMapping> region, std::uin
   }
 }
 
+bool InflightTracker::is_initialized() const {
+  return data_ != nullptr && load_shared<std::uint16_t>(data_ + kVersionOffset) != 0;
+}
+
 Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t ring_size,
                                                                   std::uint16_t used_index) {
   std::vector<std::uint16_t> heads;

@@ -24,6 +24,8 @@ class InflightTracker {
   // `region` is null or 8-byte aligned. Records nothing if it does not contain the queue.
   InflightTracker(std::shared_ptr<SharedMapping> region, std::uint32_t queue_index);
 
+  // True if a ring was started with this region before, so that it lists every unfinished request.
+  bool is_initialized() const;
   // Returns the heads that were fetched and are not in the used ring, in the order of fetching.
   Result<std::vector<std::uint16_t>> recover_heads(std::uint16_t ring_size,
                                                    std::uint16_t used_index);

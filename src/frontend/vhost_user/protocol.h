@@ -61,10 +61,11 @@ inline constexpr std::uint64_t kFeatureProtocolFeatures = make_bit(30);
 inline constexpr std::uint64_t kFeatureEventIndex = make_bit(VIRTIO_RING_F_EVENT_IDX);
 inline constexpr std::uint64_t kFeatureIndirect = make_bit(VIRTIO_RING_F_INDIRECT_DESC);
 // Without VIRTIO_BLK_F_FLUSH a guest treats every completion as durable and sends no flushes.
+// QEMU offers VIRTIO_F_ANY_LAYOUT to legacy drivers even if the server does not.
 // A migration fails if the destination lacks a feature, so never remove one.
 inline constexpr std::uint64_t kFeatures =
     kFeatureLogAll | kFeatureProtocolFeatures | kFeatureEventIndex | kFeatureIndirect |
-    make_bit(VIRTIO_F_VERSION_1) | make_bit(VIRTIO_BLK_F_SIZE_MAX) |
+    make_bit(VIRTIO_F_VERSION_1) | make_bit(VIRTIO_F_ANY_LAYOUT) | make_bit(VIRTIO_BLK_F_SIZE_MAX) |
     make_bit(VIRTIO_BLK_F_SEG_MAX) | make_bit(VIRTIO_BLK_F_BLK_SIZE) |
     make_bit(VIRTIO_BLK_F_TOPOLOGY) | make_bit(VIRTIO_BLK_F_MQ) | make_bit(VIRTIO_BLK_F_DISCARD) |
     make_bit(VIRTIO_BLK_F_WRITE_ZEROES);
@@ -85,6 +86,8 @@ inline constexpr std::uint64_t kRingIndexMask = 0xff;
 inline constexpr std::uint64_t kRingHasNoDescriptor = 0x100;
 // In RingAddresses::flags.
 inline constexpr std::uint32_t kRingFlagLog = 1;
+// In ConfigHeader::flags.
+inline constexpr std::uint32_t kConfigFlagMigration = 1;
 
 inline constexpr std::size_t kMaxPayloadBytes = 1024;
 inline constexpr std::size_t kMaxFileDescriptorCount = 8;
@@ -98,7 +101,9 @@ inline constexpr std::uint64_t kSectorBytes = 512;
 // With its header and status, a request fits QEMU's default ring of 128 descriptors.
 inline constexpr std::uint32_t kMaxDataSegmentCount = 126;
 inline constexpr std::uint32_t kMaxSegmentBytes = 256 * kKiB;
-inline constexpr std::uint32_t kMaxZeroedSectorCount = kGiB / kSectorBytes;
+// Of any request. UEFI firmware negotiates neither segment limit, and transfers up to 1 GiB at
+// once.
+inline constexpr std::uint32_t kMaxSectorCount = kGiB / kSectorBytes;
 
 struct MessageHeader {
   MessageType type{};

@@ -244,35 +244,41 @@ Future<> RequestQueue::serve_request(BlockRequest request) {
     is_waiting_for_budget_ = false;
     start_polling();
   }
-  BufferList data;
-  if (request.operation == Operation::kRead) {
-    Result<BufferList> result = co_await shared_.volume.read(request.range);
-    request.status = result.get_status();
-    if (result.is_ok()) {
-      data = *std::move(result);
-      CHECK(get_total_size(data) == request.range.size_bytes);
-      co_await copy_to_guest(device_, request.chain.writable, data);
-    }
-  } else if (request.operation == Operation::kGetId) {
-    data.push_back(make_serial_number(shared_.volume_name).get_slice(0, request.range.size_bytes));
-    co_await copy_to_guest(device_, request.chain.writable, data);
-  } else if (request.operation != Operation::kNone) {
-    if (request.operation == Operation::kWrite) {
-      data.push_back(Buffer::allocate(request.range.size_bytes));
-      co_await copy_from_guest(device_, request.chain.readable, data);
-    }
-    if (!device_.failure.is_ok()) {
-      co_return;
-    }
-    Future<Status> modification =
-        data.empty() ? shared_.volume.write_zeroes(request.range)
-                     : shared_.volume.write(request.range.offset, std::move(data.front()));
-    const absl::Cleanup abandon_if_cancelled = [&] {
-      if (!modification.is_ready()) {
-        shared_.abandon_modification(std::move(modification));
+  while (true) {
+    BufferList data;
+    if (request.operation == Operation::kRead) {
+      Result<BufferList> result = co_await shared_.volume.read(request.range);
+      request.status = result.get_status();
+      if (result.is_ok()) {
+        data = *std::move(result);
+        CHECK(get_total_size(data) == request.range.size_bytes);
+        co_await copy_to_guest(device_, request.chain.writable, data);
       }
-    };
-    request.status = co_await modification;
+    } else if (request.operation == Operation::kGetId) {
+      data.push_back(make_serial_number(shared_.volume_name).get_slice(0, request.total_bytes));
+      co_await copy_to_guest(device_, request.chain.writable, data);
+    } else if (request.operation != Operation::kNone) {
+      if (request.operation == Operation::kWrite) {
+        data.push_back(Buffer::allocate(request.range.size_bytes));
+        co_await copy_from_guest(device_, request.chain.readable, data);
+      }
+      if (!device_.failure.is_ok()) {
+        co_return;
+      }
+      Future<Status> modification =
+          data.empty() ? shared_.volume.write_zeroes(request.range)
+                       : shared_.volume.write(request.range.offset, std::move(data.front()));
+      const absl::Cleanup abandon_if_cancelled = [&] {
+        if (!modification.is_ready()) {
+          shared_.abandon_modification(std::move(modification));
+        }
+      };
+      request.status = co_await modification;
+    }
+    if (request.remaining_bytes == 0 || !request.status.is_ok() || !device_.failure.is_ok()) {
+      break;
+    }
+    request.advance_range();
   }
   complete_request(request);
 }

@@ -75,8 +75,7 @@ TEST_F(VhostUserRequestTest, DiscardAndWriteZeroesClearTheirRangeAndCheckFlags) 
   EXPECT_EQ(zero_range(VIRTIO_BLK_T_DISCARD, {0, 8, 1}), VIRTIO_BLK_S_UNSUPP);
   EXPECT_EQ(zero_range(VIRTIO_BLK_T_WRITE_ZEROES, {0, 8, 2}), VIRTIO_BLK_S_UNSUPP);
   EXPECT_EQ(zero_range(VIRTIO_BLK_T_DISCARD, {0, 8, 0}, 2), VIRTIO_BLK_S_IOERR);
-  EXPECT_EQ(zero_range(VIRTIO_BLK_T_DISCARD, {0, kMaxZeroedSectorCount + 1, 0}),
-            VIRTIO_BLK_S_IOERR);
+  EXPECT_EQ(zero_range(VIRTIO_BLK_T_DISCARD, {0, kMaxSectorCount + 1, 0}), VIRTIO_BLK_S_IOERR);
   std::ranges::fill(expected.get_mutable_bytes().subspan(512, 1536), std::byte{0});
   EXPECT_TRUE(have_equal_bytes(read_volume({0, kBlockSize}), expected));
 }
@@ -96,7 +95,9 @@ TEST_F(VhostUserRequestTest, InvalidRequestFailsAndTheQueueContinues) {
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_OUT, kSectorCount - 7), VIRTIO_BLK_S_IOERR);
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, make_bit(55)), VIRTIO_BLK_S_IOERR);
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_OUT, 0, {{513, 0}}), VIRTIO_BLK_S_IOERR);
-  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, 0, {{kMaxRequestBytes + 512, 0}}), VIRTIO_BLK_S_IOERR);
+  std::vector<FileRange> excessive_buffers(kGiB / kDataBytes, {kDataBytes});
+  excessive_buffers.push_back({kSectorBytes});
+  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, 0, excessive_buffers), VIRTIO_BLK_S_IOERR);
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_SCSI_CMD), VIRTIO_BLK_S_UNSUPP);
   get_ring().prepare_request(0, VIRTIO_BLK_T_OUT, 0, {&kFirstPage, 1})[1].flags |=
       VRING_DESC_F_WRITE;

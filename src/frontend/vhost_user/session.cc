@@ -65,6 +65,7 @@ class Session {
   Status send_reply(const Message& message, std::string_view payload,
                     std::span<const int> descriptors = {});
   Status answer_query(const Message& message, std::uint64_t value);
+  Status acknowledge_message(const Message& message, bool is_accepted);
   Result<RequestQueue*> get_queue(std::uint32_t index);
   Status set_features(const Message& message);
   Status set_protocol_features(const Message& message);
@@ -77,6 +78,7 @@ class Session {
   Status set_ring_eventfd(Message& message);
   Future<Status> stop_ring(const Message& message);
   Status send_config(const Message& message);
+  Status answer_config_write(const Message& message);
   Status create_inflight_region(const Message& message);
   Status set_inflight_region(const Message& message);
 
@@ -108,11 +110,8 @@ Future<Status> Session::receive_messages() {
     } else {
       status = handle_message(message);
     }
-    if (!has_replied_ && (message.header.flags & kFlagNeedsReply) != 0 &&
-        (protocol_features_ & kProtocolReplyAck) != 0) {
-      const Status sent = send_reply(message, encode_payload<std::uint64_t>(!status.is_ok()));
-      status = status.is_ok() ? sent : status;
-    }
+    const Status sent = acknowledge_message(message, status.is_ok());
+    status = status.is_ok() ? sent : status;
     if (!status.is_ok()) {
       co_return make_error(status.get_code(), "message_type={}: {}",
                            to_integer(message.header.type), status);
@@ -161,7 +160,6 @@ Status Session::handle_message(Message& message) {
     case MessageType::kSetOwner:
     case MessageType::kResetOwner:
     case MessageType::kSetLogDescriptor:
-    case MessageType::kSetConfig:  // No field of the configuration is writable.
       return {};
     case MessageType::kSetMemoryTable:
       return set_memory_table(message);
@@ -186,6 +184,8 @@ Status Session::handle_message(Message& message) {
       return {};
     case MessageType::kGetConfig:
       return send_config(message);
+    case MessageType::kSetConfig:
+      return answer_config_write(message);
     case MessageType::kGetInflightRegion:
       return create_inflight_region(message);
     case MessageType::kSetInflightRegion:
@@ -205,6 +205,14 @@ Status Session::send_reply(const Message& message, std::string_view payload,
 Status Session::answer_query(const Message& message, std::uint64_t value) {
   RETURN_IF_ERROR(message.require_payload_bytes(0));
   return send_reply(message, encode_payload(value));
+}
+
+Status Session::acknowledge_message(const Message& message, bool is_accepted) {
+  if (has_replied_ || (message.header.flags & kFlagNeedsReply) == 0 ||
+      (protocol_features_ & kProtocolReplyAck) == 0) {
+    return {};
+  }
+  return send_reply(message, encode_payload<std::uint64_t>(is_accepted ? 0 : 1));
 }
 
 Result<RequestQueue*> Session::get_queue(std::uint32_t index) {
@@ -358,6 +366,13 @@ Status Session::send_config(const Message& message) {
   config.resize(kMaxConfigBytes);
   return send_reply(message,
                     encode_payload(*header) + config.substr(header->offset, header->size_bytes));
+}
+
+// No field is writable. A guest can cause this message, so the refusal leaves the connection open.
+Status Session::answer_config_write(const Message& message) {
+  const auto header = message.decode_part<ConfigHeader>(0);
+  RETURN_IF_ERROR(header);
+  return acknowledge_message(message, header->flags == kConfigFlagMigration);
 }
 
 Result<InflightDescription> decode_inflight_description(const Message& message) {

@@ -59,6 +59,30 @@ Status append_segments(const vring_desc& descriptor, DescriptorChain& chain) {
   return {};
 }
 
+// Returns an indirect table. One that spans memory regions is assembled in `copy`.
+Result<std::span<const std::byte>> find_indirect_table(
+    const vring_desc& descriptor, const std::shared_ptr<const GuestMemory>& memory,
+    std::vector<std::byte>& copy) {
+  const std::span<const std::byte> bytes = memory->find_guest_bytes(descriptor.addr);
+  const bool is_contiguous = descriptor.len <= bytes.size();
+  if (descriptor.len % sizeof(vring_desc) != 0 ||
+      (!is_contiguous && descriptor.len > kMaxChainLength * sizeof(vring_desc))) {
+    return make_ring_error(
+        "the indirect table with guest_address={:#x} length={} has a partial descriptor or is too "
+        "long",
+        descriptor.addr, descriptor.len);
+  }
+  if (is_contiguous) {
+    return bytes.first(descriptor.len);
+  }
+  DescriptorChain parts{.memory = memory};
+  RETURN_IF_ERROR(append_segments({.addr = descriptor.addr, .len = descriptor.len}, parts));
+  for (const Segment& part : parts.readable) {
+    copy.insert(copy.end(), part.bytes.begin(), part.bytes.end());
+  }
+  return std::span<const std::byte>(copy);
+}
+
 }  // namespace
 
 SplitRing::SplitRing(const RingOptions& options, const DirtyLog& log, InflightTracker tracker)
@@ -79,12 +103,16 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
   SplitRing ring(options, log, std::move(tracker));
   RETURN_IF_ERROR(ring.set_addresses(options.addresses, std::move(memory)));
   ring.used_index_ = load_shared<std::uint16_t>(ring.used_ + kRingIndexOffset);
+  const bool was_tracked = ring.tracker_.is_initialized();
   const auto heads = ring.tracker_.recover_heads(ring.size_, ring.used_index_);
   RETURN_IF_ERROR(heads);
   if (!heads->empty()) {
     COUNT_PROBE("vhost_user.requests_resubmitted");
     ring.resubmissions_.assign(heads->rbegin(), heads->rend());
-    // Every request that was fetched is either in the used ring or in `heads`.
+  }
+  if (was_tracked || !heads->empty()) {
+    // Every request that was fetched is either in the used ring or in `heads`. A frontend that
+    // closed its connection may have read `options.base` before the last completions.
     ring.next_available_ = static_cast<std::uint16_t>(ring.used_index_ + heads->size());
   }
   ring.available_index_ = ring.next_available_;
@@ -134,6 +162,7 @@ Status SplitRing::read_request(const std::shared_ptr<const GuestMemory>& memory,
 Status SplitRing::read_chain(DescriptorChain& chain) const {
   const std::byte* table = descriptors_;
   std::size_t table_size = size_;
+  std::vector<std::byte> table_copy;
   bool is_indirect_allowed = (features_ & kFeatureIndirect) != 0;
   std::size_t index = chain.head;
   for (std::size_t length = 0; length <= kMaxChainLength; ++length) {
@@ -153,15 +182,10 @@ Status SplitRing::read_chain(DescriptorChain& chain) const {
     if (!std::exchange(is_indirect_allowed, false) || has_next) {
       return make_ring_error("an indirect descriptor is nested, not last or not negotiated");
     }
-    const std::span<std::byte> bytes = chain.memory->find_guest_bytes(descriptor.addr);
-    if (descriptor.len % sizeof(vring_desc) != 0 || descriptor.len > bytes.size()) {
-      return make_ring_error(
-          "the indirect table with guest_address={:#x} length={} has a partial descriptor or is "
-          "not in one memory region",
-          descriptor.addr, descriptor.len);
-    }
-    table = bytes.data();
-    table_size = descriptor.len / sizeof(vring_desc);
+    const auto bytes = find_indirect_table(descriptor, chain.memory, table_copy);
+    RETURN_IF_ERROR(bytes);
+    table = bytes->data();
+    table_size = bytes->size() / sizeof(vring_desc);
     index = 0;
   }
   return make_ring_error("the chain at head={} loops or has more than {} descriptors", chain.head,
