@@ -148,6 +148,23 @@ TEST_F(BackendTest, LossOfManagersAndMetadataCausesNoStall) {
             2 * log_device.get_size_bytes());
 }
 
+// A paused process leaves its requests unanswered, whereas a killed one refuses them.
+TEST_F(BackendTest, PausedManagersAndMetadataCauseNoStallInAnyCombination) {
+  start_with_filled_backend();
+  for (const auto& [are_managers_paused, is_metadata_paused] :
+       {std::pair(true, false), std::pair(false, true), std::pair(true, true)}) {
+    SCOPED_TRACE(fmt::format("are_managers_paused={} is_metadata_paused={}", are_managers_paused,
+                             is_metadata_paused));
+    volume->start_burst();
+    for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+      cluster->set_paused(*manager, are_managers_paused);
+    }
+    cluster->get_metadata_server().set_available(!is_metadata_paused);
+    simulator->run_for(30s);
+    expect_latencies_below(kNoStall, kNoStall);
+  }
+}
+
 TEST_F(BackendTest, RepeatedPowerLossOfWholeClusterKeepsAcknowledgedWrites) {
   start_with_filled_backend();
   for (const CrashMode mode :

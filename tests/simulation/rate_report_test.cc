@@ -48,6 +48,19 @@ TEST_F(RateReportTest, LimitHoldsAndEndsBeforeUpdateReturns) {
   EXPECT_GT(show_volume().delivered_iops(), 1500);
 }
 
+TEST_F(RateReportTest, LimitCoversReadsAndWritesTogether) {
+  start_cluster();
+  ASSERT_OK(set_limit(1000));
+  const Duration end_time = simulator->get_elapsed_time() + 5s;
+  int request_count = 0;
+  for (; simulator->get_elapsed_time() < end_time; request_count += 2) {
+    ASSERT_OK(write_block(*owner, 0, 1));
+    ASSERT_EQ(read_block(*owner, 0), 1);
+  }
+  EXPECT_NEAR(request_count, 5000, 250);
+  EXPECT_NEAR(static_cast<double>(show_volume().delivered_iops()), 1000, 50);
+}
+
 TEST_F(RateReportTest, BackendCapacityIsThatOfTheSaturatedDevices) {
   options.storage_count = 3;
   start_cluster();
