@@ -23,6 +23,11 @@ constexpr int kHedgeLatencyFactor = 4;
 constexpr double kHedgeBudgetPerRead = 0.03;
 // After two silent replicas, the third is asked within 240 ms.
 constexpr Duration kMaxSilence = 120ms;
+// Among hundreds of shards a host often has one read on each, so only a ping tells a queue from
+// silence. It extends the wait by a bounded time, because a shard with a stalled device answers
+// too.
+constexpr Duration kPingDelay = kMaxSilence / 2;
+constexpr Duration kMaxQueueDelay = 1s;
 // A replica loses its preference for each this many outstanding reads.
 constexpr int kOutstandingCountStep = 8;
 constexpr Duration kRetryDelay = 50ms;
@@ -87,8 +92,8 @@ class ReplicaReader::HedgedRead {
       }
       const bool is_exhausted =
           get_hedge_time(shard_ids) <= now && !start_next_call(shard_ids, now);
-      Future<> timer =
-          context_.loop.sleep_until(is_exhausted ? now + kRetryDelay : get_hedge_time(shard_ids));
+      Future<> timer = context_.loop.sleep_until(
+          is_exhausted ? now + kRetryDelay : std::min(get_hedge_time(shard_ids), now + kPingDelay));
       co_await wait_for_any(calls_[0].result, calls_[1].result, calls_[2].result, timer);
       for (Call& call : calls_) {
         if (call.result.is_ready() && call.result.get_value().is_ok()) {
@@ -97,6 +102,11 @@ class ReplicaReader::HedgedRead {
         }
         if (call.result.is_ready()) {
           record_failure(call);
+        }
+      }
+      for (const Call& call : calls_) {
+        if (call.result.is_pending() && timer.is_ready()) {
+          reader_.ping_if_silent(call.shard_id, call.start_time);
         }
       }
       if (timer.is_ready() && is_exhausted) {
@@ -245,13 +255,38 @@ ReplicaReader::ShardHistory ReplicaReader::get_history(std::uint32_t shard_id) c
   return entry == histories_.end() ? ShardHistory() : entry->second;
 }
 
+void ReplicaReader::ping_if_silent(std::uint32_t shard_id, TimePoint start_time) {
+  const ShardHistory history = get_history(shard_id);
+  const TimePoint contact_time =
+      std::max({start_time, history.last_response_time, history.last_ping_response_time});
+  if (!history.is_ping_pending && context_.loop.get_time() >= contact_time + kPingDelay / 2) {
+    pings_.add_task(ping_shard(shard_id));
+  }
+}
+
+Future<> ReplicaReader::ping_shard(std::uint32_t shard_id) {
+  histories_[shard_id].is_ping_pending = true;
+  const CallOptions options{.timeout = kMaxSilence};
+  const Result<Message<proto::EmptyResponse>> response =
+      co_await context_.rpc_client.call<proto::EmptyResponse>(
+          context_.placement.get_endpoint(shard_id), proto::PingRequest(), options);
+  ShardHistory& history = histories_[shard_id];
+  history.is_ping_pending = false;
+  if (response.is_ok()) {
+    history.last_ping_response_time = context_.loop.get_time();
+  }
+}
+
 // A read is late if its shard has stopped answering, or if it takes much longer than the fastest
 // replica usually does. The second rule has a budget, because under overload it multiplies the
 // load.
 TimePoint ReplicaReader::get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
                                         const ShardList& replica_ids) const {
+  const ShardHistory history = get_history(shard_id);
   const TimePoint silence_time =
-      std::max(start_time, get_history(shard_id).last_response_time) + kMaxSilence;
+      std::max({start_time, history.last_response_time,
+                std::min(history.last_ping_response_time, start_time + kMaxQueueDelay)}) +
+      kMaxSilence;
   if (hedge_budget_ < 1) {
     return silence_time;
   }

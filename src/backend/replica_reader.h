@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "backend/batch_writer.h"
+#include "base/task_set.h"
 
 namespace twinblk::backend {
 
@@ -30,10 +31,13 @@ class ReplicaReader {
   using ShardList = absl::InlinedVector<std::uint32_t, placement::kMaxReplicaCount>;
   using ReadResult = Result<std::vector<Extent>>;
   class HedgedRead;
-  static constexpr double kMaxHedgeBudget = 256;
+  // Every host of a fleet spends it at the start of a burst, which adds to that burst.
+  static constexpr double kMaxHedgeBudget = 8;
   struct ShardHistory {
     TimePoint avoidance_deadline;
     TimePoint last_response_time;
+    TimePoint last_ping_response_time;
+    bool is_ping_pending = false;
     Duration average_latency{};
     Duration delay_backoff{};  // The latest avoidance for a late read; zero after a prompt one.
     int outstanding_count = 0;
@@ -43,6 +47,8 @@ class ReplicaReader {
   ShardList rank_replicas(PacedVolume volume, std::uint32_t chunk_index, double neutral_price,
                           TimePoint now) const;
   void avoid_shard(std::uint32_t shard_id, Duration duration);
+  void ping_if_silent(std::uint32_t shard_id, TimePoint start_time);
+  Future<> ping_shard(std::uint32_t shard_id);
   void avoid_late_shard(std::uint32_t shard_id, TimePoint now);
   ShardHistory get_history(std::uint32_t shard_id) const;
   TimePoint get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
@@ -60,6 +66,7 @@ class ReplicaReader {
   absl::flat_hash_map<std::uint32_t, ShardHistory> histories_;  // By shard id.
   // The remaining number of hedges for reads whose shard still answers.
   double hedge_budget_ = kMaxHedgeBudget;
+  TaskSet pings_;
 };
 
 }  // namespace twinblk::backend

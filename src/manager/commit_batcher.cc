@@ -166,9 +166,9 @@ Future<> CommitBatcher::commit_batch(std::span<Request> batch, bool may_condense
 // requests. Bisection always does, but repeats the work of the others at each level.
 Future<> CommitBatcher::resolve_conflict(std::span<Request> batch, bool was_condensed) {
   std::ignore = co_await cache_.synchronize();
-  // Whether requests fit into one transaction depends on their order.
-  const auto outdated = std::ranges::stable_partition(
-      batch, [this](Request& request) { return !fail_if_outdated(request); });
+  // Whether requests fit into one transaction depends on their order, which remove_if keeps.
+  const auto outdated =
+      std::ranges::remove_if(batch, [this](Request& request) { return fail_if_outdated(request); });
   if (!outdated.empty() || was_condensed) {
     co_await commit_batch(batch.first(batch.size() - outdated.size()));
     co_return;

@@ -192,9 +192,8 @@ void run_boot_burst(Fleet& fleet, bool has_shared_image) {
   const double spare_iops = (1 - running_utilization) *
                             static_cast<double>(options.storage_count * options.storage_iops) /
                             static_cast<double>(options.rate_divisor);
-  const double limit_s =
-      static_cast<double>(cold_read_count * options.boot_bytes / kStorageOperationBytes) /
-      spare_iops;
+  const double limit_s = static_cast<double>(cold_read_count * options.boot_bytes) /
+                         kStorageOperationBytes / spare_iops;
   fleet.record_figure("backend_busy_before", running_utilization);
   fleet.record_figure("backend_busy", boot_load.get_utilization());
   fleet.record_figure("limit_s", limit_s);

@@ -10,6 +10,7 @@ namespace twinblk {
 namespace {
 
 using testing::Contains;
+using testing::Each;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -103,6 +104,24 @@ TEST_F(FleetTest, StorageNodeLossStallsNoWrite) {
 
 TEST_F(FleetTest, StorageRackLossStallsNoWrite) {
   EXPECT_THAT(run_scenario("storage-rack-loss"), IsEmpty());
+}
+
+TEST_F(FleetTest, ColdBootsOnASaturatedBackendDoNotMultiplyTheirReads) {
+  options.burst_volume_count = 60;
+  options.observed_volume_count = 4;
+  options.chunk_size_bytes = 64 * kKiB;
+  options.boot_bytes = 4 * kMiB;
+  options.storage_iops = 1000;
+  options.group_count = 256;
+  // With so few volumes, the last boot varies too much for the target of the full run.
+  EXPECT_THAT(run_scenario("boot-private"), Each(HasSubstr("duration_ratio")));
+  const std::map<std::string, double>& figures = fleet->get_figures();
+  EXPECT_LT(figures.at("boot-private.median_s"), 1.5 * figures.at("boot-private.limit_s"));
+}
+
+TEST_F(FleetTest, ClonesBootFromOneImage) {
+  options.burst_volume_count = 60;
+  EXPECT_THAT(run_scenario("boot-image"), Each(HasSubstr("duration_ratio")));
 }
 
 TEST_F(FleetTest, FullStorageNodeRestartsAndCatchesUp) {

@@ -153,6 +153,7 @@ struct PartnerMeter {
 void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t volume_bytes) {
   SimulatedCluster& cluster = fleet.get_cluster();
   std::vector<PartnerMeter> partners;
+  partners.reserve(usage.surviving_copy_counts.size());
   for (const auto& [host, copy_count] : usage.surviving_copy_counts) {
     partners.push_back(
         {cluster.get_fabric().get_link(host), *cluster.get_node(host).devices.front(), copy_count});
