@@ -65,6 +65,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [simulation](simulation.md) | The history checker, and the bugs that the simulator found |
 | [fault-checks](fault-checks.md) | Each promise checked against real processes under faults |
 | [invariant-mutations](invariant-mutations.md) | A failing test for each broken invariant |
+| [request-monitoring](request-monitoring.md) | Latency histograms, the stage of a slow request, and scrapes without locks |
 | [protocol-review](protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
 | [reported-faults](reported-faults.md) | Faults reported for other systems, as tests |
 | [protocol-fuzzing](protocol-fuzzing.md) | Fuzzing the protocols and the storage device |

@@ -47,11 +47,13 @@ install_packages() {
   echo "Installing Debian packages: ${missing_packages[*]}"
   run_apt update
   run_apt install -y --no-install-recommends "${missing_packages[@]}" >/dev/null
-  # Debian starts a system etcd on installation, but only its executable is needed.
-  if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
-    run_as_root invoke-rc.d --quiet etcd stop
-    run_as_root update-rc.d etcd disable
-  fi
+  # Debian starts these services on installation, but only their executables are needed.
+  for package in etcd-server prometheus; do
+    if [[ " ${missing_packages[*]} " == *" $package "* ]]; then
+      run_as_root invoke-rc.d --quiet "${package%-server}" stop
+      run_as_root update-rc.d "${package%-server}" disable
+    fi
+  done
 }
 
 # Prints how many jobs fit when each uses $1 cores and $2 MiB of memory.

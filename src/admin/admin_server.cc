@@ -200,6 +200,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(AbortMigration, Volume, abort_migration)
   TWINBLK_ADMIN_METHOD(ShowVolume, Volume, show_volume)
   TWINBLK_ADMIN_METHOD(ListVolumes, ListVolumesResponse, list_volumes)
+  TWINBLK_ADMIN_METHOD(ListBusiestVolumes, ListBusiestVolumesResponse, list_busiest_volumes)
   TWINBLK_ADMIN_METHOD(DestageVolume, Volume, destage_volume)
   TWINBLK_ADMIN_METHOD(UpdateVolume, Volume, update_volume)
   TWINBLK_ADMIN_METHOD(DeleteVolume, DeleteVolumeResponse, delete_volume)

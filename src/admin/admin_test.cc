@@ -29,6 +29,8 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<VolumeResult>, show_volume, (api::ShowVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::ListVolumesResponse>>, list_volumes,
               (api::ListVolumesRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListBusiestVolumesResponse>>, list_busiest_volumes,
+              (api::ListBusiestVolumesRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, destage_volume, (api::DestageVolumeRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, update_volume, (api::UpdateVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::DeleteVolumeResponse>>, delete_volume,

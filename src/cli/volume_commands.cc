@@ -4,6 +4,7 @@
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/hypervisor_settings.h"
+#include "cli/volume_activity.h"
 #include "daemon/config.h"
 
 namespace twinblk {
@@ -17,39 +18,40 @@ Json convert_to_json(const Volume& volume) {
   const auto make_statistic = [&](std::uint64_t value) {
     return volume.has_statistics() ? Json(value) : Json();
   };
-  return {{"name", volume.name()},
-          {"id", volume.id()},
-          {"size_bytes", volume.size_bytes()},
-          {"paid_iops", volume.paid_iops()},
-          {"weight", volume.weight()},
-          {"limit_iops", volume.limit_iops() != 0 ? Json(volume.limit_iops()) : Json()},
-          {"state", volume.state()},
-          {"attached_host", make_nullable(volume.attached_host())},
-          {"lease_holder", make_nullable(volume.lease_holder())},
-          {"mirror_host", make_nullable(volume.mirror_host())},
-          {"open_fragment_hosts", Json(volume.open_fragment_hosts())},
-          {"copy_hosts", Json(volume.copy_hosts())},
-          {"migration_phase", make_nullable(volume.migration_phase())},
-          {"migration_source", make_nullable(volume.migration_source())},
-          {"migration_destination", make_nullable(volume.migration_destination())},
-          {"epoch", volume.epoch()},
-          {"fragment_count", volume.fragment_count()},
-          {"dirty_bytes", make_statistic(volume.dirty_bytes())},
-          {"dirty_budget_bytes", make_statistic(volume.dirty_budget_bytes())},
-          {"single_copy_bytes", make_statistic(volume.single_copy_bytes())},
-          {"read_hit_bytes", make_statistic(volume.read_hit_bytes())},
-          {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
-          {"write_bytes", make_statistic(volume.write_bytes())},
-          {"destaged_bytes", make_statistic(volume.destaged_bytes())},
-          {"remirrored_bytes", make_statistic(volume.remirrored_bytes())},
-          {"delivered_iops", make_statistic(volume.delivered_iops())},
-          {"throttle_reason",
-           make_nullable(fmt::format("{}", fmt::join(volume.throttle_reasons(), ",")))},
-          {"nbd_uri", make_nullable(volume.nbd_uri())},
-          {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
-          {"image", make_nullable(volume.image())},
-          {"salvaged_from", make_nullable(volume.salvaged_from())},
-          {"problem", make_nullable(volume.problem())}};
+  Json result{{"name", volume.name()},
+              {"id", volume.id()},
+              {"size_bytes", volume.size_bytes()},
+              {"paid_iops", volume.paid_iops()},
+              {"weight", volume.weight()},
+              {"limit_iops", volume.limit_iops() != 0 ? Json(volume.limit_iops()) : Json()},
+              {"state", volume.state()},
+              {"attached_host", make_nullable(volume.attached_host())},
+              {"lease_holder", make_nullable(volume.lease_holder())},
+              {"mirror_host", make_nullable(volume.mirror_host())},
+              {"open_fragment_hosts", Json(volume.open_fragment_hosts())},
+              {"copy_hosts", Json(volume.copy_hosts())},
+              {"migration_phase", make_nullable(volume.migration_phase())},
+              {"migration_source", make_nullable(volume.migration_source())},
+              {"migration_destination", make_nullable(volume.migration_destination())},
+              {"epoch", volume.epoch()},
+              {"fragment_count", volume.fragment_count()},
+              {"dirty_bytes", make_statistic(volume.dirty_bytes())},
+              {"dirty_budget_bytes", make_statistic(volume.dirty_budget_bytes())},
+              {"single_copy_bytes", make_statistic(volume.single_copy_bytes())},
+              {"read_hit_bytes", make_statistic(volume.read_hit_bytes())},
+              {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
+              {"write_bytes", make_statistic(volume.write_bytes())},
+              {"destaged_bytes", make_statistic(volume.destaged_bytes())},
+              {"remirrored_bytes", make_statistic(volume.remirrored_bytes())},
+              {"delivered_iops", make_statistic(volume.delivered_iops())},
+              {"throttle_reason", describe_throttling(volume)},
+              {"nbd_uri", make_nullable(volume.nbd_uri())},
+              {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
+              {"image", make_nullable(volume.image())},
+              {"salvaged_from", make_nullable(volume.salvaged_from())},
+              {"problem", make_nullable(volume.problem())}};
+  result.update(describe_activity(volume));
+  return result;
 }
 
 // Rounds up to whole sectors, as qemu-img does.

@@ -96,6 +96,14 @@ std::vector<std::uint16_t> ClusterNode::list_ports() const {
   return ports;
 }
 
+std::vector<std::uint16_t> ClusterNode::list_reserved_ports() const {
+  std::vector<std::uint16_t> ports = list_ports();
+  if (role != "etcd") {
+    ports.push_back(static_cast<std::uint16_t>(first_port + port_count));
+  }
+  return ports;
+}
+
 std::string ClusterNode::format_address(std::uint32_t port_offset) const {
   return NetworkAddress{"127.0.0.1", first_port}.format_address(port_offset);
 }

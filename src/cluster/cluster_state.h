@@ -29,6 +29,8 @@ struct ClusterNode {
   bool has_registered = false;
 
   std::vector<std::uint16_t> list_ports() const;
+  // These and the next port, on which a node other than etcd serves metrics by default.
+  std::vector<std::uint16_t> list_reserved_ports() const;
   std::string format_address(std::uint32_t port_offset = 0) const;
 };
 

@@ -129,12 +129,13 @@ Status add_missing_nodes(ClusterState& state, TimePoint deadline) {
   Result<PortRegistry> registry = PortRegistry::open(*runtime_directory / "ports", deadline);
   RETURN_IF_ERROR(registry);
   for (const ClusterNode& node : state.nodes) {
-    for (const std::uint16_t port : node.list_ports()) {
+    for (const std::uint16_t port : node.list_reserved_ports()) {
       registry->reserve_port(port, state.get_state_path());
     }
   }
   for (ClusterNode& node : list_missing_nodes(state)) {
-    const auto first_port = registry->allocate_ports(node.port_count, state.get_state_path());
+    const auto first_port =
+        registry->allocate_ports(node.list_reserved_ports().size(), state.get_state_path());
     RETURN_IF_ERROR(first_port);
     node.first_port = *first_port;
     state.nodes.push_back(node);

@@ -125,6 +125,8 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
   }
   config.insert("rack", node.rack);
   config.insert("listen_address", node.format_address());
+  config.insert("metrics_address",
+                node.format_address(static_cast<std::uint32_t>(node.port_count)));
   if (node.role == "manager") {
     config.insert("admin_listen_address", node.format_address(1));
     config.insert("etcd", make_endpoint_array(state, "etcd", 0));

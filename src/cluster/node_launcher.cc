@@ -42,7 +42,7 @@ Status NodeLauncher::start_node(const ClusterNode& node) {
 // The kernel closes the sockets of a killed process's io_uring some time after its exit.
 Status NodeLauncher::wait_until_ports_free(const ClusterNode& node) const {
   const TimePoint deadline = std::min(deadline_, get_current_time() + 3s);
-  for (const std::uint16_t port : node.list_ports()) {
+  for (const std::uint16_t port : node.list_reserved_ports()) {
     while (!is_port_free(port)) {
       if (get_current_time() > deadline) {
         return make_error(ErrorCode::kUnavailable,

@@ -89,6 +89,10 @@ std::vector<Endpoint> read_endpoints(const ConfigTable& root, std::string_view k
   return endpoints;
 }
 
+bool is_wildcard(const NetworkAddress& address) {
+  return address.host == "0.0.0.0" || address.host == "[::]";
+}
+
 NodeConfig read_node(const ConfigTable& root, const std::string& role) {
   const auto parse_log_level = make_choice_parser({"debug", "info", "warning", "error"});
   NodeConfig node{
@@ -98,12 +102,13 @@ NodeConfig read_node(const ConfigTable& root, const std::string& role) {
       .listen_address = root.read_required<NetworkAddress>("listen_address", parse_address)};
   node.advertised_address = node.listen_address;
   read_override(root, "advertised_address", node.advertised_address, parse_address);
-  if (const std::string& host = node.advertised_address.host; host == "0.0.0.0" || host == "[::]") {
+  if (is_wildcard(node.advertised_address)) {
     root.add_error("advertised_address",
                    fmt::format("other nodes cannot connect to {}; set this key to an address of "
                                "this machine",
-                               host));
+                               node.advertised_address.host));
   }
+  node.metrics_address = root.read_optional<NetworkAddress>("metrics_address", parse_address);
   node.tls = read_tls(root, {node.name, role});
   return node;
 }
@@ -172,6 +177,10 @@ HostConfig read_host(const ConfigTable& root) {
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   read_override(root, "max_paid_iops", config.max_paid_iops, make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);
+  read_override(root, "slow_request_threshold", options.slow_request_threshold, parse_duration);
+  if (options.slow_request_threshold < std::chrono::milliseconds(20)) {
+    root.add_error("slow_request_threshold", "it must be at least 20ms");
+  }
   read_override(root, "recent_data_size", options.recent_data_bytes, parse_size);
   return config;
 }
@@ -242,6 +251,15 @@ ClientConfig read_client(const ConfigTable& root) {
 }
 
 }  // namespace
+
+std::string NodeConfig::format_metrics_url() const {
+  if (!metrics_address) {
+    return {};
+  }
+  return fmt::format("http://{}:{}/metrics",
+                     (is_wildcard(*metrics_address) ? advertised_address : *metrics_address).host,
+                     metrics_address->port);
+}
 
 Result<HostConfig> load_host_config(const std::filesystem::path& path) {
   return load_config(path, read_host);

@@ -39,6 +39,11 @@ struct NodeConfig {
   NetworkAddress listen_address;
   NetworkAddress advertised_address;
   TlsOptions tls;
+  // Off by default, because it has no TLS (journal/request-monitoring.md).
+  std::optional<NetworkAddress> metrics_address;
+
+  // Empty without a metrics_address.
+  std::string format_metrics_url() const;
 };
 
 // What hosts and storage nodes have in common.

@@ -20,9 +20,14 @@
 #include "io/file_descriptor.h"
 #include "io/machine.h"
 #include "manager/manager.h"
+#include "metrics/metrics_server.h"
 
 namespace twinblk {
 namespace {
+
+constexpr Duration kShardScrapeTimeout = std::chrono::seconds(2);
+// Below the default timeout of Prometheus, and above that of a survey with silent nodes.
+constexpr Duration kManagerScrapeTimeout = std::chrono::seconds(8);
 
 void prepare_process(const std::string& node_name, const std::string& log_level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
@@ -37,6 +42,13 @@ Status create_private_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   return error ? make_file_error("create", path.native(), error.value()) : Status();
+}
+
+std::function<Status()> make_metrics_starter(MetricsServer& metrics, const NodeConfig& config) {
+  return [&] {
+    return config.metrics_address ? metrics.listen(config.metrics_address->format_address())
+                                  : Status();
+  };
 }
 
 // What the shards of one host or storage process share.
@@ -73,6 +85,7 @@ class ShardedNode {
             .incarnation = incarnation_,
             .listen_address = config_.listen_address.format_address(shard_index),
             .advertised_address = config_.advertised_address.format_address(shard_index),
+            .metrics_url = config_.format_metrics_url(),
             .managers = config_.managers,
             .journal_file = &journal_file};
   }
@@ -103,8 +116,8 @@ Result<std::shared_ptr<Backend>> connect_host_to_backend(const ShardedNodeConfig
 }
 
 Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
-                                std::span<HostShard*> running_shards, UringEventLoop& loop,
-                                std::uint32_t shard_index) {
+                                MetricsServer& metrics, std::span<HostShard*> running_shards,
+                                UringEventLoop& loop, std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   const std::unique_ptr<Device> device = node.create_device(loop, shard_index);
@@ -126,6 +139,9 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
       co_await start_host_shard(loop, **network, *device, **backend, export_factory, options);
   CO_RETURN_IF_ERROR(shard);
   running_shards[shard_index] = shard->get();
+  const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
+    return MetricsServer::make_snapshot((*shard)->collect_metrics());
+  });
   co_return co_await serve_until_cancelled(options.shard.listen_address);
 }
 
@@ -157,7 +173,8 @@ Future<> follow_throttle_limits(StorageConfig config, const ShardedNode& node, E
 }
 
 Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
-                                   UringEventLoop& loop, std::uint32_t shard_index) {
+                                   MetricsServer& metrics, UringEventLoop& loop,
+                                   std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   std::unique_ptr<Device> device = node.create_device(loop, shard_index);
@@ -174,10 +191,23 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   options.table_cache_bytes = node.divide_among_shards(options.table_cache_bytes);
   const auto shard = co_await start_storage_shard(loop, **network, *device, options);
   CO_RETURN_IF_ERROR(shard);
+  const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
+    return MetricsServer::make_snapshot((*shard)->create_status());
+  });
   co_return co_await serve_until_cancelled(options.shard.listen_address);
 }
 
-Future<Status> serve_manager(const ManagerConfig& config, UringEventLoop& loop) {
+Future<MetricsServer::Snapshot> collect_manager_metrics(Manager& manager) {
+  Future<Result<admin::v1::ClusterStatus>> query = manager.get_status({}, kManagerScrapeTimeout);
+  Result<admin::v1::ClusterStatus> status = co_await query;
+  if (!status.is_ok()) {
+    co_return nullptr;
+  }
+  co_return co_await MetricsServer::make_snapshot(*std::move(status));
+}
+
+Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics,
+                             UringEventLoop& loop) {
   const NodeConfig& node = config.node;
   const auto network = create_tls_network(loop, node.tls);
   CO_RETURN_IF_ERROR(network);
@@ -187,12 +217,15 @@ Future<Status> serve_manager(const ManagerConfig& config, UringEventLoop& loop) 
                                .rack = node.rack,
                                .listen_address = node.listen_address.format_address(),
                                .advertised_address = node.advertised_address.format_address(),
+                               .metrics_url = node.format_metrics_url(),
                                .placement = config.placement};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server =
       start_admin_server(loop, **manager, config.admin_listen_address.format_address(), node.tls);
   CO_RETURN_IF_ERROR(admin_server);
+  const Future<> scrapes =
+      metrics.serve_shard(loop, **network, 0, [&] { return collect_manager_metrics(**manager); });
   co_return co_await serve_until_cancelled(options.listen_address);
 }
 
@@ -206,24 +239,29 @@ Status run_host_daemon(const HostConfig& config) {
     RETURN_IF_ERROR(share_with_group(config.socket_directory, *config.socket_group));
   }
   std::vector<HostShard*> shards(node->get_shard_count());  // Each is used by its own thread.
+  MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   return run_shard_threads(
-      node->get_shard_count(), config.node.threads,
-      std::bind_front(serve_host_shard, std::cref(config), std::cref(*node), std::span(shards)),
+      node->get_shard_count(), config.node.threads, make_metrics_starter(metrics, config.node),
+      std::bind_front(serve_host_shard, std::cref(config), std::cref(*node), std::ref(metrics),
+                      std::span(shards)),
       [&shards](std::uint32_t index) { return stop_host_shard(shards[index]); });
 }
 
 Status run_storage_daemon(const StorageConfig& config) {
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kStorage);
   RETURN_IF_ERROR(node);
+  MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   return run_shard_threads(
-      node->get_shard_count(), config.node.threads,
-      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node)));
+      node->get_shard_count(), config.node.threads, make_metrics_starter(metrics, config.node),
+      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node), std::ref(metrics)));
 }
 
 Status run_manager_daemon(const ManagerConfig& config) {
   prepare_process(config.node.name, config.node.log_level);
+  MetricsServer metrics(1, kManagerScrapeTimeout);
   return run_shard_threads(
-      1, {}, [&](UringEventLoop& loop, std::uint32_t) { return serve_manager(config, loop); });
+      1, {}, make_metrics_starter(metrics, config.node),
+      [&](UringEventLoop& loop, std::uint32_t) { return serve_manager(config, metrics, loop); });
 }
 
 Status run_etcd_daemon(const EtcdMemberOptions& options) {

@@ -67,7 +67,8 @@ Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options
 }  // namespace
 
 Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
-                         const ShardMain& shard_main, const ShardStop& shard_stop) {
+                         const std::function<Status()>& start_services, const ShardMain& shard_main,
+                         const ShardStop& shard_stop) {
   if (const std::span cpus(options.cpus); !cpus.empty()) {
     if (cpus.size() < shard_count) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -82,6 +83,7 @@ Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& op
   ::sigaddset(&stop_signals, SIGTERM);
   ::sigaddset(&stop_signals, SIGINT);
   ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  RETURN_IF_ERROR(start_services());
 
   StopCoordinator coordinator;
   std::vector<Status> statuses(shard_count);

@@ -19,14 +19,16 @@ Future<> deliver_result(Future<T> operation, Promise<T> promise) {
 }  // namespace
 
 AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
-                               std::function<void()> on_guest_start)
+                               const ReadStatistics& reads, std::function<void()> on_guest_start)
     : loop_(context.loop),
       metadata_(metadata),
       link_(context, metadata),
       on_guest_start_(std::move(on_guest_start)),
       export_id_(metadata.get_local_export_id()),
       throttle_(loop_),
-      scheduler_(loop_, commit_queue_, throttle_,
+      tracker_(context.monitor, metadata.get_record().name(), reads,
+               std::bind_front(&AttachedVolume::find_stage, this)),
+      scheduler_(loop_, commit_queue_, throttle_, tracker_,
                  {.get_usage =
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
                   .read_blocks = [this](BlockRange range) { return read_blocks(range); }}),
@@ -136,9 +138,9 @@ Future<> AttachedVolume::follow_rate() {
 }
 
 Future<Result<BufferList>> AttachedVolume::read_within_share(BlockRange range,
-                                                             std::uint64_t size_bytes) {
+                                                             std::uint64_t size_bytes,
+                                                             TimePoint now) {
   FairShare& share = commit_queue_.get_share();
-  const TimePoint now = loop_.get_time();
   share.record_request(size_bytes, /*is_write=*/false, now);
   const std::optional<FairShare::ReadSchedule> schedule = share.schedule_read(size_bytes, now);
   return schedule ? read_in_slices(range, *schedule) : read_blocks(range);
@@ -164,10 +166,18 @@ Future<Result<BufferList>> AttachedVolume::read_in_slices(BlockRange range,
 }
 
 Future<Result<BufferList>> AttachedVolume::read(ByteRange range) {
-  co_await throttle_.admit_read(range.size_bytes);
+  TimePoint now = loop_.get_time();
+  RequestTimer timer = tracker_.start_request(RequestType::kRead, range, range.size_bytes, now);
+  if (Future<> admission = throttle_.admit_read(range.size_bytes); !admission.is_ready()) {
+    co_await admission;
+    now = loop_.get_time();
+  }
+  timer.mark_admitted();
   const BlockRange blocks = get_covering_blocks(range);
-  Result<BufferList> buffers = co_await read_within_share(blocks, range.size_bytes);
-  throttle_.record_read(range.size_bytes);
+  Result<BufferList> buffers = co_await read_within_share(blocks, range.size_bytes, now);
+  now = loop_.get_time();
+  timer.finish_request(now);
+  throttle_.record_read(range.size_bytes, now);
   if (session_ != nullptr) {
     session_->record_read(blocks);
   }

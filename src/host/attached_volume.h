@@ -14,7 +14,7 @@ namespace twinblk {
 // attachment, reads are forwarded there and writes wait for the attachment to move.
 class AttachedVolume final : public BlockVolume {
  public:
-  AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
+  AttachedVolume(ShardContext& context, VolumeMetadata& metadata, const ReadStatistics& reads,
                  std::function<void()> on_guest_start);
 
   std::uint64_t get_export_id() const { return export_id_; }
@@ -23,7 +23,10 @@ class AttachedVolume final : public BlockVolume {
   void set_session(LeaseSession* session);
   // Fails waiting and new requests, until it is called with success.
   void set_error(const Status& error);
-  void fill_report(proto::VolumeReport& report) const { throttle_.fill_report(report); }
+  void fill_report(proto::VolumeReport& report) const {
+    throttle_.fill_report(report);
+    tracker_.fill_report(report);
+  }
   bool has_pending_writes() const {
     return commit_queue_.get_record_count() > 0 || scheduler_.has_waiting_writes();
   }
@@ -59,11 +62,16 @@ class AttachedVolume final : public BlockVolume {
   Future<Result<T>> query_for_peer(Query<T> query, BlockRange range);
   Future<Result<BufferList>> read_blocks(BlockRange range);
   // `size_bytes` is what the guest asked for.
-  Future<Result<BufferList>> read_within_share(BlockRange range, std::uint64_t size_bytes);
+  Future<Result<BufferList>> read_within_share(BlockRange range, std::uint64_t size_bytes,
+                                               TimePoint now);
   Future<Result<BufferList>> read_in_slices(BlockRange range, FairShare::ReadSchedule schedule);
   void cancel_queries();
   Future<Status> modify_range(ByteRange range, Buffer data);
   Future<> follow_rate();
+  // These three are in request_stages.cc.
+  RequestStage find_stage(const RequestTimer::State& request) const;
+  RequestStage find_read_stage(ByteRange range) const;
+  RequestStage find_write_stage(ByteRange range) const;
 
   EventLoop& loop_;
   VolumeMetadata& metadata_;
@@ -73,6 +81,7 @@ class AttachedVolume final : public BlockVolume {
   LeaseSession* session_ = nullptr;
   Status error_;
   VolumeThrottle throttle_;
+  RequestTracker tracker_;
   internal::IntrusiveList<ActiveQuery> active_queries_;
   CommitQueue commit_queue_;
   WriteScheduler scheduler_;

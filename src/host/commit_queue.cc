@@ -16,6 +16,7 @@ void CommitQueue::push_record(Entry entry) {
 }
 
 CommitQueue::Entry CommitQueue::pop_record() {
+  entries_.front().timer.finish_request();
   Entry entry = std::move(entries_.front());
   entries_.pop_front();
   cost_bytes_ -= entry.header.get_cost_bytes();
@@ -42,6 +43,7 @@ void CommitQueue::set_writer(FragmentWriter* writer) {
 void CommitQueue::fail_completions(const Status& error) {
   for (Entry& entry : entries_) {
     entry.completion.set_value(error);
+    entry.timer = {};
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/synchronization.h"
 #include "host/fair_share.h"
+#include "host/request_monitor.h"
 #include "log/record.h"
 #include "mirror/fragment_writer.h"
 
@@ -18,6 +19,7 @@ class CommitQueue {
     RecordHeader header;
     BlockData data;
     Promise<Status> completion;
+    RequestTimer timer;  // Set if the record is a whole request.
   };
 
   void push_record(Entry entry);
@@ -25,6 +27,7 @@ class CommitQueue {
   Entry pop_record();
   // Null disconnects the previous writer.
   void set_writer(FragmentWriter* writer);
+  const FragmentWriter* get_writer() const { return writer_; }
   // Reports the error to every waiting guest. The records stay, and may still commit.
   void fail_completions(const Status& error);
 

@@ -21,6 +21,7 @@ class RunningHostShard final : public HostShard {
       : loop_(loop),
         options_(std::move(options)),
         device_(std::move(device)),
+        monitor_(loop, options_.slow_request_threshold),
         rpc_client_(loop, network, options_.streaming_network),
         journal_(loop, rpc_client_, options_.shard,
                  {.list_log_epochs = [this] { return list_log_epochs(); }}),
@@ -49,6 +50,17 @@ class RunningHostShard final : public HostShard {
     image_cache_.reset();
     copy_service_.reset();
     return device_->save_read_cache();
+  }
+
+  HostMetrics collect_metrics() const override {
+    const Result<WriteLog*> log = device_->get_log();
+    HostMetrics metrics{.log_cost_bytes = log.is_ok() ? (*log)->get_total_cost_bytes() : 0,
+                        .log_limit_bytes = device_->get_dirty_limit_bytes(),
+                        .requests = monitor_.get_statistics()};
+    if (registry_) {
+      registry_->fill_metrics(metrics);
+    }
+    return metrics;
   }
 
  private:
@@ -110,7 +122,8 @@ class RunningHostShard final : public HostShard {
                      .backend = backend_,
                      .read_cache = device_->get_read_cache(),
                      .image_cache = *image_cache_,
-                     .export_factory = export_factory});
+                     .export_factory = export_factory,
+                     .monitor = monitor_});
     registry_.emplace(*context_, *device_);
     copy_service_->register_methods(*server_);
     image_cache_->register_methods(*server_);
@@ -120,6 +133,7 @@ class RunningHostShard final : public HostShard {
   EventLoop& loop_;
   HostOptions options_;
   std::unique_ptr<CacheDevice> device_;
+  RequestMonitor monitor_;
   RpcClient rpc_client_;
   NodeJournal journal_;
   ManagerClient manager_;

@@ -31,6 +31,8 @@ class ExportFactory {
   }
 };
 
+struct HostMetrics;
+
 struct HostOptions {
   ShardOptions shard;
   // The share of the device for the host's own dirty data, and again for what it mirrors.
@@ -39,6 +41,8 @@ struct HostOptions {
   Duration destage_delay = std::chrono::milliseconds(200);
   // Memory for recently written data, which spares destage and reads a device access.
   std::uint64_t recent_data_bytes = 128 * kMiB;
+  // A guest request that takes longer is logged.
+  Duration slow_request_threshold = std::chrono::seconds(1);
   // See RpcClient. It outlives the shard.
   Network* streaming_network = nullptr;
 };
@@ -55,6 +59,7 @@ class HostShard {
   // A planned stop: it ends all service at once, like destruction, and then saves the read cache.
   // Afterwards the shard can only be destroyed.
   virtual Future<> stop_and_save_cache() = 0;
+  virtual HostMetrics collect_metrics() const = 0;
 };
 
 // Returns once the log is replayed and the shard listens; it registers in the background. `device`

@@ -55,6 +55,7 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
 Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   // The owner stores the session before a fence or a callback can reach it.
   co_await scope_.context.loop.yield();
+  const TimePoint start_time = scope_.context.loop.get_time();
   RecoveredLog recovered;
   if (handover) {
     recovered.index = std::move(handover->index);
@@ -82,6 +83,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
     // Another holder has sealed the fragment, possibly before the end of this index (I3).
     co_return;
   }
+  scope_.context.recovery_durations.record_duration(scope_.context.loop.get_time() - start_time);
   start_background_work();
   Future<> rate_updates = follow_rate();
   if (commit_queue_ == nullptr) {
@@ -156,6 +158,7 @@ void LeaseSession::handle_commit() {
   CommitQueue::Entry entry = commit_queue_->pop_record();
   statistics_.write_bytes += entry.data.bytes.get_size();
   contents_->add_record(entry.header, std::move(entry.data));
+  dirty_age_.record_commit(contents_->get_index(), scope_.context.monitor.get_sample_count());
   entry.completion.set_value(Status());
   has_written_ = true;
   if (feed_) {
@@ -261,6 +264,8 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   const DirtyIndex& index = contents_->get_index();
   const Sequence destaged = index.get_destaged_sequence();
   const Sequence committed = index.get_committed_sequence();
+  report.mutable_activity()->set_oldest_dirty_age_ms(
+      static_cast<std::uint64_t>(dirty_age_.get_age(index) / std::chrono::milliseconds(1)));
   report.set_dirty_bytes(index.get_data_bytes(index.get_trim_sequence(), committed));
   for (const proto::Fragment& fragment : scope_.metadata.get_record().fragments()) {
     SequenceRange range = get_untrimmed_range(fragment, destaged, committed);

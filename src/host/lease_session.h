@@ -8,6 +8,7 @@
 #include "host/admission.h"
 #include "host/backend_layers.h"
 #include "host/destager.h"
+#include "host/dirty_age_tracker.h"
 #include "host/fragment_repairer.h"
 #include "host/fragment_supervisor.h"
 #include "host/image_builder.h"
@@ -84,6 +85,7 @@ class LeaseSession {
   VolumeStatistics& statistics_;
   RefusalTracker refusal_tracker_;
   std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
+  DirtyAgeTracker dirty_age_{scope_.context.loop};
   BackendLayers layers_;
   std::optional<VolumeContents> contents_;
   std::optional<FragmentRepairer> repairer_;

@@ -6,11 +6,27 @@
 #include "cache/read_cache.h"
 #include "host/host_shard.h"
 #include "host/image_cache.h"
+#include "host/request_monitor.h"
 #include "metadata/manager_client.h"
 #include "mirror/copy_client.h"
 #include "proto/metadata.pb.h"
 
 namespace twinblk {
+
+struct VolumeStatistics {
+  ReadStatistics reads;
+  std::uint64_t write_bytes = 0;
+  std::uint64_t destaged_bytes = 0;
+  std::uint64_t remirrored_bytes = 0;
+
+  void add_statistics(const VolumeStatistics& other) {
+    reads.hit_bytes += other.reads.hit_bytes;
+    reads.miss_bytes += other.reads.miss_bytes;
+    write_bytes += other.write_bytes;
+    destaged_bytes += other.destaged_bytes;
+    remirrored_bytes += other.remirrored_bytes;
+  }
+};
 
 // What the volumes of one shard share. It outlives them.
 struct ShardContext {
@@ -23,14 +39,9 @@ struct ShardContext {
   ReadCache& read_cache;
   ImageCache& image_cache;
   ExportFactory& export_factory;
+  RequestMonitor& monitor;
   std::uint64_t recent_data_bytes = 0;  // In use; see HostOptions.
-};
-
-struct VolumeStatistics {
-  ReadStatistics reads;
-  std::uint64_t write_bytes = 0;
-  std::uint64_t destaged_bytes = 0;
-  std::uint64_t remirrored_bytes = 0;
+  LatencyHistogram<std::uint64_t> recovery_durations;
 };
 
 }  // namespace twinblk

@@ -168,7 +168,7 @@ Future<> VolumeController::keep_ended_export(EndedExport ended) {
 void VolumeController::update_export() {
   if (!attached_ && metadata_.get_local_export_id() != 0) {
     ended_export_ = {};
-    attached_ = std::make_unique<AttachedVolume>(context_, metadata_,
+    attached_ = std::make_unique<AttachedVolume>(context_, metadata_, statistics_.reads,
                                                  [this] { migration_->handle_guest_start(); });
     metadata_.notify_changed();
   }

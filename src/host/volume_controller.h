@@ -54,6 +54,7 @@ class VolumeController {
   Future<Result<proto::AdoptVolumeResponse>> wait_until_adopted(std::uint64_t generation);
   Future<Status> wait_until_destaged(std::uint64_t operation_id);
   proto::VolumeReport create_report() const;
+  const VolumeStatistics& get_statistics() const { return statistics_; }
 
  private:
   struct EndedExport {

@@ -142,8 +142,25 @@ void VolumeRegistry::remove_unused_controllers() {
   }
   const std::vector<VolumeId> stored = list_stored_volumes();
   std::erase_if(controllers_, [&](const auto& entry) {
-    return entry.second->is_unused() && !std::ranges::binary_search(stored, entry.first);
+    if (!entry.second->is_unused() || std::ranges::binary_search(stored, entry.first)) {
+      return false;
+    }
+    removed_statistics_.add_statistics(entry.second->get_statistics());
+    return true;
   });
+}
+
+void VolumeRegistry::fill_metrics(HostMetrics& metrics) const {
+  metrics.is_device_failed = !copy_service_.get_device_status().is_ok();
+  metrics.recovery_durations = context_.recovery_durations;
+  metrics.totals = removed_statistics_;
+  for (const auto& [volume_id, controller] : controllers_) {
+    metrics.totals.add_statistics(controller->get_statistics());
+    if (controller->is_active()) {
+      const proto::VolumeRecord& record = controller->get_metadata().get_record();
+      metrics.volumes.push_back({record.name(), record.paid_iops(), controller->create_report()});
+    }
+  }
 }
 
 VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::handle_request(

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/cache_device.h"
+#include "host/host_metrics.h"
 #include "host/volume_controller.h"
 #include "rpc/message.h"
 
@@ -21,6 +22,7 @@ class VolumeRegistry {
   void release_lease_below(VolumeId volume_id, Epoch epoch);
   // See LeaseSession::keep_cached_blocks().
   void keep_cached_blocks();
+  void fill_metrics(HostMetrics& metrics) const;
 
  private:
   template <typename Response>
@@ -43,6 +45,7 @@ class VolumeRegistry {
   CacheDevice& device_;
   CopyService& copy_service_;
   std::map<VolumeId, std::unique_ptr<VolumeController>> controllers_;
+  VolumeStatistics removed_statistics_;  // The totals of the controllers that were removed.
   Condition sync_requested_;
   Future<> task_;
 };

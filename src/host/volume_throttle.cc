@@ -32,8 +32,8 @@ Future<> VolumeThrottle::wait_for_position(std::uint64_t position) {
   }
 }
 
-void VolumeThrottle::record_read(std::uint64_t size_bytes) {
-  delivery_meter_.record_amount(static_cast<double>(count_paid_ios(size_bytes)), loop_.get_time());
+void VolumeThrottle::record_read(std::uint64_t size_bytes, TimePoint now) {
+  delivery_meter_.record_amount(static_cast<double>(count_paid_ios(size_bytes)), now);
 }
 
 std::optional<TimePoint> VolumeThrottle::try_admit_write(const DirtyUsage& usage,
@@ -41,6 +41,7 @@ std::optional<TimePoint> VolumeThrottle::try_admit_write(const DirtyUsage& usage
                                                          std::uint64_t position) {
   const TimePoint now = loop_.get_time();
   if (const TimePoint start_time = limiter_.get_start_time(position); start_time > now) {
+    is_write_limited_ = true;
     return limit_delay_time_ = start_time;
   }
   const std::optional<TimePoint> time = pacer_.get_admission_time(usage, paid_iops_, write, now);
@@ -48,6 +49,7 @@ std::optional<TimePoint> VolumeThrottle::try_admit_write(const DirtyUsage& usage
     COUNT_PROBE("host.dirty_budget_full");
   }
   if (!time || *time > now) {
+    is_write_limited_ = false;
     return budget_delay_time_ = time.value_or(TimePoint::max());
   }
   budget_delay_time_ = std::min(budget_delay_time_, now);

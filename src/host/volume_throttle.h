@@ -21,7 +21,7 @@ class VolumeThrottle {
   bool set_rate(std::uint64_t paid_iops, std::uint64_t limit_iops);
 
   Future<> admit_read(std::uint64_t size_bytes);
-  void record_read(std::uint64_t size_bytes);
+  void record_read(std::uint64_t size_bytes, TimePoint now);
 
   // Call when a write arrives. The result is for try_admit_write().
   std::uint64_t reserve_position(std::uint64_t size_bytes);
@@ -29,6 +29,8 @@ class VolumeThrottle {
   std::optional<TimePoint> try_admit_write(const DirtyUsage& usage, WritePacer::Write write,
                                            std::uint64_t position);
 
+  // True if the limit, and not the dirty budget, caused the latest delay of a write.
+  bool is_write_limited() const { return is_write_limited_; }
   void fill_report(proto::VolumeReport& report) const;
 
  private:
@@ -42,6 +44,7 @@ class VolumeThrottle {
   // The end of the latest delay for each reason.
   TimePoint limit_delay_time_ = TimePoint::min();
   TimePoint budget_delay_time_ = TimePoint::min();
+  bool is_write_limited_ = false;
   Condition limit_changed_;
 };
 

@@ -33,11 +33,12 @@ std::uint64_t get_first_piece_size(ByteRange range, bool is_zero, bool is_interl
   return std::min(range.size_bytes / kBlockSize, kMaxRecordZeroBlocks) * kBlockSize;
 }
 
-Future<Status> wait_for_all(std::vector<Future<Status>> completions) {
+Future<Status> wait_for_all(std::vector<Future<Status>> completions, RequestTimer timer) {
   for (Future<Status>& completion : completions) {
     const Status status = co_await completion;
     CO_RETURN_IF_ERROR(status);
   }
+  timer.finish_request();
   co_return Status();
 }
 
@@ -46,10 +47,11 @@ Future<Status> wait_for_all(std::vector<Future<Status>> completions) {
 BlockRange WriteScheduler::Piece::get_blocks() const { return get_covering_blocks(range); }
 
 WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, VolumeThrottle& throttle,
-                               Callbacks callbacks)
+                               RequestTracker& tracker, Callbacks callbacks)
     : loop_(loop),
       commit_queue_(commit_queue),
       throttle_(throttle),
+      tracker_(tracker),
       callbacks_(std::move(callbacks)) {
   tasks_.add_task(admit_waiting_pieces());
 }
@@ -59,9 +61,10 @@ Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
   const TimePoint now = loop_.get_time();
   FairShare& share = commit_queue_.get_share();
   share.record_request(data.get_size(), /*is_write=*/true, now);
+  RequestTimer timer = tracker_.start_request(RequestType::kWrite, range, data.get_size(), now);
   if (get_first_piece_size(range, is_zero, /*is_interleaved=*/true) == range.size_bytes) {
     last_small_write_time_ = now;
-    return enqueue_piece(range, std::move(data), /*is_interleaved=*/false);
+    return enqueue_piece(range, std::move(data), /*is_interleaved=*/false, std::move(timer));
   }
   // Small records share a connection with other volumes' small writes, which excess must not delay.
   const bool is_interleaved =
@@ -74,12 +77,13 @@ Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data) {
         piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), is_interleaved));
     position += piece.size_bytes;
   }
-  return wait_for_all(std::move(completions));
+  return wait_for_all(std::move(completions), std::move(timer));
 }
 
-Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, bool is_interleaved) {
+Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, bool is_interleaved,
+                                             RequestTimer timer) {
   const std::uint64_t limit_position = throttle_.reserve_position(data.get_size());
-  Piece piece{range, std::move(data), is_interleaved, limit_position};
+  Piece piece{range, std::move(data), is_interleaved, limit_position, std::move(timer)};
   if (piece.data.is_empty() && piece.is_partial()) {
     piece.data = Buffer::allocate_zeroed(range.size_bytes);
   }
@@ -106,6 +110,7 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
   const std::uint64_t uncommitted_bytes = commit_queue_.get_cost_bytes() + blocked_cost_bytes_;
   if (!usage || uncommitted_bytes >= kMaxUncommittedBytes ||
       blocked_ranges_.size() >= kMaxBlockedPieces) {
+    admission_stage_.reset();
     return TimePoint::max();
   }
   FairShare& share = commit_queue_.get_share();
@@ -113,6 +118,7 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
   if (const auto retry_time = share.find_write_delay(
           piece.data.get_size(), commit_queue_.get_data_bytes() + sliced_bytes_, now)) {
     COUNT_PROBE("host.write_window_full");
+    admission_stage_ = RequestStage::kFairShare;
     return retry_time;
   }
   usage->cost_bytes += uncommitted_bytes;
@@ -121,6 +127,8 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece) {
       RecordHeader{piece.get_blocks(), piece.data.is_empty()}.get_cost_bytes()};
   if (const auto retry_time = throttle_.try_admit_write(*usage, write, piece.limit_position)) {
     share.record_backlog(now);
+    admission_stage_ =
+        throttle_.is_write_limited() ? RequestStage::kLimit : RequestStage::kDirtyBudget;
     return retry_time;
   }
   early_discard_bytes_ = 0;
@@ -196,14 +204,13 @@ void WriteScheduler::admit_discards_early() {
     for (const BlockRange& range : subtract_ranges(blocks, free_ranges)) {
       waiting_.push_back(make_part(range));
     }
-    tasks_.add_task(complete_after(std::move(completions), std::move(piece.completion)));
+    tasks_.add_task(complete_after(std::move(completions), std::move(piece)));
   }
 }
 
-Future<> WriteScheduler::complete_after(std::vector<Future<Status>> completions,
-                                        Promise<Status> promise) {
-  const Status status = co_await wait_for_all(std::move(completions));
-  promise.set_value(status);
+Future<> WriteScheduler::complete_after(std::vector<Future<Status>> completions, Piece piece) {
+  const Status status = co_await wait_for_all(std::move(completions), std::move(piece.timer));
+  piece.completion.set_value(status);
 }
 
 WriteScheduler::BlockedRange* WriteScheduler::find_blocked_range(BlockRange range,
@@ -308,7 +315,8 @@ void WriteScheduler::submit_piece(Piece piece) {
   const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
   BlockData data = piece.is_sliced ? BlockData{std::move(piece.data), std::move(piece.checksums)}
                                    : BlockData::from_bytes(std::move(piece.data));
-  commit_queue_.push_record({header, std::move(data), std::move(piece.completion)});
+  commit_queue_.push_record(
+      {header, std::move(data), std::move(piece.completion), std::move(piece.timer)});
 }
 
 }  // namespace twinblk

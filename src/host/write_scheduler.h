@@ -32,13 +32,17 @@ class WriteScheduler {
   };
 
   WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, VolumeThrottle& throttle,
-                 Callbacks callbacks);
+                 RequestTracker& tracker, Callbacks callbacks);
 
   // Empty `data` writes zeroes. Destroying the Future does not cancel the modification.
   Future<Status> modify_range(ByteRange range, Buffer data);
   // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
   bool has_waiting_writes() const { return !waiting_.empty() || !blocked_ranges_.empty(); }
+  // Why the first waiting piece was not admitted. Nothing if it waits only for earlier records.
+  std::optional<RequestStage> find_admission_stage() const {
+    return waiting_.empty() ? std::nullopt : admission_stage_;
+  }
 
  private:
   // The part of a modification that becomes one record.
@@ -47,6 +51,7 @@ class WriteScheduler {
     Buffer data;  // Empty for zeroes, which cover whole blocks.
     bool is_interleaved = false;
     std::uint64_t limit_position = 0;
+    RequestTimer timer;  // Set if the piece is a whole request.
     Promise<Status> completion;
     // Its checksums are computed as background work, so that they do not delay other volumes.
     bool is_sliced = false;
@@ -61,12 +66,13 @@ class WriteScheduler {
   };
   using BlockedRanges = std::list<BlockedRange>;
 
-  Future<Status> enqueue_piece(ByteRange range, Buffer data, bool is_interleaved);
+  Future<Status> enqueue_piece(ByteRange range, Buffer data, bool is_interleaved,
+                               RequestTimer timer = {});
   // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece);
   Future<> admit_waiting_pieces();
   void admit_discards_early();
-  Future<> complete_after(std::vector<Future<Status>> completions, Promise<Status> promise);
+  Future<> complete_after(std::vector<Future<Status>> completions, Piece piece);
   // Returns the last element before `end` that overlaps `range`, or null.
   BlockedRange* find_blocked_range(BlockRange range, BlockedRanges::iterator end);
   Future<> wait_for_earlier_pieces(BlockRange range, BlockedRanges::iterator position);
@@ -79,8 +85,10 @@ class WriteScheduler {
   EventLoop& loop_;
   CommitQueue& commit_queue_;
   VolumeThrottle& throttle_;
+  RequestTracker& tracker_;
   Callbacks callbacks_;
   std::deque<Piece> waiting_;
+  std::optional<RequestStage> admission_stage_;
   Condition piece_enqueued_;
   TimePoint last_small_write_time_ = TimePoint::min();
   Semaphore interleaving_turn_{1};

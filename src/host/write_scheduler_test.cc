@@ -46,11 +46,16 @@ class WriteSchedulerTest : public testing::Test {
   SimulatedEventLoop loop{simulator};
   CommitQueue commit_queue;
   VolumeThrottle throttle{loop};
+  RequestMonitor monitor{loop, std::chrono::seconds(1)};
+  ReadStatistics reads;
+  RequestTracker tracker{monitor, "volume0", reads,
+                         [](const auto&) { return RequestStage::kLimit; }};
   std::map<std::uint64_t, Promise<Result<BufferList>>> edge_reads;
   WriteScheduler scheduler{
       loop,
       commit_queue,
       throttle,
+      tracker,
       {.get_usage = [] { return DirtyUsage{.budget_bytes = kGiB}; },
        .read_blocks = [this](BlockRange range) { return edge_reads[range.first].get_future(); }}};
   std::vector<Future<Status>> writes;

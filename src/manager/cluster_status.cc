@@ -95,6 +95,7 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey,
     status.set_dirty_bytes(status.dirty_bytes() + health.holder_report.dirty_bytes());
     status.set_single_copy_bytes(status.single_copy_bytes() +
                                  health.holder_report.single_copy_bytes());
+    status.set_refused_volume_count(status.refused_volume_count() + (health.is_refused ? 1 : 0));
     if (health.level != RedundancyLevel::kOk) {
       problems.push_back(
           {health.level, fmt::format("volume {}{}: {}", volume.name(),

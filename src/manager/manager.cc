@@ -8,6 +8,7 @@
 
 #include "backend/replicated_backend.h"
 #include "manager/attachment.h"
+#include "manager/busiest_volumes.h"
 #include "manager/cluster_status.h"
 #include "manager/control_service.h"
 #include "manager/image_catalog.h"
@@ -83,6 +84,11 @@ class ActiveManager final : public Manager {
   Future<Result<api::ListVolumesResponse>> list_volumes(api::ListVolumesRequest request,
                                                         Duration timeout) override {
     return run_operation(services_, try_list_volumes, std::move(request), timeout);
+  }
+  Future<Result<api::ListBusiestVolumesResponse>> list_busiest_volumes(
+      api::ListBusiestVolumesRequest request, Duration timeout) override {
+    return limit_duration(context_.loop, timeout,
+                          find_busiest_volumes(context_, std::move(request)));
   }
   Future<Result<api::Volume>> destage_volume(api::DestageVolumeRequest request,
                                              Duration timeout) override {

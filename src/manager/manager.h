@@ -53,6 +53,8 @@ class Manager {
                                                         Duration timeout) = 0;
   virtual Future<Result<admin::v1::ListVolumesResponse>> list_volumes(
       admin::v1::ListVolumesRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListBusiestVolumesResponse>> list_busiest_volumes(
+      admin::v1::ListBusiestVolumesRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> destage_volume(admin::v1::DestageVolumeRequest request,
                                                            Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> update_volume(admin::v1::UpdateVolumeRequest request,

@@ -220,6 +220,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   volume.set_dirty_budget_bytes(report.dirty_budget_bytes());
   volume.set_delivered_iops(report.delivered_iops());
   *volume.mutable_throttle_reasons() = report.throttle_reasons();
+  *volume.mutable_activity() = report.activity();
   if (record.attachment().host() == record.lease().host() && !report.nbd_socket_path().empty()) {
     volume.set_nbd_uri(make_nbd_uri(record.name(), report.nbd_socket_path()));
     volume.set_vhost_user_socket(report.vhost_user_socket_path());

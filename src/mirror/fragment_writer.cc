@@ -176,6 +176,20 @@ bool FragmentWriter::is_only_delayed() const {
   return is_working(0) && is_working(1);
 }
 
+std::optional<FragmentWriter::RecordProgress> FragmentWriter::find_oldest_progress() const {
+  if (pending_.empty()) {
+    return std::nullopt;
+  }
+  RecordProgress progress{pending_.front().send_time};
+  for (std::size_t index = 0; index < kCopyCount; ++index) {
+    if (!pending_.front().sync_times[index]) {
+      const bool is_local = copies_[index].copy.host() == client_.get_local_host();
+      (is_local ? progress.awaits_local_copy : progress.awaits_remote_copy) = true;
+    }
+  }
+  return progress;
+}
+
 std::string FragmentWriter::describe_problem() const {
   std::string problem;
   for (std::size_t index = 0; index < kCopyCount; ++index) {

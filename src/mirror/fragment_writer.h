@@ -31,6 +31,12 @@ struct FragmentWriterOptions {
 // acknowledgements and discards the lease (I8). The callbacks must not destroy it.
 class FragmentWriter {
  public:
+  struct RecordProgress {
+    TimePoint send_time;
+    bool awaits_local_copy = false;
+    bool awaits_remote_copy = false;
+  };
+
   FragmentWriter(const CopyClient& client, const proto::Fragment& fragment,
                  FragmentWriterOptions options);
 
@@ -48,6 +54,8 @@ class FragmentWriter {
   bool is_only_delayed() const;
   // Names the suspects and the causes; empty if there are none.
   std::string describe_problem() const;
+  // Of the oldest uncommitted record, if there is one.
+  std::optional<RecordProgress> find_oldest_progress() const;
 
  private:
   static constexpr std::size_t kCopyCount = 2;

@@ -48,6 +48,7 @@ class RunningShard final : public StorageShard {
 
   Future<Status> load_device();
   void start_serving(std::unique_ptr<Listener> listener);
+  proto::ShardStatus create_status() override;
 
  private:
   template <typename Request, typename Response>
@@ -185,8 +186,12 @@ void RunningShard::observe_map_version(std::uint64_t map_version) {
 
 ResponseFuture<proto::ShardStatus> RunningShard::report_status(std::uint64_t map_version) {
   observe_map_version(map_version);
-  Message<proto::ShardStatus> response;
-  proto::ShardStatus& status = response.body;
+  return ResponseFuture<proto::ShardStatus>::make_ready(
+      Message<proto::ShardStatus>{create_status()});
+}
+
+proto::ShardStatus RunningShard::create_status() {
+  proto::ShardStatus status;
   status.set_shard_index(options_.shard.shard_index);
   status.set_session_id(session_id_);
   status.set_format_id(superblock_.format_id);
@@ -201,7 +206,7 @@ ResponseFuture<proto::ShardStatus> RunningShard::report_status(std::uint64_t map
     store_->fill_status(status);
     replicas_->fill_status(status);
   }
-  return ResponseFuture<proto::ShardStatus>::make_ready(std::move(response));
+  return status;
 }
 
 ResponseFuture<proto::PlacementMap> RunningShard::report_placement(

@@ -14,6 +14,10 @@
 
 namespace twinblk {
 
+namespace proto {
+class ShardStatus;
+}
+
 struct StorageOptions {
   ShardOptions shard;
   // Every stored block is read and verified once in this period.
@@ -31,6 +35,8 @@ struct StorageOptions {
 class StorageShard {
  public:
   virtual ~StorageShard() = default;
+
+  virtual proto::ShardStatus create_status() = 0;
 };
 
 // Returns once the device is loaded and the shard listens; it registers in the background. `device`

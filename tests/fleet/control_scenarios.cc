@@ -83,6 +83,18 @@ Future<Status> migrate_volume(Fleet& fleet, std::vector<Duration>& pauses, Fleet
   co_return committed.get_status();
 }
 
+void measure_top_sample(Fleet& fleet) {
+  admin::v1::ListBusiestVolumesRequest request;
+  request.set_limit(50);
+  const Duration start_time = fleet.get_time();
+  const auto sample = fleet.get_simulator().run_until_ready(
+      fleet.get_cluster().call_manager(&Manager::list_busiest_volumes, request, Fleet::kTimeout));
+  fleet.require_at_most("top_s", to_seconds(fleet.get_time() - start_time), 2);
+  fleet.require_at_least("top_volume_count",
+                         sample.is_ok() ? static_cast<double>(sample->volume_count()) : 0,
+                         static_cast<double>(fleet.get_volumes().size()));
+}
+
 }  // namespace
 
 void run_steady_state(Fleet& fleet) {
@@ -106,6 +118,7 @@ void run_steady_state(Fleet& fleet) {
   fleet.require_at_most("list_s", to_seconds(fleet.get_time() - start_time), 2);
   fleet.require_at_least("listed_count", static_cast<double>(listed_count),
                          static_cast<double>(fleet.get_volumes().size()));
+  measure_top_sample(fleet);
   record_connection_counts(fleet);
   fleet.verify_histories({});
 }

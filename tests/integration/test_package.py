@@ -60,6 +60,8 @@ def test_package_is_complete_and_serves_volumes(root: Path, scratch_directory: P
     assert complete_word(root, "volume", "attach", "vm1", "--fo") == ["--force"]
     verify_unit(root, scratch_directory)
     verify_examples(root, scratch_directory)
+    assert sorted(os.listdir(root / "usr/share/twinblk/monitoring")) == [
+        "alerts.yml", "dashboard.json"]
 
     binary, cluster = root / "usr/bin/twinblk", scratch_directory / "c"
     environment = os.environ | {"TWINBLK_CONFIG": str(cluster / "client.toml")}

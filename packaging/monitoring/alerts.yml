@@ -1,0 +1,85 @@
+# Prometheus alert rules for a scrape job named twinblk. docs/monitoring.md has the runbook.
+groups:
+  - name: twinblk
+    rules:
+      - alert: TwinblkNodeUnreachable
+        expr: up{job="twinblk"} == 0 or twinblk_unresponsive_shards > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The node or one of its shards does not answer scrapes."}
+      - alert: TwinblkVolumeRefused
+        expr: twinblk_cluster_refused_volumes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A volume has dirty data without a usable copy."}
+      - alert: TwinblkClusterCritical
+        expr: twinblk_cluster_health{health="critical"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Some data cannot be read or written."}
+      - alert: TwinblkClusterDegraded
+        expr: twinblk_cluster_health{health="degraded"} == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Some data lacks a copy, or a node is down."}
+      - alert: TwinblkMetadataUnavailable
+        expr: twinblk_cluster_metadata_available == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A manager cannot use etcd, so it cannot fail over volumes."}
+      - alert: TwinblkSingleCopyDirtyData
+        expr: twinblk_host_single_copy_bytes > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Acknowledged writes have one copy."}
+      - alert: TwinblkRequestStuck
+        expr: twinblk_volume_oldest_request_age_seconds > 10
+        labels: {severity: critical}
+        annotations: {summary: "A guest request has waited for more than 10 s."}
+      - alert: TwinblkBelowPaidRate
+        expr: rate(twinblk_volume_ios_total[5m]) < 0.9 * twinblk_volume_paid_iops
+          and avg_over_time(twinblk_volume_throttled[5m]) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A throttled volume gets less than 90% of its paid rate."}
+      - alert: TwinblkDestageStalled
+        expr: twinblk_volume_oldest_dirty_age_seconds > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A write has waited for more than 10 minutes to reach the backend."}
+      - alert: TwinblkCachePredictedFull
+        expr: predict_linear(twinblk_host_log_bytes[15m], 1800) > twinblk_host_log_limit_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The write log will reach its limit within 30 minutes."}
+      - alert: TwinblkSlowHandoff
+        expr: increase(twinblk_host_lease_recovery_seconds_sum[15m])
+          / increase(twinblk_host_lease_recovery_seconds_count[15m]) > 5
+        labels: {severity: warning}
+        annotations: {summary: "Lease handoffs took more than 5 s on average."}
+      - alert: TwinblkChecksumErrors
+        expr: increase(twinblk_checksum_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Stored data failed verification in the last hour."}
+      - alert: TwinblkDeviceFailed
+        expr: twinblk_device_failed_shards > 0
+        labels: {severity: critical}
+        annotations: {summary: "The node has stopped using its device."}
+      - alert: TwinblkBackendNearlyFull
+        expr: twinblk_storage_allocated_bytes / twinblk_storage_size_bytes > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A storage node is more than 80% full."}
+      - alert: TwinblkBackendFull
+        expr: twinblk_storage_full_shards > 0
+        labels: {severity: critical}
+        annotations: {summary: "A storage node refuses writes for lack of space."}
+      - alert: TwinblkBackendOversubscribed
+        expr: twinblk_cluster_oversubscribed == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The paid rates in use exceed the capacity of a storage node."}
+      - alert: TwinblkCertificateExpiring
+        expr: twinblk_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate expires within 30 days."}

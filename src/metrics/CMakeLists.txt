@@ -1,0 +1,1 @@
+add_component(metrics LIBRARIES twinblk_host twinblk_io PkgConfig::prometheus)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <prometheus/metric_family.h>
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "host/latency_histogram.h"
+
+namespace twinblk {
+
+// Builds the response to one scrape. Values with the same name and label are summed, which merges
+// the shards of a node.
+class MetricSet {
+ public:
+  // `name` follows "twinblk_".
+  struct Family {
+    std::string_view name;
+    std::string_view help;
+    std::string_view label_name;  // Empty if the family has one series.
+  };
+
+  // A family whose name ends in "_total" is a counter, and any other a gauge.
+  template <typename Number>
+  void add_value(const Family& family, Number value, std::string_view label_value = {}) {
+    add_number(family, static_cast<double>(value), label_value);
+  }
+  // Exports one bucket for each power of two from 16 us.
+  void add_histogram(const Family& family, const LatencyHistogram<std::uint64_t>& histogram,
+                     std::string_view label_value = {});
+
+  std::vector<prometheus::MetricFamily> list_families() const;
+
+ private:
+  struct Entry {
+    prometheus::MetricFamily header;
+    std::map<std::string, prometheus::ClientMetric> series;  // By label value.
+  };
+
+  void add_number(const Family& family, double value, std::string_view label_value);
+  prometheus::ClientMetric& find_series(const Family& family, prometheus::MetricType type,
+                                        std::string_view label_value);
+
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace twinblk
