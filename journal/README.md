@@ -27,6 +27,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [write-log](write-log.md) | Trim points, checksums and the index of the log |
 | [log-segment-sharing](log-segment-sharing.md) | Shared against per-volume log segments |
 | [commit-pipeline](commit-pipeline.md) | Commits in flight, the sync method and latency on a disk |
+| [bulk-throughput](bulk-throughput.md) | Sequential writes, deep queues, huge pages for the disk, and the memory of the indexes |
 | [destage-delay](destage-delay.md) | How long a write stays in the log |
 | [read-cache](read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
 | [images](images.md) | Copies against layers, the cut, sharing between shards and striping |
