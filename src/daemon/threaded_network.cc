@@ -130,6 +130,8 @@ class ThreadedNetwork final : public Network {
     co_return std::move(stream);
   }
 
+  Duration get_connect_timeout() const override { return kTlsConnectTimeout; }
+
  private:
   std::unique_ptr<WorkerThread> worker_;
   WorkerObject<std::unique_ptr<Network>> network_;

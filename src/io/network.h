@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/future.h"
 #include "base/status.h"
+#include "base/types.h"
 
 namespace twinblk {
 
@@ -66,13 +67,18 @@ class Listener {
 };
 
 // Mutually authenticated TCP connections between nodes.
+// A new attempt restarts the kernel's exponential SYN back-off.
+inline constexpr Duration kTransportConnectTimeout = std::chrono::seconds(2);
+
 class Network {
  public:
   virtual ~Network() = default;
 
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
-  // Has no timeout of its own; destroy the Future to abandon the attempt.
+  // May wait forever or return kTimeout; destroy the Future to abandon the attempt.
   virtual Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) = 0;
+  // After this time, a new attempt is more likely to succeed than a pending connect().
+  virtual Duration get_connect_timeout() const { return kTransportConnectTimeout; }
 
   // Signs with this node's key, so that every node can verify it without asking another.
   virtual Result<std::string> sign_message(std::string_view /*message*/) {

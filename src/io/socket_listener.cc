@@ -1,5 +1,6 @@
 #include "io/socket_listener.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "io/socket_stream.h"
@@ -14,6 +15,11 @@ constexpr std::size_t kMaxHandshakeCount = 512;
 constexpr std::size_t kMaxEstablishedCount = 1024;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(20);
 constexpr Duration kMinLogInterval = std::chrono::seconds(1);
+
+bool has_peer_closed(const Socket& socket) {
+  pollfd request{.fd = socket.get_descriptor(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) == 1;
+}
 
 }  // namespace
 
@@ -68,6 +74,10 @@ void SocketListener::start_stream(FileDescriptor descriptor, const SocketAddress
   } else if (!credentials_) {
     deliver_stream(
         std::make_unique<SocketStream>(*std::move(socket), nullptr, "a client of " + description_));
+  } else if (has_peer_closed(**socket)) {
+    // Its first message is still readable, and answering that is most of a handshake's cost.
+    log_rejection(make_error(ErrorCode::kUnavailable, "{} closed it before it was accepted",
+                             format_tcp_address(peer_address)));
   } else {
     if (handshakes_.size() == kMaxHandshakeCount) {
       handshakes_.pop_front();

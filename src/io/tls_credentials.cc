@@ -11,6 +11,7 @@ namespace twinblk {
 namespace {
 
 constexpr auto kCheckInterval = std::chrono::milliseconds(100);
+constexpr std::size_t kMaxSignerCount = 32;
 
 using DigestPointer = OpensslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
 using VerificationPointer = OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free>;
@@ -87,6 +88,7 @@ const TlsContext& TlsCredentials::get_context() {
       replacement.is_ok() ? validate_replacement(context_, *replacement) : replacement.get_status();
   if (status.is_ok()) {
     context_ = *std::move(replacement);
+    signers_.clear();
     spdlog::info("loaded the changed TLS files of certificate={}",
                  options_.certificate_path.native());
   } else {
@@ -116,19 +118,37 @@ Result<std::string> TlsCredentials::sign_message(std::string_view message) {
   return result;
 }
 
+X509* TlsCredentials::take_signer(std::string_view& signature) {
+  const TlsContext& context = get_context();
+  for (const auto& [encoding, certificate] : signers_) {
+    if (signature.starts_with(encoding)) {
+      signature.remove_prefix(encoding.size());
+      return certificate.get();
+    }
+  }
+  const unsigned char* input = get_bytes(signature);
+  CertificatePointer certificate(d2i_X509(nullptr, &input, static_cast<long>(signature.size())));
+  if (!certificate || !verify_issuer(context, certificate.get())) {
+    return nullptr;
+  }
+  if (signers_.size() == kMaxSignerCount) {
+    signers_.clear();
+  }
+  const std::string encoding(
+      signature.substr(0, static_cast<std::size_t>(input - get_bytes(signature))));
+  signature.remove_prefix(encoding.size());
+  return (signers_[encoding] = std::move(certificate)).get();
+}
+
 Result<PeerIdentity> TlsCredentials::verify_signature(std::string_view message,
                                                       std::string_view signature) {
-  const unsigned char* input = get_bytes(signature);
-  const CertificatePointer certificate(
-      d2i_X509(nullptr, &input, static_cast<long>(signature.size())));
-  const auto remaining_bytes =
-      static_cast<std::size_t>(get_bytes(signature) + signature.size() - input);
+  const X509* certificate = take_signer(signature);
   const DigestPointer digest(EVP_MD_CTX_new());
-  if (!certificate || !digest || !verify_issuer(get_context(), certificate.get()) ||
+  if (certificate == nullptr || !digest ||
       EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr,
-                           X509_get0_pubkey(certificate.get())) != 1 ||
-      EVP_DigestVerify(digest.get(), input, remaining_bytes, get_bytes(message), message.size()) !=
-          1) {
+                           X509_get0_pubkey(certificate)) != 1 ||
+      EVP_DigestVerify(digest.get(), get_bytes(signature), signature.size(), get_bytes(message),
+                       message.size()) != 1) {
     ERR_clear_error();
     return make_error(ErrorCode::kPermissionDenied,
                       "the signature is invalid, or its certificate has no trusted issuer");

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -26,11 +27,15 @@ class TlsCredentials {
 
  private:
   Result<std::string> read_files() const;
+  // Removes a certificate from the front of `signature`. Returns null unless it is trusted.
+  X509* take_signer(std::string_view& signature);
 
   TlsOptions options_;
   TlsContext context_;
   std::string examined_contents_;  // Of the files, at the latest attempt to load them.
   std::chrono::steady_clock::time_point next_check_time_;
+  // Trusted by context_, by their encoding. Decoding and checking one costs five signatures.
+  std::map<std::string, CertificatePointer> signers_;
 };
 
 }  // namespace twinblk

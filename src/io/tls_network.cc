@@ -8,9 +8,10 @@
 namespace twinblk {
 namespace {
 
-Future<Result<std::unique_ptr<Stream>>> connect_with_tls(std::shared_ptr<Reactor> reactor,
-                                                         TlsContext context, Endpoint endpoint) {
-  Future<Result<std::unique_ptr<Socket>>> attempt = connect_tcp_socket(reactor, endpoint.address);
+Future<Result<std::unique_ptr<Stream>>> connect_with_tls(UringEventLoop& loop, TlsContext context,
+                                                         Endpoint endpoint) {
+  Future<Result<std::unique_ptr<Socket>>> attempt = limit_duration(
+      loop, kTransportConnectTimeout, connect_tcp_socket(loop.get_reactor(), endpoint.address));
   Result<std::unique_ptr<Socket>> socket = co_await attempt;
   CO_RETURN_IF_ERROR(socket);
   auto stream = std::make_unique<SocketStream>(
@@ -44,8 +45,10 @@ class TlsNetwork final : public Network {
   }
 
   Future<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override {
-    return connect_with_tls(loop_.get_reactor(), credentials_->get_context(), std::move(endpoint));
+    return connect_with_tls(loop_, credentials_->get_context(), std::move(endpoint));
   }
+
+  Duration get_connect_timeout() const override { return kTlsConnectTimeout; }
 
   Result<std::string> sign_message(std::string_view message) override {
     return credentials_->sign_message(message);

@@ -9,6 +9,10 @@
 
 namespace twinblk {
 
+// A server that thousands of peers connect to at once answers the last after many seconds. A client
+// that gave up earlier would only queue another handshake (journal/fleet-runs.md).
+inline constexpr Duration kTlsConnectTimeout = std::chrono::seconds(20);
+
 struct TlsOptions {
   // PEM files.
   std::filesystem::path ca_certificate_path;

@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 
 // The minimum time between the starts of two connection attempts.
 constexpr Duration kConnectInterval = 20ms;
-// A new attempt restarts the kernel's exponential SYN back-off.
-constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kIdleTimeout = 60s;
 // After an abandoned call, the silence before a ping and the silence after it that ends the stream.
 constexpr Duration kPingDelay = 1s;
@@ -186,7 +184,7 @@ Future<> ClientConnection::connect_while_needed() {
     const TimePoint next_attempt_time = loop_.get_time() + kConnectInterval;
     Future<Result<std::unique_ptr<Stream>>> attempt = network_.connect(endpoint_);
     Result<std::unique_ptr<Stream>> stream =
-        co_await limit_duration(loop_, kConnectTimeout, std::move(attempt));
+        co_await limit_duration(loop_, network_.get_connect_timeout(), std::move(attempt));
     if (stream.is_ok()) {
       stream_ = *std::move(stream);
       reader_.emplace(*stream_);
