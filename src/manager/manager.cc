@@ -10,6 +10,7 @@
 #include "manager/attachment.h"
 #include "manager/busiest_volumes.h"
 #include "manager/cluster_status.h"
+#include "manager/connection_keeper.h"
 #include "manager/control_service.h"
 #include "manager/image_catalog.h"
 #include "manager/image_creation.h"
@@ -48,6 +49,7 @@ class ActiveManager final : public Manager {
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));
     registration_ = register_manager(options);
+    connection_keeper_ = keep_host_connections(context_);
   }
 
   // The server's handlers use the placement controller, which needs the server to be constructed.
@@ -190,6 +192,7 @@ class ActiveManager final : public Manager {
   PlacementController placement_;
   AdminServices services_;
   Future<> registration_;
+  Future<> connection_keeper_;
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ constexpr Duration kRetryInterval = milliseconds(25);
 // A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration.
 constexpr Duration kMaxLag = milliseconds(25);
 constexpr Duration kMaxLagDuration = std::chrono::seconds(1);
+// A volume that rarely writes would otherwise be sealed for two unrelated delays.
+constexpr std::uint64_t kMinLaggingRecordCount = 6;
 
 }  // namespace
 
@@ -69,8 +71,10 @@ void FragmentWriter::commit_synced_records() {
       std::optional<TimePoint>& lag_start_time = copies_[index].lag_start_time;
       if (sync_time - *sync_times[1 - index] < kMaxLag) {
         lag_start_time.reset();
+        copies_[index].lagging_record_count = 0;
       } else {
         lag_start_time = lag_start_time.value_or(sync_time);
+        ++copies_[index].lagging_record_count;
       }
     }
     pending_.pop_front();
@@ -145,7 +149,8 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
     return make_error(ErrorCode::kTimeout, "sequence={} is not synced after timeout_ms={}",
                       first_pending_sequence_, options_.get_stall_timeout() / milliseconds(1));
   }
-  if (state.lag_start_time && last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
+  if (state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
+      last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
       loop_.get_time() - last_commit_time_ < kMaxLagDuration) {
     COUNT_PROBE("mirror.slow_copy_detected");
     return make_error(ErrorCode::kTimeout, "it trails the other copy by more than lag_ms={}",

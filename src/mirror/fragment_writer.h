@@ -68,6 +68,7 @@ class FragmentWriter {
     Status renewal_status;
     // Set while every committed record reached this copy much later than the other one.
     std::optional<TimePoint> lag_start_time;
+    std::uint64_t lagging_record_count = 0;  // Since lag_start_time.
   };
 
   struct PendingRecord {

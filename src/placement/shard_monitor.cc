@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -22,6 +23,12 @@ constexpr std::uint64_t kBacklogDelayUs = 250'000;
 constexpr std::uint64_t kAcceptableOperationTimeUs = 2000;
 constexpr std::uint64_t kSlowOperationFactor = 4;
 constexpr float kSlowFloorDivisor = 2;
+// Slowness counts only while at most this many nodes, or this share of them, have shown it within
+// kSlowWindowFactor * eviction_delay. Beyond that the cause is common, such as a wave of new
+// connections, and the map changes and catch-up of suspensions would prolong it.
+constexpr std::size_t kMinSlowNodeLimit = 8;
+constexpr std::size_t kSlowNodeDivisor = 16;
+constexpr int kSlowWindowFactor = 10;
 
 std::vector<ShardObservation> list_shards(const proto::PlacementMap& map,
                                           const std::vector<proto::NodeRecord>& nodes) {
@@ -158,6 +165,7 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
   add_new_shards(map, observations);
   histories_.resize(observations.size());
   const std::uint64_t typical_time_us = get_median_operation_time_us(observations);
+  const bool are_outliers = record_slow_shards(map, observations, typical_time_us, now);
   std::vector<bool> has_new_session(observations.size());
   for (proto::PlacementShard& shard : *map.mutable_shards()) {
     ShardObservation& observation = observations[shard.id()];
@@ -170,10 +178,11 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
         shard.set_session_id(observation.status->session_id());
         shard.set_is_suspended(false);
         shard.set_suspension_count(0);
-        histories_[shard.id()].is_reported_slow = false;
+        histories_[shard.id()].slow_time.reset();
       }
     }
-    update_suspension(shard, observation, typical_time_us, now);
+    update_suspension(shard, observation, are_outliers && histories_[shard.id()].slow_time == now,
+                      typical_time_us, now);
     if (shard.SerializeAsString() != previous_encoding) {
       shard.set_version(map.version());
     }
@@ -189,8 +198,31 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
   }
 }
 
+bool ShardMonitor::record_slow_shards(const proto::PlacementMap& map,
+                                      const std::vector<ShardObservation>& observations,
+                                      std::uint64_t typical_time_us, TimePoint now) {
+  std::set<std::string_view> slow_nodes;
+  std::size_t node_count = 0;
+  for (const proto::PlacementShard& shard : map.shards()) {
+    History& history = histories_[shard.id()];
+    const auto& status = observations[shard.id()].status;
+    if ((std::exchange(history.is_reported_slow, false) &&
+         !(status && is_busy_at_normal_speed(*status, typical_time_us))) ||
+        (status && is_limiting_floors(*status, typical_time_us))) {
+      history.slow_time = now;
+    }
+    if (history.slow_time &&
+        now - *history.slow_time < kSlowWindowFactor * options_.eviction_delay) {
+      slow_nodes.insert(shard.node_name());
+    }
+    node_count += shard.shard_index() == 0 ? 1U : 0U;
+  }
+  return slow_nodes.size() <= std::max(kMinSlowNodeLimit, node_count / kSlowNodeDivisor);
+}
+
 void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservation& observation,
-                                     std::uint64_t typical_operation_time_us, TimePoint now) {
+                                     bool is_slow, std::uint64_t typical_operation_time_us,
+                                     TimePoint now) {
   History& history = histories_[shard.id()];
   if (std::exchange(history.was_suspended, shard.is_suspended()) != shard.is_suspended()) {
     history.transition_time = now;
@@ -206,9 +238,6 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
       history.failed_poll_count >= kMinFailedPollCount &&
       (!observation.has_timed_out || now - history.first_failure_time >= options_.eviction_delay);
   const auto& status = observation.status;
-  const bool is_slow = (std::exchange(history.is_reported_slow, false) &&
-                        !(status && is_busy_at_normal_speed(*status, typical_operation_time_us))) ||
-                       (status && is_limiting_floors(*status, typical_operation_time_us));
   const Duration state_duration = now - history.transition_time;
 
   if (shard.is_suspended()) {

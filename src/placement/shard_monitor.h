@@ -34,12 +34,17 @@ class ShardMonitor {
     int failed_poll_count = 0;
     TimePoint first_failure_time;
     bool is_reported_slow = false;
+    std::optional<TimePoint> slow_time;  // The latest poll at which it seemed slow.
     // The suspension state in the last map, and when this manager first saw it.
     std::optional<bool> was_suspended;
     TimePoint transition_time;
   };
 
-  void update_suspension(proto::PlacementShard& shard, ShardObservation& observation,
+  // Returns false if so many nodes have seemed slow lately that none of them is an outlier.
+  bool record_slow_shards(const proto::PlacementMap& map,
+                          const std::vector<ShardObservation>& observations,
+                          std::uint64_t typical_time_us, TimePoint now);
+  void update_suspension(proto::PlacementShard& shard, ShardObservation& observation, bool is_slow,
                          std::uint64_t typical_operation_time_us, TimePoint now);
 
   PlacementOptions options_;

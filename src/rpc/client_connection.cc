@@ -15,7 +15,8 @@ using namespace std::chrono_literals;
 
 // The minimum time between the starts of two connection attempts.
 constexpr Duration kConnectInterval = 20ms;
-constexpr Duration kIdleTimeout = 60s;
+// Long, because a fleet that reconnects after a lull needs a million TLS handshakes.
+constexpr Duration kIdleTimeout = 10min;
 // After an abandoned call, the silence before a ping and the silence after it that ends the stream.
 constexpr Duration kPingDelay = 1s;
 constexpr Duration kPingTimeout = 2s;

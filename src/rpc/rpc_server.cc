@@ -26,7 +26,7 @@ constexpr std::uint64_t kRequestOverheadBytes = kKiB;
 constexpr std::size_t kMaxConnectionCount = 65536;
 
 // Clients close idle connections sooner. This releases those whose client vanished.
-constexpr Duration kIdleTimeout = std::chrono::minutes(3);
+constexpr Duration kIdleTimeout = std::chrono::minutes(12);
 
 }  // namespace
 

@@ -246,12 +246,12 @@ TEST_F(RpcTest, SlowHandlerDoesNotEndTheConnection) {
 }
 
 TEST_F(RpcTest, ConnectionIsSharedUntilIdle) {
-  for (const Duration idle_duration : {0s, 50s, 50s}) {
+  for (const Duration idle_duration : {0s, 590s, 590s}) {
     simulator_.run_for(idle_duration);
     EXPECT_EQ(wait_for_code(start_call("a")), ErrorCode::kOk);
   }
   EXPECT_EQ(get_connection_count(), 1);
-  simulator_.run_for(61s);
+  simulator_.run_for(601s);
   EXPECT_EQ(wait_for_code(start_call("a")), ErrorCode::kOk);
   EXPECT_EQ(get_connection_count(), 2);
 }
