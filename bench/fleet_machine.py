@@ -121,7 +121,7 @@ class Machine:
                     socket_count += os.readlink(descriptor).startswith("socket:")
             return {"cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
                     "memory_mib": int(re.findall(r"RssAnon:\s*(\d+)", status + "RssAnon:0")[0])
-                    / 1024, "socket_count": socket_count}
+                    / 1024, "socket_count": socket_count, "pid": directory.name}
         return None
 
     def sample_counters(self) -> Json:
@@ -141,7 +141,8 @@ class Machine:
         for node in self.nodes:
             before, after = first["processes"][node.name], last["processes"][node.name]
             if after:
-                cpu_seconds = after["cpu_seconds"] - (before["cpu_seconds"] if before else 0)
+                cpu_seconds = after["cpu_seconds"] - (
+                    before["cpu_seconds"] if before and before["pid"] == after["pid"] else 0)
                 processes.append(after | {"role": node.role,
                                           "cpu_percent": 100 * cpu_seconds / seconds})
             with self.get_log_path(node).open(errors="replace") as log:

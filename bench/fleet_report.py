@@ -62,9 +62,10 @@ def summarize_guests(guests: list[Json], event_time: float) -> Json:
         "arriving_first_write_ms": summarize_values(
             guest["first_write_latency_ns"] / 1e6 for guest in writers),
         "arriving_writable_after_event_seconds": summarize_values(
-            guest["first_write_end_ns"] / 1e9 - event_time for guest in writers),
+            guest["first_write_end_ns"] / 1e9 - event_time
+            for guest in writers if guest["first_write_end_ns"]),
         "arriving_read_after_event_seconds": summarize_values(
-            guest["scan_end_ns"] / 1e9 - event_time for guest in arriving),
+            guest["scan_end_ns"] / 1e9 - event_time for guest in arriving if guest["scan_end_ns"]),
     }
 
 

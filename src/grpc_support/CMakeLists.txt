@@ -1,1 +1,1 @@
-add_component(grpc_support LIBRARIES twinblk_grpc twinblk_io)
+add_component(grpc_support LIBRARIES twinblk_grpc twinblk_io absl::synchronization)

@@ -1,5 +1,6 @@
 #include "grpc_support/grpc_support.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpc/grpc_security_constants.h>
 #include <grpc/support/log.h>
 #include <openssl/crypto.h>
@@ -36,6 +37,8 @@ void forward_log_message(gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", e
 
 Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls) {
   gpr_set_log_function(forward_log_message);
+  // Debian's Abseil checks the lock order of gRPC's mutexes by default, under one global lock.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   // gRPC reports invalid files only as failed connections.
   RETURN_IF_ERROR(create_tls_context(tls));
   const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
