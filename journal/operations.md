@@ -65,3 +65,10 @@ Dirty data normally lives for under a second, but for as long as the backend is 
 host now reads the records that it listed 30 s earlier, using at most 5% of its device's time. A failed
 read already marked a record as damaged and made the holder rewrite it, so the scrub needs no repair
 logic, and a log that destages normally costs no read.
+
+## Hearing of an eviction sooner
+
+A write that waited for a silent shard reported it, and asked for the new map, on a 250 ms timer. The
+simulated test whose dirty budget holds 1.5 s of writes stalled in 7 of 200 pairs of seed and fault.
+With a 50 ms timer during the write's second second, and reports as rare as before, it stalls in 2 of
+400. Also shortening the managers' pause after a slow poll gave 2 of 400 too, and was dropped.

@@ -22,6 +22,8 @@ constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 500ms;
 constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kMinSlowLatency = 1s;
+// Between one and two times kMinSlowLatency an eviction is due, and the dirty budget is filling.
+constexpr Duration kEvictionCheckInterval = 50ms;
 constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kWarningDelay = 5s;
 // Long enough for the managers to evict a replica that is the only full one of its group.
@@ -101,6 +103,7 @@ class PieceWriter {
   qos::RequestTag tag_;
   std::map<std::uint32_t, ShardProgress> progress_;
   Promise<Status> result_;
+  TimePoint next_report_time_;
   Future<Result<proto::EmptyResponse>> report_;
   TaskSet messages_;
 };
@@ -117,6 +120,7 @@ Status verify_deliveries(const std::vector<Delivery>& deliveries) {
 Future<Status> PieceWriter::write_pieces() {
   Future<Status> result = result_.get_future();
   TimePoint warning_time = context_.loop.get_time() + kWarningDelay;
+  const TimePoint slow_time = context_.loop.get_time() + kMinSlowLatency;
   Future<> timer = context_.loop.sleep_for(kProgressCheckInterval);
   pacer_.start_batch(context_.loop.get_time());
   const Future<> release = release_pieces();
@@ -127,7 +131,10 @@ Future<Status> PieceWriter::write_pieces() {
     if (!timer.is_ready() || result.is_ready()) {
       continue;
     }
-    timer = context_.loop.sleep_for(kProgressCheckInterval);
+    const TimePoint now = context_.loop.get_time();
+    const bool is_eviction_due = now >= slow_time && now < slow_time + kMinSlowLatency;
+    timer =
+        context_.loop.sleep_for(is_eviction_due ? kEvictionCheckInterval : kProgressCheckInterval);
     context_.placement.request_refresh();
     report_slow_shards();
     for (const auto& [shard_id, progress] : progress_) {
@@ -321,7 +328,8 @@ void PieceWriter::report_slow_shards() {
       request.add_shard_ids(shard_id);
     }
   }
-  if (request.shard_ids_size() > 0 && !report_.is_pending()) {
+  if (request.shard_ids_size() > 0 && !report_.is_pending() && now >= next_report_time_) {
+    next_report_time_ = now + kProgressCheckInterval;
     report_ = context_.manager_client.call<proto::EmptyResponse>(request, kMinSlowLatency);
   }
 }
