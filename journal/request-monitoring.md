@@ -35,7 +35,24 @@ The age of dirty data uses the same samples: one commit in each gets a timestamp
 prometheus-cpp's own counters are atomics and its histograms take a mutex, so only its HTTP server and serializer are used.
 A scrape posts to each shard for a copy of its plain counters, and converts them on the server's thread. If a shard is silent,
 all sums are omitted, because a smaller sum looks like a counter reset. Host totals include the volumes that have left for
-the same reason. Per-volume histograms would be 3.4 million series for 70,000 volumes, so they stay in the host and reach only
+the same reason. Per-volume histograms would be over 3 million series for 70,000 volumes, so they stay in the host and reach only
 `top`, as quantiles.
 
 The endpoint is off by default because it has no TLS and reveals volume names. Turn it on wherever a management network exists.
+
+## Cost
+
+Measured on tmpfs, on a shared 32-core virtual machine. The builds before and after also differed by a few unrelated commits.
+
+| Figure | Before | After |
+|---|---|---|
+| `bench/performance.py single-write --protocol vhost-user`, p50 / p99 in us | 24 / 69 and 30 / 73 | 38 / 93 (one run) |
+| The same load on two running clusters, 8 alternating runs of 1 s: p50 range, p99 range | 30 to 37, 74 to 89 | 30 to 38, 76 to 92 |
+| Their medians, p50 / p99 | 32.5 / 80.5 | 35 / 84.5 |
+| CPU time of `twinblk --version`, which loads four more libraries, 5 pairs | 26 to 28 ms | 22 to 30 ms |
+| `cluster up`, one run | 1.46 s | 1.55 s |
+| An idle host with three volumes | | 0.33% of a core |
+
+`perf` attributes 0.12% of the host's samples to the new functions, or 0.24 us per write on a loaded machine, without the
+clock read. That does not explain a difference of 2.5 us. The placement of the two clusters' memory or the unrelated commits
+may, but this is not established: the comparison needs repeating with the parent commit and with the clusters swapped.
