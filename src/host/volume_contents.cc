@@ -36,6 +36,27 @@ VolumeContents::~VolumeContents() {
   }
 }
 
+Future<> VolumeContents::free_in_slices() {
+  constexpr std::uint64_t kRecordsPerSlice = 32;
+  EventLoop& loop = context_.loop;
+  DirtyIndex index = std::exchange(index_, DirtyIndex());
+  std::deque<BlockData> recent_data = std::exchange(recent_data_, {});
+  for (const BlockData& data : recent_data) {
+    context_.recent_data_bytes -= data.bytes.get_size();
+  }
+  for (std::uint64_t count = 0; index.get_destaged_sequence() < index.get_committed_sequence();
+       ++count) {
+    if (count % kRecordsPerSlice == 0) {
+      index.trim_records(index.get_destaged_sequence());
+      co_await loop.yield_to_requests();
+    }
+    index.mark_next_destaged();
+    if (!recent_data.empty()) {
+      recent_data.pop_front();
+    }
+  }
+}
+
 void VolumeContents::evict_oldest_recent_data() {
   context_.recent_data_bytes -= recent_data_.front().bytes.get_size();
   recent_data_.pop_front();

@@ -27,6 +27,9 @@ class VolumeContents {
   // These change the index as DirtyIndex describes.
   void add_record(const RecordHeader& header, BlockData data);
   void mark_next_destaged();
+  // Takes the index and the recent data, and frees them as background work. Destroy this object
+  // right after the call; the Future does not refer to it.
+  Future<> free_in_slices();
   void trim_records(Sequence sequence) { index_.trim_records(sequence); }
 
   Future<Result<BufferList>> read_blocks(BlockRange range);

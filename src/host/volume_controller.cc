@@ -30,7 +30,9 @@ constexpr Duration kRetiredSessionLifetime = milliseconds(500);
 
 Future<> destroy_session_later(EventLoop& loop, std::unique_ptr<LeaseSession> session) {
   co_await loop.sleep_for(kRetiredSessionLifetime);
+  Future<> freed = session->get_contents().free_in_slices();
   session.reset();
+  co_await freed;
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ class ActiveManager final : public Manager {
         rpc_server_(std::in_place, loop),
         placement_(
             loop, context_.store, context_.rpc_client, *rpc_server_,
-            [this] { return list_storage_nodes(); }, options.placement),
+            [this] { return context_.cache.list_storage_nodes(); }, options.placement),
         services_{context_, placement_, *backend_} {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
@@ -144,16 +144,6 @@ class ActiveManager final : public Manager {
   }
 
  private:
-  std::vector<proto::NodeRecord> list_storage_nodes() const {
-    std::vector<proto::NodeRecord> nodes;
-    for (const auto& [name, node] : context_.cache.get_nodes()) {
-      if (node.role() == proto::NODE_ROLE_STORAGE) {
-        nodes.push_back(node);
-      }
-    }
-    return nodes;
-  }
-
   // The record serves only the status report.
   Future<> register_manager(ManagerOptions options) {
     proto::RegisterShardRequest request;
