@@ -36,8 +36,9 @@ class Recorder {
       : options_(options),
         is_stopped_(is_stopped),
         output_(options.output_path),
-        salt_(compute_salt(options.header.volume)),
-        generator_(options.seed, options.size_bytes),
+        salt_(compute_salt(options.root_volume.empty() ? options.header.volume
+                                                       : options.root_volume)),
+        generator_(options.seed, options.size_bytes, options.large_permille),
         next_request_id_((std::uint64_t{std::random_device()()} << 31) + 1) {}
 
   Status run_sessions() {
@@ -118,6 +119,10 @@ class Recorder {
     if (!options_.is_scan_only) {
       scan_offset_ = 0;
     }
+    if (options_.max_write_pause_ms > 0 && generator_.draw_below(2) == 0) {
+      writes_.requests.clear();
+      pause_writes();
+    }
     for (Queue* queue : {&writes_, &reads_}) {
       for (Request& request : queue->requests) {
         send_request(request);
@@ -125,6 +130,9 @@ class Recorder {
     }
     const std::uint64_t error_count_limit = error_count_ + kMaxSessionErrorCount;
     while (is_connected() && !is_finished() && error_count_ < error_count_limit) {
+      if (options_.max_write_pause_ms > 0 && last_time_ns_ >= next_pause_time_ns_) {
+        pause_writes();
+      }
       fill_queue(reads_);
       fill_queue(writes_);
       nbd_poll(handle_.get(), 1);
@@ -137,6 +145,17 @@ class Recorder {
     }
     handle_.reset();
     log_event({.type = EventType::kClose});
+  }
+
+  std::int64_t draw_pause_ns() {
+    return static_cast<std::int64_t>(generator_.draw_below(options_.max_write_pause_ms)) *
+           1'000'000;
+  }
+
+  // The pauses take a quarter of the time on average.
+  void pause_writes() {
+    writes_.next_send_time_ns = last_time_ns_ + draw_pause_ns();
+    next_pause_time_ns_ = writes_.next_send_time_ns + 3 * draw_pause_ns();
   }
 
   void fill_queue(Queue& queue) {
@@ -241,6 +260,7 @@ class Recorder {
   std::uint64_t error_count_ = 0;
   std::int64_t last_time_ns_ = 0;
   std::int64_t next_report_time_ns_ = 0;
+  std::int64_t next_pause_time_ns_ = 0;
 };
 
 }  // namespace

@@ -18,6 +18,11 @@ struct RecordOptions {
   std::uint64_t seed = 0;
   std::uint32_t iops = 2000;
   std::uint32_t queue_depth = 16;
+  std::uint32_t large_permille = 3;
+  // Modifications pause for up to this long at random times and after half of the connects, so
+  // that either host of a migration may have a client that only reads.
+  std::uint32_t max_write_pause_ms = 0;
+  std::string root_volume;  // For a clone, the volume whose writes its image holds.
   bool uses_wall_clock = false;
   bool is_scan_only = false;  // Reads the range once and returns.
 };

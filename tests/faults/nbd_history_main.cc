@@ -22,6 +22,12 @@ void add_record_options(CLI::App& command, RecordOptions& options, std::uint64_t
       ->check(CLI::PositiveNumber);
   command.add_option("--iops", options.iops)->check(CLI::PositiveNumber);
   command.add_option("--queue-depth", options.queue_depth)->check(CLI::Range(2, 1024));
+  command.add_option("--large-permille", options.large_permille, "Requests of up to 1 MiB")
+      ->check(CLI::Range(0, 1000));
+  command.add_option("--max-write-pause-ms", options.max_write_pause_ms,
+                     "Only read for random intervals of up to this length");
+  command.add_option("--root-volume", options.root_volume,
+                     "For a clone, the recorded volume that it descends from");
   command.add_option("--seed", options.seed);
   command.add_option("--wall-clock", options.header.clock,
                      "This machine's name, to use its wall clock instead of the monotonic clock");

@@ -12,9 +12,11 @@ constexpr std::size_t kRecentModificationCount = 64;
 
 }  // namespace
 
-RequestGenerator::RequestGenerator(std::uint64_t seed, std::uint64_t size_bytes)
+RequestGenerator::RequestGenerator(std::uint64_t seed, std::uint64_t size_bytes,
+                                   std::uint32_t large_permille)
     : random_(seed),
       size_bytes_(size_bytes),
+      large_permille_(large_permille),
       recent_modifications_(kRecentModificationCount, {0, kBlockSize}) {}
 
 ByteRange RequestGenerator::draw_range() {
@@ -25,7 +27,7 @@ ByteRange RequestGenerator::draw_range() {
   }
   ByteRange range{draw_below(region_bytes / kBlockSize) * kBlockSize, kBlockSize};
   const std::uint64_t size_permille = draw_below(1000);
-  if (size_permille < 3) {
+  if (size_permille < large_permille_) {
     range.size_bytes *= 1 + draw_below(256);
   } else if (size_permille < 150) {
     range.size_bytes *= 1 + draw_below(16);
