@@ -9,6 +9,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,13 @@ from typing import Any
 from fleet_layout import Layout, Node
 
 Json = dict[str, Any]
+
+
+def is_listening(node: Node, timeout_seconds: float = 0.5) -> bool:
+    with contextlib.suppress(OSError):
+        socket.create_connection((node.machine, node.port), timeout_seconds).close()
+        return True
+    return False
 
 
 class Machine:
@@ -94,7 +102,9 @@ class Machine:
     def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:
         for pid in filter(None, [self.find_pid(node) for node in nodes]):
             os.kill(pid, signal_number)
-        while signal_number == signal.SIGKILL and any(map(self.find_pid, nodes)):
+        # The kernel can release a listening socket after its process has ended.
+        while signal_number == signal.SIGKILL and any(
+                self.find_pid(node) or is_listening(node) for node in nodes):
             time.sleep(0.02)
 
     def read_etcd_status(self) -> Json | None:

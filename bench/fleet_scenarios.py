@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import json
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -17,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fleet_layout import Node, format_volume_name
-from fleet_machine import Json, Machine
+from fleet_machine import Json, Machine, is_listening
 
 SCENARIOS = {
     "create": "Create and attach every volume",
@@ -190,9 +189,7 @@ class Scenario:
         host = self.layout.hosts[self.options.rack * self.layout.hosts_per_rack]
         while time.time() < self.end_time:
             probe_time = time.time()
-            try:
-                socket.create_connection((host.machine, host.port), timeout=0.5).close()
-            except OSError:
+            if not is_listening(host):
                 return probe_time
             time.sleep(0.1)
         raise TimeoutError(f"rack={self.options.rack} was still reachable at the end")

@@ -65,6 +65,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | Entry | Subject |
 |---|---|
 | [simulation](simulation.md) | The history checker, and the bugs that the simulator found |
+| [fleet-runs](fleet-runs.md) | What broke with 2,400 real hosts on separate machines |
 | [fault-checks](fault-checks.md) | Each promise checked against real processes under faults |
 | [invariant-mutations](invariant-mutations.md) | A failing test for each broken invariant |
 | [request-monitoring](request-monitoring.md) | Latency histograms, the stage of a slow request, and scrapes without locks |
