@@ -46,7 +46,8 @@ Future<Result<std::optional<AccessRequest>>> find_image_access(ManagerContext& c
   if (uses_image(context.cache, host, object_id)) {
     co_return access = {object_id, /*is_read_only=*/true};
   }
-  for (const KeyValue& entry : context.store.get_replica().list_entries(std::string(kImageKeyPrefix))) {
+  for (const KeyValue& entry :
+       context.store.get_replica().list_entries(std::string(kImageKeyPrefix))) {
     const Result<proto::ImageRecord> image = parse_record<proto::ImageRecord>(entry);
     if (image.is_ok() && image->image().id() == object_id && !image->is_complete()) {
       const proto::VolumeRecord* source = context.cache.find_volume(image->source_volume_id());

@@ -13,10 +13,16 @@ constexpr Duration kShardTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxPagedReportAge = std::chrono::seconds(10);
 // Limits the TLS handshakes in progress, so that none times out because of the others.
 constexpr std::uint64_t kMaxConcurrentCallCount = 256;
+constexpr int kMaxRoundCount = 3;
 
-Future<Result<proto::HostReport>> query_shard(ManagerContext& context, Semaphore& call_limit,
-                                              ShardId shard, std::uint64_t volume_id) {
-  const Semaphore::Permit permit = co_await call_limit.acquire();
+struct SurveyRound {
+  Semaphore call_limit{kMaxConcurrentCallCount};
+  // Some answer took half of the timeout, so the manager itself may have caused the timeouts.
+  bool has_late_answer = false;
+};
+
+Future<Result<proto::HostReport>> query_shard(ManagerContext& context, ShardId shard,
+                                              std::uint64_t volume_id) {
   const proto::NodeRecord* node = context.cache.find_node(shard.node_name);
   const auto shard_index = static_cast<int>(shard.shard_index);
   if (node == nullptr || shard_index >= node->shards_size()) {
@@ -31,6 +37,17 @@ Future<Result<proto::HostReport>> query_shard(ManagerContext& context, Semaphore
   const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kShardTimeout);
   CO_RETURN_IF_ERROR(ping);
   co_return proto::HostReport();
+}
+
+Future<Result<proto::HostReport>> query_in_round(ManagerContext& context, SurveyRound& round,
+                                                 ShardId shard, std::uint64_t volume_id) {
+  const Semaphore::Permit permit = co_await round.call_limit.acquire();
+  const TimePoint start_time = context.loop.get_time();
+  Future<Result<proto::HostReport>> query = query_shard(context, std::move(shard), volume_id);
+  Result<proto::HostReport> report = co_await query;
+  round.has_late_answer |=
+      report.is_ok() && context.loop.get_time() - start_time >= kShardTimeout / 2;
+  co_return std::move(report);
 }
 
 }  // namespace
@@ -48,18 +65,28 @@ std::set<ShardId> list_volume_shards(const MetadataCache& cache,
 
 Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> shards,
                                   std::uint64_t volume_id) {
-  Semaphore call_limit(kMaxConcurrentCallCount);
-  std::vector<Future<Result<proto::HostReport>>> queries;
-  queries.reserve(shards.size());
-  for (const ShardId& shard : shards) {
-    queries.push_back(query_shard(context, call_limit, shard, volume_id));
-  }
   FleetSurvey survey;
-  auto query = queries.begin();
-  for (const ShardId& shard : shards) {
-    Future<Result<proto::HostReport>>& pending_report = *query++;
-    Result<proto::HostReport> report = co_await pending_report;
-    survey.emplace(shard, std::move(report));
+  for (int round_count = 0; round_count < kMaxRoundCount && !shards.empty(); ++round_count) {
+    SurveyRound round;
+    std::vector<Future<Result<proto::HostReport>>> queries;
+    queries.reserve(shards.size());
+    for (const ShardId& shard : shards) {
+      queries.push_back(query_in_round(context, round, shard, volume_id));
+    }
+    std::set<ShardId> silent_shards;
+    auto query = queries.begin();
+    for (const ShardId& shard : shards) {
+      Future<Result<proto::HostReport>>& pending_report = *query++;
+      Result<proto::HostReport> report = co_await pending_report;
+      if (report.get_status().get_code() == ErrorCode::kTimeout) {
+        silent_shards.insert(shard);
+      }
+      survey.insert_or_assign(shard, std::move(report));
+    }
+    shards.clear();
+    if (round.has_late_answer) {
+      shards.swap(silent_shards);
+    }
   }
   co_return std::move(survey);
 }

@@ -99,7 +99,8 @@ Future<> FleetGuest::issue_request() {
 
 ByteRange FleetGuest::choose_block() {
   constexpr std::uint64_t kHalfBytes = FleetVolume::kSizeBytes / 2;
-  const std::uint64_t index = volume_.simulator.get_random().generate_below(volume_.load_block_count);
+  const std::uint64_t index =
+      volume_.simulator.get_random().generate_below(volume_.load_block_count);
   return {kHalfBytes + index * (kHalfBytes / volume_.load_block_count), kBlockSize};
 }
 

@@ -7,12 +7,12 @@
 namespace twinblk {
 namespace {
 
-constexpr WorkloadOptions kHeavyWorkload{.size_bytes = 8 * kMiB,
-                                         .worker_count = 4,
-                                         .max_think_time = 10ms,
-                                         .max_request_blocks = 48,
-                                         .multi_block_fraction = 1,
-                                         .hot_fraction = 0};
+const WorkloadOptions kHeavyWorkload{.size_bytes = 8 * kMiB,
+                                     .worker_count = 4,
+                                     .max_think_time = 10ms,
+                                     .max_request_blocks = 48,
+                                     .multi_block_fraction = 1,
+                                     .hot_fraction = 0};
 
 class FairShareClusterTest : public NodeFaultFixture {
  protected:
