@@ -1,7 +1,5 @@
 #include "faults/history_recorder.h"
 
-#include <libnbd.h>
-
 #include <algorithm>
 #include <chrono>
 #include <cstdio>
@@ -10,6 +8,7 @@
 #include <memory>
 #include <thread>
 
+#include "faults/history_connection.h"
 #include "faults/request_generator.h"
 
 namespace twinblk {
@@ -43,11 +42,11 @@ class Recorder {
 
   Status run_sessions() {
     output_ << format_header(options_.header) << std::flush;
+    reset_connection();
     while (!is_finished()) {
-      if (connect_to_server()) {
+      if (connection_->connect_to_server([this] { return should_continue(); })) {
         run_session();
       }
-      handle_.reset();
       std::this_thread::sleep_for(kReconnectInterval);
       report_progress(false);
     }
@@ -63,12 +62,7 @@ class Recorder {
   }
 
  private:
-  struct Request {
-    HistoryEvent event;
-    std::int64_t first_send_time_ns = 0;
-    Buffer data;
-    std::int64_t cookie = -1;
-  };
+  using Request = HistoryRequest;
   // The reads, or the modifications. Each has half of the queue, so neither stalls the other.
   struct Queue {
     std::list<Request> requests;
@@ -98,19 +92,20 @@ class Recorder {
            (options_.is_scan_only && is_scan_sent() && reads_.requests.empty());
   }
 
-  bool connect_to_server() {
-    handle_.reset(nbd_create());
-    CHECK(handle_ != nullptr, "{}", nbd_get_error());
-    nbd_aio_connect_uri(handle_.get(), options_.nbd_uri.c_str());
-    while (nbd_aio_is_connecting(handle_.get()) == 1 && !is_finished()) {
-      nbd_poll(handle_.get(), 50);
-      report_progress(false);
-    }
-    return nbd_aio_is_ready(handle_.get()) == 1;
+  bool should_continue() {
+    report_progress(false);
+    return !is_finished();
   }
 
-  bool is_connected() const {
-    return nbd_aio_is_ready(handle_.get()) == 1 || nbd_aio_is_processing(handle_.get()) == 1;
+  void reset_connection() {
+    connection_ = options_.vhost_user_socket.empty()
+                      ? create_nbd_history_connection(options_.nbd_uri)
+                      : create_vhost_user_history_connection(options_.vhost_user_socket,
+                                                             options_.queue_depth);
+    should_start_paused_ = options_.max_write_pause_ms > 0 && generator_.draw_below(2) == 0;
+    if (should_start_paused_) {
+      writes_.requests.clear();
+    }
   }
 
   void run_session() {
@@ -119,8 +114,7 @@ class Recorder {
     if (!options_.is_scan_only) {
       scan_offset_ = 0;
     }
-    if (options_.max_write_pause_ms > 0 && generator_.draw_below(2) == 0) {
-      writes_.requests.clear();
+    if (std::exchange(should_start_paused_, false)) {
       pause_writes();
     }
     for (Queue* queue : {&writes_, &reads_}) {
@@ -129,22 +123,23 @@ class Recorder {
       }
     }
     const std::uint64_t error_count_limit = error_count_ + kMaxSessionErrorCount;
-    while (is_connected() && !is_finished() && error_count_ < error_count_limit) {
+    while (connection_->is_connected() && !is_finished() && error_count_ < error_count_limit) {
       if (options_.max_write_pause_ms > 0 && last_time_ns_ >= next_pause_time_ns_) {
         pause_writes();
       }
       fill_queue(reads_);
       fill_queue(writes_);
-      nbd_poll(handle_.get(), 1);
+      connection_->process_events();
       collect_replies(reads_);
       collect_replies(writes_);
       report_progress(false);
     }
-    if (nbd_aio_is_ready(handle_.get()) == 1) {
-      nbd_aio_disconnect(handle_.get(), 0);
-    }
-    handle_.reset();
+    connection_->close_connection();
     log_event({.type = EventType::kClose});
+    // After errors, the next session is that of a new guest.
+    if (error_count_ + kMaxSessionErrorCount > error_count_limit) {
+      reset_connection();
+    }
   }
 
   std::int64_t draw_pause_ns() {
@@ -180,43 +175,29 @@ class Recorder {
   void send_request(Request& request) {
     const std::uint64_t request_id = request.event.request_id = next_request_id_++;
     const ByteRange range = request.event.range;
-    const nbd_completion_callback no_callback{};
-    nbd_handle* handle = handle_.get();
     log_event(request.event);
     if (request.event.type == EventType::kRead) {
       request.data = Buffer::allocate(range.size_bytes);
-      request.cookie = nbd_aio_pread(handle, request.data.get_mutable_bytes().data(),
-                                     range.size_bytes, range.offset, no_callback, 0);
     } else if (request.event.type == EventType::kWrite) {
       request.data = encode_contents(salt_, request_id, range);
-      request.cookie = nbd_aio_pwrite(handle, request.data.get_bytes().data(), range.size_bytes,
-                                      range.offset, no_callback, 0);
-    } else if (request_id % 2 == 0) {
-      request.cookie = nbd_aio_zero(handle, range.size_bytes, range.offset, no_callback, 0);
-    } else {
-      request.cookie = nbd_aio_trim(handle, range.size_bytes, range.offset, no_callback, 0);
     }
-    CHECK(request.cookie >= 0 || !is_connected(), "{}", nbd_get_error());
+    connection_->send_request(request);
   }
 
   void collect_replies(Queue& queue) {
     for (auto request = queue.requests.begin(); request != queue.requests.end();) {
-      const int result = request->cookie < 0
-                             ? 0
-                             : nbd_aio_command_completed(
-                                   handle_.get(), static_cast<std::uint64_t>(request->cookie));
-      // libnbd fails the unanswered requests of a closed connection with ENOTCONN.
-      if (result == 0 || (result < 0 && nbd_get_errno() == ENOTCONN)) {
+      const std::optional<bool> is_success = connection_->take_result(*request);
+      if (!is_success) {
         ++request;
         continue;
       }
-      HistoryEvent reply{.type = result > 0 ? EventType::kSuccess : EventType::kError,
+      HistoryEvent reply{.type = *is_success ? EventType::kSuccess : EventType::kError,
                          .request_id = request->event.request_id};
-      if (result > 0 && &queue == &reads_) {
+      if (*is_success && &queue == &reads_) {
         reply.runs = decode_contents(salt_, request->event.range.offset, request->data);
       }
       log_event(std::move(reply));
-      ++(result > 0 ? queue.success_count : error_count_);
+      ++(*is_success ? queue.success_count : error_count_);
       record_stall(queue, *request);
       request = queue.requests.erase(request);
     }
@@ -254,7 +235,8 @@ class Recorder {
   std::uint64_t next_request_id_;
   Queue reads_;
   Queue writes_;
-  std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nullptr, nbd_close};
+  std::unique_ptr<HistoryConnection> connection_;
+  bool should_start_paused_ = false;
   std::uint64_t scan_offset_ = 0;
   std::uint64_t connection_count_ = 0;
   std::uint64_t error_count_ = 0;

@@ -12,6 +12,7 @@ namespace twinblk {
 
 struct RecordOptions {
   std::string nbd_uri;
+  std::string vhost_user_socket;  // Replaces `nbd_uri`.
   std::string output_path;
   HistoryFile header;
   std::uint64_t size_bytes = 64 * kMiB;
@@ -19,7 +20,7 @@ struct RecordOptions {
   std::uint32_t iops = 2000;
   std::uint32_t queue_depth = 16;
   std::uint32_t large_permille = 3;
-  // Modifications pause for up to this long at random times and after half of the connects, so
+  // Modifications pause for up to this long at random times and after some connects, so
   // that either host of a migration may have a client that only reads.
   std::uint32_t max_write_pause_ms = 0;
   std::string root_volume;  // For a clone, the volume whose writes its image holds.

@@ -14,7 +14,10 @@ namespace {
 volatile std::sig_atomic_t is_stopped = 0;
 
 void add_record_options(CLI::App& command, RecordOptions& options, std::uint64_t& size_mib) {
-  command.add_option("--uri", options.nbd_uri, "The export, which is overwritten")->required();
+  CLI::App& target = *command.add_option_group("export", "The export, which is overwritten");
+  target.add_option("--uri", options.nbd_uri);
+  target.add_option("--vhost-user-socket", options.vhost_user_socket);
+  target.require_option(1);
   command.add_option("--output", options.output_path, "The history file")->required();
   command.add_option("--volume", options.header.volume)->required();
   command.add_option("--host", options.header.host, "The host that serves the URI")->required();
