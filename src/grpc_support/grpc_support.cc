@@ -63,6 +63,9 @@ std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& creden
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // The callers repeat their calls. gRPC 1.51's retry filter aborts the process when a stream ends
+  // without a status, which also happens after a partition.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   // Despite its name, the minimum back-off is the timeout of a connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeoutMs);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectDelayMs);
