@@ -149,8 +149,7 @@ Future<> FaultInjector::replace_storage_node(SimulatedNode& node) {
   do {
     co_await loop_.sleep_for(random_.generate_duration(0s, 2s));
     status = co_await cluster_.decommission_node(node, Scenario::kProgressTimeout + 30s);
-  } while (status.get_message().find("add a storage node in another rack") !=
-               std::string_view::npos &&
+  } while (status.get_message().find("storage node in another rack") != std::string_view::npos &&
            loop_.get_time() < deadline);
   cluster_.record_violation(status);
 }

@@ -79,10 +79,11 @@ Future<> FaultInjector::restart_host_as_planned() {
   }
   COUNT_PROBE("fault.restart_host_as_planned");
   SimulatedNode& node = cluster_.get_node(host);
-  ++host_crash_count_;
   ++stopping_host_count_;
   co_await cluster_.stop_host(node, /*is_announced=*/random_.generate_bool(0.5));
   --stopping_host_count_;
+  // Counted at its end, since a health check that began during the stop may predate the exit.
+  ++host_crash_count_;
   const bool should_move = random_.generate_bool(0.5) && !volume.is_changing_attachment();
   if (should_move) {
     std::ignore = co_await volume.change_attachment(choose_node(NodeType::kHost).name, 3s);
