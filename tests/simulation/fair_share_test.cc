@@ -7,12 +7,14 @@
 namespace twinblk {
 namespace {
 
-const WorkloadOptions kHeavyWorkload{.size_bytes = 8 * kMiB,
-                                     .worker_count = 4,
-                                     .max_think_time = 10ms,
-                                     .max_request_blocks = 48,
-                                     .multi_block_fraction = 1,
-                                     .hot_fraction = 0};
+WorkloadOptions make_heavy_workload() {
+  return {.size_bytes = 8 * kMiB,
+          .worker_count = 4,
+          .max_think_time = 10ms,
+          .max_request_blocks = 48,
+          .multi_block_fraction = 1,
+          .hot_fraction = 0};
+}
 
 class FairShareClusterTest : public NodeFaultFixture {
  protected:
@@ -20,7 +22,7 @@ class FairShareClusterTest : public NodeFaultFixture {
     options.cluster.host_count = 3;
     options.cluster.cache_size_bytes = 256 * kMiB;
     options.volumes.assign(1 + neighbour_count, {});
-    options.volumes.front() = kHeavyWorkload;
+    options.volumes.front() = make_heavy_workload();
     start_scenario();
   }
 
