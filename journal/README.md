@@ -16,6 +16,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [metadata-restore](metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
 | [capabilities](capabilities.md) | Limiting a host to its own volumes, and rotating certificates |
 | [operations](operations.md) | Drains, planned stops, a full backend and the log scrub |
+| [fleet-scale](fleet-scale.md) | What broke first in a simulated fleet |
 | [partner-selection](partner-selection.md) | Choosing the hosts to mirror to |
 | [local-cluster](local-cluster.md) | Process liveness, ports and readiness of a local cluster |
 

@@ -78,6 +78,7 @@ The disk takes physically contiguous memory much faster. Four threads of synced 
 Commit 495646c therefore copied writes into huge pages. At the same time the heap moved to huge pages,
 which gives large records the same benefit without a copy. Sequential writes were then 726 and 791 MB/s
 with the copy and 820 and 883 without, and depth 32 did not change, so commit 8eed914 removed it.
+The heap later left huge pages again (`shard-scheduling.md`), so the copy may be worth restoring.
 
 ## Depth 32 on a disk
 

@@ -55,3 +55,11 @@ the shard's core: the last two rows of the first table. The next one is untested
 writes together with a destage round, which saturates the shard for milliseconds. The budgets of
 background work then grow with the length of an iteration, and a write needs several iterations on
 each of two hosts.
+
+## After the shard's scheduling changed
+
+With pinned threads and background work only in idle iterations (`shard-scheduling.md`), the neighbours'
+p99 beside the writer fell to 350 to 358 µs, 1.7 to 2.2 times the quiet figure. The longest slices left
+were a 64 KiB receive (18 µs) and the checksums of a 256 KiB record that had left the processor's cache
+(21 µs on average). With 16 KiB slices and checksums as background work, one run gave 244 to 309 µs, 1.6 to
+2.1 times. The two changes were not measured apart, and two runs between these were lost to other load.

@@ -56,7 +56,7 @@ the first; a handler turns the last into a failed device; the late hangup remain
 At the full rate the shards are about 88% busy, so requests queue. The profile is flat: copies 18%,
 `recv` 13%, `sendmsg` 10%, page faults of the mapping 6%, and the rest spread over about twenty
 allocations and coroutine frames per write. The p99 is still 3 ms at half the rate, and its cause was
-not found. Untried:
+not found then; `shard-scheduling.md` continues from here. The ideas at that time:
 
 - A 4 KiB write waits for the large writes before it in its volume (I2), which is about 5% of them by
   calculation. Feeding large writes in small records, and letting small ones that do not overlap pass

@@ -25,7 +25,9 @@ destaged within 200 ms. The destination gets the local copy of the *next* fragme
 
 The worst pauses with 4 GiB dirty, 19 to 37 ms, are not explained. In the run with 29 ms, 26 ms lay
 outside the transaction. The suspects are synced writes to a sparse file on a shared disk, and a host
-that frees the million-record index of its previous lease in one step.
+that frees the million-record index of its previous lease in one step. With that index freed in slices,
+one run of 50 moves had a median of 5.5 ms and a worst pause of 17.0 ms. The machine was also much less
+busy, so the run does not show which of the two helped.
 
 ## The return is decided by a seal
 

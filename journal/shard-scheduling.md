@@ -59,6 +59,26 @@ on another machine that stayed in the slow phase. The figures are medians.
 Larger slabs for 4 KiB buffers and a thread cache for large ones took jemalloc from 7.0% to 4.4% of the
 profile; their latency was not isolated.
 
+## Huge pages
+
+Commit 7832b9f forced huge pages for the heap, on the strength of the cache miss times above, and most
+figures here have them. A heavy writer then showed their cost on the long-running machine, whose
+hypervisor reclaims free memory: touching a new huge page takes 8 ms there, and the heap grows by 128 MiB
+when such a writer starts. Its neighbours' p99 was 7.1 to 8.2 ms in two runs, and 0.43 to 0.48 ms in a
+run between them without huge pages. Freshly started machines did not show it.
+
+They are now left to the machine's setting. That costs bulk writes to a disk their contiguous buffers
+(`bulk-throughput.md`), and perhaps some of the full-host p99: 190 to 352 with them and 227 to 852
+without, in runs that did not alternate. Touching the heap once at start-up and never purging it should
+give both, and was not built.
+
+## Against the baseline
+
+Three alternating runs over NBD, with huge pages: 442 to 647 / 2,720, 3,047 and 666,894 at `baseline`, and
+281 to 377 / 1,835 to 2,228 at 598f749. Migration, images, capabilities and metrics did not change a
+depth-1 write measurably (38 to 41 at 7832b9f, 40 to 42 at 2cb50a9), nor the full host beyond the noise
+(132 to 181 / 1,036 to 1,253, and 143 to 164 / 1,130 to 1,409).
+
 ## Not adopted
 
 One run each, in the fast phase.
