@@ -103,6 +103,62 @@ The failover times at 3f0b310 meet every target. The stall without a fault was 9
 it had been 7 to 9. The `control-plane` runs took 7 to 82 ms on one machine and 8 to 12 ms on another,
 which suggests the machines, but the old commit was not timed beside the new one.
 
+## The check after migration, images and backup
+
+A model that had written none of the product's code repeated the check.
+
+**Layout.** 13 virtual machines with a 2 ms round trip: four hosts, five storage nodes, three etcd
+members of which two shared a machine with a manager, and an operator. Eight volumes of 64 MiB had a
+client on every host at 300 IOPS. Four were clones of one image, and three used vhost-user-blk. 3% or
+10% of the requests had up to 1 MiB. The operator's script and its checks of images and migrations are
+not in the repository; the recorder's new options are.
+
+| Run | Commit | Faults | Power losses of the whole cluster |
+|---|---|---|---|
+| 7 | 020b022 | 44 in 269 s | 4 |
+| 8 | 020b022 | 44 in 438 s. Then every etcd member was emptied under load and restored from the oldest backup | 4 |
+| 9 | c400e94 | 44 in 511 s | 4 |
+
+The runs share one history. The faults were power losses of one or all hosts, storage nodes and etcd
+members; two-way, one-way and partial partitions; pauses, also of managers; disks capped at 20 to 50
+IOPS; delay and loss. Meanwhile there were 200 SIGTERM restarts (120 of hosts), 288 forced attaches,
+269 completed and 198 aborted migrations, 114 images, 61 drains (33 finished) and 31 backups.
+
+| Promise | Check | Result |
+|---|---|---|
+| P1, P2, I11, I17; small writes that pass large ones | 1.09 million acknowledged writes, 48,000 of them above 64 KiB, and 1.66 million reads are linearizable | Holds |
+| P3 | 568 writes were sent to a fenced host; none was acknowledged or visible | Holds |
+| P5, and faults cost only time | No error on the attached host. Four volumes were briefly reported as refused, during partitions or a restart of the cluster | Holds |
+| A restarted host repeats the requests in the inflight region | The vhost-user clients never submit a request again | Holds |
+| Migration: both hosts read current data, the source never writes after the destination, an abort succeeds only without a destination's write, and the source then keeps its connection | Both clients keep writing, with random pauses | Holds |
+| An image is an exact cut within its command, and immutable (I18) | A clone of each image was read on up to two hosts. Its contents count as a read of the source that begins after the latest write that it shows | Holds |
+| A clone reads as its image until written, and is independent of other clones | Each clone's history continues that of the image's deleted source | Holds |
+| Saved and migrated read caches are never stale (I20) | Clients read every block after each connect | No stale read. Hits were not counted |
+| A drain loses nothing | Drains overlapped all other faults | Holds |
+| Rollback detection (I21) | Every log, over about 25 power losses of all etcd members | No false report. The emptied etcd was reported within 2 s |
+| An old backup restores the current records (I22) | A 13-minute-old file, with operator commands paused | 4 s, no refused volume, no wrong read |
+| Capabilities (I23) never refuse a legitimate host for long | The same histories | Holds. Denials were not tested |
+| Progress | The longest interval without a successful read was 7.5 s | `ok` about 1 s after run 8, and within 20 s after run 9 |
+| One lost device, then any crash, costs only time | Simulator | **Fails** in seed 545272; open |
+
+The check can fail: it rejected a history with one more acknowledged write, images that lacked one
+write from 50 ms before their cut, and a migration with its hosts exchanged. One rule of the script
+was wrong at first. It reported three migrations whose destination returned errors, but those came from
+that host's previous export, before `volume migrate --to` had returned.
+
+| Finding | Cause | Action |
+|---|---|---|
+| A manager aborted in run 7, during a partition | gRPC 1.51's retry filter dereferences an empty optional if a stream ends without a status | f7938d5 disables the filter. `test_incomplete_grpc_reply.py` reproduces the abort |
+| 30 of seeds 300001 to 450000 failed a drain | The fault injector matched a message that had been reworded | Fixed in c400e94 |
+| 6 of them ended with a refused volume | The injector wiped a host 2 to 231 ms after the other copy's planned stop, which is outside the failure model | Fixed in c400e94. All 150,000 then passed |
+| Seed 545272, one of 150,000 more, ends with a refused volume | The move opens a fragment from a probe that is up to 2 s old, so its mirror has a device generation that has since been replaced. The destination crashes before it can seal, and I9 believes neither copy | **Open**, and listed in `docs/guarantees.md`. An untried fix: the manager rejects a new fragment whose copy has an outdated generation |
+| Managers suspended a storage shard as slow 154 times, 95 of them in run 7, which capped no storage disk | Not diagnosed. Seven of ten shards were suspended at once after a partition | Open; no error reached a client |
+
+**Not checked:** P4 and the fleet's scale; a real QEMU; a missing sync of `O_DIRECT` writes, which the
+injected power loss keeps; lost, old or corrupt devices and full storage, except in the simulator;
+a restore with lost nodes or concurrent commands; certificate rotation and the audit log. Volumes this
+small rarely filled their dirty budget. Commits after c400e94 were not checked.
+
 ## Defects found
 
 1. **A block changed between two reads without a write.** Five of the first 58 cluster tests failed.
