@@ -80,3 +80,21 @@ Under libFuzzer with ASan and UBSan ([protocol-fuzzing](protocol-fuzzing.md) has
 `vhost_user_ring` and `vhost_user_message` ran about 66,000 and 87,000 inputs in 301 s each and found
 no defect. They are slow, because each input uses real sockets and mappings and then checks that the
 next client is served.
+
+## Against NBD, when the server was new
+
+On tmpfs and a 32-core AMD EPYC virtual machine, with two hosts, pinned threads and some other load.
+The protocols ran alternately for 1 to 3 s; a range is over two or three runs. Latencies are in µs, and
+exclude the guest's kernel ([benchmark.md](../docs/benchmark.md)). The floor of a two-copy write was 19.
+
+```sh
+bench/performance.py single-write full-host --protocol vhost-user
+```
+
+| Workload | vhost-user | NBD |
+|---|---|---|
+| 4 KiB writes, depth 1, p50 / p99 | 20 to 28 / 57 to 69 | 30 to 39 / 79 to 89 |
+| Cached 4 KiB reads, depth 1, p50 | 4 | 11 to 15 |
+| 4 KiB writes, depth 32, per second | 93,000 to 100,000 | 81,000 to 87,000 |
+| Full host with a 1 GiB working set, 4 KiB writes, p50 / p99 | 44 to 60 / 332 to 803 | 56 to 97 / 387 to 766 |
+| The same, reads | 13 to 15 / 2,163 to 3,949 | 24 to 40 / 2,040 to 2,245 |
