@@ -128,6 +128,24 @@ const proto::Replica* find_replica(const proto::PlacementGroup& group, std::uint
   return replica == group.replicas().end() ? nullptr : &*replica;
 }
 
+std::vector<std::uint32_t> list_holder_ids(const proto::PlacementGroup& group) {
+  std::vector<std::uint32_t> shard_ids;
+  std::ranges::transform(group.replicas(), std::back_inserter(shard_ids),
+                         &proto::Replica::shard_id);
+  std::ranges::copy_if(group.retained_shard_ids(), std::back_inserter(shard_ids),
+                       [&](std::uint32_t id) { return find_replica(group, id) == nullptr; });
+  return shard_ids;
+}
+
+void mark_map_unproven(proto::PlacementMap& map) {
+  for (proto::PlacementShard& shard : *map.mutable_shards()) {
+    shard.set_needs_inventory(true);
+  }
+  for (proto::PlacementGroup& group : *map.mutable_groups()) {
+    group.set_is_unproven(true);
+  }
+}
+
 bool has_suspended_in_sync_replica(const proto::PlacementMap& map,
                                    const proto::PlacementGroup& group) {
   return std::ranges::any_of(group.replicas(), [&](const proto::Replica& replica) {

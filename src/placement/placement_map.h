@@ -3,6 +3,7 @@
 // Functions on proto::PlacementMap that hosts, storage shards and managers share.
 
 #include <cstdint>
+#include <vector>
 
 #include "base/status.h"
 #include "base/types.h"
@@ -75,6 +76,19 @@ inline bool is_in_sync(const proto::Replica& replica) {
 
 // Returns null if the shard has no replica in the group.
 const proto::Replica* find_replica(const proto::PlacementGroup& group, std::uint32_t shard_id);
+
+inline bool is_retained(const proto::PlacementGroup& group, std::uint32_t shard_id) {
+  return std::ranges::count(group.retained_shard_ids(), shard_id) > 0;
+}
+// A group's holders are the shards that keep its data: those with a replica, and the retained ones.
+inline bool is_holder(const proto::PlacementGroup& group, std::uint32_t shard_id) {
+  return find_replica(group, shard_id) != nullptr || is_retained(group, shard_id);
+}
+std::vector<std::uint32_t> list_holder_ids(const proto::PlacementGroup& group);
+
+// For a restored map that may be older than the storage devices. No shard then erases a group
+// before the managers have learned which groups it holds.
+void mark_map_unproven(proto::PlacementMap& map);
 
 // Managers evict such a replica at once, unless fewer than two complete ones would remain (I13).
 bool has_suspended_in_sync_replica(const proto::PlacementMap& map,

@@ -175,10 +175,12 @@ Future<Status> SimulatedDevice::discard(std::uint64_t offset, std::uint64_t size
 }
 
 Result<Buffer> SimulatedDevice::complete_read(std::uint64_t offset, std::uint64_t size_bytes) {
-  if (simulator_.get_random().generate_bool(options_.read_error_probability)) {
+  const BlockRange read_range{offset / kBlockSize, size_bytes / kBlockSize};
+  if (simulator_.get_random().generate_bool(options_.read_error_probability) ||
+      unreadable_blocks_.lower_bound(read_range.first) !=
+          unreadable_blocks_.lower_bound(read_range.get_end())) {
     return make_error(ErrorCode::kIoError, "injected read error at offset={}", offset);
   }
-  const BlockRange read_range{offset / kBlockSize, size_bytes / kBlockSize};
   bool is_zero = options_.is_zero_elided && pending_writes_.empty();
   for (std::uint64_t block = read_range.first; is_zero && block < read_range.get_end(); ++block) {
     is_zero = !durable_blocks_.contains(block) && !unsynced_blocks_.contains(block);
@@ -217,6 +219,7 @@ Status SimulatedDevice::complete_write(std::uint64_t write_id, Durability durabi
   ++last_write_number_;
   for (std::uint64_t index = 0; index < write.bytes.get_size() / kBlockSize; ++index) {
     const std::uint64_t block = write.first_block + index;
+    unreadable_blocks_.erase(block);
     if (durability == Durability::kSynced) {
       store_durable_block(block, get_block_slice(write.bytes, index));
       unsynced_blocks_.erase(block);

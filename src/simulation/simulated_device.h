@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "io/device.h"
@@ -93,6 +94,8 @@ class SimulatedDevice final : public Device {
   std::vector<std::uint64_t> get_written_blocks() const;
   // Changes every stored byte of the range.
   void corrupt_bytes(std::uint64_t offset, std::uint64_t size_bytes = 1);
+  // A latent sector error: reads that include the block fail until it is written.
+  void make_block_unreadable(std::uint64_t block_index) { unreadable_blocks_.insert(block_index); }
 
   // Returns the durable contents.
   Snapshot take_snapshot() const { return durable_blocks_; }
@@ -145,6 +148,7 @@ class SimulatedDevice final : public Device {
   Quota write_quota_;
   bool has_failed_ = false;
   Snapshot durable_blocks_;
+  std::set<std::uint64_t> unreadable_blocks_;
   absl::btree_map<std::uint64_t, std::vector<UnsyncedVersion>> unsynced_blocks_;  // Oldest first.
   std::map<std::uint64_t, PendingWrite> pending_writes_;                          // By write id.
   std::uint64_t last_write_number_ = 0;  // Counts completed writes.
