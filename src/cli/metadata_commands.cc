@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "io/whole_file.h"
+#include "metadata/metadata_replica.h"
 #include "proto/admin_backup.pb.h"
 
 namespace twinblk {
@@ -11,13 +14,37 @@ namespace {
 using namespace admin::v1;
 
 constexpr Duration kRestoreTimeout = std::chrono::minutes(5);
+constexpr std::uint64_t kMaxBackupBytes = kGiB;
 
 struct MetadataArguments {
   std::string path;
   std::vector<std::string> lost_nodes;
 };
 
+// Only an earlier backup or an empty file, as from mktemp, may be replaced.
+Status check_backup_path(const std::string& path) {
+  const std::filesystem::file_status status = std::filesystem::symlink_status(path);
+  if (!std::filesystem::exists(status)) {
+    return {};
+  }
+  if (std::filesystem::is_regular_file(status) &&
+      std::filesystem::file_size(path) <= kMaxBackupBytes) {
+    const Result<std::string> contents = read_whole_file(path);
+    RETURN_IF_ERROR(contents);
+    std::string_view remainder = *contents;
+    proto::MetadataSnapshot snapshot;
+    if (remainder.empty() ||
+        (take_file_frame(remainder, snapshot).is_ok() && snapshot.is_complete())) {
+      return {};
+    }
+  }
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "{} exists and is not a regular file with a metadata backup; choose another path", path);
+}
+
 Status back_up_metadata(const Invocation& invocation, const MetadataArguments& arguments) {
+  RETURN_IF_ERROR(check_backup_path(arguments.path));
   const auto backup = call_cluster<BackupMetadataResponse>(invocation, BackupMetadataRequest{},
                                                            "reading the metadata");
   RETURN_IF_ERROR(backup);

@@ -95,9 +95,9 @@ Status sign_certificate(X509* certificate, const Credentials& issuer,
   return {};
 }
 
-Status write_pem_file(const std::filesystem::path& path, mode_t mode,
+Status write_pem_file(const std::filesystem::path& path, mode_t mode, ExistingFile existing_file,
                       const std::function<int(BIO*)>& write_pem) {
-  return create_file_atomically(path, mode, ExistingFile::kReplace, [&](int descriptor) {
+  return create_file_atomically(path, mode, existing_file, [&](int descriptor) {
     const BioPointer file(BIO_new_fd(descriptor, BIO_NOCLOSE));
     return file && write_pem(file.get()) == 1
                ? Status()
@@ -106,12 +106,13 @@ Status write_pem_file(const std::filesystem::path& path, mode_t mode,
 }
 
 // The key is written first, so that an existing certificate implies an existing key.
-Status write_credentials(const Credentials& credentials, const CertificatePaths& output) {
-  RETURN_IF_ERROR(write_pem_file(output.private_key_path, 0600, [&](BIO* file) {
+Status write_credentials(const Credentials& credentials, const CertificatePaths& output,
+                         ExistingFile existing_file) {
+  RETURN_IF_ERROR(write_pem_file(output.private_key_path, 0600, existing_file, [&](BIO* file) {
     return PEM_write_bio_PrivateKey(file, credentials.key.get(), nullptr, nullptr, 0, nullptr,
                                     nullptr);
   }));
-  return write_pem_file(output.certificate_path, 0644, [&](BIO* file) {
+  return write_pem_file(output.certificate_path, 0644, existing_file, [&](BIO* file) {
     return PEM_write_bio_X509(file, credentials.certificate.get());
   });
 }
@@ -136,6 +137,13 @@ Status create_certificate_authority(const CertificatePaths& output, int validity
     return make_error(ErrorCode::kAlreadyExists, "the certificate authority {} already exists",
                       output.certificate_path.native());
   }
+  if (std::filesystem::exists(
+          std::filesystem::symlink_status(output.private_key_path, ignored_error))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the private key {} exists without its certificate {}; put the certificate "
+                      "back, or create the new authority in another directory",
+                      output.private_key_path.native(), output.certificate_path.native());
+  }
   const Result<Credentials> authority = create_credentials(
       {.name = "twinblk cluster CA", .role = "authority", .validity_days = validity_days});
   RETURN_IF_ERROR(authority);
@@ -143,7 +151,7 @@ Status create_certificate_authority(const CertificatePaths& output, int validity
                                    {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                     {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                     {NID_subject_key_identifier, "hash"}}));
-  return write_credentials(*authority, output);
+  return write_credentials(*authority, output, ExistingFile::kKeep);
 }
 
 Status issue_certificate(const CertificatePaths& authority, const CertificateRequest& request,
@@ -159,7 +167,7 @@ Status issue_certificate(const CertificatePaths& authority, const CertificateReq
                                     {NID_ext_key_usage, "serverAuth,clientAuth"},
                                     {NID_subject_key_identifier, "hash"},
                                     {NID_authority_key_identifier, "keyid"}}));
-  return write_credentials(*subject, output);
+  return write_credentials(*subject, output, ExistingFile::kReplace);
 }
 
 }  // namespace twinblk
