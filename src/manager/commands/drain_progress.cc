@@ -7,7 +7,6 @@
 
 #include "manager/commands/manager_visibility.h"
 #include "manager/commands/volume_health.h"
-#include "metadata/migration_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -19,12 +18,23 @@ constexpr std::size_t kMaxReasonCount = 50;
 // Returns an empty string if the volume leaves the host without the operator.
 std::string describe_blocker(const proto::VolumeRecord& volume, const std::string& host) {
   const proto::Migration& migration = volume.migration();
-  if (is_migration_open(migration) &&
-      (migration.source() == host || migration.destination() == host)) {
+  const bool is_participant = migration.source() == host || migration.destination() == host;
+  if (is_participant && migration.phase() == proto::Migration::PREPARED) {
     return fmt::format(
         "volume {0} is migrating from {1} to {2}: finish with `twinblk volume migrate {0} "
-        "--commit` or `--abort`",
+        "--commit` if its VM runs on {2}, or `--abort` if the VM stays on {1}",
         volume.name(), migration.source(), migration.destination());
+  }
+  if (is_participant && migration.phase() == proto::Migration::RETURNING) {
+    return fmt::format(
+        "volume {} may return from {} to {}: repeat the command once that is decided",
+        volume.name(), migration.destination(), migration.source());
+  }
+  if (migration.source() == host && migration.phase() == proto::Migration::MOVED) {
+    return fmt::format(
+        "volume {0} has moved to {1}, but no guest has written there: if its VM runs on {1}, end "
+        "the migration with `twinblk volume attach {0} --host {1} --force`",
+        volume.name(), migration.destination());
   }
   if (volume.attachment().host() == host) {
     return fmt::format(
