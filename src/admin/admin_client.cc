@@ -22,6 +22,10 @@ constexpr Duration kMaxDisconnectedTime = std::chrono::seconds(3);
 // HTTP/2 pings detect a manager that is paused or cut off during a long call.
 constexpr int kPingIntervalMs = 1000;
 constexpr int kPingTimeoutMs = 2000;
+// gRPC's threads answer pings while the manager's own thread is blocked, so a call also probes
+// that.
+constexpr std::chrono::milliseconds kProbeInterval(kPingIntervalMs);
+constexpr Duration kInitialProbeTimeout = std::chrono::seconds(3);
 
 std::string get_method_path(const Message& request, const Message& response) {
   const auto* service = admin::v1::Volume::descriptor()->file()->FindServiceByName("Admin");
@@ -61,11 +65,14 @@ bool wait_until_connected(grpc::Channel& channel, Duration timeout) {
   return state == GRPC_CHANNEL_READY;
 }
 
+// Gives UNAVAILABLE if the manager does not answer a GetLiveness call within `probe_timeout`.
 grpc::Status call_channel(const std::shared_ptr<grpc::Channel>& channel, const Message& request,
-                          Message& response, Duration timeout) {
+                          Message& response, Duration timeout,
+                          std::optional<Duration> probe_timeout) {
   grpc::CompletionQueue queue;
   grpc::ClientContext context;
   set_grpc_timeout(context, timeout);
+  const Clock::time_point deadline = Clock::now() + timeout;
   grpc::TemplatedGenericStub<Message, Message> stub(channel);
   const auto call =
       stub.PrepareUnaryCall(&context, get_method_path(request, response), request, &queue);
@@ -74,7 +81,22 @@ grpc::Status call_channel(const std::shared_ptr<grpc::Channel>& channel, const M
   call->Finish(&response, &status, &status);
   void* tag = nullptr;
   bool is_successful = false;
-  queue.Next(&tag, &is_successful);
+  bool is_blocked = false;
+  while (queue.AsyncNext(&tag, &is_successful, std::chrono::system_clock::now() + kProbeInterval) ==
+         grpc::CompletionQueue::TIMEOUT) {
+    if (!is_blocked && probe_timeout && Clock::now() + *probe_timeout < deadline) {
+      admin::v1::GetLivenessResponse liveness;
+      is_blocked = call_channel(channel, admin::v1::GetLivenessRequest(), liveness, *probe_timeout,
+                                std::nullopt)
+                       .error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
+    }
+    if (is_blocked) {
+      context.TryCancel();
+    }
+  }
+  if (is_blocked && status.error_code() == grpc::StatusCode::CANCELLED) {
+    return {grpc::StatusCode::UNAVAILABLE, "the manager's thread makes no progress"};
+  }
   return status;
 }
 
@@ -85,6 +107,7 @@ struct AdminClient::State {
   GrpcCredentials credentials;
   std::size_t current_index = 0;
   std::shared_ptr<grpc::Channel> channel;  // To the current manager, or null.
+  std::uint64_t abandoned_call_count = 0;  // Calls that may have taken effect, or may do so later.
 };
 
 Result<AdminClient> AdminClient::create(std::vector<Endpoint> managers, const TlsOptions& tls) {
@@ -101,6 +124,28 @@ AdminClient::AdminClient(AdminClient&&) noexcept = default;
 AdminClient& AdminClient::operator=(AdminClient&&) noexcept = default;
 AdminClient::~AdminClient() = default;
 
+Status AdminClient::call_bound_method(const admin::v1::BindCommandRequest& names, Message& request,
+                                      Message& response, Duration timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  const auto* field = request.GetDescriptor()->FindFieldByName("binding");
+  while (true) {
+    admin::v1::CommandBinding binding;
+    Status status = call_available_manager(names, binding, deadline - Clock::now());
+    // During a rolling upgrade, a manager may lack the method.
+    if (status.get_code() != ErrorCode::kUnsupported) {
+      RETURN_IF_ERROR(status);
+      request.GetReflection()->MutableMessage(&request, field)->CopyFrom(binding);
+    }
+    const std::uint64_t abandoned_call_count = state_->abandoned_call_count;
+    status = call_available_manager(request, response, deadline - Clock::now());
+    // A command whose only call has changed nothing may follow the concurrent one.
+    if (status.get_code() != ErrorCode::kFenced ||
+        state_->abandoned_call_count != abandoned_call_count) {
+      return status;
+    }
+  }
+}
+
 Status AdminClient::call_method(const Message& request, Message& response, Duration timeout) {
   State& state = *state_;
   const Clock::time_point deadline = Clock::now() + timeout;
@@ -113,7 +158,9 @@ Status AdminClient::call_method(const Message& request, Message& response, Durat
     const std::unique_ptr<Message> other_response(response.New());
     if (wait_until_connected(*channel,
                              std::min<Duration>(kMaxDisconnectedTime, deadline - Clock::now())) &&
-        call_channel(channel, request, *other_response, deadline - Clock::now()).ok() &&
+        call_channel(channel, request, *other_response, deadline - Clock::now(),
+                     kInitialProbeTimeout)
+            .ok() &&
         !has_partial_view(*other_response)) {
       response.CopyFrom(*other_response);
       state.current_index = index;
@@ -129,20 +176,27 @@ Status AdminClient::call_available_manager(const Message& request, Message& resp
   const Clock::time_point deadline = Clock::now() + timeout;
   Clock::time_point last_connected_time = Clock::now();
   std::size_t failed_connection_count = 0;
+  const Clock::time_point start_time = Clock::now();
   while (true) {
     const Endpoint& manager = state.managers[state.current_index];
     if (state.channel == nullptr) {
       state.channel = create_admin_channel(state.credentials, manager);
     }
     const bool is_connected = wait_until_connected(*state.channel, deadline - Clock::now());
+    // The timeout grows, so a call that itself occupies each manager's thread still completes.
+    std::optional<Duration> probe_timeout;
+    if (state.managers.size() > 1) {
+      probe_timeout = kInitialProbeTimeout + (Clock::now() - start_time);
+    }
     const grpc::Status outcome =
-        call_channel(state.channel, request, response, deadline - Clock::now());
+        call_channel(state.channel, request, response, deadline - Clock::now(), probe_timeout);
     Status status =
         decode_admin_status(outcome).value_or(convert_transport_status(outcome, manager));
     if (status.get_code() != ErrorCode::kUnavailable) {
       return status;
     }
 
+    ++state.abandoned_call_count;
     state.channel.reset();
     state.current_index = (state.current_index + 1) % state.managers.size();
     const Clock::time_point now = Clock::now();

@@ -7,6 +7,7 @@
 #include "base/types.h"
 #include "io/network.h"
 #include "io/tls_network.h"
+#include "manager/binding_request.h"
 #include "proto/admin.pb.h"
 
 namespace twinblk {
@@ -23,12 +24,18 @@ class AdminClient {
   // Calls the method of proto/admin.proto that takes `Request`, as in
   // `client.call<admin::v1::Volume>(create_request, timeout)`. Repeats the call on the next manager
   // if one is dead, paused or cut off, and prefers a response without has_partial_view. Returns
-  // the manager's error, kTimeout, or kUnavailable once
-  // no manager has accepted a connection for a few seconds.
+  // the manager's error, kTimeout, or kUnavailable once no manager has accepted a connection for a
+  // few seconds. It binds a command that changes the metadata before its first call.
   template <typename Response, typename Request>
   Result<Response> call(const Request& request, Duration timeout) {
     Response response;
-    RETURN_IF_ERROR(call_method(request, response, timeout));
+    if constexpr (BindableRequest<Request>) {
+      Request bound_request = request;
+      RETURN_IF_ERROR(
+          call_bound_method(make_binding_request(request), bound_request, response, timeout));
+    } else {
+      RETURN_IF_ERROR(call_method(request, response, timeout));
+    }
     return response;
   }
 
@@ -36,6 +43,9 @@ class AdminClient {
   struct State;
 
   explicit AdminClient(std::unique_ptr<State> state);
+  Status call_bound_method(const admin::v1::BindCommandRequest& names,
+                           google::protobuf::Message& request, google::protobuf::Message& response,
+                           Duration timeout);
   Status call_method(const google::protobuf::Message& request, google::protobuf::Message& response,
                      Duration timeout);
   Status call_available_manager(const google::protobuf::Message& request,

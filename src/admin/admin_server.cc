@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -24,6 +25,8 @@ constexpr std::size_t kMaxCallCount = 10'000;
 // A backup of the metadata.
 constexpr int kMaxRequestBytes = 128 * kMiB;
 constexpr int kMinClientPingIntervalMs = 200;
+// Pings end the calls of a client that was cut off.
+constexpr int kPingIntervalMs = 10'000;
 constexpr Duration kMaxTimeout = std::chrono::hours(7 * 24);
 // The manager's error, which says what it waits for, should arrive before the client's deadline.
 constexpr Duration kMaxResponseMargin = std::chrono::milliseconds(250);
@@ -140,6 +143,11 @@ Future<Status> store_response(Future<Result<Response>> operation, Response* resp
   co_return Status();
 }
 
+Future<Result<api::GetLivenessResponse>> answer_liveness_probe(
+    Manager& /*manager*/, const api::GetLivenessRequest& /*request*/, Duration /*timeout*/) {
+  co_return api::GetLivenessResponse();
+}
+
 class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackService {
  public:
   GrpcAdminServer(UringEventLoop& loop, Manager& manager)
@@ -158,6 +166,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
     builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
                                kMinClientPingIntervalMs);
+    builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kPingIntervalMs);
     Result<std::unique_ptr<grpc::Server>> server = start_grpc_server(credentials, address, builder);
     RETURN_IF_ERROR(server);
     server_ = *std::move(server);
@@ -165,9 +174,9 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   }
 
  private:
-  template <typename Request, typename Response>
-  UnaryReactor* dispatch_call(Future<Result<Response>> (Manager::*method)(Request, Duration),
-                              Context* context, const Request* request, Response* response) {
+  template <typename Method, typename Request, typename Response>
+  UnaryReactor* dispatch_call(Method method, Context* context, const Request* request,
+                              Response* response) {
     const PeerIdentity peer = get_grpc_peer(*context);
     AuditRecord audit(peer, context->peer(), *request);
     if (peer.role != "admin") {
@@ -182,8 +191,9 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     }
     return calls_->start_call([this, method, context, request, response, audit = std::move(audit)] {
       audit.log_start();
-      return store_response((manager_.*method)(*request, get_operation_timeout(*context)), response,
-                            audit);
+      return store_response(
+          std::invoke(method, manager_, *request, get_operation_timeout(*context)), response,
+          audit);
     });
   }
 
@@ -192,6 +202,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
       override {                                                                                   \
     return dispatch_call(&Manager::method, context, request, response);                            \
   }
+  TWINBLK_ADMIN_METHOD(BindCommand, CommandBinding, bind_command)
   TWINBLK_ADMIN_METHOD(CreateVolume, Volume, create_volume)
   TWINBLK_ADMIN_METHOD(AttachVolume, AttachVolumeResponse, attach_volume)
   TWINBLK_ADMIN_METHOD(DetachVolume, Volume, detach_volume)
@@ -216,6 +227,11 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(RestoreMetadata, RestoreMetadataResponse, restore_metadata)
   TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)
 #undef TWINBLK_ADMIN_METHOD
+
+  UnaryReactor* GetLiveness(Context* context, const api::GetLivenessRequest* request,
+                            api::GetLivenessResponse* response) override {
+    return dispatch_call(answer_liveness_probe, context, request, response);
+  }
 
   Manager& manager_;
   std::shared_ptr<CallTable> calls_;

@@ -17,6 +17,8 @@ constexpr Duration kTimeout = std::chrono::seconds(60);
 
 class MockManager : public Manager {
  public:
+  MOCK_METHOD(Future<Result<api::CommandBinding>>, bind_command,
+              (api::BindCommandRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, create_volume, (api::CreateVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::AttachVolumeResponse>>, attach_volume,
               (api::AttachVolumeRequest, Duration));
@@ -67,11 +69,17 @@ class AdminTest : public LoopTest {
         issue_test_certificate(directory.get_path(), endpoint.name, "manager"));
   }
 
-  // The client blocks, so it runs on another thread while this one runs the loop.
   VolumeResult show_volume(const std::vector<Endpoint>& managers, const TlsOptions& tls,
                            Duration timeout = kTimeout) {
+    return call_managers<api::ShowVolumeRequest>(managers, tls, timeout);
+  }
+
+  // The client blocks, so it runs on another thread while this one runs the loop.
+  template <typename Request>
+  VolumeResult call_managers(const std::vector<Endpoint>& managers, const TlsOptions& tls,
+                             Duration timeout = kTimeout) {
     std::future<VolumeResult> result = std::async(std::launch::async, [&] {
-      api::ShowVolumeRequest request;
+      Request request;
       request.set_name("volume0");
       return AdminClient::create(managers, tls)->call<api::Volume>(request, timeout);
     });
@@ -146,6 +154,33 @@ TEST_F(AdminTest, CallMovesToNextManagerWhenServerStops) {
   EXPECT_CALL(second_manager, show_volume).WillOnce(echo_name);
   EXPECT_TRUE(show_volume({first, second}, admin_tls).is_ok());
   EXPECT_FALSE(promise.has_future());
+}
+
+TEST_F(AdminTest, CommandIsBoundAgainOnlyIfNoCallWasAbandoned) {
+  api::CommandBinding binding;
+  EXPECT_CALL(manager, bind_command).Times(2).WillRepeatedly([&](const auto& names, Duration) {
+    EXPECT_EQ(names.volume_name(), "volume0");
+    binding.set_command_id(binding.command_id() + 1);
+    return Future<Result<api::CommandBinding>>::make_ready(binding);
+  });
+  const std::vector codes{ErrorCode::kFenced, ErrorCode::kUnavailable, ErrorCode::kFenced};
+  std::vector<std::uint64_t> command_ids;
+  EXPECT_CALL(manager, detach_volume).Times(3).WillRepeatedly([&](const auto& request, Duration) {
+    command_ids.push_back(request.binding().command_id());
+    return Future<VolumeResult>::make_ready(Status(codes.at(command_ids.size() - 1), "error"));
+  });
+  EXPECT_FALSE(call_managers<api::DetachVolumeRequest>({first}, admin_tls).is_ok());
+  EXPECT_THAT(command_ids, ::testing::ElementsAre(1, 2, 2));
+}
+
+TEST_F(AdminTest, CallLeavesManagerWhoseThreadIsBlocked) {
+  // Nothing runs this loop, but gRPC's threads accept connections and answer pings.
+  const std::unique_ptr<UringEventLoop> blocked_loop = *UringEventLoop::create();
+  const auto blocked_server =
+      start_admin_server(*blocked_loop, manager, second.address,
+                         issue_test_certificate(directory.get_path(), second.name, "manager"));
+  EXPECT_CALL(manager, show_volume).WillOnce(echo_name);
+  EXPECT_TRUE(show_volume({second, first}, admin_tls).is_ok());
 }
 
 TEST_F(AdminTest, DeadlineCancelsTheOperation) {

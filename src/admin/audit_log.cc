@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <memory>
 
 namespace twinblk {
 namespace {
@@ -18,7 +19,12 @@ std::string format_request(const google::protobuf::Message& request) {
   printer.SetHideUnknownFields(true);
   printer.SetTruncateStringFieldLongerThan(kMaxFieldLength);
   std::string text;
-  printer.PrintToString(request, &text);
+  const std::unique_ptr<google::protobuf::Message> arguments(request.New());
+  arguments->CopyFrom(request);
+  if (const auto* field = request.GetDescriptor()->FindFieldByName("binding")) {
+    request.GetReflection()->ClearField(arguments.get(), field);
+  }
+  printer.PrintToString(*arguments, &text);
   return text;
 }
 
@@ -29,7 +35,8 @@ AuditRecord::AuditRecord(const PeerIdentity& caller, const std::string& address,
   static std::atomic<std::uint64_t> last_call_number;
   std::string_view method = request.GetDescriptor()->name();
   method.remove_suffix(std::string_view("Request").size());
-  is_query_ = method.starts_with("Get") || method.starts_with("List") || method.starts_with("Show");
+  is_query_ = method.starts_with("Get") || method.starts_with("List") ||
+              method.starts_with("Show") || method == "BindCommand";
   description_ =
       fmt::format(R"(call={} caller="{}" role="{}" address={} method={} request={{ {}}})",
                   ++last_call_number, absl::CEscape(caller.name), absl::CEscape(caller.role),

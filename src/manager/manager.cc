@@ -10,6 +10,7 @@
 #include "manager/commands/attachment.h"
 #include "manager/commands/busiest_volumes.h"
 #include "manager/commands/cluster_status.h"
+#include "manager/commands/command_binding.h"
 #include "manager/commands/image_catalog.h"
 #include "manager/commands/image_creation.h"
 #include "manager/commands/manager_visibility.h"
@@ -59,6 +60,10 @@ class ActiveManager final : public Manager {
   // The server's handlers use the placement controller, which needs the server to be constructed.
   ~ActiveManager() override { rpc_server_.reset(); }
 
+  Future<Result<api::CommandBinding>> bind_command(api::BindCommandRequest request,
+                                                   Duration timeout) override {
+    return run_operation(services_, try_bind_command, std::move(request), timeout);
+  }
   Future<Result<api::Volume>> create_volume(api::CreateVolumeRequest request,
                                             Duration timeout) override {
     return run_operation(services_, try_create_volume, std::move(request), timeout);

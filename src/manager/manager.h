@@ -37,6 +37,8 @@ class Manager {
  public:
   virtual ~Manager() = default;
 
+  virtual Future<Result<admin::v1::CommandBinding>> bind_command(
+      admin::v1::BindCommandRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> create_volume(admin::v1::CreateVolumeRequest request,
                                                           Duration timeout) = 0;
   virtual Future<Result<admin::v1::AttachVolumeResponse>> attach_volume(

@@ -417,6 +417,12 @@ Future<Result<std::uint32_t>> PlacementController::reset_destroyed_groups(GroupL
   return implementation_->reset_destroyed_groups(std::move(loss));
 }
 
+bool PlacementController::may_have_lost_blocks(VolumeId volume_id) const {
+  return std::ranges::any_of(implementation_->get_map().groups(), [&](const auto& group) {
+    return placement::has_lost_blocks(group, volume_id);
+  });
+}
+
 std::uint32_t PlacementController::count_groups_on_node(const std::string& node_name) const {
   return count_groups(implementation_->get_map(), node_name, /*requires_joining=*/false);
 }

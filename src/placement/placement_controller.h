@@ -95,6 +95,9 @@ class PlacementController {
   // After kConflict the caller may repeat it.
   Future<Result<std::uint32_t>> reset_destroyed_groups(GroupLoss loss);
 
+  // True if the loss of a group was accepted after the id of this volume or image was allocated.
+  bool may_have_lost_blocks(VolumeId volume_id) const;
+
   // The number of groups that still need the node's data. A node that is draining or removed can
   // be switched off once this is zero.
   std::uint32_t count_groups_on_node(const std::string& node_name) const;

@@ -54,7 +54,10 @@ def test_destage_resumes_and_lost_blocks_fail_after_abandon(
     verify_bytes(cluster.create_volume(MIB).attach().nbd_uri, bytes(MIB))
 
 
-def test_salvage_lists_the_blocks_of_abandoned_groups(unstarted_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_salvage_lists_the_blocks_of_abandoned_groups(
+    unstarted_cluster: LocalCluster, is_refused: bool
+) -> None:
     cluster = unstarted_cluster
     cluster.start("--hosts", 4, "--storage-nodes", 3, "--destage-delay", "1h")
     volume = cluster.create_volume(MIB).attach()
@@ -63,8 +66,9 @@ def test_salvage_lists_the_blocks_of_abandoned_groups(unstarted_cluster: LocalCl
     abandon_destroyed_storage(cluster, lambda: write_bytes(volume.nbd_uri, b"b" * 4096))
     volume.destage()
     cluster.wait_until_healthy()
-    cluster.kill_nodes(pause_copies_of_new_write(volume, b"c" * 4096))
-    wait_until(lambda: volume.get_report()["state"] == "refused", "the volume is refused")
+    if is_refused:
+        cluster.kill_nodes(pause_copies_of_new_write(volume, b"c" * 4096))
+        wait_until(lambda: volume.get_report()["state"] == "refused", "the volume is refused")
 
     report = cluster.run_json("volume", "salvage", volume.name)
 

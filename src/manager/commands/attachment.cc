@@ -23,17 +23,12 @@ constexpr Duration kRefusalDelay = std::chrono::seconds(4);
 // during this one: two commands must not undo each other's work indefinitely.
 Result<bool> check_attachment(Operation& operation, const proto::VolumeRecord& volume,
                               const std::string& host) {
-  const proto::Attachment& attachment = volume.attachment();
-  if (!operation.replaceable_generation) {
-    operation.replaceable_generation = attachment.generation();
+  const Status status = check_attachment_generation(operation, volume);
+  if (volume.attachment().host() == host) {
+    return false;
   }
-  if (attachment.host() != host && attachment.generation() != *operation.replaceable_generation) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a concurrent command changed the attachment of volume {0}; see `twinblk "
-                      "volume show {0}`",
-                      volume.name());
-  }
-  return attachment.host() != host;
+  RETURN_IF_ERROR(status);
+  return true;
 }
 
 // Tells the host that had an export but not the attachment that `migration` has ended.
@@ -49,8 +44,11 @@ void notify_migration_peer(Operation& operation, const proto::VolumeView& view,
 // Leaves the volume with its attached host for good.
 Future<Status> end_migration(Operation& operation, proto::VolumeView& view) {
   proto::VolumeRecord& volume = *view.mutable_volume();
+  CO_RETURN_IF_ERROR(check_bound_migration(operation, volume));
   const proto::Migration migration = volume.migration();
   volume.clear_migration();
+  // The record would otherwise match the binding of the command that prepared the migration.
+  volume.set_update_command_id(operation.get_command_id());
   volume.set_epoch(volume.epoch() + 1);
   Transaction transaction;
   const Status status = co_await commit_volume(operation, view, std::move(transaction));
@@ -127,7 +125,7 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
   if (is_unproven(record)) {
     co_return Status(ErrorCode::kRefused, record.refusal());
   }
-  if (is_salvage_in_progress(volume.name)) {
+  if (is_salvage_in_progress(volume.name, record)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is an incomplete copy; repeat the salvage of {} to finish it",
                          record.name(), volume.name.salvage().source_name());
@@ -158,6 +156,34 @@ bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& vo
 }
 
 }  // namespace
+
+Status check_attachment_generation(Operation& operation, const proto::VolumeRecord& volume) {
+  const std::uint64_t generation = volume.attachment().generation();
+  if (operation.replaceable_generation.value_or(generation) != generation) {
+    return operation.make_superseded_error(fmt::format(
+        "changed the attachment of volume {0}; see `twinblk volume show {0}`", volume.name()));
+  }
+  operation.replaceable_generation = generation;
+  return {};
+}
+
+Status check_bound_migration(const Operation& operation, const proto::VolumeRecord& volume) {
+  const std::uint64_t id = volume.migration().id();
+  if (operation.migration_id.value_or(operation.binding ? operation.binding->migration_id() : id) !=
+      id) {
+    return operation.make_superseded_error(fmt::format(
+        "replaced the migration of volume {0}; see `twinblk volume show {0}`", volume.name()));
+  }
+  return {};
+}
+
+Status check_bound_update(const Operation& operation, const proto::VolumeRecord& volume) {
+  if (operation.binding && operation.binding->update_command_id() != volume.update_command_id()) {
+    return operation.make_superseded_error(
+        fmt::format("updated volume {0}; see `twinblk volume show {0}`", volume.name()));
+  }
+  return {};
+}
 
 Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
                                        std::string name) {

@@ -8,6 +8,12 @@
 
 namespace twinblk {
 
+// Fails if the attachment has changed since the command was bound, or since its first attempt.
+Status check_attachment_generation(Operation& operation, const proto::VolumeRecord& volume);
+// Fails if the command is bound to another migration than the volume's latest.
+Status check_bound_migration(const Operation& operation, const proto::VolumeRecord& volume);
+// Fails if a command has updated the volume or ended its migration since this one was bound.
+Status check_bound_update(const Operation& operation, const proto::VolumeRecord& volume);
 // Checks that host `name` can take the volume, and adds it to the view. The result holds the
 // comparison that keeps the check valid.
 Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,

@@ -6,14 +6,18 @@ std::uint64_t get_max_paid_iops(const proto::NodeRecord& node) {
   return node.shards().empty() ? 0 : node.shards(0).max_paid_iops();
 }
 
+bool uses_host_capacity(const proto::VolumeRecord& volume, const std::string& host) {
+  return volume.attachment().host() == host ||
+         (volume.migration().phase() == proto::Migration::PREPARED &&
+          volume.migration().destination() == host);
+}
+
 std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::string& host,
                                      std::uint64_t excluded_id) {
   std::uint64_t paid_iops = 0;
   for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
     const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
-    const bool is_incoming = volume.migration().phase() == proto::Migration::PREPARED &&
-                             volume.migration().destination() == host;
-    if (volume_id != excluded_id && (volume.attachment().host() == host || is_incoming)) {
+    if (volume_id != excluded_id && uses_host_capacity(volume, host)) {
       paid_iops += volume.paid_iops();
     }
   }

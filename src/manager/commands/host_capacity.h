@@ -9,6 +9,9 @@ namespace twinblk {
 // The most that the paid rates attached to the node may add up to. Zero is unlimited.
 std::uint64_t get_max_paid_iops(const proto::NodeRecord& node);
 
+// True if the volume is attached to `host`, or a migration to it is prepared.
+bool uses_host_capacity(const proto::VolumeRecord& volume, const std::string& host);
+
 // Omits the volume with `excluded_id`.
 std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::string& host,
                                      std::uint64_t excluded_id = 0);

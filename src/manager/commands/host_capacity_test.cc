@@ -3,15 +3,34 @@
 namespace twinblk {
 namespace {
 
-using HostCapacityTest = ManagerTest;
+class HostCapacityTest : public ManagerTest {
+ protected:
+  HostCapacityTest() {
+    FakeHost& host = *hosts[0];
+    host.options.max_paid_iops = 30'000;
+    host.options.incarnation += 2;
+    EXPECT_TRUE(
+        wait_for(host.client.register_shard(host.options, proto::NODE_ROLE_HOST, 1, 0)).is_ok());
+  }
+};
+
+TEST_F(HostCapacityTest, UpdateDuringMigrationStaysWithinLimitOfDestination) {
+  create_volume("volume");
+  ASSERT_TRUE(wait_for(start_attach("volume", "host1")).is_ok());
+  auto migration = make_named_request<api::MigrateVolumeRequest>("volume");
+  migration.set_host("host0");
+  // The fake host lacks the method that follows the commit.
+  std::ignore = wait_for(get_manager().migrate_volume(migration, kTestTimeout));
+  auto update = make_named_request<api::UpdateVolumeRequest>("volume");
+  update.set_paid_iops(30'001);
+  EXPECT_EQ(get_code(wait_for(get_manager().update_volume(update, kTestTimeout))),
+            ErrorCode::kFailedPrecondition);
+  update.set_paid_iops(30'000);
+  EXPECT_TRUE(wait_for(get_manager().update_volume(update, kTestTimeout)).is_ok());
+}
 
 TEST_F(HostCapacityTest, ConcurrentAttachesThroughTwoManagersStayWithinLimit) {
   constexpr int kVolumeCount = 40;
-  FakeHost& host = *hosts[0];
-  host.options.max_paid_iops = 30'000;
-  host.options.incarnation += 2;
-  ASSERT_TRUE(
-      wait_for(host.client.register_shard(host.options, proto::NODE_ROLE_HOST, 1, 0)).is_ok());
   TestManager other(simulator, fabric, server, "manager1");
   for (int index = 0; index < kVolumeCount; ++index) {
     create_volume(fmt::format("v{}", index));

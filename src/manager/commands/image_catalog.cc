@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "manager/commands/command_binding.h"
 #include "manager/store/image_table.h"
 
 namespace twinblk {
@@ -43,7 +44,7 @@ Future<Result<Revision>> delete_image_record(ManagerContext& context,
   Transaction transaction;
   transaction.comparisons.push_back({key, record.revision()});
   transaction.mutations.push_back({key, std::nullopt});
-  return context.records.commit(std::move(transaction));
+  return commit_deletion(context, key, record.image().id(), std::move(transaction));
 }
 
 Future<Status> set_clone_image(ManagerContext& context, std::string image_name,
@@ -134,7 +135,12 @@ Future<Result<admin::v1::DeleteImageResponse>> try_delete_image(
   const Result<proto::ImageRecord> record = co_await read_image(context, request.name());
   CO_RETURN_IF_ERROR(record);
   const std::uint64_t request_id = record->request_id();
-  if (record->revision() != 0 && operation.image_request_id.value_or(request_id) == request_id) {
+  if (operation.binding && operation.binding->has_image_request_id()) {
+    operation.image_request_id = operation.binding->image_request_id();
+  }
+  const bool is_bound_image =
+      operation.image_request_id ? *operation.image_request_id == request_id : !operation.binding;
+  if (record->revision() != 0 && is_bound_image) {
     operation.image_request_id = request_id;
     const Status status = co_await context.cache.synchronize();
     CO_RETURN_IF_ERROR(status);

@@ -9,6 +9,7 @@
 #include "image/image_copier.h"
 #include "image/image_layout.h"
 #include "manager/commands/attachment.h"
+#include "manager/commands/command_binding.h"
 #include "manager/commands/image_catalog.h"
 #include "manager/commands/volume_catalog.h"
 #include "manager/store/image_table.h"
@@ -58,9 +59,15 @@ class ImageCreation {
     record_.set_source_name(source_.name());
     record_.set_source_volume_id(source_.id());
     record_.set_source_epoch(get_source_epoch(source_));
-    VolumeIdAllocator::TransactionFactory make_transaction = [this](std::uint64_t id) {
+    Result<Transaction> conditions = Transaction();
+    if (record_.revision() == 0) {
+      conditions = co_await check_tombstones(operation_, make_image_key(record_.image().name()));
+      CO_RETURN_IF_ERROR(conditions);
+    }
+    VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t id) {
       record_.mutable_image()->set_id(id);
-      Transaction transaction;
+      operation_.started_image_ids.insert(id);
+      Transaction transaction = *conditions;
       add_conditional_write(transaction, make_image_key(record_.image().name()), record_);
       return transaction;
     };
@@ -202,7 +209,7 @@ class ImageCreation {
 
 Status check_source(const NamedVolume& volume) {
   const proto::VolumeRecord& record = volume.get_record();
-  if (is_salvage_in_progress(volume.name)) {
+  if (is_salvage_in_progress(volume.name, record)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume {} is an incomplete copy; finish its salvage first", record.name());
   }
@@ -218,7 +225,8 @@ Status check_source(const NamedVolume& volume) {
 }
 
 Status check_existing_image(const Operation& operation, const proto::ImageRecord& record,
-                            const admin::v1::CreateImageRequest& request) {
+                            const admin::v1::CreateImageRequest& request,
+                            std::uint64_t request_id) {
   if (record.revision() != 0 && record.source_name() != request.volume_name()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "image {0} already exists from volume {1}; choose another name or run "
@@ -238,6 +246,15 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
                       "another command {} image {}; see `twinblk image list`",
                       record.revision() == 0 ? "deleted" : "is now creating", request.name());
   }
+  if (!record.is_complete() && operation.binding && record.request_id() != request_id) {
+    const bool is_present = record.revision() != 0;
+    if (operation.binding->has_image_request_id() != is_present ||
+        operation.binding->image_request_id() != record.request_id()) {
+      return operation.make_superseded_error(fmt::format("{} image {}; see `twinblk image list`",
+                                                         is_present ? "is creating" : "deleted",
+                                                         request.name()));
+    }
+  }
   return {};
 }
 
@@ -247,11 +264,12 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request) {
   Result<proto::ImageRecord> record = co_await read_image(operation.context, request.name());
   CO_RETURN_IF_ERROR(record);
-  CO_RETURN_IF_ERROR(check_existing_image(operation, *record, request));
+  const std::uint64_t request_id =
+      request.request_id() != 0 ? request.request_id() : operation.get_command_id();
+  CO_RETURN_IF_ERROR(check_existing_image(operation, *record, request, request_id));
   const Result<NamedVolume> volume = co_await read_named_volume(operation, request.volume_name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& source = volume->get_record();
-  const std::uint64_t request_id = request.request_id() != 0 ? request.request_id() : operation.id;
   if (record->is_complete()) {
     if (record->source_volume_id() != source.id()) {
       co_return make_error(ErrorCode::kAlreadyExists,
@@ -273,6 +291,16 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                             record->source_volume_id() == source.id() &&
                             record->source_epoch() == get_source_epoch(source) &&
                             record->image().id() != operation.failed_image_id;
+  // Each call replaces another call's build at most once. The client repeats the call that it waits
+  // for, and an abandoned one ends here.
+  if (!can_continue && operation.image_request_id &&
+      !operation.started_image_ids.contains(record->image().id())) {
+    COUNT_PROBE("image.call_preempted");
+    operation.is_preempted = true;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "another call of this command is creating image {}; repeat the call",
+                         request.name());
+  }
   record->mutable_image()->set_name(request.name());
   record->set_request_id(request_id);
   ImageCreation creation(operation, volume->view, *std::move(record));
@@ -281,6 +309,7 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
     CO_RETURN_IF_ERROR(status);
   }
   operation.image_request_id = request_id;
+  operation.started_image_ids.insert(creation.get_record().image().id());
   const Status status = co_await creation.finish_build();
   if (status.get_code() == ErrorCode::kConflict) {
     operation.failed_image_id = creation.get_record().image().id();

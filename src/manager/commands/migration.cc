@@ -12,18 +12,12 @@ namespace {
 namespace api = admin::v1;
 using Migration = proto::Migration;
 
-// Reads the volume, and fails if its migration is not the one that an earlier attempt found: a
-// delayed command must not act on a later migration.
+// Reads the volume, and fails if its migration is not the one that the command means: a delayed
+// command must not act on a later migration.
 Future<Result<NamedVolume>> read_migrating_volume(Operation& operation, std::string name) {
   Result<NamedVolume> volume = co_await read_named_volume(operation, name);
   CO_RETURN_IF_ERROR(volume);
-  const std::uint64_t migration_id = volume->get_record().migration().id();
-  if (operation.migration_id.value_or(migration_id) != migration_id) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "a concurrent command replaced the migration of volume {0}; see `twinblk "
-                         "volume show {0}`",
-                         name);
-  }
+  CO_RETURN_IF_ERROR(check_bound_migration(operation, volume->get_record()));
   co_return std::move(volume);
 }
 
@@ -61,6 +55,12 @@ Status validate_new_migration(const proto::VolumeRecord& record, const std::stri
 
 Future<Status> authorize_destination(Operation& operation, NamedVolume& volume, std::string host) {
   CO_RETURN_IF_ERROR(validate_new_migration(volume.get_record(), host));
+  CO_RETURN_IF_ERROR(check_bound_migration(operation, volume.get_record()));
+  // While the bound migration lasts, only its own steps change the attachment.
+  if (operation.binding && !volume.get_record().has_migration()) {
+    CO_RETURN_IF_ERROR(check_attachment_generation(operation, volume.get_record()));
+    CO_RETURN_IF_ERROR(check_bound_update(operation, volume.get_record()));
+  }
   Result<Transaction> transaction = co_await admit_host(operation, volume.view, host);
   CO_RETURN_IF_ERROR(transaction);
   prepare_migration(*volume.view.mutable_volume(), host);
@@ -100,9 +100,12 @@ Future<Result<api::Volume>> describe_current_volume(Operation& operation, std::s
 Future<Result<api::AttachVolumeResponse>> try_migrate_volume(
     Operation& operation, const api::MigrateVolumeRequest& request) {
   CO_RETURN_IF_ERROR(validate_name("host", request.host()));
-  Result<NamedVolume> volume = co_await read_migrating_volume(operation, request.name());
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();
+  if (operation.migration_id) {
+    CO_RETURN_IF_ERROR(check_bound_migration(operation, record));
+  }
   if (record.migration().destination() != request.host() ||
       record.migration().phase() == Migration::ABORTED) {
     if (operation.migration_id) {

@@ -31,13 +31,25 @@ Future<Result<proto::NodeRecord>> read_current_node(ManagerContext& context, std
   co_return *node;
 }
 
-Future<Status> write_node_flags(ManagerContext& context, proto::NodeRecord& node, bool is_draining,
+Status check_bound_node(const Operation& operation, const proto::NodeRecord& node) {
+  RETURN_IF_ERROR(operation.check_metadata_generation());
+  if (operation.binding && node.command_id() != operation.binding->node_command_id() &&
+      node.command_id() != operation.get_command_id()) {
+    return operation.make_superseded_error(
+        fmt::format("changed the state of {}; see `twinblk status`", node.name()));
+  }
+  return {};
+}
+
+Future<Status> write_node_flags(Operation& operation, proto::NodeRecord& node, bool is_draining,
                                 bool is_removed) {
   if (node.is_draining() != is_draining || node.is_removed() != is_removed) {
+    CO_RETURN_IF_ERROR(check_bound_node(operation, node));
+    node.set_command_id(operation.get_command_id());
     node.set_is_draining(is_draining);
     node.set_is_removed(is_removed);
     const Result<proto::NodeRecord> stored =
-        co_await context.records.write_record(make_node_key(node.name()), node);
+        co_await operation.context.records.write_record(make_node_key(node.name()), node);
     CO_RETURN_IF_ERROR(stored);
     node = *stored;
   }
@@ -71,7 +83,7 @@ Future<Status> start_drain(Operation& operation, proto::NodeRecord& node) {
     if (node.role() == proto::NODE_ROLE_STORAGE) {
       CO_RETURN_IF_ERROR(check_remaining_racks(operation.context.cache, node, kReplicaRackCount));
     }
-    const Status status = co_await write_node_flags(operation.context, node, true, false);
+    const Status status = co_await write_node_flags(operation, node, true, false);
     CO_RETURN_IF_ERROR(status);
   }
   operation.has_set_draining = true;
@@ -165,7 +177,7 @@ Future<Result<admin::v1::Node>> try_undrain_node(Operation& operation,
                                                  const admin::v1::UndrainNodeRequest& request) {
   Result<proto::NodeRecord> node = co_await read_current_node(operation.context, request.name());
   CO_RETURN_IF_ERROR(node);
-  const Status status = co_await write_node_flags(operation.context, *node, false, false);
+  const Status status = co_await write_node_flags(operation, *node, false, false);
   CO_RETURN_IF_ERROR(status);
   co_return describe_node(*node);
 }
@@ -191,10 +203,11 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
     co_return make_error(ErrorCode::kConflict, "{} is draining but not removed", node->name());
   }
   if (request.accept_rollback_risk()) {
+    CO_RETURN_IF_ERROR(check_bound_node(operation, *node));
     status = co_await accept_rollback_risk(context, node->name());
     CO_RETURN_IF_ERROR(status);
   }
-  status = co_await write_node_flags(context, *node, true, true);
+  status = co_await write_node_flags(operation, *node, true, true);
   CO_RETURN_IF_ERROR(status);
   co_return describe_node(*node);
 }

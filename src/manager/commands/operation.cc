@@ -19,7 +19,31 @@ Operation::Operation(AdminServices& admin_services)
       id(context.loop.generate_random() | 1),
       backoff_(kInitialBackoff, kMaxBackoff) {}
 
+void Operation::set_binding(const admin::v1::CommandBinding& command_binding) {
+  binding = command_binding;
+  volume_id = binding->volume_id();
+  replaceable_generation = binding->attachment_generation();
+}
+
+Status Operation::check_metadata_generation() const {
+  const std::uint64_t generation = context.store.get_history().generation.generation();
+  if (binding && binding->metadata_generation() < generation) {
+    return make_superseded_error("restored the metadata");
+  }
+  return {};
+}
+
+Status Operation::make_superseded_error(std::string_view change) const {
+  return make_error(
+      binding && is_first_attempt_ ? ErrorCode::kFenced : ErrorCode::kFailedPrecondition,
+      "a concurrent command {}", change);
+}
+
 Future<Status> Operation::wait_before_retry(Status error) {
+  is_first_attempt_ = false;
+  if (is_preempted) {
+    co_return error;
+  }
   if (error.get_code() == ErrorCode::kUnavailable) {
     const TimePoint now = context.loop.get_time();
     first_outage_time_ = first_outage_time_.value_or(now);

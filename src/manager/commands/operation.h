@@ -6,16 +6,19 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "backend/backend.h"
 #include "base/backoff.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
+#include "manager/binding_request.h"
 #include "manager/commands/fleet_survey.h"
 #include "manager/context.h"
 #include "manager/store/volume_id_allocator.h"
 #include "placement/placement_controller.h"
+#include "proto/admin.pb.h"
 
 namespace twinblk {
 
@@ -34,6 +37,16 @@ class Operation {
  public:
   explicit Operation(AdminServices& admin_services);
 
+  // Takes the ids and generations from the client instead of from the first attempt.
+  void set_binding(const admin::v1::CommandBinding& command_binding);
+  // Fails if a restore has replaced the metadata that the binding describes.
+  Status check_metadata_generation() const;
+  // The error of a command whose bound state has ended; `change` says how. It is kFenced if this
+  // call has changed nothing, so that a client without an earlier call may bind the command again.
+  Status make_superseded_error(std::string_view change) const;
+  // It is the same in every call of a bound command.
+  std::uint64_t get_command_id() const { return binding ? binding->command_id() : id; }
+
   // Waits before the next attempt, or returns `error` if the command fails with it. kConflict and
   // kTimeout (something is still in progress) are retried. So is kUnavailable, which stands for
   // this manager's access to etcd, but only briefly so that the client can use another manager.
@@ -43,6 +56,7 @@ class Operation {
   AdminServices& services;
   ManagerContext& context;
   const std::uint64_t id;
+  std::optional<admin::v1::CommandBinding> binding;
   // What the command waits for, as a clause for the timeout's message.
   std::string pending_step = "etcd has not answered";
   // The volume that the name denoted at first, so that a retry never acts on a successor.
@@ -54,9 +68,13 @@ class Operation {
   // The creation that the image's record belonged to at first, and its last build that failed.
   std::optional<std::uint64_t> image_request_id;
   std::uint64_t failed_image_id = 0;
+  std::set<std::uint64_t> started_image_ids;  // Also those whose commit has an unknown outcome.
   bool has_set_draining = false;
+  // Another call of the same command has taken the work over, so this call must not retry.
+  bool is_preempted = false;
 
  private:
+  bool is_first_attempt_ = true;
   Backoff backoff_;
   std::optional<TimePoint> first_outage_time_;
 };
@@ -71,6 +89,9 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
     Status status = co_await operation.context.store.confirm_state();
     CO_RETURN_IF_ERROR(status);
     status = co_await operation.context.cache.wait_until_loaded();
+    if (status.is_ok()) {
+      status = operation.check_metadata_generation();
+    }
     if (status.is_ok()) {
       Result<Response> response = co_await attempt(operation, request);
       if (response.is_ok()) {
@@ -87,6 +108,11 @@ template <typename Request, typename Response>
 Future<Result<Response>> run_operation(AdminServices& services, Attempt<Request, Response> attempt,
                                        Request request, Duration timeout) {
   Operation operation(services);
+  if constexpr (BindableRequest<Request>) {
+    if (request.has_binding()) {
+      operation.set_binding(request.binding());
+    }
+  }
   Future<> timer = services.context.loop.sleep_for(timeout);
   Future<Result<Response>> result = repeat_attempt(operation, attempt, request);
   co_await wait_for_any(result, timer);

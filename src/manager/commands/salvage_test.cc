@@ -13,7 +13,7 @@ class SalvageTest : public ManagerTest {
   SalvageTest() {
     start_storage_nodes(3);
     source_id = create_served_volume("source");
-    const auto source = open_volume(source_id);
+    source = open_volume(source_id);
     for (const BlockRange range : kWrittenRanges) {
       EXPECT_TRUE(wait_for(source->write({make_extent(range)})).is_ok());
     }
@@ -36,6 +36,14 @@ class SalvageTest : public ManagerTest {
     auto request = make_named_request<api::SalvageVolumeRequest>("source");
     request.set_target_name(target_name);
     return get_manager().salvage_volume(request, kTestTimeout);
+  }
+
+  void interrupt_salvage_at(std::uint64_t batch_first_block) {
+    const auto salvage = start_salvage();
+    ASSERT_TRUE(simulator.run_until([&] {
+      const auto name = parse_record<proto::NameRecord>(server.read_key("names/copy"));
+      return name->salvage().batch_first_block() == batch_first_block;
+    }));
   }
 
   void lose_both_copies() {
@@ -86,6 +94,7 @@ class SalvageTest : public ManagerTest {
   std::unique_ptr<Backend> backend =
       create_replicated_backend(hosts[2]->loop, hosts[2]->rpc_client, hosts[2]->client);
   std::uint64_t source_id = 0;
+  std::unique_ptr<BackendVolume> source;
 };
 
 TEST_F(SalvageTest, CopiesOnlyRefusedVolumeToNewName) {
@@ -93,8 +102,40 @@ TEST_F(SalvageTest, CopiesOnlyRefusedVolumeToNewName) {
   lose_both_copies();
   EXPECT_EQ(get_code(wait_for(start_salvage("source"))), ErrorCode::kAlreadyExists);
   EXPECT_EQ(get_code(wait_for(start_salvage("a/b"))), ErrorCode::kInvalidArgument);
-  expect_complete_copy(*wait_for(start_salvage()));
+  const api::Volume copy = *wait_for(start_salvage());
   EXPECT_TRUE(wait_for(start_salvage()).is_ok());
+  expect_complete_copy(copy);
+  EXPECT_EQ(get_code(wait_for(start_salvage())), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(SalvageTest, CompleteCopyOfEarlierContentsIsRejectedAndKept) {
+  lose_both_copies();
+  const api::Volume copy = *wait_for(start_salvage());
+  ASSERT_TRUE(wait_for(source->write({make_extent({2041, 1})})).is_ok());
+  EXPECT_EQ(get_code(wait_for(start_salvage())), ErrorCode::kAlreadyExists);
+  expect_complete_copy(copy);
+}
+
+TEST_F(SalvageTest, ResumedCopyHasTheWritesAndDiscardsSinceItsInterruption) {
+  lose_both_copies();
+  interrupt_salvage_at(300'000);
+  const Extent rewritten = make_extent({2041, 1});
+  ASSERT_TRUE(wait_for(source->write({{{3, 1}}, rewritten})).is_ok());
+  const auto copy = open_volume(wait_for(start_salvage())->id());
+  EXPECT_TRUE(wait_for(copy->read({3, 1}))->at(0).is_zero());
+  EXPECT_EQ(wait_for(copy->read(rewritten.range))->at(0).data.checksums, rewritten.data.checksums);
+}
+
+TEST_F(SalvageTest, AttachedTargetWithOlderNameRecordIsNeverOverwritten) {
+  lose_both_copies();
+  interrupt_salvage_at(3);
+  const KeyValue older_name = server.read_key("names/copy");
+  const api::Volume volume = *wait_for(start_salvage());
+  expect_complete_copy(volume);
+  ASSERT_TRUE(server.commit({.mutations = {{older_name.key, older_name.value}}}).is_ok());
+  EXPECT_EQ(run_command(&Manager::show_volume, "copy")->state(), "attached");
+  EXPECT_EQ(get_code(wait_for(start_salvage())), ErrorCode::kAlreadyExists);
+  EXPECT_FALSE(wait_for(open_volume(volume.id())->read({4, 1}))->at(0).is_zero());
 }
 
 TEST_F(SalvageTest, InterruptedCopyCannotBeAttachedAndResumes) {
@@ -123,13 +164,7 @@ TEST_F(SalvageTest, TornBlocksBecomeZeroesAndAreListedOnceDespiteInterruptions) 
   }
   lose_both_copies();
   for (const std::uint64_t batch_first_block : {3U, 2051U, 300'000U}) {
-    {
-      const auto salvage = start_salvage();
-      ASSERT_TRUE(simulator.run_until([&] {
-        const auto name = parse_record<proto::NameRecord>(server.read_key("names/copy"));
-        return name->salvage().batch_first_block() == batch_first_block;
-      }));
-    }
+    interrupt_salvage_at(batch_first_block);
     restart_manager();
   }
   const Result<api::Volume> volume = wait_for(start_salvage());

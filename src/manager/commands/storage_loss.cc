@@ -1,6 +1,25 @@
 #include "manager/commands/storage_loss.h"
 
 namespace twinblk {
+namespace {
+
+// Afterward no other call of the command accepts a later loss.
+Future<Status> increment_abandon_count(RecordStore& records) {
+  while (true) {
+    auto cluster = co_await records.read_record<proto::ClusterRecord>(std::string(kClusterKey));
+    // Only the first volume's creation may create the record.
+    if (!cluster.is_ok() || cluster->revision() == 0) {
+      co_return cluster.get_status();
+    }
+    cluster->set_abandon_count(cluster->abandon_count() + 1);
+    cluster = co_await records.write_record(std::string(kClusterKey), *cluster);
+    if (cluster.get_status().get_code() != ErrorCode::kConflict) {
+      co_return cluster.get_status();
+    }
+  }
+}
+
+}  // namespace
 
 Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
     Operation& operation, const admin::v1::AbandonStorageRequest& request) {
@@ -24,6 +43,10 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
   const Result<proto::ClusterRecord> cluster =
       co_await context.records.read_record<proto::ClusterRecord>(std::string(kClusterKey));
   CO_RETURN_IF_ERROR(cluster);
+  const bool is_superseded =
+      operation.binding && (operation.binding->abandon_count() != cluster->abandon_count() ||
+                            (operation.binding->next_volume_id() == 0 && cluster->revision() != 0));
+  loss.is_accepted = loss.is_accepted && !is_superseded;
   loss.first_intact_volume_id = cluster->next_volume_id();
   loss.allocator_comparison = {std::string(kClusterKey), cluster->revision()};
   Future<Result<std::uint32_t>> reset =
@@ -37,6 +60,13 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
         "of those devices can return, --accept-data-loss empties the groups for good: each "
         "existing volume then fails reads of its blocks in them until it writes those again",
         *group_count);
+  }
+  if (*group_count > 0 && is_superseded) {
+    co_return operation.make_superseded_error("abandoned storage nodes; see `twinblk status`");
+  }
+  if (request.accept_data_loss() && !is_superseded) {
+    const Status counted = co_await increment_abandon_count(context.records);
+    CO_RETURN_IF_ERROR(counted);
   }
   admin::v1::AbandonStorageResponse response;
   response.set_lost_group_count(*group_count);

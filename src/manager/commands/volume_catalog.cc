@@ -2,15 +2,19 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 #include <vector>
 
 #include "manager/commands/attachment.h"
+#include "manager/commands/command_binding.h"
 #include "manager/commands/host_capacity.h"
 #include "manager/commands/image_catalog.h"
 #include "manager/commands/manager_visibility.h"
 #include "manager/commands/unreadable_ranges.h"
 #include "metadata/lease_transitions.h"
+#include "metadata/migration_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -84,6 +88,16 @@ Status apply_update(proto::VolumeRecord& volume, const admin::v1::UpdateVolumeRe
   return validate_parameters(volume);
 }
 
+// The attached host is last, so that its guest is the last to learn of a new size.
+std::vector<std::string> list_exporting_hosts(const proto::VolumeRecord& volume) {
+  const std::string& host = volume.attachment().host();
+  const proto::Migration& migration = volume.migration();
+  if (!is_migration_open(migration)) {
+    return {host};
+  }
+  return {host == migration.source() ? migration.destination() : migration.source(), host};
+}
+
 // RFC 3986; '/' is allowed in a query.
 std::string encode_uri_text(std::string_view text) {
   std::string encoded;
@@ -119,10 +133,12 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
   Result<proto::NameRecord> name_record =
       co_await records.read_record<proto::NameRecord>(make_name_key(name));
   CO_RETURN_IF_ERROR(name_record);
+  // The read may have waited for the end of a restore.
+  CO_RETURN_IF_ERROR(operation.check_metadata_generation());
   const std::uint64_t volume_id = name_record->volume_id();
   if (name_record->revision() == 0 || operation.volume_id.value_or(volume_id) != volume_id) {
     co_return make_error(ErrorCode::kNotFound, "volume {} {}; see `twinblk volume list`", name,
-                         operation.volume_id ? "was deleted" : "does not exist");
+                         operation.volume_id.value_or(0) != 0 ? "was deleted" : "does not exist");
   }
   operation.volume_id = volume_id;
   Result<proto::VolumeView> view = co_await records.read_view(volume_id);
@@ -131,14 +147,16 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
 }
 
 Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume) {
-  Transaction clone_condition;
+  Result<Transaction> conditions =
+      co_await check_tombstones(operation, make_name_key(volume.get_record().name()));
+  CO_RETURN_IF_ERROR(conditions);
   const Status status =
-      co_await add_clone_condition(operation.context, volume.get_record().image(), clone_condition);
+      co_await add_clone_condition(operation.context, volume.get_record().image(), *conditions);
   CO_RETURN_IF_ERROR(status);
   VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t volume_id) {
     volume.name.set_volume_id(volume_id);
     volume.view.mutable_volume()->set_id(volume_id);
-    Transaction transaction = clone_condition;
+    Transaction transaction = *conditions;
     add_conditional_write(transaction, make_name_key(volume.get_record().name()), volume.name);
     add_conditional_write(transaction, make_volume_key(volume_id), volume.get_record());
     return transaction;
@@ -151,8 +169,10 @@ Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volu
   co_return std::move(volume);
 }
 
-bool is_salvage_in_progress(const proto::NameRecord& name) {
-  return name.has_salvage() && !name.salvage().is_complete();
+// Only a complete copy is ever attached. A restore may keep an older name record beside it.
+bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRecord& record) {
+  return name.has_salvage() && !name.salvage().is_complete() &&
+         record.attachment().generation() == 0;
 }
 
 std::string make_nbd_uri(std::string_view volume_name, std::string_view socket_path) {
@@ -179,7 +199,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_unreadable_bytes(name.salvage().unreadable_block_count() * kBlockSize);
   if (!record.refusal().empty()) {
     volume.set_state("refused");
-  } else if (is_salvage_in_progress(name)) {
+  } else if (is_salvage_in_progress(name, record)) {
     volume.set_state("salvaging");
   } else if (record.migration().phase() == proto::Migration::PREPARED ||
              record.migration().phase() == proto::Migration::RETURNING) {
@@ -249,6 +269,9 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   operation.volume_id.reset();
   Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   if (volume.get_status().get_code() == ErrorCode::kNotFound) {
+    if (operation.binding && operation.binding->volume_id() != 0) {
+      co_return operation.make_superseded_error("deleted volume " + request.name());
+    }
     volume = co_await insert_volume(operation, requested);
   }
   CO_RETURN_IF_ERROR(volume);
@@ -341,19 +364,30 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   CO_RETURN_IF_ERROR(volume);
   proto::VolumeRecord record = volume->get_record();
   CO_RETURN_IF_ERROR(apply_update(record, request));
-  const std::string host = record.attachment().host();
-  Result<Transaction> transaction = Transaction();
-  if (const proto::NodeRecord* node = find_view_node(volume->view, host);
-      node != nullptr && record.paid_iops() > volume->get_record().paid_iops()) {
-    transaction = reserve_host_capacity(operation.context.cache, *node, record);
-    CO_RETURN_IF_ERROR(transaction);
-  }
+  proto::VolumeView view = volume->view;
+  const std::vector<std::string> hosts = list_exporting_hosts(record);
   if (!has_same_parameters(record, volume->get_record())) {
-    proto::VolumeView view = volume->view;
+    CO_RETURN_IF_ERROR(check_bound_update(operation, record));
+    Transaction transaction;
+    for (const std::string& host : hosts) {
+      const proto::NodeRecord* node = find_view_node(view, host);
+      if (node != nullptr && uses_host_capacity(record, host) &&
+          record.paid_iops() > volume->get_record().paid_iops()) {
+        Result<Transaction> reservation =
+            reserve_host_capacity(operation.context.cache, *node, record);
+        CO_RETURN_IF_ERROR(reservation);
+        std::ranges::move(reservation->comparisons, std::back_inserter(transaction.comparisons));
+        std::ranges::move(reservation->mutations, std::back_inserter(transaction.mutations));
+      }
+    }
+    record.set_update_command_id(operation.get_command_id());
     *view.mutable_volume() = record;
-    const Status status = co_await commit_volume(operation, view, *std::move(transaction));
+    const Status status = co_await commit_volume(operation, view, std::move(transaction));
     CO_RETURN_IF_ERROR(status);
-    co_await notify_host(operation.context, std::move(view), host);
+  }
+  // Also without a change, because the call that made it may have ended before this step.
+  for (const std::string& host : hosts) {
+    co_await notify_host(operation.context, view, host);
   }
   co_return describe_volume(volume->name, record);
 }
@@ -365,16 +399,17 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     CO_RETURN_IF_ERROR(volume);
     const proto::VolumeRecord& record = volume->get_record();
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
+    CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
     Transaction transaction;
     transaction.comparisons.push_back({make_volume_key(record.id()), record.revision()});
     transaction.mutations.push_back({make_volume_key(record.id()), std::nullopt});
     transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
-    const Result<Revision> revision =
-        co_await operation.context.records.commit(std::move(transaction));
+    const Result<Revision> revision = co_await commit_deletion(
+        operation.context, make_name_key(record.name()), record.id(), std::move(transaction));
     CO_RETURN_IF_ERROR(revision);
   }
   admin::v1::DeleteVolumeResponse response;
-  response.set_was_present(operation.volume_id.has_value());
+  response.set_was_present(operation.volume_id.value_or(0) != 0);
   co_return std::move(response);
 }
 

@@ -28,7 +28,7 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
 // Allocates an id and stores both records. Fails with kConflict if the name exists.
 Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume);
 
-bool is_salvage_in_progress(const proto::NameRecord& name);
+bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRecord& record);
 std::string make_nbd_uri(std::string_view volume_name, std::string_view socket_path);
 
 // Describes the records alone, or together with what the hosts report.

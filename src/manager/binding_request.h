@@ -1,0 +1,32 @@
+#pragma once
+
+#include <type_traits>
+
+#include "proto/admin.pb.h"
+
+namespace twinblk {
+
+// The request of a command that changes the metadata.
+template <typename Request>
+concept BindableRequest = requires(const Request& request) { request.binding(); };
+
+// Names the objects that `request` acts on.
+template <BindableRequest Request>
+admin::v1::BindCommandRequest make_binding_request(const Request& request) {
+  admin::v1::BindCommandRequest names;
+  if constexpr (std::is_same_v<Request, admin::v1::CreateImageRequest>) {
+    names.set_image_name(request.name());
+    names.set_volume_name(request.volume_name());
+  } else if constexpr (std::is_same_v<Request, admin::v1::DeleteImageRequest>) {
+    names.set_image_name(request.name());
+  } else if constexpr (std::is_same_v<Request, admin::v1::DrainNodeRequest> ||
+                       std::is_same_v<Request, admin::v1::UndrainNodeRequest> ||
+                       std::is_same_v<Request, admin::v1::RemoveNodeRequest>) {
+    names.set_node_name(request.name());
+  } else if constexpr (!std::is_same_v<Request, admin::v1::AbandonStorageRequest>) {
+    names.set_volume_name(request.name());
+  }
+  return names;
+}
+
+}  // namespace twinblk

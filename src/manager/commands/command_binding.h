@@ -1,0 +1,26 @@
+#pragma once
+
+// What keeps a late or repeated call from acting on a later state; see docs/api.md.
+
+#include <cstdint>
+#include <string>
+
+#include "manager/commands/operation.h"
+#include "proto/admin.pb.h"
+
+namespace twinblk {
+
+Future<Result<admin::v1::CommandBinding>> try_bind_command(
+    Operation& operation, const admin::v1::BindCommandRequest& request);
+
+// Commits `transaction`, which deletes the name or image record `key` of the object `id`, together
+// with a tombstone.
+Future<Result<Revision>> commit_deletion(ManagerContext& context, std::string key, std::uint64_t id,
+                                         Transaction transaction);
+
+// Call it before creating the name or image record `key`. It fails if an object of that name was
+// created and deleted after the command was bound. The result holds the comparison that keeps the
+// check valid.
+Future<Result<Transaction>> check_tombstones(Operation& operation, std::string key);
+
+}  // namespace twinblk

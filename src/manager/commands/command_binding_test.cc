@@ -1,0 +1,171 @@
+#include <deque>
+#include <functional>
+
+#include "manager/binding_request.h"
+#include "manager/test_fixture.h"
+#include "proto/migration.pb.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMethodCount = 12;
+
+class CommandBindingTest : public ManagerTest {
+ protected:
+  struct Call {
+    std::string method_name;
+    std::function<bool()> run;  // Returns whether it succeeded.
+  };
+
+  CommandBindingTest() { start_storage_nodes(3); }
+
+  template <typename Request>
+  Request bind_request(Request request) {
+    *request.mutable_binding() =
+        *wait_for(get_manager().bind_command(make_binding_request(request), kTestTimeout));
+    return request;
+  }
+
+  template <typename Request, typename Response>
+  Call make_call(Future<Result<Response>> (Manager::*method)(Request, Duration),
+                 const std::string& name, Request request = {}) {
+    request.set_name(name);
+    if (uses_bindings) {
+      request = bind_request(request);
+    }
+    return {Request::descriptor()->name(),
+            [=, this] { return wait_for((get_manager().*method)(request, 1s)).is_ok(); }};
+  }
+
+  Call choose_call() {
+    RandomSource& random = simulator.get_random();
+    const std::string volume = fmt::format("volume{}", random.generate_below(2));
+    const std::string host = fmt::format("host{}", random.generate_below(3));
+    api::AttachVolumeRequest attachment;
+    attachment.set_host(host);
+    attachment.set_force(random.generate_bool(0.5));
+    api::MigrateVolumeRequest migration;
+    migration.set_host(host);
+    api::UpdateVolumeRequest update;
+    update.set_paid_iops(1000 + random.generate_below(2));
+    api::CreateImageRequest image;
+    image.set_volume_name(volume);
+    api::DrainNodeRequest drain;
+    drain.set_mode(api::DrainNodeRequest::START);
+    const std::vector<Call> calls{make_call(&Manager::create_volume, volume, make_creation(volume)),
+                                  make_call(&Manager::attach_volume, volume, attachment),
+                                  make_call(&Manager::detach_volume, volume),
+                                  make_call(&Manager::migrate_volume, volume, migration),
+                                  make_call(&Manager::abort_migration, volume),
+                                  make_call(&Manager::update_volume, volume, update),
+                                  make_call(&Manager::delete_volume, volume),
+                                  make_call(&Manager::create_image, "image", image),
+                                  make_call(&Manager::delete_image, "image"),
+                                  make_call(&Manager::drain_node, "host0", drain),
+                                  make_call(&Manager::undrain_node, "host0"),
+                                  make_call(&Manager::remove_node, "host0")};
+    return random.choose_element(calls);
+  }
+
+  std::map<std::string, Revision> list_record_revisions() {
+    std::map<std::string, Revision> revisions;
+    for (const char* prefix : {"volumes/", "images/", "nodes/"}) {
+      for (const KeyValue& entry : server.read_prefix(prefix).entries) {
+        revisions[entry.key] = entry.revision;
+      }
+    }
+    return revisions;
+  }
+
+  // Runs random commands, and repeats the calls of completed ones at later times. Returns the
+  // methods whose late calls changed a record.
+  std::set<std::string> find_effective_late_calls() {
+    for (const auto& [index, host] : hosts) {
+      host->add_method<proto::AwaitDestinationRequest, proto::AdoptVolumeResponse>(
+          [](auto&) { return proto::AdoptVolumeResponse(); });
+    }
+    std::set<std::string> method_names;
+    std::deque<Call> completed_calls;
+    for (int index = 0; index < 1500 && method_names.size() < kMethodCount; ++index) {
+      if (const Call call = choose_call(); call.run()) {
+        completed_calls.push_front(call);
+        completed_calls.resize(std::min<std::size_t>(completed_calls.size(), 20));
+      }
+      for (const Call& call : completed_calls) {
+        if (simulator.get_random().generate_bool(0.2)) {
+          const auto revisions = list_record_revisions();
+          call.run();
+          if (list_record_revisions() != revisions) {
+            method_names.insert(call.method_name);
+          }
+        }
+      }
+    }
+    return method_names;
+  }
+
+  bool uses_bindings = true;
+};
+
+TEST_F(CommandBindingTest, LateCallsOfCompletedCommandsChangeNothing) {
+  EXPECT_THAT(find_effective_late_calls(), ::testing::IsEmpty());
+}
+
+TEST_F(CommandBindingTest, LateCallsOfEveryMethodTakeEffectWithoutBindings) {
+  uses_bindings = false;
+  EXPECT_THAT(find_effective_late_calls(), ::testing::SizeIs(kMethodCount));
+}
+
+TEST_F(CommandBindingTest, RepeatedCallSucceedsAndSupersededCallMayBeBoundAgain) {
+  create_volume("volume");
+  auto update = make_named_request<api::UpdateVolumeRequest>("volume");
+  update.set_paid_iops(2000);
+  const api::UpdateVolumeRequest first = bind_request(update);
+  update.set_paid_iops(3000);
+  const api::UpdateVolumeRequest second = bind_request(update);
+  EXPECT_TRUE(wait_for(get_manager().update_volume(first, kTestTimeout)).is_ok());
+  EXPECT_TRUE(wait_for(get_manager().update_volume(first, kTestTimeout)).is_ok());
+  EXPECT_EQ(get_code(wait_for(get_manager().update_volume(second, kTestTimeout))),
+            ErrorCode::kFenced);
+  EXPECT_EQ(wait_for(get_manager().update_volume(bind_request(second), kTestTimeout))->paid_iops(),
+            3000U);
+}
+
+TEST_F(CommandBindingTest, TwoCallsOfOneImageCreationDoNotRestartEachOther) {
+  create_volume("volume");
+  TestManager other(simulator, fabric, server, "manager1");
+  auto request = make_named_request<api::CreateImageRequest>("image");
+  request.set_volume_name("volume");
+  request.set_request_id(7);
+  const auto get_next_id = [&] {
+    return parse_record<proto::ClusterRecord>(server.read_key("cluster"))->next_volume_id();
+  };
+  const std::uint64_t first_id = get_next_id();
+  // Without storage nodes, neither copy ends.
+  storage_nodes.clear();
+  auto abandoned_call = get_manager().create_image(request, kTestTimeout);
+  simulator.run_for(3s);
+  const auto repeated_call = other.manager->create_image(request, kTestTimeout);
+  simulator.run_for(10s);
+  EXPECT_EQ(get_next_id() - first_id, 2U);
+  EXPECT_TRUE(repeated_call.is_pending());
+  ASSERT_TRUE(abandoned_call.is_ready());
+  EXPECT_EQ(get_code(abandoned_call.get_value()), ErrorCode::kUnavailable);
+}
+
+TEST_F(ManagerTest, UpdateDuringMigrationReachesTheDestination) {
+  create_served_volume("volume");
+  auto migration = make_named_request<api::MigrateVolumeRequest>("volume");
+  migration.set_host("host2");
+  // The fake host lacks the method that follows the commit.
+  std::ignore = wait_for(get_manager().migrate_volume(migration, kTestTimeout));
+  auto update = make_named_request<api::UpdateVolumeRequest>("volume");
+  update.set_size_bytes(8 * kGiB);
+  ASSERT_TRUE(wait_for(get_manager().update_volume(update, kTestTimeout)).is_ok());
+  EXPECT_EQ(hosts[2]->adopted_views.back().volume().size_bytes(), 8 * kGiB);
+}
+
+}  // namespace
+}  // namespace twinblk
