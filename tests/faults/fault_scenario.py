@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from isolated_cluster import IsolatedCluster
 from local_cluster import KIB, MIB, LocalCluster, run_program
 from recorded_volume import RecordedVolume, check_histories
 from volume_state import pause_and_wait
@@ -179,14 +180,14 @@ class FaultScenario:
         print(check_histories(self.directory, *check_options).stdout)
 
 
-@pytest.fixture
-def scenario(
-    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+def run_scenario(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory,
+    cluster_type: type[LocalCluster],
 ) -> Iterator[FaultScenario]:
     """The histories and logs of a failed test stay in its temporary directory."""
     directory = tmp_path_factory.mktemp("history")
     failure_count = request.session.testsfailed
-    with LocalCluster(tmp_path_factory.mktemp("c")) as cluster:
+    with cluster_type(tmp_path_factory.mktemp("c")) as cluster:
         fault_scenario = FaultScenario(cluster, directory)
         try:
             yield fault_scenario
@@ -197,3 +198,17 @@ def scenario(
             print(f"history_directory={directory}")
     if request.session.testsfailed == failure_count:
         shutil.rmtree(directory)
+
+
+@pytest.fixture
+def scenario(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[FaultScenario]:
+    yield from run_scenario(request, tmp_path_factory, LocalCluster)
+
+
+@pytest.fixture
+def isolated_scenario(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[FaultScenario]:
+    yield from run_scenario(request, tmp_path_factory, IsolatedCluster)

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from faulty_disk import FaultyDisks
+from isolated_cluster import IsolatedCluster
 from local_cluster import MIB, LocalCluster, Volume
 
 
@@ -25,6 +27,19 @@ def cluster(unstarted_cluster: LocalCluster) -> LocalCluster:
     """A running cluster that the test may damage."""
     unstarted_cluster.start()
     return unstarted_cluster
+
+
+@pytest.fixture
+def isolated_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[IsolatedCluster]:
+    """An unstarted cluster whose links the test may cut."""
+    with IsolatedCluster(tmp_path_factory.mktemp("c")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def faulty_disks(unstarted_cluster: LocalCluster) -> Iterator[FaultyDisks]:
+    with FaultyDisks(unstarted_cluster) as disks:
+        yield disks
 
 
 @pytest.fixture(scope="module")

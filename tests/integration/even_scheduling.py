@@ -11,7 +11,10 @@ from xdist.scheduler import LoadScheduling
 # A worker starts a test only when it knows the next one.
 QUEUE_LENGTH = 2
 # The tests that request one of these run first, in this order, since they take the longest.
-SLOW_FIXTURES = ("seed", "scenario", "unstarted_cluster", "shared_cluster")
+SLOW_FIXTURES = (
+    "seed", "isolated_scenario", "scenario", "isolated_cluster", "unstarted_cluster",
+    "shared_cluster",
+)
 
 
 class EvenScheduling(LoadScheduling):  # type: ignore[misc]

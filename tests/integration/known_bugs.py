@@ -1,0 +1,20 @@
+"""Expected failures of the bugs that the README lists under "Known issues"."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+
+
+@contextmanager
+def expect_known_bug(name: str, is_deterministic: bool = True) -> Iterator[None]:
+    """Encloses only the bug's own assertion, so that a failure of the setup fails the test.
+
+    If the assertion holds, the test fails until this declaration is removed, unless the bug
+    depends on chance or on the machine's speed.
+    """
+    try:
+        yield
+    except AssertionError as error:
+        pytest.xfail(f"{name}: {' '.join(str(error).split())[:160]}")
+    assert not is_deterministic, f"{name} did not occur; remove it from the known issues"
