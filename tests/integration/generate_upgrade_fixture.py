@@ -19,7 +19,7 @@ import local_cluster
 from local_cluster import GIB, KIB, MIB, LocalCluster, Volume, run_program, wait_until
 from upgrade_fixture import (
     BACKUP_NAME, MANIFEST_NAME, RELEASED_CONFIG_NAME, SOCKET_DIRECTORY_PLACEHOLDER, Operation,
-    VolumeModel, make_write_data,
+    VolumeModel, link_socket_directories, make_write_data, use_archived_machine,
 )
 from volume_state import wait_for_report
 
@@ -116,6 +116,7 @@ class FixtureGenerator:
     def start_cluster(self) -> None:
         self.cluster.start(*CLUSTER_OPTIONS)
         self.cluster.stop()
+        link_socket_directories(self.cluster.directory)
         nodes = self.cluster.get_nodes()
         for name in nodes:
             self.cluster.erase_data_directory(name)
@@ -271,7 +272,7 @@ def main() -> None:
     arguments = parser.parse_args()
     local_cluster.BINARY = arguments.binary.resolve()
     directory = Path(tempfile.mkdtemp(prefix="twinblk-upgrade-fixture-", dir="/tmp"))
-    with LocalCluster(directory) as cluster:
+    with use_archived_machine(directory), LocalCluster(directory) as cluster:
         generator = FixtureGenerator(cluster)
         try:
             generator.start_cluster()

@@ -4,6 +4,8 @@ import hashlib
 import json
 import tomllib
 import urllib.parse
+from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -14,11 +16,11 @@ from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import connect_nbd
 from upgrade_fixture import (
     BACKUP_NAME, RELEASED_CONFIG_NAME, RELEASES_DIRECTORY, SOCKET_DIRECTORY_PLACEHOLDER,
-    VolumeModel, extract_fixture,
+    VolumeModel, extract_fixture, use_archived_machine,
 )
 from volume_state import wait_for_report
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "200f777"]
 
 
 class UpgradedCluster:
@@ -89,8 +91,13 @@ class UpgradedCluster:
 
 
 @pytest.fixture(params=RELEASES)
-def upgraded(request: pytest.FixtureRequest, unstarted_cluster: LocalCluster) -> UpgradedCluster:
-    return UpgradedCluster(unstarted_cluster, request.param)
+def upgraded(
+    request: pytest.FixtureRequest, unstarted_cluster: LocalCluster
+) -> Iterator[UpgradedCluster]:
+    has_machine_identity = request.param != "0.1.0"
+    directory = unstarted_cluster.directory
+    with use_archived_machine(directory) if has_machine_identity else nullcontext():
+        yield UpgradedCluster(unstarted_cluster, request.param)
 
 
 def verify_saved_read_cache(upgraded: UpgradedCluster) -> None:

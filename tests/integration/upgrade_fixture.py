@@ -10,11 +10,13 @@ import json
 import random
 import tarfile
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from local_cluster import MIB
+from local_cluster import MIB, run_program
+from namespaces import enter_namespace
 from nbd_client import connect_nbd, find_data_extents
 
 RELEASES_DIRECTORY = Path(__file__).parent / "releases"
@@ -114,6 +116,28 @@ class VolumeModel:
                         f"{uri}: offset={index * SEGMENT_BYTES + start} has "
                         f"{bytes(actual[start:start + 40])!r}, "
                         f"expected {expected[start:start + 40]!r}")
+
+
+@contextmanager
+def use_archived_machine(directory: Path) -> Iterator[None]:
+    """Gives the hosts of the cluster in `directory` the machine identity that archives record.
+
+    That is an empty /etc/machine-id, and socket directories that resolve to /mnt/HOST.
+    """
+    with enter_namespace("mnt"):
+        run_program("mount", "--types", "tmpfs", "sockets", "/mnt")
+        if Path("/etc/machine-id").exists():
+            run_program("mount", "--bind", "/dev/null", "/etc/machine-id")
+        link_socket_directories(directory)
+        yield
+
+
+def link_socket_directories(directory: Path) -> None:
+    """`cluster down` removes the links."""
+    for host in ("host0", "host1", "host2"):
+        Path("/mnt", host).mkdir(exist_ok=True)
+        (directory / host).mkdir(exist_ok=True)
+        (directory / host / "nbd").symlink_to(Path("/mnt", host))
 
 
 def extract_fixture(archive_path: Path, directory: Path) -> dict[str, Any]:
