@@ -61,7 +61,8 @@ ClientConnection::~ClientConnection() {
 Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
                                                     const google::protobuf::MessageLite& request,
                                                     BufferList payload, Duration timeout,
-                                                    std::uint64_t object_id) {
+                                                    std::uint64_t object_id,
+                                                    bool waits_while_peer_answers) {
   Result<EncodedFrame> frame = serialize_message(request, std::move(payload));
   CO_RETURN_IF_ERROR(frame);
   const TimePoint now = loop_.get_time();
@@ -69,13 +70,19 @@ Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
   FrameCall call;
   Future<Result<Frame>> response = call.get_future();
   Future<> timer = loop_.sleep_until(deadline);
-  start_call(call, *std::move(frame), {method_id, object_id, now, deadline});
+  start_call(call, *std::move(frame),
+             {method_id, object_id, now, waits_while_peer_answers ? TimePoint::max() : deadline});
 
   co_await wait_for_any(response, timer);
+  // Without a response the connection still exists, because its destructor completes every one.
+  while (!response.is_ready() && waits_while_peer_answers && stream_ != nullptr) {
+    request_probe();
+    timer = loop_.sleep_for(timeout);
+    co_await wait_for_any(response, timer);
+  }
   if (response.is_ready()) {
     co_return response.take_value();
   }
-  // The connection still exists, because its destructor completes every response.
   co_return make_error(ErrorCode::kTimeout,
                        "no response from peer={} address={} within timeout_ms={}", endpoint_.name,
                        endpoint_.address, timeout / 1ms);
@@ -113,6 +120,10 @@ void ClientConnection::start_call(Call& call, EncodedFrame request,
 
 void ClientConnection::abandon_call(Call& call) {
   calls_.erase(calls_.iterator_to(call));
+  request_probe();
+}
+
+void ClientConnection::request_probe() {
   if (stream_ != nullptr) {
     needs_probe_ = true;
     probe_needed_.notify_all();

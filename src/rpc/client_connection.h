@@ -75,7 +75,8 @@ class ClientConnection {
   // one, precedes the request unless the stream has already carried it.
   Future<Result<Frame>> call_method(std::uint32_t method_id,
                                     const google::protobuf::MessageLite& request,
-                                    BufferList payload, Duration timeout, std::uint64_t object_id);
+                                    BufferList payload, Duration timeout, std::uint64_t object_id,
+                                    bool waits_while_peer_answers = false);
 
   struct CallParameters {
     std::uint32_t method_id = 0;
@@ -93,6 +94,7 @@ class ClientConnection {
   friend class Call;
 
   void abandon_call(Call& call);
+  void request_probe();
   void fail_calls(const Status& cause);
 
   void present_capability(std::uint64_t object_id);
@@ -117,7 +119,7 @@ class ClientConnection {
   std::uint64_t first_unsent_call_id_ = 1;
   TimePoint last_call_time_;
   TimePoint last_success_time_;
-  // Set if a call was abandoned since the last probe started.
+  // Set if a call was abandoned or late since the last probe started.
   bool needs_probe_ = false;
   Condition probe_needed_;
 

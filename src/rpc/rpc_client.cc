@@ -18,7 +18,8 @@ Future<Result<rpc::Frame>> RpcClient::start_call(const Endpoint& endpoint, std::
                                                  CallOptions options, BufferList payload,
                                                  std::uint64_t object_id) {
   return get_connection(endpoint, options.channel)
-      ->call_method(method_id, request, std::move(payload), options.timeout, object_id);
+      ->call_method(method_id, request, std::move(payload), options.timeout, object_id,
+                    options.waits_while_peer_answers);
 }
 
 std::shared_ptr<rpc::ClientConnection> RpcClient::get_connection(const Endpoint& endpoint,

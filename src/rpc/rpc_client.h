@@ -28,6 +28,9 @@ struct CallOptions {
   Duration timeout;
   Channel channel = Channel::kControl;
   bool presents_capability = true;  // If the request names a volume.
+  // For a request that may wait in a queue: `timeout` ends the call only if there is no connection.
+  // Otherwise the connection is probed, and the call fails only if the peer is silent.
+  bool waits_while_peer_answers = false;
 };
 
 // Calls methods of RpcServers from one thread. Connections open on demand and close when idle.
