@@ -27,7 +27,7 @@ constexpr Duration kMaxSilence = 120ms;
 // silence. It extends the wait by a bounded time, because a shard with a stalled device answers
 // too.
 constexpr Duration kPingDelay = kMaxSilence / 2;
-constexpr Duration kMaxQueueDelay = 1s;
+constexpr Duration kMinQueueDelay = 1s;
 // A replica loses its preference for each this many outstanding reads.
 constexpr int kOutstandingCountStep = 8;
 constexpr Duration kRetryDelay = 50ms;
@@ -76,10 +76,13 @@ class ReplicaReader::HedgedRead {
       : reader_(reader), context_(reader.context_), volume_(volume), range_(range) {}
 
   // Returns kCorruption if no replica can serve the piece, or if it has several blocks and two
-  // replicas cannot.
+  // replicas cannot. It is kRefused if a replica reports that the data may still return.
   Future<ReadResult> read_any_replica() {
     const std::uint32_t chunk_index =
         context_.placement.get_geometry().get_chunk_index(range_.first);
+    window_cost_ = count_paid_ios(range_.get_size_bytes());
+    volume_.pacer.occupy_read_window(window_cost_);
+    const absl::Cleanup end_read = [this] { release_window(); };
     while (true) {
       const TimePoint now = context_.loop.get_time();
       const ShardList shard_ids =
@@ -92,6 +95,10 @@ class ReplicaReader::HedgedRead {
       }
       const bool is_exhausted =
           get_hedge_time(shard_ids) <= now && !start_next_call(shard_ids, now);
+      if (is_exhausted) {
+        // An unavailable group must not block the volume's reads of other groups.
+        release_window();
+      }
       Future<> timer = context_.loop.sleep_until(
           is_exhausted ? now + kRetryDelay : std::min(get_hedge_time(shard_ids), now + kPingDelay));
       co_await wait_for_any(calls_[0].result, calls_[1].result, calls_[2].result, timer);
@@ -124,6 +131,8 @@ class ReplicaReader::HedgedRead {
     Future<ReadResult> result;
   };
 
+  void release_window() { volume_.pacer.release_read_window(std::exchange(window_cost_, 0)); }
+
   // The time at which every outstanding call is late.
   TimePoint get_hedge_time(const ShardList& shard_ids) const {
     TimePoint time = TimePoint::min();
@@ -148,9 +157,10 @@ class ReplicaReader::HedgedRead {
     for (const std::uint32_t shard_id : shard_ids) {
       if (free_call != nullptr && std::ranges::count(excluded_ids, shard_id) == 0) {
         const bool is_hedge = excluded_ids.size() > failed_ids_.size();
+        const bool is_charged = !tag_ || (is_hedge && reader_.hedge_budget_ < 1);
         reader_.hedge_budget_ = std::clamp(
             reader_.hedge_budget_ + (is_hedge ? -1 : kHedgeBudgetPerRead), 0.0, kMaxHedgeBudget);
-        if (!tag_) {
+        if (is_charged) {
           tag_ = volume_.pacer.charge_request(
               qos::Traffic::kRead, static_cast<double>(count_paid_ios(range_.get_size_bytes())),
               context_.congestion.get_congestion(shard_id, now), now);
@@ -167,6 +177,7 @@ class ReplicaReader::HedgedRead {
     const TimePoint now = context_.loop.get_time();
     ShardHistory& history = reader_.histories_[winner.shard_id];
     history.average_latency += (now - winner.start_time - history.average_latency) / 8;
+    reader_.average_latency_ += (now - winner.start_time - reader_.average_latency_) / 8;
     history.last_response_time = now;
     if (now - winner.start_time < kMinHedgeDelay) {
       history.delay_backoff = {};
@@ -184,9 +195,11 @@ class ReplicaReader::HedgedRead {
     const Status error = call.result.get_value().get_status();
     call.result = {};
     failed_ids_.push_back(call.shard_id);
-    if (error.get_code() == ErrorCode::kCorruption) {
+    if (error.get_code() == ErrorCode::kCorruption || error.get_code() == ErrorCode::kRefused) {
       corrupt_ids_.push_back(call.shard_id);
-      corruption_ = error;
+      if (corruption_.get_code() != ErrorCode::kRefused) {
+        corruption_ = error;
+      }
     } else if (error.get_code() == ErrorCode::kConflict) {
       context_.placement.request_refresh_from(call.shard_id);
     } else {
@@ -197,7 +210,9 @@ class ReplicaReader::HedgedRead {
   ReplicaReader& reader_;
   const ClientContext& context_;
   PacedVolume volume_;
-  std::optional<qos::RequestTag> tag_;  // Only the first call is charged.
+  // The first call is charged, and so is each hedge beyond the budget.
+  std::optional<qos::RequestTag> tag_;
+  std::uint64_t window_cost_ = 0;
   BlockRange range_;
   ShardList failed_ids_;
   ShardList corrupt_ids_;
@@ -287,9 +302,13 @@ Future<> ReplicaReader::ping_shard(std::uint32_t shard_id) {
 TimePoint ReplicaReader::get_hedge_time(std::uint32_t shard_id, TimePoint start_time,
                                         const ShardList& replica_ids) const {
   const ShardHistory history = get_history(shard_id);
+  // If every shard has a long queue, a hedge would only wait in another one.
+  const Duration queue_delay = std::max(kMinQueueDelay, kHedgeLatencyFactor * average_latency_);
   const TimePoint silence_time =
-      std::max({start_time, history.last_response_time,
-                std::min(history.last_ping_response_time, start_time + kMaxQueueDelay)}) +
+      std::max(
+          {start_time,
+           std::min(history.last_response_time, start_time + std::max(kReadTimeout, queue_delay)),
+           std::min(history.last_ping_response_time, start_time + queue_delay)}) +
       kMaxSilence;
   if (hedge_budget_ < 1) {
     return silence_time;
@@ -307,10 +326,13 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read(PacedVolume volume, BlockR
     return Future<ReadResult>::make_ready(std::move(status));
   }
   const placement::Geometry& geometry = context_.placement.get_geometry();
-  if (range.count > 0 && geometry.clip_to_chunk(range, placement::kMaxMessageBlockCount) == range) {
+  const std::uint64_t max_block_count = std::min<std::uint64_t>(
+      placement::kMaxMessageBlockCount,
+      volume.pacer.get_max_read_cost(context_.loop.get_time()) * kPaidIoBytes / kBlockSize);
+  if (range.count > 0 && geometry.clip_to_chunk(range, max_block_count) == range) {
     return read_piece(volume, range);
   }
-  return read_pieces(volume, range, placement::kMaxMessageBlockCount);
+  return read_pieces(volume, range, max_block_count);
 }
 
 Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(PacedVolume volume, BlockRange range,
@@ -345,7 +367,7 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(PacedVolume volume, 
   }
   if (range.count == 1) {
     COUNT_PROBE("backend.no_intact_replica");
-    co_return make_error(ErrorCode::kCorruption,
+    co_return make_error(result.get_status().get_code(),
                          "no storage node has an intact copy of volume_id={} block={}: {}",
                          volume.id, range.first, result.get_status());
   }
@@ -367,7 +389,7 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
   request.set_volume_id(to_integer(volume.id));
   request.set_first_block(range.first);
   request.set_block_count(static_cast<std::uint32_t>(range.count));
-  const CallOptions options{.timeout = kReadTimeout};
+  const CallOptions options{.timeout = kReadTimeout, .waits_while_peer_answers = true};
   ++histories_[shard_id].outstanding_count;
   volume.pacer.start_read();
   const absl::Cleanup end_read = [this, shard_id, &pacer = volume.pacer] {

@@ -67,6 +67,7 @@ class ReplicaReader {
   absl::flat_hash_map<std::uint32_t, ShardHistory> histories_;  // By shard id.
   // The remaining number of hedges for reads whose shard still answers.
   double hedge_budget_ = kMaxHedgeBudget;
+  Duration average_latency_{};  // Over all shards.
   TaskSet pings_;
 };
 

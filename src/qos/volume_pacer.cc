@@ -1,5 +1,7 @@
 #include "qos/volume_pacer.h"
 
+#include <bit>
+
 namespace twinblk::qos {
 namespace {
 
@@ -37,6 +39,14 @@ constexpr double kGuestFloorMargin = 1.01;
 // Reads are delayed for at most this much of the guest's earlier writes.
 constexpr Duration kMaxGuestLead = 30ms;
 constexpr double kMinGuestLeadCost = 6;
+// The read window holds this much of the floor, or of the present rate if that is more. So it grows
+// only while the latency is below the lead that a deadline can give a volume below its floor.
+constexpr Duration kFloorReadWindow = 250ms;
+constexpr Duration kSpareReadWindow = -kMinSlack;
+constexpr std::uint64_t kMinReadWindowCost = 32;
+// One read holds this much of the present rate.
+constexpr Duration kReadPieceDuration = 5ms;
+constexpr std::uint64_t kMinReadPieceCost = 4;
 
 }  // namespace
 
@@ -203,8 +213,27 @@ bool VolumePacer::has_waiter(Traffic traffic) {
   return !queue.empty();
 }
 
+bool VolumePacer::is_read_window_full() const {
+  return read_window_cost_ >= kMinReadWindowCost &&
+         static_cast<double>(read_window_cost_) >=
+             std::max(options_.paid_iops / floor_divisor_ * to_seconds(kFloorReadWindow),
+                      get_iops(loop_.get_time()) * to_seconds(kSpareReadWindow));
+}
+
+void VolumePacer::release_read_window(std::uint64_t cost) {
+  if (std::exchange(read_window_cost_, read_window_cost_ - cost) >= kMinReadWindowCost) {
+    dispatch_turns();
+  }
+}
+
+std::uint64_t VolumePacer::get_max_read_cost(TimePoint now) const {
+  return std::max(
+      kMinReadPieceCost,
+      std::bit_floor(static_cast<std::uint64_t>(get_iops(now) * to_seconds(kReadPieceDuration))));
+}
+
 TimePoint VolumePacer::grant_turn() {
-  const bool has_read = has_waiter(Traffic::kRead);
+  const bool has_read = has_waiter(Traffic::kRead) && !is_read_window_full();
   const bool has_write = has_waiter(Traffic::kWrite);
   if (is_turn_taken_ || (!has_read && !has_write)) {
     return TimePoint::max();

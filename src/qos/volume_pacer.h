@@ -27,7 +27,8 @@ struct PacerOptions {
 
 // The host's half of the rate controller: it limits one volume's backend traffic to its floor plus
 // its weight divided by the price, and gives each request a deadline. Nothing waits at a zero
-// price.
+// price, except for reads beyond the volume's window, which bounds the queues of the storage shards
+// before a price takes effect.
 //
 // Reads go first. Urgent writes take their turns only while the guest's own reads and writes are
 // ahead of its floor, so the dirty budget absorbs changes of the guest's mix.
@@ -60,6 +61,11 @@ class VolumePacer {
 
   // Accounts for writes that the guest has completed, and that destage will send later.
   void record_guest_writes(double cost, TimePoint now) { advance_guest_clock(cost, now); }
+  // The holder of a turn adds its read to the window, and removes it when it no longer queues.
+  void occupy_read_window(std::uint64_t cost) { read_window_cost_ += cost; }
+  void release_read_window(std::uint64_t cost);
+  // The paid I/Os to which a larger read is divided, so that it delays no other volume for long.
+  std::uint64_t get_max_read_cost(TimePoint now) const;
   // Call them around each read that has had its turn.
   void start_read() { ++active_read_count_; }
   void finish_read() { --active_read_count_; }
@@ -98,6 +104,7 @@ class VolumePacer {
   double get_write_share(TimePoint now) const;
   double get_max_write_balance() const;
   bool has_waiter(Traffic traffic);
+  bool is_read_window_full() const;
   // Returns when to call it again; TimePoint::max() means after the next request or turn.
   TimePoint grant_turn();
   void dispatch_turns();
@@ -131,6 +138,7 @@ class VolumePacer {
   Duration floor_slack_{};
   double spare_fraction_ = 1;
   std::size_t active_read_count_ = 0;
+  std::uint64_t read_window_cost_ = 0;
   std::array<FloorMonitor, 2> monitors_;
   bool is_turn_taken_ = false;
   Condition request_delayed_;
