@@ -48,8 +48,11 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   const DirtyIndex& index = contents_->get_index();
   const Sequence trimmed = index.get_trim_sequence();
   const Sequence committed = index.get_committed_sequence();
-  return DirtyUsage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
-                    committed - trimmed, destager_ && destager_->is_backend_full()};
+  DirtyUsage usage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
+                   committed - trimmed, destager_ && destager_->is_backend_full()};
+  usage.record_allowance =
+      record_allowance_.update_allowance(usage, scope_.metadata.get_rate().paid_iops);
+  return usage;
 }
 
 Future<> LeaseSession::run_session(std::optional<Handover> handover) {
@@ -152,8 +155,7 @@ void LeaseSession::start_background_work() {
   destager_.emplace(
       scope_, *contents_, statistics_,
       Destager::Callbacks{
-          .get_budget_bytes =
-              [this] { return get_writer() != nullptr ? get_writer()->get_budget_bytes() : 0; },
+          .get_usage = [this] { return get_usage().value_or(DirtyUsage()); },
           .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); }});
   image_builder_.emplace(scope_, *contents_, layers_.get_gate(), *destager_);
   scope_.metadata.notify_changed();

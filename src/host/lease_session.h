@@ -93,6 +93,7 @@ class LeaseSession {
   CommitQueue* commit_queue_;
   VolumeStatistics& statistics_;
   RefusalTracker refusal_tracker_;
+  mutable RecordAllowance record_allowance_;
   std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
   DirtyAgeTracker dirty_age_{scope_.context.loop};
   BackendLayers layers_;

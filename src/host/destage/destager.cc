@@ -9,7 +9,6 @@
 #include "backend/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
-#include "qos/admission/admission.h"
 #include "qos/admission/volume_admission.h"
 
 namespace twinblk {
@@ -69,16 +68,16 @@ Status Destager::get_status() const {
 double Destager::get_fill_fraction() const {
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
-  const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
-  const DirtyUsage usage{budget_bytes, index_.get_cost_bytes(destaged, committed),
-                         committed - destaged};
-  return budget_bytes == 0 ? 0 : usage.get_fill_fraction(rate_.paid_iops);
+  DirtyUsage usage = callbacks_.get_usage();
+  usage.cost_bytes = index_.get_cost_bytes(destaged, committed);
+  usage.record_count = committed - destaged;
+  return usage.budget_bytes == 0 ? 0 : usage.get_fill_fraction(rate_.paid_iops);
 }
 
 bool Destager::is_under_pressure() const {
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
-  const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
+  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
   return index_.get_cost_bytes(destaged, committed) > budget_bytes / kPressureDivisor ||
          committed - destaged >
              compute_record_limit(budget_bytes, rate_.paid_iops) / kPressureDivisor;
@@ -169,7 +168,7 @@ void Destager::handle_new_work() {
     contents_.get_backend().set_rate(rate);
   }
   // A record costs at least two blocks.
-  const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
+  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
   min_pressure_cost_bytes_ =
       rate.is_destage_urgent
           ? 0
@@ -228,7 +227,7 @@ Future<> Destager::destage_continuously() {
 }
 
 std::uint64_t Destager::get_max_round_cost_bytes() const {
-  const std::uint64_t budget_bytes = callbacks_.get_budget_bytes();
+  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
   return budget_bytes == 0 ? UINT64_MAX
                            : std::max(kMinRoundCostBytes, budget_bytes / kPressureDivisor);
 }

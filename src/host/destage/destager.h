@@ -11,6 +11,7 @@
 #include "host/destage/round_contents.h"
 #include "host/state/lease_scope.h"
 #include "host/state/volume_contents.h"
+#include "qos/admission/admission.h"
 
 namespace twinblk {
 
@@ -26,8 +27,8 @@ namespace twinblk {
 class Destager {
  public:
   struct Callbacks {
-    // Zero while no fragment is open; destage then does not wait for more writes.
-    std::function<std::uint64_t()> get_budget_bytes;
+    // The budget is zero while no fragment is open; destage then does not wait for more writes.
+    std::function<DirtyUsage()> get_usage;
     std::function<bool(Sequence)> has_two_copies;
   };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "qos/admission/budget_allocator.h"
+
 namespace twinblk {
 namespace {
 
@@ -44,10 +46,20 @@ std::uint64_t compute_record_limit(std::uint64_t budget_bytes, std::uint64_t pai
       kMinRecordLimit, kMaxRecordLimit);
 }
 
+std::uint64_t RecordAllowance::update_allowance(const DirtyUsage& usage, std::uint64_t paid_iops) {
+  record_limit_ = shrink_limit(std::min(record_limit_, kMaxRecordLimit), usage.record_count,
+                               compute_record_limit(usage.budget_bytes, paid_iops));
+  return record_limit_;
+}
+
+std::uint64_t DirtyUsage::get_record_limit(std::uint64_t paid_iops) const {
+  return std::max(record_allowance, compute_record_limit(budget_bytes, paid_iops));
+}
+
 double DirtyUsage::get_fill_fraction(std::uint64_t paid_iops) const {
-  return std::max(static_cast<double>(cost_bytes) / static_cast<double>(budget_bytes + 1),
-                  static_cast<double>(record_count) /
-                      static_cast<double>(compute_record_limit(budget_bytes, paid_iops)));
+  return std::max(
+      static_cast<double>(cost_bytes) / static_cast<double>(budget_bytes + 1),
+      static_cast<double>(record_count) / static_cast<double>(get_record_limit(paid_iops)));
 }
 
 std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,

@@ -14,7 +14,9 @@ struct DirtyUsage {
   std::uint64_t cost_bytes = 0;
   std::uint64_t record_count = 0;
   bool is_backend_full = false;
+  std::uint64_t record_allowance = 0;  // See RecordAllowance.
 
+  std::uint64_t get_record_limit(std::uint64_t paid_iops) const;
   // Of the budget or of the record limit, whichever is fuller.
   double get_fill_fraction(std::uint64_t paid_iops) const;
 };
@@ -22,6 +24,17 @@ struct DirtyUsage {
 // The number of records that fills a volume's budget, however small they are. It bounds the memory
 // of the indexes on both copies.
 std::uint64_t compute_record_limit(std::uint64_t budget_bytes, std::uint64_t paid_iops);
+
+// Lets the record limit of one lease fall only as trimming frees records, as BudgetAllocator does
+// for bytes. A smaller budget or paid rate, or a move, would otherwise stop all writes.
+class RecordAllowance {
+ public:
+  // Returns the value for `usage.record_allowance`.
+  std::uint64_t update_allowance(const DirtyUsage& usage, std::uint64_t paid_iops);
+
+ private:
+  std::uint64_t record_limit_ = UINT64_MAX;
+};
 
 // Slows a volume's writes as its dirty budget fills. They are not delayed below half of it. From
 // there the rate falls steadily from the writer's own to the destage rate, and reaches zero when

@@ -85,6 +85,31 @@ TEST(WritePacerTest, RecordLimitStopsSmallWritesWithinTheBudget) {
   EXPECT_EQ(WritePacer().get_admission_time(usage, kPaidIops, kWrite, kStartTime), TimePoint());
 }
 
+TEST(RecordAllowanceTest, SmallerBudgetLowersRecordLimitOnlyAsRecordsAreFreed) {
+  RecordAllowance allowance;
+  const auto get_usage = [&](std::uint64_t budget_bytes, std::uint64_t record_count) {
+    DirtyUsage usage{budget_bytes, record_count * kWrite.cost_bytes, record_count};
+    usage.record_allowance = allowance.update_allowance(usage, kPaidIops);
+    return usage;
+  };
+  EXPECT_EQ(get_usage(20 * kGiB, 200'000).get_record_limit(kPaidIops), 327'680);
+  const DirtyUsage usage = get_usage(4 * kGiB, 200'000);
+  EXPECT_EQ(usage.get_record_limit(kPaidIops), 250'000);
+  EXPECT_LE(WritePacer()
+                .get_admission_time(usage, kPaidIops, kWrite, kStartTime)
+                .value_or(TimePoint::max()),
+            TimePoint() + Duration(1s) / kPaidIops);
+  EXPECT_EQ(get_usage(4 * kGiB, 240'000).get_record_limit(kPaidIops), 250'000);
+  EXPECT_EQ(get_usage(4 * kGiB, 100'000).get_record_limit(kPaidIops), 125'000);
+  EXPECT_EQ(get_usage(4 * kGiB, 1000).get_record_limit(kPaidIops), 65'536);
+}
+
+TEST(RecordAllowanceTest, MovedBacklogGetsHeadroomUpToMaximumLimit) {
+  EXPECT_EQ(RecordAllowance().update_allowance({.record_count = 200'000}, kPaidIops), 250'000);
+  EXPECT_EQ(RecordAllowance().update_allowance({.record_count = 1'500'000}, kPaidIops),
+            compute_record_limit(UINT64_MAX, kPaidIops));
+}
+
 TEST(RateLimiterTest, SpacesRequestsByTheirPaidSize) {
   RateLimiter limiter;
   limiter.set_limit(1000, kStartTime);

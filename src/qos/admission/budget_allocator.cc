@@ -18,6 +18,10 @@ std::uint64_t compute_share(std::uint64_t size_bytes, std::uint64_t iops, std::u
 
 }  // namespace
 
+std::uint64_t shrink_limit(std::uint64_t limit, std::uint64_t usage, std::uint64_t target) {
+  return std::max(target, std::min(limit, usage + usage / kHeadroomDivisor));
+}
+
 BudgetAllocator::Grant BudgetAllocator::grant_budget(VolumeId volume_id, Claim claim,
                                                      std::uint64_t volume_cost_bytes,
                                                      std::uint64_t total_cost_bytes) {
@@ -28,8 +32,8 @@ BudgetAllocator::Grant BudgetAllocator::grant_budget(VolumeId volume_id, Claim c
   entry.claim = claim;
   const std::uint64_t dirty_bytes = std::min(claim.dirty_bytes, kMaxDirtyBytes);
   entry.allowance_bytes =
-      std::max(compute_share(pool_bytes_, claim.paid_iops, get_pool_iops(claim)),
-               std::min(entry.allowance_bytes, dirty_bytes + dirty_bytes / kHeadroomDivisor));
+      shrink_limit(entry.allowance_bytes, dirty_bytes,
+                   compute_share(pool_bytes_, claim.paid_iops, get_pool_iops(claim)));
 
   // Sealed fragments and volumes whose share has shrunk occupy space outside the current shares.
   const std::uint64_t free_bytes =

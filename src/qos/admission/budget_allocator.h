@@ -8,6 +8,9 @@
 
 namespace twinblk {
 
+// Returns the next value of a `limit` that falls to `target` no faster than `usage` does.
+std::uint64_t shrink_limit(std::uint64_t limit, std::uint64_t usage, std::uint64_t target);
+
 // Divides one shard's log among the volumes that write to it, in proportion to their paid rates.
 // The shard's own volumes share one pool and the volumes that it mirrors another.
 //
