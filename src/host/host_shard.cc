@@ -95,6 +95,7 @@ class RunningHostShard final : public HostShard {
     scrub_ = {};
     server_.reset();
     registry_.reset();
+    context_.reset();
     image_cache_.reset();
     copy_service_.reset();
   }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
+#include "mirror/copy_call_window.h"
 #include "mirror/copy_report.h"
 #include "mirror/copy_service.h"
 #include "mirror/host_directory.h"
@@ -20,6 +22,8 @@ struct CopyTransport {
   HostDirectory& directory;
   CopyService& local_service;
   std::string local_host;
+  // By host.
+  std::map<std::pair<std::string, CopyCallKind>, CopyCallWindow> call_windows;
 };
 
 // One lease holder's access to the copies of one volume's log, whether local or remote.
@@ -27,7 +31,7 @@ class CopyClient {
  public:
   using Predicate = std::function<bool(const CopyReports&)>;
 
-  CopyClient(const CopyTransport& transport, const proto::VolumeRecord& record, Epoch lease_epoch)
+  CopyClient(CopyTransport& transport, const proto::VolumeRecord& record, Epoch lease_epoch)
       : transport_(transport),
         volume_id_(VolumeId{record.id()}),
         shard_key_(record.shard_key()),
@@ -40,13 +44,17 @@ class CopyClient {
   VolumeId get_volume_id() const { return volume_id_; }
   Epoch get_lease_epoch() const { return lease_epoch_; }
 
+  CopyCallWindow& get_call_window(const std::string& host, CopyCallKind kind) const {
+    return transport_.call_windows.try_emplace({host, kind}, transport_.loop, kind).first->second;
+  }
+
   // The arguments are consumed before the function returns.
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> call(const std::string& host, const Message<Request>& request,
                                          CallOptions options) const {
     if (host == transport_.local_host) {
       auto response = transport_.local_service.handle_request(request);
-      return response.is_ready()
+      return response.is_ready() || options.waits_while_peer_answers
                  ? std::move(response)
                  : limit_duration(transport_.loop, options.timeout, std::move(response));
     }
@@ -83,7 +91,7 @@ class CopyClient {
                                   Predicate is_sufficient, Duration grace_period) const;
   Future<> query_host(std::string host, Query& query) const;
 
-  const CopyTransport& transport_;
+  CopyTransport& transport_;
   VolumeId volume_id_;
   std::uint32_t shard_key_;
   Epoch lease_epoch_;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <tuple>
 
+#include "base/paid_io.h"
 #include "base/probe.h"
 #include "metadata/lease_transitions.h"
 #include "mirror/record_messages.h"
@@ -15,6 +16,10 @@ constexpr Duration kCallTimeout = std::chrono::seconds(2);
 constexpr Duration kFailureMemory = std::chrono::seconds(5);
 constexpr std::uint64_t kCopyBatchRecords = 1024;
 constexpr std::uint64_t kMaxCopyBytesInFlight = 2 * kMiB;
+
+Future<Result<std::vector<BlockData>>> read_records(WriteLog& log, std::vector<RecordKey> keys) {
+  co_return co_await log.read_records(std::move(keys));
+}
 
 }  // namespace
 
@@ -59,10 +64,44 @@ std::vector<std::string> LogReader::order_copies(const proto::Fragment& fragment
   return hosts;
 }
 
+Future<std::vector<BlockData>> LogReader::read_local_records(std::vector<RecordKey> keys,
+                                                             std::uint64_t paid_io_count) {
+  WriteLog* log = client_.get_local_service().find_log();
+  if (keys.empty() || log == nullptr) {
+    co_return std::vector<BlockData>();
+  }
+  const std::string& host = client_.get_local_host();
+  CopyCallWindow& window = client_.get_call_window(host, CopyCallKind::kBackground);
+  CopyCallWindow::Call call{paid_io_count};
+  auto read = window.run_call(call, [&] { return read_records(*log, std::move(keys)); });
+  Future<> failover_timer = window.wait_until_late(call, kFailoverTimeout);
+  co_await wait_for_any(read, failover_timer);
+  if (!read.is_ready() || !read.get_value().is_ok()) {
+    record_failure(host);
+    co_return std::vector<BlockData>();
+  }
+  co_return *read.take_value();
+}
+
+template <typename Response, typename Request>
+Future<Result<Message<Response>>> LogReader::call_copy(const std::string& host,
+                                                       const Message<Request>& request,
+                                                       CopyCallKind kind,
+                                                       CopyCallWindow::Call& call) {
+  const CallOptions options{
+      .timeout = kCallTimeout,
+      .channel = kind == CopyCallKind::kGuestRead ? Channel::kSmallWrites : Channel::kBulk,
+      .waits_while_peer_answers = true};
+  return client_.get_call_window(host, kind).run_call(call, [this, host, &request, options] {
+    return client_.call<Response>(host, request, options);
+  });
+}
+
 template <typename Response, typename Request>
 Future<Result<Message<Response>>> LogReader::call_any_copy(Sequence sequence,
                                                            Message<Request> request,
-                                                           Channel channel) {
+                                                           CopyCallKind kind,
+                                                           std::uint64_t paid_io_count) {
   const proto::Fragment* fragment = find_fragment(record_, sequence);
   if (fragment == nullptr) {
     co_return make_error(ErrorCode::kUnavailable, "sequence={} is in no fragment", sequence);
@@ -74,17 +113,19 @@ Future<Result<Message<Response>>> LogReader::call_any_copy(Sequence sequence,
   std::string causes;
   // The first copy's call stays outstanding while the second is tried, in case it is only slow.
   using Call = Future<Result<Message<Response>>>;
+  CopyCallWindow::Call first_call{paid_io_count};
+  CopyCallWindow::Call second_call{paid_io_count};
   std::array<Call, 2> calls;
-  const CallOptions options{kCallTimeout, channel};
-  calls[0] = client_.call<Response>(hosts.front(), request, options);
-  Future<> failover_timer = client_.get_loop().sleep_for(kFailoverTimeout);
+  calls[0] = call_copy<Response>(hosts.front(), request, kind, first_call);
+  Future<> failover_timer =
+      client_.get_call_window(hosts.front(), kind).wait_until_late(first_call, kFailoverTimeout);
   co_await wait_for_any(calls[0], failover_timer);
   if (calls[0].is_ready() && calls[0].get_value().is_ok()) {
     co_return calls[0].take_value();
   }
   COUNT_PROBE("mirror.read_from_other_copy");
   record_failure(hosts.front());
-  calls[1] = client_.call<Response>(hosts.back(), request, options);
+  calls[1] = call_copy<Response>(hosts.back(), request, kind, second_call);
   for (std::size_t remaining = calls.size(); remaining > 0; --remaining) {
     co_await wait_for_any(calls[0], calls[1]);
     const std::size_t index = calls[0].is_ready() ? 0 : 1;
@@ -113,7 +154,7 @@ Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange 
   request.body.set_first_sequence(to_integer(sequences.first));
   request.body.set_record_count(record_count);
   const auto response = co_await call_any_copy<proto::ListRecordsResponse>(
-      sequences.first, std::move(request), Channel::kBulk);
+      sequences.first, std::move(request), CopyCallKind::kListing, /*paid_io_count=*/1);
   CO_RETURN_IF_ERROR(response);
   const proto::ListRecordsResponse& body = response->body;
   const int count = body.first_blocks_size();
@@ -132,18 +173,23 @@ Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange 
 }
 
 Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange range) {
-  return read_blocks(sequence, range, Channel::kSmallWrites);
+  return read_blocks(sequence, range, CopyCallKind::kGuestRead);
 }
 
 Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange range,
-                                                 Channel channel) {
+                                                 CopyCallKind kind) {
+  const std::uint64_t paid_io_count = count_paid_ios(range.get_size_bytes());
+  Semaphore::Permit permit;
+  if (kind == CopyCallKind::kGuestRead) {
+    permit = co_await guest_paid_ios_.acquire(paid_io_count);
+  }
   Message<proto::ReadRecordRequest> request;
   request.body.set_sequence(to_integer(sequence));
   request.body.set_first_block(range.first);
   request.body.set_block_count(range.count);
-  request.body.set_is_background(channel == Channel::kBulk);
-  const auto response =
-      co_await call_any_copy<proto::ReadRecordResponse>(sequence, std::move(request), channel);
+  request.body.set_is_background(kind == CopyCallKind::kBackground);
+  const auto response = co_await call_any_copy<proto::ReadRecordResponse>(
+      sequence, std::move(request), kind, paid_io_count);
   CO_RETURN_IF_ERROR(response);
   co_return decode_block_data(response->body.checksums(), response->payload, range.count);
 }
@@ -195,13 +241,14 @@ Future<Status> LogReader::copy_range(Epoch epoch, SequenceRange range, const std
 Future<Status> LogReader::copy_record(RecordKey key, RecordHeader header, const std::string& host) {
   Record record{key, header};
   if (!header.is_zero) {
-    Result<BlockData> data = co_await read_blocks(key.sequence, header.range, Channel::kBulk);
+    Result<BlockData> data = co_await read_blocks_in_background(key.sequence, header.range);
     CO_RETURN_IF_ERROR(data);
     record.data = std::move(*data);
   }
   const auto request = encode_record(record, client_.get_lease_epoch());
-  const CallOptions options{kCallTimeout, Channel::kBulk};
-  const auto response = co_await client_.call<proto::EmptyResponse>(host, request, options);
+  CopyCallWindow::Call call{count_paid_ios(record.data.bytes.get_size())};
+  const auto response =
+      co_await call_copy<proto::EmptyResponse>(host, request, CopyCallKind::kRepair, call);
   COUNT_PROBE("mirror.record_copied");
   copied_bytes_ += response.is_ok() ? record.data.bytes.get_size() : 0;
   co_return response.get_status();

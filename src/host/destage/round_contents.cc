@@ -3,6 +3,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/paid_io.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -103,26 +104,19 @@ Future<Result<Extent>> RoundContents::read_backlog_extent(DirtyExtent extent) {
 Future<> RoundContents::read_local_records(std::span<const LogSource> batch) {
   std::vector<RecordKey> keys;
   std::vector<std::size_t> source_indexes;
+  std::uint64_t paid_io_count = 0;
   for (const auto& [source_index, extent] : batch) {
     const std::optional<RecordKey> key = scope_.log_reader.find_local_key(extent.sequence);
     if (key && contents_.get_index().get_header(extent.sequence).range == extent.range) {
       keys.push_back(*key);
       source_indexes.push_back(source_index);
+      paid_io_count += count_paid_ios(extent.range.get_size_bytes());
     }
   }
-  WriteLog* log = scope_.context.transport.local_service.find_log();
-  if (keys.empty() || log == nullptr) {
-    co_return;
-  }
-  Future<std::vector<BlockData>> read = log->read_records(std::move(keys));
-  Future<> timer = scope_.context.loop.sleep_for(LogReader::kFailoverTimeout);
-  co_await wait_for_any(read, timer);
-  if (!read.is_ready()) {
-    scope_.log_reader.record_failure(scope_.copies.get_local_host());
-    co_return;
-  }
-  for (std::size_t index = 0; index < source_indexes.size(); ++index) {
-    sources_[source_indexes[index]].data = std::move(read.get_value()[index]);
+  std::vector<BlockData> records =
+      co_await scope_.log_reader.read_local_records(std::move(keys), paid_io_count);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    sources_[source_indexes[index]].data = std::move(records[index]);
   }
 }
 

@@ -155,6 +155,7 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
   struct Part {
     BlockRange clean_range;
     Future<Result<std::vector<Extent>>> clean;
+    DirtyExtent dirty_extent;
     Future<Result<Extent>> dirty;
   };
   std::vector<Part> parts;
@@ -163,6 +164,7 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
   for (const DirtyExtent& extent : dirty_extents) {
     Part& part = parts.emplace_back();
     part.clean_range = {next_block, extent.range.first - next_block};
+    part.dirty_extent = extent;
     part.dirty = read_dirty_extent(extent);
     statistics_.hit_bytes += extent.range.get_size_bytes();
     next_block = extent.range.get_end();
@@ -191,6 +193,13 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
     }
     if (part.dirty.is_pending() || part.dirty.is_ready()) {
       Result<Extent> extent = co_await part.dirty;
+      if (!extent.is_ok() && part.dirty_extent.sequence <= index_.get_destaged_sequence()) {
+        // The record was trimmed while the read waited. The other parts keep their progress.
+        Result<BufferList> current = co_await read_blocks(part.dirty_extent.range);
+        CO_RETURN_IF_ERROR(current);
+        std::ranges::move(*current, std::back_inserter(buffers));
+        continue;
+      }
       CO_RETURN_IF_ERROR(extent);
       append_extent(buffers, *extent);
     }
