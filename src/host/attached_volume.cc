@@ -1,5 +1,6 @@
 #include "host/attached_volume.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -11,11 +12,19 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
+// A failure repeats only one slice of a forwarded read.
+constexpr std::uint64_t kForwardedSliceBlocks = kMiB / kBlockSize;
 
-template <typename T>
-Future<> deliver_result(Future<T> operation, Promise<T> promise) {
-  T result = co_await operation;
-  promise.set_value(std::move(result));
+using SliceReads = absl::InlinedVector<Future<Result<BufferList>>, 1>;
+
+Future<Result<BufferList>> join_slices(SliceReads reads) {
+  BufferList buffers;
+  for (Future<Result<BufferList>>& read : reads) {
+    Result<BufferList> slice = co_await read;
+    CO_RETURN_IF_ERROR(slice);
+    std::ranges::move(*slice, std::back_inserter(buffers));
+  }
+  co_return std::move(buffers);
 }
 
 Future<Result<BufferList>> hold_permit(Future<Result<BufferList>> read, ReadWindow::Permit permit) {
@@ -79,6 +88,11 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
           co_await metadata_.wait_for_change();
           continue;
         }
+        const Semaphore::Permit permit =
+            co_await forwarded_blocks_.acquire(std::min(range.count, kForwardedSliceBlocks));
+        if (!link_.should_forward_reads()) {
+          continue;
+        }
         Result<T> forwarded = co_await std::invoke(forward, link_, range);
         if (error_.is_ok() && forwarded.get_status().get_code() != ErrorCode::kUnavailable) {
           co_return forwarded;
@@ -121,20 +135,44 @@ Future<Result<BufferList>> AttachedVolume::read_blocks(BlockRange range) {
     if (result.is_ready() && result.get_value().is_ok() && is_serving()) {
       return result;
     }
+  } else if (range.count > kForwardedSliceBlocks && link_.should_forward_reads()) {
+    return forward_in_slices(range);
   }
   return query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks, range,
                            std::move(result));
 }
 
-// This object owns the query, so after its destruction the caller gets only the timeout.
+Future<Result<BufferList>> AttachedVolume::forward_in_slices(BlockRange range) {
+  SliceReads reads;
+  for (std::uint64_t first = range.first; first < range.get_end(); first += kForwardedSliceBlocks) {
+    reads.push_back(query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks,
+                                      range.intersect({first, kForwardedSliceBlocks})));
+  }
+  return join_slices(std::move(reads));
+}
+
+// Only the wait for the lease is limited. A read that is queued for a device keeps its position.
+template <typename T>
+Future<> AttachedVolume::answer_peer(Future<Result<T>> query, Promise<Result<T>> promise) {
+  const absl::Cleanup fail_unanswered_query = [&promise] {
+    promise.set_value(Status(ErrorCode::kUnavailable, "this host does not serve the volume"));
+  };
+  do {
+    Future<> timer = loop_.sleep_for(MigrationLink::kForwardTimeout);
+    co_await wait_for_any(query, timer);
+  } while (!query.is_ready() && is_serving());
+  if (query.is_ready()) {
+    promise.set_value(query.take_value());
+  }
+}
+
 template <typename T>
 Future<Result<T>> AttachedVolume::query_for_peer(Query<T> query, BlockRange range) {
   Promise<Result<T>> promise;
   Future<Result<T>> result = promise.get_future();
-  peer_queries_.add_task(deliver_result(limit_duration(loop_, MigrationLink::kForwardTimeout,
-                                                       query_under_lease<T>(query, nullptr, range)),
-                                        std::move(promise)));
-  return limit_duration(loop_, MigrationLink::kForwardTimeout, std::move(result));
+  peer_queries_.add_task(
+      answer_peer(query_under_lease<T>(query, nullptr, range), std::move(promise)));
+  return result;
 }
 
 Future<Result<BufferList>> AttachedVolume::read_for_peer(BlockRange range) {
@@ -185,18 +223,12 @@ Future<Result<BufferList>> AttachedVolume::read_in_slices(BlockRange range,
     const BlockRange slice = range.intersect({first, slice_block_count});
     slices.emplace_back(slice, admission_.acquire_read_permit(slice.get_size_bytes(), now));
   }
-  absl::InlinedVector<Future<Result<BufferList>>, 1> reads;
+  SliceReads reads;
   for (auto& [slice, grant] : slices) {
     ReadWindow::Permit permit = co_await grant;
     reads.push_back(read_with_permit(slice, std::move(permit)));
   }
-  BufferList buffers;
-  for (Future<Result<BufferList>>& read : reads) {
-    Result<BufferList> slice = co_await read;
-    CO_RETURN_IF_ERROR(slice);
-    std::ranges::move(*slice, std::back_inserter(buffers));
-  }
-  co_return std::move(buffers);
+  co_return co_await join_slices(std::move(reads));
 }
 
 // A small hit completes without a coroutine frame.

@@ -66,7 +66,10 @@ class AttachedVolume final : public BlockVolume {
                                       Future<Result<T>> result = {});
   template <typename T>
   Future<Result<T>> query_for_peer(Query<T> query, BlockRange range);
+  template <typename T>
+  Future<> answer_peer(Future<Result<T>> query, Promise<Result<T>> promise);
   Future<Result<BufferList>> read_blocks(BlockRange range);
+  Future<Result<BufferList>> forward_in_slices(BlockRange range);
   // `size_bytes` is what the guest asked for.
   Future<Result<BufferList>> read_within_share(BlockRange range, std::uint64_t size_bytes,
                                                TimePoint now);
@@ -93,6 +96,7 @@ class AttachedVolume final : public BlockVolume {
   VolumeMetadata& metadata_;
   const ReadStatistics& reads_;
   MigrationLink link_;
+  Semaphore forwarded_blocks_{8 * kMiB / kBlockSize};  // In flight to the other host.
   std::function<void()> on_guest_start_;
   std::uint64_t export_id_;
   LeaseSession* session_ = nullptr;

@@ -29,14 +29,15 @@ class ScriptedGuest final : public Export {
   Future<Status> discard_blocks(BlockRange range) {
     return volume_.write_zeroes({range.first * kBlockSize, range.get_size_bytes()});
   }
-  // Fails with kInternal if the block holds more than one value.
-  Future<Result<int>> read_block(std::uint64_t block);
+  // These fail with kInternal if the blocks hold more than one value.
+  Future<Result<int>> read_blocks(BlockRange range);
+  Future<Result<int>> read_block(std::uint64_t block) { return read_blocks({block, 1}); }
   void start_ring() { tasks_.add_task(run_ring_start()); }
 
  private:
   Future<> run_ring_start();
   Future<> run_write(ByteRange range, int value, Promise<Status> promise);
-  Future<> run_read(std::uint64_t block, Promise<Result<int>> promise);
+  Future<> run_read(BlockRange blocks, Promise<Result<int>> promise);
 
   EventLoop& loop_;
   BlockVolume& volume_;

@@ -49,10 +49,10 @@ Future<Status> ScriptedGuest::write_blocks(BlockRange range, int value) {
   return write_bytes({range.first * kBlockSize, range.get_size_bytes()}, value);
 }
 
-Future<Result<int>> ScriptedGuest::read_block(std::uint64_t block) {
+Future<Result<int>> ScriptedGuest::read_blocks(BlockRange range) {
   Promise<Result<int>> promise;
   Future<Result<int>> result = promise.get_future();
-  tasks_.add_task(run_read(block, std::move(promise)));
+  tasks_.add_task(run_read(range, std::move(promise)));
   return result;
 }
 
@@ -70,9 +70,9 @@ Future<> ScriptedGuest::run_write(ByteRange range, int value, Promise<Status> pr
   promise.set_value(status);
 }
 
-Future<> ScriptedGuest::run_read(std::uint64_t block, Promise<Result<int>> promise) {
+Future<> ScriptedGuest::run_read(BlockRange blocks, Promise<Result<int>> promise) {
   co_await loop_.yield();
-  const ByteRange range{block * kBlockSize, kBlockSize};
+  const ByteRange range{blocks.first * kBlockSize, blocks.get_size_bytes()};
   const Result<BufferList> data = co_await volume_.read(range);
   promise.set_value(data.is_ok() ? decode_value(concatenate_buffers(*data))
                                  : Result<int>(data.get_status()));

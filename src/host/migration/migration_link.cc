@@ -25,7 +25,9 @@ Future<Result<Message<proto::ForwardReadResponse>>> MigrationLink::forward_read(
   request.set_first_block(range.first);
   request.set_block_count(range.count);
   request.set_is_block_status(is_block_status);
-  const CallOptions options{2 * kForwardTimeout, Channel::kSmallWrites};
+  const CallOptions options{.timeout = kForwardTimeout,
+                            .channel = Channel::kSmallWrites,
+                            .waits_while_peer_answers = true};
   auto response = call<proto::ForwardReadResponse>(std::move(request), options);
   while (!response.is_ready() && should_forward_reads()) {
     Future<> changed = metadata_.wait_for_change();

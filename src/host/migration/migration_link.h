@@ -12,7 +12,7 @@ namespace twinblk {
 // Calls the other host of a volume's migration. It has no state of its own.
 class MigrationLink {
  public:
-  // How long the attached host lets a forwarded read wait.
+  // How long the attached host lets a forwarded read wait for the lease.
   static constexpr Duration kForwardTimeout = std::chrono::seconds(2);
 
   MigrationLink(ShardContext& context, VolumeMetadata& metadata)
