@@ -11,6 +11,7 @@
 
 #include "daemon/value_parsers.h"
 #include "frontend/nbd/nbd_server.h"
+#include "frontend/vhost_user/frontend_record.h"
 #include "frontend/vhost_user/vhost_user_server.h"
 #include "io/file_descriptor.h"
 #include "io/unix_socket.h"
@@ -20,6 +21,10 @@ namespace {
 
 struct CombinedExport final : Export {
   bool has_connections() const override { return nbd->has_connections(); }
+  std::string describe_guest_problem() const override {
+    return vhost_user->describe_guest_problem();
+  }
+  void notify_end() override { vhost_user->notify_end(); }
 
   std::unique_ptr<Export> nbd;
   std::unique_ptr<Export> vhost_user;
@@ -58,6 +63,10 @@ void remove_stale_export_sockets(const std::filesystem::path& directory) {
     if (std::ranges::count(kSuffixes, entry->path().extension().native()) != 0) {
       // A file that remains is in use or harmless.
       std::ignore = remove_stale_socket(entry->path());
+    } else if (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
+               std::ranges::count(kSuffixes, entry->path().stem().extension().native()) != 0 &&
+               !vhost_user::load_frontend_record(entry->path())) {
+      unlink(entry->path().c_str());
     }
   }
 }
@@ -74,15 +83,17 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
                                                                    BlockVolume& volume) {
   auto listener = listen_on_unix_socket(loop_, get_nbd_socket_path(name));
   RETURN_IF_ERROR(listener);
-  auto vhost_user =
-      create_vhost_user_server(loop_, get_vhost_user_socket_path(name), name.volume_name, volume);
+  const auto connections = std::make_shared<ConnectionGroup>();
+  auto vhost_user = create_vhost_user_server(loop_, get_vhost_user_socket_path(name),
+                                             name.volume_name, volume, connections);
   RETURN_IF_ERROR(vhost_user);
   if (group_) {
     RETURN_IF_ERROR(share_with_group(get_nbd_socket_path(name), *group_));
     RETURN_IF_ERROR(share_with_group(get_vhost_user_socket_path(name), *group_));
   }
   auto result = std::make_unique<CombinedExport>();
-  result->nbd = create_nbd_server(loop_, *std::move(listener), name.volume_name, volume);
+  result->nbd =
+      create_nbd_server(loop_, *std::move(listener), name.volume_name, volume, connections);
   result->vhost_user = *std::move(vhost_user);
   return result;
 }

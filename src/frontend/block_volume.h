@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -66,6 +67,13 @@ class BlockVolume {
   virtual void notify_guest_start() {}
   // Completes after get_size_bytes() has grown, and possibly earlier. The size never decreases.
   virtual Future<> wait_for_growth() { return {}; }
+  // Completes once get_size_bytes() is at least the size that the other host of a migration may
+  // have told the guest. Await it before rejecting a request.
+  virtual Future<> refresh_size() { return Future<>::make_ready(); }
+  // Records the size that the vhost-user guest was told; zero if that is unknown.
+  virtual void set_guest_size_bytes(std::uint64_t /*size_bytes*/) {}
+  // On the destination of an open migration, what the source has recorded; otherwise zero.
+  virtual std::uint64_t get_incoming_guest_size_bytes() const { return 0; }
 };
 
 // Serves one BlockVolume to guests until it is destroyed.
@@ -75,6 +83,10 @@ class Export {
 
   // True while a client is connected that would wait for the export to return if it ended.
   virtual bool has_connections() const { return false; }
+  // Why a guest is not served although the volume is; empty if there is no such guest.
+  virtual std::string describe_guest_problem() const { return {}; }
+  // Call it before the destruction if no later process will serve this export.
+  virtual void notify_end() {}
 };
 
 }  // namespace twinblk

@@ -77,7 +77,13 @@ class MemoryVolume final : public BlockVolume {
 
   void notify_guest_start() override { ++guest_start_count_; }
   Future<> wait_for_growth() override { return grown_.wait(); }
+  Future<> refresh_size() override {
+    size_bytes_ = std::max(size_bytes_, refreshed_size_bytes_);
+    return Future<>::make_ready();
+  }
 
+  // The volume grows at the next refresh_size().
+  void set_refreshed_size(std::uint64_t size_bytes) { refreshed_size_bytes_ = size_bytes; }
   void grow_volume(std::uint64_t size_bytes) {
     size_bytes_ = size_bytes;
     grown_.notify_all();
@@ -129,6 +135,7 @@ class MemoryVolume final : public BlockVolume {
   }
 
   std::uint64_t size_bytes_;
+  std::uint64_t refreshed_size_bytes_ = 0;
   std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
   Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;

@@ -34,6 +34,14 @@ Reply<proto::EmptyResponse> handle_request(VolumeController& controller,
 
 Reply<proto::ForwardReadResponse> handle_request(VolumeController& controller,
                                                  proto::ForwardReadRequest request) {
+  VolumeMetadata& metadata = controller.get_metadata();
+  if (request.first_block() + request.block_count() >
+      divide_rounding_up(metadata.get_record().size_bytes(), kBlockSize)) {
+    const Status status = co_await metadata.refresh_record();
+    if (!status.is_ok()) {
+      co_return make_error(ErrorCode::kUnavailable, "the volume may have grown: {}", status);
+    }
+  }
   AttachedVolume* attached = controller.find_current_export();
   if (attached == nullptr) {
     co_return make_error(ErrorCode::kUnavailable, "the volume is not exported yet");

@@ -62,6 +62,8 @@ class Stream {
 
   // True if the peer has closed its side, even while received data is still unread.
   virtual bool is_peer_closed() const = 0;
+  // The same, but false if the peer is known to be still receiving.
+  virtual bool is_peer_disconnected() const { return is_peer_closed(); }
 };
 
 // Destruction stops listening.

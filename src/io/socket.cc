@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <array>
@@ -87,6 +88,16 @@ Future<Result<std::unique_ptr<Socket>>> Socket::connect(std::shared_ptr<Reactor>
 Socket::~Socket() {
   // close() does not unregister a descriptor that has a duplicate, such as a child's before exec.
   static_cast<void>(reactor_->control_events(EPOLL_CTL_DEL, descriptor_.get(), 0, nullptr));
+}
+
+bool Socket::has_poll_event(short events) const {
+  pollfd request{.fd = descriptor_.get(), .events = events};
+  int result = 0;
+  // A pending io_uring completion can interrupt even a poll() that does not wait.
+  do {
+    result = poll(&request, 1, 0);
+  } while (result < 0 && errno == EINTR);
+  return result > 0;
 }
 
 void Socket::request_output_event() { modify_events(kInputEvents | EPOLLOUT); }

@@ -38,6 +38,8 @@ class Socket final : private Reactor::EventHandler {
   Reactor& get_reactor() const { return *reactor_; }
   std::shared_ptr<Reactor> share_reactor() const { return reactor_; }
 
+  // True if one of `events`, a hangup or an error holds now.
+  bool has_poll_event(short events) const;
   // Completes at the next event.
   Future<> wait_for_event() { return event_promise_.get_future(); }
   // `callback` receives the epoll events.

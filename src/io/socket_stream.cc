@@ -203,15 +203,9 @@ Result<Buffer> SocketStream::take_input() {
   return std::exchange(input_, Buffer());
 }
 
-bool SocketStream::is_peer_closed() const {
-  pollfd request{.fd = socket_->get_descriptor(), .events = POLLRDHUP};
-  int result = 0;
-  // A pending io_uring completion can interrupt even a poll() that does not wait.
-  do {
-    result = poll(&request, 1, 0);
-  } while (result < 0 && errno == EINTR);
-  return result > 0;
-}
+bool SocketStream::is_peer_closed() const { return socket_->has_poll_event(POLLRDHUP); }
+
+bool SocketStream::is_peer_disconnected() const { return socket_->has_poll_event(POLLHUP); }
 
 void SocketStream::send(Buffer data) {
   if (has_send_failed_ || data.is_empty()) {

@@ -34,6 +34,7 @@ class SocketStream final : public Stream {
   std::size_t get_unsent_bytes() const override;
   Future<> wait_until_sent(std::size_t limit_bytes) override;
   bool is_peer_closed() const override;
+  bool is_peer_disconnected() const override;
 
  private:
   struct SendWaiter {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "frontend/block_volume.h"
+#include "frontend/connection_group.h"
 #include "io/event_loop.h"
 #include "io/network.h"
 
@@ -12,7 +13,9 @@ namespace twinblk {
 // Serves `volume` over NBD, as `export_name` and as the default export; see docs/nbd.md. `volume`
 // must outlive the result. Destroying the result closes all connections without replying to
 // outstanding requests, so that a client which reconnects sends them again.
-std::unique_ptr<Export> create_nbd_server(EventLoop& loop, std::unique_ptr<Listener> listener,
-                                          std::string export_name, BlockVolume& volume);
+std::unique_ptr<Export> create_nbd_server(
+    EventLoop& loop, std::unique_ptr<Listener> listener, std::string export_name,
+    BlockVolume& volume,
+    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>());
 
 }  // namespace twinblk

@@ -223,6 +223,33 @@ TEST_F(NbdServerTest, ClientThatDoesNotReadIsLimitedAndDoesNotBlockOthers) {
   EXPECT_EQ(connect_client()->write_data(0, std::string(kMaxRequestBytes, 'a')), 0);
 }
 
+TEST_F(NbdServerTest, StoppedClientWithSeveralConnectionsDoesNotBlockOthers) {
+  const auto client = connect_client();
+  // Ten connections exceed the limit of unsent bytes, so some of them are closed.
+  for (const std::size_t connection_count : {4U, 10U}) {
+    std::vector<std::unique_ptr<TestClient>> stopped_clients(connection_count);
+    for (auto& stopped : stopped_clients) {
+      stopped = connect_client();
+      stopped->send_message(RequestHeader{.type = kCommandRead, .length = kMaxRequestBytes});
+    }
+    const std::uint64_t request_count = volume_.get_request_count();
+    simulator_.run_for(10ms);
+    client->send_write(kGiB, std::string(connection_count, 'a'));
+    simulator_.run_for(30s);
+    ASSERT_GT(volume_.get_request_count(), request_count);
+    ASSERT_EQ(volume_.get_last_written_buffer().get_size(), connection_count);
+    if (connection_count == 4) {
+      EXPECT_EQ(stopped_clients[0]->receive_error_number(), 0);
+      EXPECT_EQ(stopped_clients[0]->receive_string(kMaxRequestBytes).size(), kMaxRequestBytes);
+    }
+  }
+}
+
+TEST_F(NbdServerTest, RequestBeyondOutdatedSizeIsServed) {
+  volume_.set_refreshed_size(2 * kVolumeBytes);
+  EXPECT_EQ(connect_client()->write_data(kVolumeBytes, "a"), 0);
+}
+
 TEST_F(NbdServerTest, VolumeLimitAppliesAcrossConnections) {
   volume_.set_stalled(true);
   std::vector<std::unique_ptr<TestClient>> clients(5);

@@ -212,7 +212,16 @@ void RequestHandler::release_request(Request&& request) {
   }
 }
 
-Future<> RequestHandler::hold_until_sent([[maybe_unused]] Request request) {
+void RequestHandler::release_volume_permits() {
+  for (UnsentReply& reply : unsent_replies_) {
+    reply.request.volume_permit = {};
+  }
+}
+
+Future<> RequestHandler::hold_until_sent(Request request) {
+  UnsentReply reply;
+  reply.request = std::move(request);
+  unsent_replies_.push_back(reply);
   co_await stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
 }
 

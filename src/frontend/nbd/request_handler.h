@@ -49,8 +49,14 @@ class RequestHandler {
   void cancel_waiting_modifications() {
     volume_.cancel_waiting_modifications(make_submitter_id(this));
   }
+  // Returns to the volume's budget what the requests with unsent replies hold.
+  void release_volume_permits();
 
  private:
+  struct UnsentReply : internal::ListHook {
+    Request request;
+  };
+
   // A write, trim or zero request that the volume has not completed. It needs no coroutine.
   struct Modification final : Continuation, Pooled {
     Modification(RequestHandler& owner, Request&& submitted);
@@ -81,6 +87,7 @@ class RequestHandler {
                         Modification, boost::intrusive::list_member_hook<>, &Modification::hook>>
       modifications_;  // Owns them.
   Condition modifications_finished_;
+  internal::IntrusiveList<UnsentReply> unsent_replies_;
   TaskSet tasks_;
 };
 

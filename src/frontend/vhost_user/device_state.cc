@@ -1,5 +1,6 @@
 #include "frontend/vhost_user/device_state.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -8,10 +9,12 @@ namespace twinblk::vhost_user {
 namespace {
 
 Future<> wait_for_modification(ExportState& shared, Future<Status> modification) {
-  ++shared.abandoned_count;
+  ++shared.closed_connections.modification_count;
+  shared.group->add_closing_connection(shared.closed_connections);
   co_await wait_for_any(modification);
-  if (--shared.abandoned_count == 0) {
-    shared.unblocked.notify_all();
+  if (--shared.closed_connections.modification_count == 0) {
+    shared.closed_connections.unlink();
+    shared.group->notify_progress();
   }
 }
 
@@ -28,6 +31,13 @@ void ExportState::abandon_modification(Future<Status> modification, SubmitterId 
   COUNT_PROBE("vhost_user.modification_abandoned");
   abandoned_modifications.add_task(wait_for_modification(*this, std::move(modification)));
   volume.cancel_waiting_modifications(submitter_id);
+}
+
+bool DeviceState::may_modify() {
+  if (!cursor.may_modify([this] { return socket.has_poll_event(POLLRDHUP); })) [[unlikely]] {
+    fail_device({ErrorCode::kUnavailable, "the frontend closed the connection"});
+  }
+  return failure.is_ok();
 }
 
 }  // namespace twinblk::vhost_user

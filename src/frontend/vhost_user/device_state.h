@@ -7,13 +7,21 @@
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "frontend/block_volume.h"
+#include "frontend/connection_group.h"
+#include "frontend/vhost_user/frontend_arbiter.h"
 #include "frontend/vhost_user/guest_memory.h"
 #include "io/mapped_copy.h"
+#include "io/socket.h"
 #include "io/uring_event_loop.h"
 
 namespace twinblk::vhost_user {
 
-struct DeviceState;
+// Stands for all closed connections, while they have unfinished modifications.
+struct ClosedConnections final : ConnectionGroup::ClosingConnection {
+  bool abandon_if_closed() override { return true; }
+
+  std::size_t modification_count = 0;
+};
 
 // What the connections to one volume share.
 struct ExportState {
@@ -29,12 +37,13 @@ struct ExportState {
   UringEventLoop& loop;
   BlockVolume& volume;
   std::string volume_name;
+  std::shared_ptr<ConnectionGroup> group;
+  FrontendArbiter arbiter;
   Semaphore budget{kBudgetBytes};
-  // Only one connection is served at a time: the one that has `served_ring_count` started rings.
-  const DeviceState* served_device = nullptr;
-  std::size_t served_ring_count = 0;
-  std::size_t abandoned_count = 0;
-  Condition unblocked;  // One of the two counts has reached zero.
+  std::shared_ptr<MappingBudget> mapping_budget = std::make_shared<MappingBudget>();
+  ClosedConnections closed_connections;
+  // When the work that no paid I/O covers is paid off; see RequestQueue::charge_unpaid_work().
+  TimePoint unpaid_work_end_time;
   std::uint64_t error_count = 0;
   TaskSet abandoned_modifications;
 };
@@ -48,6 +57,9 @@ struct DeviceState {
       failed.set_value();
     }
   }
+
+  // Call it immediately before submitting a modification. After false, the device has failed.
+  bool may_modify();
 
   // Calls `function`, which may access shared memory. Returns false if the device has failed before
   // or during the call; what `function` has read is then meaningless.
@@ -66,6 +78,9 @@ struct DeviceState {
   }
 
   ExportState& shared;
+  const Socket& socket;
+  Frontend frontend;
+  ConnectionGroup::Cursor cursor{*shared.group};
   std::uint64_t features = 0;
   std::shared_ptr<const GuestMemory> memory = std::make_shared<GuestMemory>();
   DirtyLog log;

@@ -8,7 +8,7 @@
 namespace twinblk::vhost_user {
 namespace {
 
-// Keeps one frontend from exhausting the address space of the process.
+// Of one memory table.
 constexpr std::uint64_t kMaxMappedBytes = 8 * kTiB;
 
 }  // namespace
@@ -21,7 +21,8 @@ Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_b
   return file;
 }
 
-Result<std::shared_ptr<SharedMapping>> SharedMapping::map_file(int descriptor, FileRange range) {
+Result<std::shared_ptr<SharedMapping>> SharedMapping::map_file(
+    int descriptor, FileRange range, const std::shared_ptr<MappingBudget>& budget) {
   struct stat file_status{};
   if (fstat(descriptor, &file_status) != 0 || !S_ISREG(file_status.st_mode)) {
     return Status(ErrorCode::kInvalidArgument, "the shared memory is not a regular file");
@@ -39,20 +40,35 @@ Result<std::shared_ptr<SharedMapping>> SharedMapping::map_file(int descriptor, F
   const std::uint64_t head_bytes = range.offset % page_bytes;
   const std::uint64_t mapped_bytes =
       divide_rounding_up(head_bytes + range.size_bytes, page_bytes) * page_bytes;
+  if (budget) {
+    RETURN_IF_ERROR(budget->reserve_mapping(mapped_bytes));
+  }
   void* address = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                        descriptor, static_cast<off_t>(range.offset - head_bytes));
   if (address == MAP_FAILED) {
-    return make_system_error(ErrorCode::kInvalidArgument, "map", "the shared memory");
+    const Status error = make_system_error(ErrorCode::kInvalidArgument, "map", "the shared memory");
+    if (budget) {
+      budget->release_mapping(mapped_bytes);
+    }
+    return error;
   }
   // A core dump of the host must not contain the memory of its guests.
   madvise(address, mapped_bytes, MADV_DONTDUMP);
   const std::span bytes(static_cast<std::byte*>(address), mapped_bytes);
-  return std::make_shared<SharedMapping>(bytes, bytes.subspan(head_bytes, range.size_bytes));
+  return std::make_shared<SharedMapping>(bytes, bytes.subspan(head_bytes, range.size_bytes),
+                                         page_bytes, budget);
 }
 
-SharedMapping::~SharedMapping() { munmap(mapped_bytes_.data(), mapped_bytes_.size()); }
+SharedMapping::~SharedMapping() {
+  if (budget_) {
+    budget_->schedule_unmapping(mapped_bytes_, page_bytes_);
+  } else {
+    munmap(mapped_bytes_.data(), mapped_bytes_.size());
+  }
+}
 
-Status GuestMemory::add_region(const MemoryRegion& region, int descriptor) {
+Status GuestMemory::add_region(const MemoryRegion& region, int descriptor,
+                               const std::shared_ptr<MappingBudget>& budget) {
   const auto make_region_error = [&](std::string_view problem) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the region with guest_address={:#x} size_bytes={} {}", region.guest_address,
@@ -73,7 +89,8 @@ Status GuestMemory::add_region(const MemoryRegion& region, int descriptor) {
     return make_region_error(fmt::format("exceeds the limit of {} regions and {} TiB",
                                          kMaxRegionCount, kMaxMappedBytes / kTiB));
   }
-  const auto mapping = SharedMapping::map_file(descriptor, {region.size_bytes, region.file_offset});
+  const auto mapping =
+      SharedMapping::map_file(descriptor, {region.size_bytes, region.file_offset}, budget);
   RETURN_IF_ERROR(mapping);
   regions_.push_back({region, (*mapping)->get_bytes().data(), *mapping});
   // Most addresses are in the largest regions, which a search then finds first.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "frontend/vhost_user/mapping_budget.h"
 #include "frontend/vhost_user/protocol.h"
 #include "io/file_descriptor.h"
 
@@ -30,10 +31,16 @@ Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_b
 
 class SharedMapping {
  public:
-  static Result<std::shared_ptr<SharedMapping>> map_file(int descriptor, FileRange range);
+  // Without a `budget`, the destructor itself unmaps the memory.
+  static Result<std::shared_ptr<SharedMapping>> map_file(
+      int descriptor, FileRange range, const std::shared_ptr<MappingBudget>& budget = nullptr);
 
-  SharedMapping(std::span<std::byte> mapped_bytes, std::span<std::byte> bytes)
-      : mapped_bytes_(mapped_bytes), bytes_(bytes) {}
+  SharedMapping(std::span<std::byte> mapped_bytes, std::span<std::byte> bytes,
+                std::uint64_t page_bytes, std::shared_ptr<MappingBudget> budget)
+      : mapped_bytes_(mapped_bytes),
+        bytes_(bytes),
+        page_bytes_(page_bytes),
+        budget_(std::move(budget)) {}
   SharedMapping(const SharedMapping&) = delete;
   SharedMapping& operator=(const SharedMapping&) = delete;
   ~SharedMapping();
@@ -43,13 +50,16 @@ class SharedMapping {
  private:
   std::span<std::byte> mapped_bytes_;  // Whole pages.
   std::span<std::byte> bytes_;
+  std::uint64_t page_bytes_;
+  std::shared_ptr<MappingBudget> budget_;
 };
 
 // The frontend's memory table. Copies share the mappings, so a request that holds the table of its
 // start keeps its buffers mapped while the frontend replaces regions.
 class GuestMemory {
  public:
-  Status add_region(const MemoryRegion& region, int descriptor);
+  Status add_region(const MemoryRegion& region, int descriptor,
+                    const std::shared_ptr<MappingBudget>& budget = nullptr);
   Status remove_region(const MemoryRegion& region);
 
   // These return the bytes from `address` to the end of its region; none if it has no region.

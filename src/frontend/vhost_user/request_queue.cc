@@ -1,9 +1,9 @@
 #include "frontend/vhost_user/request_queue.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/eventfd.h>
 
 #include "base/probe.h"
+#include "frontend/vhost_user/event_signal.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -16,15 +16,15 @@ constexpr std::uint64_t kMinRequestCostBytes = 16 * kKiB;
 constexpr std::uint64_t kMaxFetchCostBytes = 16 * kMinRequestCostBytes;
 // On a shard that never sleeps, an idle ring returns to notifications after this many iterations.
 constexpr std::uint32_t kMaxEmptyPollCount = 16384;
+// A descriptor takes about 15 ns, so work that no rate limits gets about 3% of the shard's time.
+constexpr Duration kUnpaidDescriptorDelay = std::chrono::nanoseconds(500);
+constexpr std::uint64_t kUnpaidRequestDescriptorCount = 32;
+constexpr Duration kUnpaidBurstDuration = std::chrono::milliseconds(50);
+// The indirect table, the header, the range of a discard and the status.
+constexpr std::uint64_t kOverheadDescriptorCount = 4;
 
 std::uint64_t get_cost_bytes(const BlockRequest& request) {
   return std::max(kMinRequestCostBytes, request.get_buffer_bytes());
-}
-
-void signal_event(const FileDescriptor& descriptor) {
-  if (descriptor.is_valid()) {
-    eventfd_write(descriptor.get(), 1);
-  }
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ void RequestQueue::update_mapping() {
       small_requests_.resize(options_.size);
     }
   });
-  is_halted_ = false;
+  set_halted(false);
   if (status.is_ok()) {
     start_polling();
   } else {
@@ -104,13 +104,13 @@ Status RequestQueue::start_queue(FileDescriptor kick_descriptor) {
   }
   shared_.volume.notify_guest_start();
   options_.features = device_.features;
-  acquire_export();
+  ++device_.frontend.started_ring_count;
+  unblock_task_ = wait_until_unblocked();
   if (!is_served_) {
     COUNT_PROBE("vhost_user.waited_for_other_connection");
     shared_.log_error("a ring waits", {ErrorCode::kConflict,
                                        "another connection to the volume has started its rings"});
   }
-  unblock_task_ = wait_until_unblocked();
   // A previous process may have ended between a completion and its interrupt.
   signal_event(call_);
   return {};
@@ -118,29 +118,16 @@ Status RequestQueue::start_queue(FileDescriptor kick_descriptor) {
 
 // The ring and the inflight region are read only after the previous connection has left them.
 Future<> RequestQueue::wait_until_unblocked() {
-  while (!is_served_) {
-    co_await shared_.unblocked.wait();
-    acquire_export();
+  while (!shared_.arbiter.acquire_ring(device_.frontend)) {
+    co_await shared_.arbiter.wait_for_release();
   }
+  is_served_ = true;
   update_mapping();
-  while (shared_.abandoned_count > 0) {
-    COUNT_PROBE("vhost_user.waited_for_abandoned_modification");
-    co_await shared_.unblocked.wait();
-  }
-  start_polling();
-}
-
-void RequestQueue::acquire_export() {
-  if (shared_.served_ring_count == 0 || shared_.served_device == &device_) {
-    shared_.served_device = &device_;
-    ++shared_.served_ring_count;
-    is_served_ = true;
-  }
 }
 
 void RequestQueue::release_export() {
-  if (std::exchange(is_served_, false) && --shared_.served_ring_count == 0) {
-    shared_.unblocked.notify_all();
+  if (std::exchange(is_served_, false)) {
+    shared_.arbiter.release_ring();
   }
 }
 
@@ -159,15 +146,24 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   poller_.unlink();
   unblock_task_ = {};
   ring_.reset();
+  device_.frontend.started_ring_count -= is_started() ? 1U : 0U;
   kick_.reset();
+  set_halted(false);
+  has_refreshed_size_ = false;
   release_export();
+  shared_.arbiter.record_ring_stop();
   is_stopping_ = false;
   co_return options_.base;
 }
 
+void RequestQueue::set_halted(bool is_halted) {
+  device_.frontend.halted_ring_count -= std::exchange(is_halted_, is_halted) ? 1U : 0U;
+  device_.frontend.halted_ring_count += is_halted ? 1U : 0U;
+}
+
 void RequestQueue::halt_queue(const Status& error) {
   COUNT_PROBE("vhost_user.queue_halted");
-  is_halted_ = true;
+  set_halted(true);
   shared_.log_error(fmt::format("queue_index={} is halted", index_), error);
   signal_event(error_);
   progress_.set_value();
@@ -175,7 +171,32 @@ void RequestQueue::halt_queue(const Status& error) {
 
 bool RequestQueue::may_fetch() const {
   return ring_ && (is_stopping_ ? ring_->has_resubmissions() : is_enabled_) && !is_halted_ &&
-         !is_waiting_for_budget_ && shared_.abandoned_count == 0;
+         !is_waiting_for_budget_ && !is_paused_;
+}
+
+Future<> RequestQueue::pause_fetching(Future<> event) {
+  is_paused_ = true;
+  co_await event;
+  is_paused_ = false;
+  start_polling();
+}
+
+// The volume's rates cover a request that reaches it, with up to one descriptor for each sector.
+void RequestQueue::charge_unpaid_work(const BlockRequest& request) {
+  std::uint64_t descriptor_count = request.chain.descriptor_count;
+  if (request.operation == Operation::kNone || request.operation == Operation::kGetId) {
+    descriptor_count += kUnpaidRequestDescriptorCount;
+  } else if (descriptor_count <=
+             kOverheadDescriptorCount + request.get_buffer_bytes() / kSectorBytes) [[likely]] {
+    return;
+  }
+  const TimePoint now = shared_.loop.get_time();
+  TimePoint& end_time = shared_.unpaid_work_end_time;
+  end_time = std::max(end_time, now) +
+             kUnpaidDescriptorDelay * static_cast<Duration::rep>(descriptor_count);
+  if (end_time > now + kUnpaidBurstDuration) {
+    pause_ = pause_fetching(shared_.loop.sleep_until(end_time - kUnpaidBurstDuration));
+  }
 }
 
 void RequestQueue::start_polling() {
@@ -229,6 +250,11 @@ bool RequestQueue::fetch_requests() {
     }
     return false;
   }
+  if (!shared_.group->may_start_request()) [[unlikely]] {
+    COUNT_PROBE("vhost_user.waited_for_abandoned_modification");
+    pause_ = pause_fetching(shared_.group->wait_for_progress());
+    return true;
+  }
   is_fetching_ = true;
   std::uint64_t cost_bytes = 0;
   do {
@@ -248,9 +274,6 @@ std::uint64_t RequestQueue::fetch_request() {
     if (status.is_ok()) {
       status = request.decode_chain(shared_.volume.get_size_bytes());
     }
-    if (status.is_ok()) {
-      ring_->consume_request(request.chain.head);
-    }
   });
   if (is_intact && !status.is_ok()) {
     halt_queue(status);
@@ -258,6 +281,16 @@ std::uint64_t RequestQueue::fetch_request() {
   if (!is_intact || !status.is_ok()) {
     return 0;
   }
+  if (!request.status.is_ok() && !std::exchange(has_refreshed_size_, true)) [[unlikely]] {
+    pause_ = pause_fetching(shared_.volume.refresh_size());
+    return 0;
+  }
+  has_refreshed_size_ = false;
+  if (!device_.access_memory([&] { ring_->consume_request(request.chain.head); })) {
+    return 0;
+  }
+  device_.cursor.record_request();
+  charge_unpaid_work(request);
   ++inflight_count_;
   const std::uint64_t cost_bytes = get_cost_bytes(request);
   const std::uint16_t head = request.chain.head;
@@ -280,7 +313,7 @@ void RequestQueue::FetchedRequest::start_request() {
     result = &read;
   } else {
     Buffer data = copy_small_write(queue.device_, request);
-    if (!queue.device_.failure.is_ok()) [[unlikely]] {
+    if (!queue.device_.may_modify()) [[unlikely]] {
       return;
     }
     write = volume.modify_range(request.range, std::move(data), make_submitter_id(&queue));
@@ -331,7 +364,7 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
         data.push_back(Buffer::allocate(request.range.size_bytes));
         co_await copy_from_guest(device_, request.chain.readable, data);
       }
-      if (!device_.failure.is_ok()) {
+      if (!device_.may_modify()) {
         co_return;
       }
       Future<Status> modification = shared_.volume.modify_range(

@@ -76,15 +76,18 @@ class RequestQueue final {
   };
 
   Future<> wait_until_unblocked();
-  void acquire_export();
   void release_export();
+  void set_halted(bool is_halted);
   void halt_queue(const Status& error);
   bool may_fetch() const;
+  // No request is fetched until `event` completes. Assign the result to `pause_`.
+  Future<> pause_fetching(Future<> event);
+  void charge_unpaid_work(const BlockRequest& request);
   void start_polling();
   bool enable_notifications();
   bool has_request();
   bool fetch_requests();
-  // Returns the cost of the request in bytes, or zero if the queue or the device has failed.
+  // Returns the cost of the request in bytes, or zero if it stays in the ring.
   std::uint64_t fetch_request();
   // For any request. A FetchedRequest serves small ones without a coroutine.
   Future<> serve_request(BlockRequest request, Future<Semaphore::Permit> permit);
@@ -106,6 +109,8 @@ class RequestQueue final {
   bool is_served_ = false;  // It counts in ExportState::served_ring_count.
   bool is_waiting_for_budget_ = false;
   bool is_fetching_ = false;
+  bool is_paused_ = false;
+  bool has_refreshed_size_ = false;  // For the next request in the ring.
   std::size_t inflight_count_ = 0;
   Promise<void> progress_;  // For stop_queue().
   RingPoller poller_{*this};
@@ -113,6 +118,7 @@ class RequestQueue final {
   std::vector<Future<>> requests_;                               // Of serve_request(), by head.
   std::vector<std::unique_ptr<FetchedRequest>> small_requests_;  // By head.
   Future<> unblock_task_;
+  Future<> pause_;
 };
 
 }  // namespace twinblk::vhost_user

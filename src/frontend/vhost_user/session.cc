@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <map>
@@ -39,7 +40,9 @@ Result<std::uint64_t> decode_features(const Message& message, std::uint64_t offe
 class Session {
  public:
   Session(ExportState& shared, std::unique_ptr<Socket> socket)
-      : socket_(std::move(socket)), device_{.shared = shared} {
+      : socket_(std::move(socket)), device_{.shared = shared, .socket = *socket_} {
+    device_.frontend.record = identify_frontend(socket_->get_descriptor());
+    shared.arbiter.add_frontend(device_.frontend);
     socket_->set_event_callback([this](std::uint32_t epoll_events) {
       if ((epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
         device_.fail_device({ErrorCode::kUnavailable, "the frontend closed the connection"});
@@ -55,12 +58,15 @@ class Session {
     if (receiver.is_ready()) {
       device_.fail_device(receiver.take_value());
     }
+    device_.shared.arbiter.remove_frontend(device_.frontend);
+    set_reported_size(0);
     co_return device_.failure;
   }
 
  private:
   Future<Status> receive_messages();
   Future<> announce_growth();
+  void set_reported_size(std::uint64_t size_bytes);
   Status handle_message(Message& message);
   Status send_reply(const Message& message, std::string_view payload,
                     std::span<const int> descriptors = {});
@@ -88,6 +94,7 @@ class Session {
   bool has_replied_ = false;
   // What the frontend has last read. After a reconnect that is unknown, which is zero.
   std::uint64_t reported_size_bytes_ = 0;
+  bool has_started_ring_ = false;
   Condition ring_started_;
   DeviceState device_;
   std::map<std::uint32_t, RequestQueue> queues_;
@@ -104,6 +111,7 @@ Future<Status> Session::receive_messages() {
     }
     Message message = reader.take_message();
     has_replied_ = false;
+    device_.frontend.has_sent_message = true;
     Status status;
     if (message.header.type == MessageType::kGetRingBase) {
       status = co_await stop_ring(message);
@@ -140,6 +148,13 @@ Future<> Session::announce_growth() {
     Future<> grown = volume.wait_for_growth();
     Future<> started = ring_started_.wait();
     co_await wait_for_any(grown, started);
+  }
+}
+
+void Session::set_reported_size(std::uint64_t size_bytes) {
+  reported_size_bytes_ = size_bytes;
+  if (has_started_ring_ && backend_channel_.is_valid()) {
+    device_.shared.volume.set_guest_size_bytes(size_bytes);
   }
 }
 
@@ -247,7 +262,8 @@ Status Session::set_memory_table(const Message& message) {
     const auto region =
         message.decode_part<MemoryRegion>(sizeof(MemoryTableHeader) + index * sizeof(MemoryRegion));
     RETURN_IF_ERROR(region);
-    RETURN_IF_ERROR(memory.add_region(*region, message.descriptors[index].get()));
+    RETURN_IF_ERROR(memory.add_region(*region, message.descriptors[index].get(),
+                                      device_.shared.mapping_budget));
   }
   install_memory(std::move(memory));
   return {};
@@ -259,7 +275,8 @@ Status Session::change_region(const Message& message) {
   GuestMemory memory = *device_.memory;
   if (message.header.type == MessageType::kAddMemoryRegion) {
     RETURN_IF_ERROR(message.require_descriptor_count(1));
-    RETURN_IF_ERROR(memory.add_region(payload->region, message.descriptors.front().get()));
+    RETURN_IF_ERROR(memory.add_region(payload->region, message.descriptors.front().get(),
+                                      device_.shared.mapping_budget));
   } else {
     RETURN_IF_ERROR(memory.remove_region(payload->region));
   }
@@ -278,7 +295,8 @@ Status Session::set_log(const Message& message) {
   const auto range = message.decode_payload<FileRange>();
   RETURN_IF_ERROR(range);
   RETURN_IF_ERROR(message.require_descriptor_count(1));
-  const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), *range);
+  const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), *range,
+                                               device_.shared.mapping_budget);
   RETURN_IF_ERROR(mapping);
   device_.log.set_mapping(*mapping);
   return send_reply(message, encode_payload<std::uint64_t>(0));
@@ -333,6 +351,8 @@ Status Session::set_ring_eventfd(Message& message) {
     if ((device_.features & kFeatureProtocolFeatures) == 0) {
       queue.set_enabled(true);
     }
+    has_started_ring_ = true;
+    set_reported_size(reported_size_bytes_);
     ring_started_.notify_all();
     return queue.start_queue(std::move(descriptor));
   }
@@ -358,9 +378,15 @@ Status Session::send_config(const Message& message) {
     return make_error(ErrorCode::kInvalidArgument, "offset={} and size_bytes={} exceed {}",
                       header->offset, header->size_bytes, kMaxConfigBytes);
   }
-  const std::uint64_t size_bytes = device_.shared.volume.get_size_bytes();
+  // QEMU interrupts the guest only if the size differs from what it read before. So a migration's
+  // destination first gets the size that the guest knows, and then the announcement.
+  std::uint64_t size_bytes = device_.shared.volume.get_size_bytes();
+  if (const std::uint64_t guest_bytes = device_.shared.volume.get_incoming_guest_size_bytes();
+      guest_bytes != 0 && !has_started_ring_ && backend_channel_.is_valid()) {
+    size_bytes = std::min(size_bytes, guest_bytes);
+  }
   if (header->offset == 0) {
-    reported_size_bytes_ = size_bytes;
+    set_reported_size(size_bytes);
   }
   std::string config = encode_payload(make_block_config(size_bytes));
   config.resize(kMaxConfigBytes);
@@ -391,6 +417,7 @@ Status Session::create_inflight_region(const Message& message) {
   description->range = {.size_bytes = description->queue_count * InflightTracker::kQueueBytes};
   const auto file = create_shared_file("twinblk-inflight", description->range.size_bytes);
   RETURN_IF_ERROR(file);
+  device_.frontend.has_new_inflight_region = true;
   const int descriptor = file->get();
   return send_reply(message, encode_payload(*description), {&descriptor, 1});
 }
@@ -406,9 +433,13 @@ Status Session::set_inflight_region(const Message& message) {
                       "offset={} is misaligned, or size_bytes={} is too small for queue_count={}",
                       range.offset, range.size_bytes, description->queue_count);
   }
-  const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), range);
+  const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), range,
+                                               device_.shared.mapping_budget);
   RETURN_IF_ERROR(mapping);
   device_.inflight_region = *mapping;
+  struct stat file_status{};
+  fstat(message.descriptors.front().get(), &file_status);
+  device_.frontend.record.inflight_inode = file_status.st_ino;
   return {};
 }
 

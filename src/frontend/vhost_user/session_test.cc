@@ -376,6 +376,13 @@ TEST_F(VhostUserSessionTest, GrowthIsAnnouncedUntilTheConfigurationIsRead) {
             VIRTIO_BLK_S_OK);
 }
 
+TEST_F(VhostUserSessionTest, RequestBeyondOutdatedSizeIsServed) {
+  server.volume.set_refreshed_size(2 * TestServer::kVolumeBytes);
+  constexpr std::uint64_t kSector = TestServer::kVolumeBytes / kSectorBytes;
+  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, kSector), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, 2 * kSector), VIRTIO_BLK_S_IOERR);
+}
+
 TEST(InflightTrackerTest, CrashInsideABatchRepeatsExactlyTheUnpublishedRequests) {
   using Heads = std::vector<std::uint16_t>;
   const Heads batch = {6, 1};

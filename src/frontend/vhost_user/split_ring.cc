@@ -190,6 +190,7 @@ Status SplitRing::read_chain(DescriptorChain& chain) const {
         RETURN_IF_ERROR(append_spanning_segments(descriptor, *chain.memory, segments));
       }
       if (!has_next) {
+        chain.descriptor_count = static_cast<std::uint16_t>(length + 1);
         return {};
       }
       index = descriptor.next;

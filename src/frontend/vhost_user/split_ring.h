@@ -21,6 +21,7 @@ using SegmentList = absl::InlinedVector<Segment, 2>;
 // The buffers of one request.
 struct DescriptorChain {
   std::uint16_t head = 0;
+  std::uint16_t descriptor_count = 0;
   SegmentList readable;
   SegmentList writable;
   std::shared_ptr<const GuestMemory> memory;  // Keeps the segments mapped.

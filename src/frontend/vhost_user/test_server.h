@@ -25,7 +25,7 @@ class TestServer {
   // Leaves the frontend's memory as a killed process would.
   void restart_server() {
     server_.reset();
-    server_ = *create_vhost_user_server(loop_, socket_path_, "disk", volume);
+    server_ = *create_vhost_user_server(loop_, socket_path_, "disk", volume, group);
   }
 
   // The server uses no timer for messages and requests, so a count of iterations is a deadline.
@@ -66,7 +66,10 @@ class TestServer {
 
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
 
+  const Export& get_export() const { return *server_; }
+
   MemoryVolume volume{kVolumeBytes};
+  const std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>();
 
  private:
   UringEventLoop& loop_;

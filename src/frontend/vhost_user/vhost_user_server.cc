@@ -11,8 +11,21 @@ constexpr std::size_t kMaxConnectionCount = 8;
 
 class Server final : public Export {
  public:
-  Server(UringEventLoop& loop, std::string volume_name, BlockVolume& volume)
-      : shared_{.loop = loop, .volume = volume, .volume_name = std::move(volume_name)} {}
+  Server(UringEventLoop& loop, const std::filesystem::path& socket_path, std::string volume_name,
+         BlockVolume& volume, std::shared_ptr<ConnectionGroup> group)
+      : shared_{.loop = loop,
+                .volume = volume,
+                .volume_name = std::move(volume_name),
+                .group = std::move(group),
+                .arbiter{loop, socket_path}} {}
+  ~Server() override {
+    if (has_ended_) {
+      shared_.arbiter.remove_record();
+    }
+  }
+
+  std::string describe_guest_problem() const override { return shared_.arbiter.describe_problem(); }
+  void notify_end() override { has_ended_ = true; }
 
   Status start_listening(const std::filesystem::path& socket_path) {
     auto listener =
@@ -42,6 +55,7 @@ class Server final : public Export {
   }
 
   ExportState shared_;
+  bool has_ended_ = false;
   std::size_t connection_count_ = 0;
   TaskSet connections_;
   std::unique_ptr<Listener> listener_;
@@ -55,9 +69,12 @@ namespace twinblk {
 Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
                                                          const std::filesystem::path& socket_path,
                                                          std::string volume_name,
-                                                         BlockVolume& volume) {
+                                                         BlockVolume& volume,
+                                                         std::shared_ptr<ConnectionGroup> group) {
+  RETURN_IF_ERROR(vhost_user::start_unmapping_thread());
   install_mapped_copy_handler();
-  auto server = std::make_unique<vhost_user::Server>(loop, std::move(volume_name), volume);
+  auto server = std::make_unique<vhost_user::Server>(loop, socket_path, std::move(volume_name),
+                                                     volume, std::move(group));
   RETURN_IF_ERROR(server->start_listening(socket_path));
   return server;
 }

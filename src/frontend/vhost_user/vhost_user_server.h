@@ -5,6 +5,7 @@
 #include <string>
 
 #include "frontend/block_volume.h"
+#include "frontend/connection_group.h"
 #include "io/uring_event_loop.h"
 
 namespace twinblk {
@@ -12,9 +13,9 @@ namespace twinblk {
 // Serves `volume` as a vhost-user-blk device on a new Unix socket; see docs/vhost-user.md. `volume`
 // must outlive the result. Destroying the result closes all connections without completing
 // outstanding requests, which the next server finds in the frontend's inflight region.
-Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
-                                                         const std::filesystem::path& socket_path,
-                                                         std::string volume_name,
-                                                         BlockVolume& volume);
+Result<std::unique_ptr<Export>> create_vhost_user_server(
+    UringEventLoop& loop, const std::filesystem::path& socket_path, std::string volume_name,
+    BlockVolume& volume,
+    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>());
 
 }  // namespace twinblk

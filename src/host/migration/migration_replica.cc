@@ -100,6 +100,7 @@ Future<Result<proto::PullChangesResponse>> MigrationReplica::pull_changes(bool s
   auto response = co_await link_.call<proto::PullChangesResponse>(std::move(request), options);
   is_current_ = false;
   CO_RETURN_IF_ERROR(response);
+  metadata_.set_guest_size_bytes(response->body.guest_size_bytes());
   const Status status = co_await apply_headers(response->body);
   CO_RETURN_IF_ERROR(status);
   is_current_ = index_.get_committed_sequence() == Sequence{response->body.committed_sequence()};

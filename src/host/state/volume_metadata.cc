@@ -10,6 +10,7 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kReadTimeout = std::chrono::seconds(1);
+constexpr Duration kSizeRefreshInterval = std::chrono::milliseconds(10);
 // A takeover includes the manager's ping of the holder.
 constexpr Duration kUpdateTimeout = std::chrono::seconds(2);
 
@@ -69,6 +70,18 @@ Future<Result<proto::VolumeRecord>> VolumeMetadata::update_lease(
   }
   apply_view(*view);
   co_return view->volume();
+}
+
+Future<> VolumeMetadata::refresh_size() {
+  while (is_migration_open(record_.migration()) && get_local_export_id() != 0) {
+    // It also limits the calls that a guest's invalid requests cause.
+    const Semaphore::Permit permit = co_await size_refresh_.acquire();
+    co_await context_.loop.sleep_for(kSizeRefreshInterval);
+    const Status status = co_await refresh_record();
+    if (status.is_ok()) {
+      co_return;
+    }
+  }
 }
 
 Future<> VolumeMetadata::wait_for_new_epoch(std::uint64_t epoch) {

@@ -31,6 +31,9 @@ class VolumeMetadata {
 
   // Reads the record linearizably. Success shows that a manager with a quorum is answering.
   Future<Status> refresh_record();
+  // While a migration is open, repeats refresh_record() until it succeeds, because the other host
+  // may know a larger size.
+  Future<> refresh_size();
   // Sets the volume and the caller, and returns the record that the transition produced. After a
   // failure, whose outcome may be unknown, it tries to read the record again (I8).
   Future<Result<proto::VolumeRecord>> update_lease(proto::UpdateLeaseRequest request);
@@ -42,6 +45,10 @@ class VolumeMetadata {
   };
   const CommittedEnd& get_committed_end() const { return committed_end_; }
   void set_committed_end(CommittedEnd end) { committed_end_ = end; }
+
+  // The size that the vhost-user guest was told, here or by a migration's source. Zero is unknown.
+  std::uint64_t get_guest_size_bytes() const { return guest_size_bytes_; }
+  void set_guest_size_bytes(std::uint64_t size_bytes) { guest_size_bytes_ = size_bytes; }
 
   // Signals a change of the record or of any other state that the volume's coroutines wait for,
   // except progress of individual writes.
@@ -56,6 +63,8 @@ class VolumeMetadata {
   bool is_deleted_ = false;
   bool has_linearizable_read_ = false;
   CommittedEnd committed_end_;
+  std::uint64_t guest_size_bytes_ = 0;
+  Semaphore size_refresh_{1};
   Condition changed_;
 };
 

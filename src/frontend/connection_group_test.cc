@@ -1,0 +1,101 @@
+// I11 across connections and protocols, on real sockets. The server runs only while a test waits.
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "frontend/nbd/test_client.h"
+#include "frontend/vhost_user/test_fixture.h"
+#include "io/unix_socket.h"
+
+namespace twinblk::vhost_user {
+namespace {
+
+class ConnectionGroupTest : public VhostUserTest {
+ protected:
+  static void send_bytes(const FileDescriptor& socket, const std::string& bytes) {
+    ASSERT_EQ(send(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT), std::ssize(bytes));
+  }
+
+  static void send_write(const FileDescriptor& socket, std::uint32_t size_bytes, char value) {
+    const nbd::RequestHeader header{.type = nbd::kCommandWrite, .length = size_bytes};
+    send_bytes(socket, nbd::encode_string(header, std::string(size_bytes, value)));
+  }
+
+  FileDescriptor connect_nbd_client() {
+    using namespace nbd;
+    FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM, 0));
+    sockaddr_un address{.sun_family = AF_UNIX};
+    nbd_path_.native().copy(address.sun_path, sizeof(address.sun_path) - 1);
+    EXPECT_EQ(connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+    send_bytes(socket,
+               encode_string(Uint32(kHandshakeFixedNewstyle),
+                             OptionHeader{.option = kOptionGo, .length = 6}, Uint32(0), Uint16(0)));
+    server.run_iterations();
+    return socket;
+  }
+
+  void submit_guest_write(char value) {
+    client.get_memory().front() = static_cast<std::byte>(value);
+    submit_request(0, VIRTIO_BLK_T_OUT);
+  }
+
+  char read_first_byte() {
+    server.run_iterations(5000);
+    return static_cast<char>(read_volume({0, 1}).get_bytes().front());
+  }
+
+ private:
+  const std::filesystem::path nbd_path_ = directory.get_path() / "disk.nbd";
+  std::unique_ptr<Export> nbd_server_ = create_nbd_server(
+      *loop, *listen_on_unix_socket(*loop, nbd_path_), "disk", server.volume, server.group);
+};
+
+TEST_F(ConnectionGroupTest, UnreadWriteOfClosedNbdConnectionDoesNotOverwriteGuestWrite) {
+  FileDescriptor closed = connect_nbd_client();
+  server.volume.set_stalled(true);
+  // The read takes the connection's whole budget.
+  send_bytes(closed, nbd::encode_string(nbd::RequestHeader{.type = nbd::kCommandRead,
+                                                           .length = kMaxRequestBytes}));
+  send_write(closed, kBlockSize, 'O');
+  server.run_iterations();
+  closed = {};
+  submit_guest_write('N');
+  server.run_iterations();
+  server.volume.set_stalled(false);
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_first_byte(), 'N');
+}
+
+TEST_F(ConnectionGroupTest, WriteOfConnectionClosedDuringPauseDoesNotOverwriteOpenOnes) {
+  FileDescriptor closed = connect_nbd_client();
+  const FileDescriptor open = connect_nbd_client();
+  send_write(closed, 128 * kKiB, 'O');
+  closed = {};
+  send_write(open, kBlockSize, 'N');
+  EXPECT_EQ(read_first_byte(), 'N');
+}
+
+TEST_F(ConnectionGroupTest, ClientThatClosesOnlyItsSendingSideLosesNoWrite) {
+  const FileDescriptor socket = connect_nbd_client();
+  ASSERT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
+  send_write(socket, kBlockSize, 'N');
+  ASSERT_EQ(shutdown(socket.get(), SHUT_WR), 0);
+  EXPECT_EQ(read_first_byte(), 'N');
+}
+
+TEST_F(ConnectionGroupTest, NbdRequestWaitsForSubmittedWriteOfClosedGuest) {
+  const FileDescriptor socket = connect_nbd_client();
+  server.volume.set_stalled(true);
+  submit_guest_write('O');
+  server.run_iterations();
+  client.close_connection();
+  server.run_iterations();
+  send_write(socket, kBlockSize, 'N');
+  server.run_iterations();
+  EXPECT_EQ(server.volume.get_request_count(), 1U);
+  server.volume.set_stalled(false);
+  EXPECT_EQ(read_first_byte(), 'N');
+}
+
+}  // namespace
+}  // namespace twinblk::vhost_user

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/synchronization.h"
+#include "frontend/vhost_user/frontend_record.h"
+#include "io/event_loop.h"
+
+namespace twinblk::vhost_user {
+
+// One connection, as the arbiter sees it.
+struct Frontend : internal::ListHook {
+  FrontendRecord record;
+  TimePoint connection_time;
+  bool has_sent_message = false;
+  bool has_new_inflight_region = false;  // This connection created it, as after a device reset.
+  std::size_t started_ring_count = 0;    // Served or waiting.
+  std::size_t halted_ring_count = 0;
+};
+
+// Serves one frontend of an export at a time: the first to start a ring, until it has stopped all
+// of them or left. A restart of the host does not end its turn.
+class FrontendArbiter {
+ public:
+  FrontendArbiter(EventLoop& loop, const std::filesystem::path& socket_path);
+
+  void add_frontend(Frontend& frontend);
+  // Call it if the connection has closed, and not if the server is destroyed.
+  void remove_frontend(const Frontend& frontend);
+  void remove_record();
+
+  // Call these for each ring. After false, try again after wait_for_release().
+  bool acquire_ring(const Frontend& frontend);
+  void release_ring();
+  Future<> wait_for_release() { return released_.wait(); }
+  // Call it after a release that the frontend requested.
+  void record_ring_stop();
+
+  // See Export::describe_guest_problem().
+  std::string describe_problem() const;
+
+ private:
+  Future<> expire_absent_frontend();
+  void store_record();
+
+  EventLoop& loop_;
+  const std::filesystem::path record_path_;
+  const TimePoint start_time_;
+  // The frontend of the host's previous process, until it is served again or has exited.
+  std::optional<FrontendRecord> absent_;
+  internal::IntrusiveList<Frontend> frontends_;
+  const Frontend* last_served_ = nullptr;
+  std::size_t served_ring_count_ = 0;
+  Status store_status_;
+  Condition released_;
+  Future<> expiry_;
+};
+
+}  // namespace twinblk::vhost_user
