@@ -14,10 +14,6 @@
 namespace twinblk {
 namespace {
 
-// A throttled round must outlast the latency of a saturated shard, even at a high paid rate.
-constexpr std::uint64_t kMaxRoundBytes = 16 * kMiB;
-constexpr std::uint64_t kMaxRoundZeroBlocks = 16 * kMaxRecordZeroBlocks;
-constexpr std::uint64_t kMaxRoundRecords = 8192;
 // A round frees its space only at its end, so admission is smooth only if rounds are short.
 constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
 // Sending a round at twice its rate leaves half of its duration for the backend's latency.
@@ -51,6 +47,7 @@ Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics
       index_(contents.get_index()),
       statistics_(statistics),
       callbacks_(std::move(callbacks)),
+      planner_(scope.context, contents, cuts_, callbacks_.has_two_copies),
       due_sequence_(index_.get_committed_sequence()),
       throttling_updates_(follow_throttling()),
       task_(destage_continuously()) {}
@@ -246,46 +243,8 @@ bool Destager::has_full_round(Sequence start, Sequence target) const {
   }
   const std::uint64_t data_bytes = index_.get_data_bytes(start, target);
   return std::max(target - start, count_paid_ios(data_bytes)) >= max_io_count ||
-         data_bytes >= kMaxRoundBytes ||
+         data_bytes >= RoundPlanner::kMaxRoundBytes ||
          index_.get_cost_bytes(start, target) >= get_max_round_cost_bytes();
-}
-
-Future<Sequence> Destager::plan_round(Sequence start, Sequence target, RoundContents& round) {
-  target = std::min(target, start + kMaxRoundRecords);
-  round.reserve_extents(std::min(target - start, scope_.context.options.max_round_io_count));
-  Sequence sequence = start;
-  std::uint64_t data_bytes = 0;
-  std::uint64_t zero_blocks = 0;
-  std::uint64_t io_count = 0;
-  const std::uint64_t max_io_count = get_max_round_io_count();
-  const std::uint64_t max_cost_bytes = get_max_round_cost_bytes();
-  while (sequence < target && data_bytes < kMaxRoundBytes && io_count < max_io_count &&
-         data_bytes + io_count * kBlockSize < max_cost_bytes && zero_blocks < kMaxRoundZeroBlocks) {
-    const auto next_cut = cuts_.lower_bound(++sequence);
-    contents_.prefetch_record(sequence + kPrefetchDistance);
-    for (const DirtyExtent& extent : index_.find_extents(index_.get_header(sequence).range)) {
-      // I13 and I18. A later record stands in for this one only if it has two copies and does not
-      // lie beyond a cut; otherwise its contents are written early.
-      const bool crosses_cut = next_cut != cuts_.end() && extent.sequence > *next_cut;
-      if (extent.sequence != sequence && !crosses_cut &&
-          callbacks_.has_two_copies(extent.sequence)) {
-        continue;
-      }
-      round.add_extent(extent);
-      if (index_.get_header(extent.sequence).is_zero) {
-        zero_blocks += extent.range.count;
-      } else {
-        data_bytes += extent.range.get_size_bytes();
-        io_count += count_paid_ios(extent.range.get_size_bytes());
-      }
-    }
-    if ((sequence - start) % kRecordsPerSlice == 0) {
-      co_await loop_.yield_to_requests();
-    }
-  }
-  // The slow start begins again after throttling, whose report may expire during a stall.
-  planned_io_count_ = (get_throttling() ? 0 : planned_io_count_) + io_count;
-  co_return sequence;
 }
 
 // Their records stay in the log, and are written again in their turn.
@@ -295,7 +254,8 @@ Future<> Destager::write_discards_early() {
   for (const Sequence last = index_.get_committed_sequence();
        sequence < last && !scope_.is_ended;) {
     RoundContents round(scope_, contents_);
-    for (std::uint64_t zero_blocks = 0; sequence < last && zero_blocks < kMaxRoundZeroBlocks;) {
+    for (std::uint64_t zero_blocks = 0;
+         sequence < last && zero_blocks < RoundPlanner::kMaxRoundZeroBlocks;) {
       if (const RecordHeader header = index_.get_header(++sequence); header.is_zero) {
         for (const DirtyExtent& extent : index_.find_extents(header.range)) {
           if (extent.sequence == sequence) {
@@ -347,10 +307,12 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
 Future<Status> Destager::start_round(Sequence target, std::deque<Round>& rounds) {
   co_await loop_.yield_to_requests();
   RoundContents contents(scope_, contents_);
-  const Sequence start =
-      rounds.empty() ? index_.get_destaged_sequence() : rounds.back().last_sequence;
-  const Sequence last_sequence = co_await plan_round(start, target, contents);
-  if (const bool is_periodic = last_sequence == target && cuts_.empty() && status_.is_ok();
+  const LogPosition start = rounds.empty() ? get_destaged_position() : rounds.back().end;
+  const RoundPlanner::Limits limits{target, get_max_round_io_count(), get_max_round_cost_bytes()};
+  const RoundPlanner::Plan plan = co_await planner_.plan_round(start, limits, contents);
+  // The slow start begins again after throttling, whose report may expire during a stall.
+  planned_io_count_ = (get_throttling() ? 0 : planned_io_count_) + plan.io_count;
+  if (const bool is_periodic = plan.end.sequence == target && cuts_.empty() && status_.is_ok();
       std::exchange(is_periodic_, is_periodic) != is_periodic) {
     handle_new_work();
   }
@@ -366,26 +328,27 @@ Future<Status> Destager::start_round(Sequence target, std::deque<Round>& rounds)
   if (!rounds.empty()) {
     COUNT_PROBE("host.destage_round_pipelined");
   }
-  rounds.push_back({start, last_sequence, std::move(ranges), write_extents(*std::move(extents))});
+  rounds.push_back({start, plan.end, std::move(ranges), write_extents(*std::move(extents))});
   co_return Status();
 }
 
 Future<Status> Destager::complete_oldest_round(std::deque<Round>& rounds) {
   const Status status = co_await rounds.front().write;
   // I13: a round marks no record if an earlier one has failed.
-  const bool follows_gap = rounds.front().start_sequence != index_.get_destaged_sequence();
-  const Sequence last_sequence = rounds.front().last_sequence;
+  const bool follows_gap = rounds.front().start != get_destaged_position();
+  const LogPosition end = rounds.front().end;
   rounds.pop_front();
   if (!status.is_ok() || follows_gap) {
     co_return status;
   }
-  for (std::uint64_t count = 0; index_.get_destaged_sequence() < last_sequence; ++count) {
+  for (std::uint64_t count = 0; index_.get_destaged_sequence() < end.sequence; ++count) {
     if (count % kRecordsPerSlice == 0) {
       co_await loop_.yield_to_requests();
     }
     contents_.prefetch_record(index_.get_destaged_sequence() + kPrefetchDistance);
     contents_.mark_next_destaged();
   }
+  destaged_block_count_ = end.block_count;
   scope_.metadata.notify_changed();
   co_return Status();
 }
@@ -401,7 +364,7 @@ Future<Status> Destager::run_rounds(Sequence target) {
   Status status = co_await start_round(target, rounds);
   while (status.is_ok() && !rounds.empty()) {
     set_extra_round_count(rounds.size() - 1);
-    const Sequence start = rounds.back().last_sequence;
+    const Sequence start = rounds.back().end.sequence;
     const bool has_room = rounds.size() < kMaxVolumeRoundCount &&
                           shard_count < kMaxExtraRoundCount && !rounds.front().write.is_ready() &&
                           !is_backend_full_ && !scope_.is_ended;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "host/destage/round_contents.h"
+#include "host/destage/round_planner.h"
 #include "host/state/lease_scope.h"
 #include "host/state/volume_contents.h"
 #include "qos/admission/admission.h"
@@ -18,10 +18,6 @@ namespace twinblk {
 // Writes a volume's committed records to the backend, oldest first, in rounds. With a backlog it
 // prepares further rounds meanwhile, and writes each as soon as it has no block in common with one
 // in flight. Records are marked as destaged in order (journal/destage-pipeline.md).
-//
-// A round writes only the latest committed contents of a block. So replaying records that an
-// earlier holder has already destaged never moves the backend backwards, whatever trim point a
-// later holder starts from.
 //
 // While the backend is full, the rounds are repeated and later discards are written ahead of it.
 class Destager {
@@ -52,8 +48,8 @@ class Destager {
 
  private:
   struct Round {
-    Sequence start_sequence{};  // The last record before the round.
-    Sequence last_sequence{};
+    LogPosition start;
+    LogPosition end;
     std::vector<BlockRange> ranges;
     Future<Status> write;
   };
@@ -71,9 +67,9 @@ class Destager {
   std::uint64_t get_max_round_cost_bytes() const;
   // True if the records after `start` through `target` fill a round that is worth pipelining.
   bool has_full_round(Sequence start, Sequence target) const;
-  // Adds the live extents of records after `start` to `round`, and returns the last sequence that
-  // it covers.
-  Future<Sequence> plan_round(Sequence start, Sequence target, RoundContents& round);
+  LogPosition get_destaged_position() const {
+    return {index_.get_destaged_sequence(), destaged_block_count_};
+  }
   // Completes when no round is in flight. It starts none after an error.
   Future<Status> run_rounds(Sequence target);
   Future<Status> start_round(Sequence target, std::deque<Round>& rounds);
@@ -88,6 +84,8 @@ class Destager {
   VolumeStatistics& statistics_;
   Callbacks callbacks_;
   std::set<Sequence> cuts_;  // Those that are not destaged yet.
+  RoundPlanner planner_;
+  std::uint64_t destaged_block_count_ = 0;  // See LogPosition.
   Sequence due_sequence_{};
   std::uint64_t planned_io_count_ = 0;  // Of the rounds since the latest throttled one began.
   Duration write_duration_{};           // Of the latest round.
