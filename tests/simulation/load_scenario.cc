@@ -33,7 +33,7 @@ class LoadGuest final : public Export {
   Future<> run_guest() {
     co_await loop_.yield();
     // Reads of unwritten blocks would not reach a device.
-    for (std::uint64_t offset = 0; !state_.is_filled && offset < state_.size_bytes;
+    for (std::uint64_t offset = 0; !state_.is_filled && offset < state_.fill_bytes;
          offset += kFillRequestBytes) {
       const Status status = co_await volume_.write(offset, zeroes_);
       CHECK(status.is_ok(), "{}", status);
@@ -66,11 +66,15 @@ class LoadGuest final : public Export {
     Simulator& simulator = cluster_.get_simulator();
     const std::uint64_t size_bytes = state_.load.request_bytes;
     const std::uint64_t offset =
-        simulator.get_random().generate_below(state_.size_bytes / size_bytes) * size_bytes;
+        state_.choose_offset
+            ? state_.choose_offset()
+            : simulator.get_random().generate_below(state_.size_bytes / size_bytes) * size_bytes;
     const bool is_write = simulator.get_random().generate_bool(state_.load.write_fraction);
     process_.charge_message(size_bytes);
     Status status;
-    if (is_write) {
+    if (is_write && state_.load.is_discard) {
+      status = co_await volume_.write_zeroes({offset, size_bytes});
+    } else if (is_write) {
       status = co_await volume_.write(offset, zeroes_.get_slice(0, size_bytes));
     } else {
       const Result<BufferList> result = co_await volume_.read({offset, size_bytes});
@@ -173,10 +177,14 @@ Response LoadScenario::run_command(SimulatedCluster::AdminMethod<Request, Respon
 }
 
 LoadedVolume& LoadScenario::add_volume(const std::string& host, std::uint64_t size_bytes,
-                                       std::uint64_t paid_iops) {
+                                       std::uint64_t paid_iops,
+                                       std::optional<std::uint64_t> fill_bytes,
+                                       const std::string& image) {
   LoadedVolume& volume = volumes_.emplace_back(
       LoadedVolume{fmt::format("volume{}", volumes_.size()), size_bytes, paid_iops});
+  volume.fill_bytes = fill_bytes.value_or(size_bytes);
   admin::v1::CreateVolumeRequest request;
+  request.set_image(image);
   request.set_name(volume.name);
   request.set_size_bytes(size_bytes);
   request.set_paid_iops(paid_iops);
@@ -185,6 +193,32 @@ LoadedVolume& LoadScenario::add_volume(const std::string& host, std::uint64_t si
   CHECK(simulator_.run_until([&volume] { return volume.is_filled; }), "volume={} is not filled",
         volume.name);
   return volume;
+}
+
+void LoadScenario::create_image(const std::string& name, const LoadedVolume& source) {
+  admin::v1::CreateImageRequest request;
+  request.set_name(name);
+  request.set_volume_name(source.name);
+  run_command(&Manager::create_image, request);
+}
+
+void LoadScenario::destage_volume(const LoadedVolume& volume) {
+  admin::v1::DestageVolumeRequest request;
+  request.set_name(volume.name);
+  run_command(&Manager::destage_volume, request);
+}
+
+void LoadScenario::prepare_migration(const LoadedVolume& volume, const std::string& host) {
+  admin::v1::MigrateVolumeRequest request;
+  request.set_name(volume.name);
+  request.set_host(host);
+  run_command(&Manager::migrate_volume, request);
+}
+
+void LoadScenario::commit_migration(const LoadedVolume& volume) {
+  admin::v1::CommitMigrationRequest request;
+  request.set_name(volume.name);
+  run_command(&Manager::commit_migration, request);
 }
 
 void LoadScenario::set_paid_iops(LoadedVolume& volume, std::uint64_t paid_iops) {

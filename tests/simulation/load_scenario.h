@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,6 +18,7 @@ struct GuestLoad {
   double write_fraction = 0.7;
   std::uint64_t queue_depth = 0;          // The most requests in flight.
   std::uint64_t requests_per_second = 0;  // Evenly spaced. Zero is a closed loop.
+  bool is_discard = false;                // Each write is a discard.
 };
 
 // A volume whose requests are timed. Their data is not checked; VolumeWorkload does that.
@@ -30,6 +33,8 @@ struct LoadedVolume {
   std::uint64_t size_bytes = 0;
   std::uint64_t paid_iops = 0;
   GuestLoad load;
+  std::uint64_t fill_bytes = size_bytes;
+  std::function<std::uint64_t()> choose_offset;  // Without it, offsets are aligned and random.
   bool is_filled = false;
   std::vector<Completion> completions;  // Oldest first.
 };
@@ -55,9 +60,14 @@ class LoadScenario {
   Simulator& get_simulator() { return simulator_; }
   SimulatedCluster& get_cluster() { return cluster_; }
 
-  // Returns once the guest has written the whole volume. It is then idle.
+  // Returns once the guest has written `fill_bytes`, or else the whole volume. It is then idle.
   LoadedVolume& add_volume(const std::string& host, std::uint64_t size_bytes,
-                           std::uint64_t paid_iops);
+                           std::uint64_t paid_iops, std::optional<std::uint64_t> fill_bytes = {},
+                           const std::string& image = "");
+  void create_image(const std::string& name, const LoadedVolume& source);
+  void destage_volume(const LoadedVolume& volume);
+  void prepare_migration(const LoadedVolume& volume, const std::string& host);
+  void commit_migration(const LoadedVolume& volume);
   void set_paid_iops(LoadedVolume& volume, std::uint64_t paid_iops);
   void attach_volume(const LoadedVolume& volume, const std::string& host);
   std::vector<std::string> list_throttle_reasons(const LoadedVolume& volume);
