@@ -10,6 +10,7 @@
 
 #include "admin/audit_log.h"
 #include "admin/error_codes.h"
+#include "grpc_support/grpc_listener.h"
 #include "grpc_support/grpc_support.h"
 #include "proto/admin.grpc.pb.h"
 
@@ -154,6 +155,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
       : manager_(manager), calls_(std::make_shared<CallTable>(loop)) {}
 
   ~GrpcAdminServer() override {
+    listener_.reset();
     calls_->close();
     if (server_ != nullptr) {
       server_->Shutdown(std::chrono::system_clock::now() + kMaxResponseMargin);
@@ -167,7 +169,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
                                kMinClientPingIntervalMs);
     builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kPingIntervalMs);
-    Result<std::unique_ptr<grpc::Server>> server = start_grpc_server(credentials, address, builder);
+    Result<std::unique_ptr<grpc::Server>> server =
+        listener_->start_server(credentials, address, builder);
     RETURN_IF_ERROR(server);
     server_ = *std::move(server);
     return {};
@@ -236,6 +239,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   Manager& manager_;
   std::shared_ptr<CallTable> calls_;
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<GrpcListener> listener_ = std::make_unique<GrpcListener>();
 };
 
 }  // namespace

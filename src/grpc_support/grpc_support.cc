@@ -8,6 +8,7 @@
 
 #include <chrono>
 
+#include "grpc_support/validated_tls_files.h"
 #include "io/openssl_support.h"
 #include "io/tls_session.h"
 
@@ -39,10 +40,10 @@ Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls) {
   gpr_set_log_function(forward_log_message);
   // Debian's Abseil checks the lock order of gRPC's mutexes by default, under one global lock.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  // gRPC reports invalid files only as failed connections.
-  RETURN_IF_ERROR(create_tls_context(tls));
+  const Result<TlsOptions> files = follow_valid_tls_files(tls);
+  RETURN_IF_ERROR(files);
   const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-      tls.private_key_path, tls.certificate_path, tls.ca_certificate_path,
+      files->private_key_path, files->certificate_path, files->ca_certificate_path,
       kFileCheckIntervalSeconds);
   grpc::experimental::TlsChannelCredentialsOptions client_options;
   client_options.set_certificate_provider(provider);

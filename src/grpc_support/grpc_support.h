@@ -21,7 +21,7 @@ struct GrpcCredentials {
   std::shared_ptr<grpc::ServerCredentials> server;  // Requires a client certificate.
 };
 
-// New connections follow changes of the files within a second.
+// New connections follow valid changes of the files after about a second.
 // Also redirects gRPC's log to spdlog's debug level, since its failures are returned as errors.
 Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls);
 

@@ -1,23 +1,19 @@
 #include "metrics/metrics_server.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <prometheus/exposer.h>
+#include <prometheus/text_serializer.h>
 
 #include <condition_variable>
 #include <mutex>
 #include <vector>
 
 #include "base/synchronization.h"
+#include "io/tcp_socket.h"
+#include "metrics/http_server.h"
 
 namespace twinblk {
-namespace {
 
-// Never destroyed, because its destructor waits up to 2 s for a poll() to time out.
-prometheus::Exposer* exposer = nullptr;
-
-}  // namespace
-
-class MetricsServer::ShardTable final : public prometheus::Collectable {
+class MetricsServer::ShardTable {
  public:
   ShardTable(std::uint32_t shard_count, Duration timeout)
       : timeout_(timeout), slots_(shard_count) {}
@@ -36,8 +32,8 @@ class MetricsServer::ShardTable final : public prometheus::Collectable {
     answered_.notify_all();
   }
 
-  // The Exposer makes one call at a time.
-  std::vector<prometheus::MetricFamily> Collect() const override {
+  // The server's thread makes one call at a time.
+  std::string render_metrics() const {
     const std::vector<Snapshot> snapshots = collect_snapshots();
     MetricSet metrics;
     add_process_metrics(metrics, slots_.size() - snapshots.size());
@@ -47,7 +43,7 @@ class MetricsServer::ShardTable final : public prometheus::Collectable {
         snapshot(metrics);
       }
     }
-    return metrics.list_families();
+    return prometheus::TextSerializer().Serialize(metrics.list_families());
   }
 
  private:
@@ -85,24 +81,18 @@ class MetricsServer::ShardTable final : public prometheus::Collectable {
 MetricsServer::MetricsServer(std::uint32_t shard_count, Duration timeout)
     : shards_(std::make_shared<ShardTable>(shard_count, timeout)) {}
 
-MetricsServer::~MetricsServer() {
-  if (exposer != nullptr) {
-    // This waits for a scrape in progress.
-    exposer->RemoveCollectable(shards_);
-  }
-}
+MetricsServer::~MetricsServer() = default;
 
 Status MetricsServer::listen(const std::string& address) {
-  try {
-    exposer = new prometheus::Exposer(std::vector<std::string>{
-        "listening_ports", address, "num_threads", "2", "request_timeout_ms", "5000"});
-  } catch (const std::exception&) {
-    return make_error(ErrorCode::kUnavailable,
-                      "cannot listen on metrics_address={}: the port is in use, or the address is "
-                      "not one of this machine",
-                      address);
+  Result<FileDescriptor> socket = listen_on_tcp_socket(address);
+  if (!socket.is_ok()) {
+    return make_error(ErrorCode::kUnavailable, "metrics_address={}: {}", address,
+                      socket.get_status());
   }
-  exposer->RegisterCollectable(shards_);
+  Result<std::jthread> thread =
+      start_http_thread(*std::move(socket), [this] { return shards_->render_metrics(); });
+  RETURN_IF_ERROR(thread);
+  thread_ = *std::move(thread);
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "base/future.h"
 #include "base/status.h"
@@ -13,8 +14,8 @@
 
 namespace twinblk {
 
-// Serves /metrics over HTTP on threads of its own. Each scrape posts to every shard's loop for a
-// snapshot. A process has at most one.
+// Serves /metrics over HTTP on a thread of its own. Each scrape posts to every shard's loop for a
+// snapshot.
 class MetricsServer {
  public:
   // Adds a snapshot to the response, on the server's thread.
@@ -28,7 +29,7 @@ class MetricsServer {
   MetricsServer& operator=(const MetricsServer&) = delete;
   ~MetricsServer();
 
-  // The threads inherit the caller's signal mask and CPUs.
+  // The thread inherits the caller's signal mask and CPUs.
   Status listen(const std::string& address);
 
   // Call on the shard's thread, which serves scrapes until it destroys the result.
@@ -45,6 +46,7 @@ class MetricsServer {
   class ShardTable;
 
   std::shared_ptr<ShardTable> shards_;
+  std::jthread thread_;
 };
 
 }  // namespace twinblk
