@@ -2,6 +2,7 @@
 set(documentation share/doc/twinblk)
 install(TARGETS twinblk DESTINATION bin)
 install(FILES twinblk@.service DESTINATION /lib/systemd/system)
+install(FILES etcd-restart.conf DESTINATION /lib/systemd/system/twinblk@etcd.service.d)
 install(FILES twinblk.sysusers DESTINATION lib/sysusers.d RENAME twinblk.conf)
 install(FILES twinblk.bash DESTINATION share/bash-completion/completions RENAME twinblk)
 install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/twinblk/monitoring)

@@ -40,6 +40,9 @@ def verify_unit(root: Path, directory: Path) -> None:
     unit = directory / "twinblk@host.service"
     unit.write_text(text.replace("=/usr/bin/", f"={root}/usr/bin/"))
     assert "twinblk" not in run_program("systemd-analyze", "verify", "--man=no", unit).stderr
+    assert "\nProtectSystem=strict" not in text
+    drop_in = root / "lib/systemd/system/twinblk@etcd.service.d/etcd-restart.conf"
+    assert "\nRestartPreventExitStatus=\n" in drop_in.read_text()
 
 
 def verify_examples(root: Path, directory: Path) -> None:
