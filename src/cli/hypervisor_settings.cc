@@ -49,10 +49,13 @@ Arguments make_nbd_arguments(const std::string& name, const std::string& nbd_uri
           "-device", fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", node_name)};
 }
 
-Arguments make_vhost_user_arguments(const std::string& name, const std::string& socket_path) {
+// QEMU 9.2 added reconnect-ms, and 10.2 removed reconnect.
+Arguments make_vhost_user_arguments(const std::string& name, const std::string& socket_path,
+                                    std::string_view reconnect_option) {
   const std::string identifier = make_qemu_identifier(name);
   return {"-chardev",
-          fmt::format("socket,id={},path={},reconnect=1", identifier, escape_for_qemu(socket_path)),
+          fmt::format("socket,id={},path={},{}", identifier, escape_for_qemu(socket_path),
+                      reconnect_option),
           "-device", fmt::format("vhost-user-blk-pci,chardev={}", identifier)};
 }
 
@@ -85,13 +88,17 @@ Status print_hypervisor_settings(const Invocation& invocation, const std::string
                                  const std::string& volume_name, const std::string& nbd_uri,
                                  const std::string& vhost_user_socket) {
   const Arguments nbd = make_nbd_arguments(volume_name, nbd_uri);
-  const Arguments vhost_user = make_vhost_user_arguments(volume_name, vhost_user_socket);
+  const Arguments vhost_user =
+      make_vhost_user_arguments(volume_name, vhost_user_socket, "reconnect=1");
+  const Arguments newer_vhost_user =
+      make_vhost_user_arguments(volume_name, vhost_user_socket, "reconnect-ms=1000");
   const std::string xml = make_libvirt_xml(vhost_user_socket);
   return print_result(invocation,
                       {{"nbd_uri", nbd_uri},
                        {"vhost_user_socket", vhost_user_socket},
                        {"qemu_arguments", nbd},
                        {"qemu_vhost_user_arguments", vhost_user},
+                       {"qemu_9_2_vhost_user_arguments", newer_vhost_user},
                        {"libvirt_xml", xml}},
                       fmt::format(R"({}
 vhost-user socket: {}
@@ -100,7 +107,8 @@ These sockets stay valid across restarts of the host. A later attach or migratio
 
 QEMU arguments for vhost-user (set size to the guest's memory size):
   -object memory-backend-memfd,id=memory,size=1G,share=on -machine memory-backend=memory \
-{}
+{}With QEMU 9.2 or later, write reconnect-ms=1000 in place of reconnect=1.
+
 QEMU arguments for NBD:
 {}
 libvirt XML for vhost-user:

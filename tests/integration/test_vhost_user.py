@@ -53,6 +53,7 @@ def stop_writers(guest: Guest) -> None:
 def test_attach_prints_a_private_socket_and_libvirt_xml(volume: Volume) -> None:
     result = volume.cluster.run_json("volume", "attach", volume.name, "--host", "host0")
     assert stat.filemode(Path(result["vhost_user_socket"]).stat().st_mode) == "srw-------"
+    assert result["qemu_9_2_vhost_user_arguments"][1].endswith(",reconnect-ms=1000")
     source = ElementTree.fromstring(result["libvirt_xml"]).find("source")
     assert source is not None and source.get("path") == result["vhost_user_socket"]
     assert wait_for_report(volume)["vhost_user_socket"] == result["vhost_user_socket"]
