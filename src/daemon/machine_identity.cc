@@ -1,11 +1,17 @@
 #include "daemon/machine_identity.h"
 
 #include <openssl/sha.h>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <fstream>
+#include <iterator>
+#include <mutex>
 #include <string>
+
+#include "io/whole_file.h"
 
 namespace twinblk {
 namespace {
@@ -38,6 +44,25 @@ proto::MachineIdentity read_machine_identity(const std::filesystem::path& socket
   machine.set_machine_id(hash_identifier(read_identifier("/etc/machine-id") + " " + directory));
   machine.set_boot_id(hash_identifier(read_identifier("/proc/sys/kernel/random/boot_id")));
   return machine;
+}
+
+std::vector<std::uint64_t> record_boot_id(const std::filesystem::path& state_directory,
+                                          std::uint64_t boot_id) {
+  constexpr std::size_t kMaxBootCount = 64;
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  const std::filesystem::path path = state_directory / "boot-ids";
+  std::ifstream file(path);
+  std::vector<std::uint64_t> boot_ids(std::istream_iterator<std::uint64_t>(file), {});
+  if (std::erase(boot_ids, boot_id) == 0) {
+    boot_ids.resize(std::min(boot_ids.size(), kMaxBootCount));
+    const Status status =
+        replace_file(path, fmt::format("{} {}\n", boot_id, fmt::join(boot_ids, " ")));
+    if (!status.is_ok()) {
+      spdlog::warn("the next reboot may change the socket paths: {}", status);
+    }
+  }
+  return boot_ids;
 }
 
 }  // namespace twinblk

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <vector>
 
 #include "proto/metadata.pb.h"
 
@@ -9,5 +11,10 @@ namespace twinblk {
 // Identifies the guests that can reach the sockets in `socket_directory`, which must exist. Neither
 // the cache device nor the state directory is part of it, because guests outlive the loss of both.
 proto::MachineIdentity read_machine_identity(const std::filesystem::path& socket_directory);
+
+// Adds `boot_id` to the file boot-ids in `state_directory`, and returns the other ones in it. They
+// tell a reboot from a clone of the system disk. Any thread may call it.
+std::vector<std::uint64_t> record_boot_id(const std::filesystem::path& state_directory,
+                                          std::uint64_t boot_id);
 
 }  // namespace twinblk

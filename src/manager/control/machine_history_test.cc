@@ -1,0 +1,36 @@
+#include "manager/control/machine_history.h"
+
+#include <gtest/gtest.h>
+
+namespace twinblk {
+namespace {
+
+void reboot_machine(proto::MachineIdentity& machine, std::uint64_t boot_id) {
+  machine.add_earlier_boot_ids(machine.boot_id());
+  machine.set_boot_id(boot_id);
+}
+
+TEST(MachineHistoryTest, OriginalThatReturnsAfterItsCloneGetsNewPathsDespiteReboots) {
+  for (const bool has_original_rebooted : {false, true}) {
+    proto::NodeRecord node;
+    proto::MachineIdentity original;
+    original.set_machine_id(1);
+    original.set_boot_id(1);
+    reboot_machine(original, 2);
+    apply_machine(node, original);
+    proto::MachineIdentity clone = original;
+    for (std::uint64_t boot_id = 100; boot_id < 140; ++boot_id) {
+      reboot_machine(clone, boot_id);
+      apply_machine(node, clone);
+    }
+    EXPECT_EQ(node.machine_generation(), 0U);
+    if (has_original_rebooted) {
+      reboot_machine(original, 3);
+    }
+    apply_machine(node, original);
+    EXPECT_EQ(node.machine_generation(), 1U);
+  }
+}
+
+}  // namespace
+}  // namespace twinblk
