@@ -1,0 +1,252 @@
+// P4 for guests whose requests, or whose neighbours' requests, are not small and random. The paid
+// rates fit the backend in every test.
+
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "simulation/load_scenario.h"
+#include "simulation/overload_scenario.h"
+#include "simulation/scenario_fixture.h"
+#include "targets/target_check.h"
+
+namespace twinblk {
+namespace {
+
+constexpr double kWindowTarget = 0.9;
+constexpr std::uint64_t kVolumeBytes = 256 * kMiB;
+constexpr ExpectedFailure kKnownBug{.regression_limit = 0};
+
+class TenantRateTest : public testing::Test {
+ protected:
+  void start_cluster() {
+    spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
+    scenario.emplace(get_test_seed(), options);
+  }
+
+  LoadedVolume& add_volume(const std::string& host, std::uint64_t paid_iops,
+                           std::uint64_t size_bytes = kVolumeBytes,
+                           std::uint64_t fill_bytes = kVolumeBytes, const std::string& image = "") {
+    LoadedVolume& volume = scenario->add_volume(host, size_bytes, paid_iops, fill_bytes, image);
+    scenario->destage_volume(volume);
+    return volume;
+  }
+
+  void set_device_iops(NodeType type, std::uint64_t iops) {
+    for (SimulatedNode* node : scenario->get_cluster().list_nodes(type)) {
+      node->devices.front()->get_options().service_time = Duration(1s) / iops;
+    }
+  }
+
+  static GuestLoad make_reads(std::uint64_t request_bytes, std::uint64_t queue_depth) {
+    return {.request_bytes = request_bytes, .write_fraction = 0, .queue_depth = queue_depth};
+  }
+
+  static GuestLoad make_paid_writes(const LoadedVolume& volume) {
+    return {.write_fraction = 1, .queue_depth = 16, .requests_per_second = volume.paid_iops};
+  }
+
+  static std::function<std::uint64_t()> make_scan(std::uint64_t stride_bytes,
+                                                  std::uint64_t end_offset,
+                                                  std::uint64_t start_offset = 0) {
+    return [=, index = std::uint64_t{0}]() mutable {
+      return start_offset + index++ * stride_bytes % (end_offset - start_offset);
+    };
+  }
+
+  void saturate_backend(std::uint64_t device_iops, std::uint64_t paid_iops) {
+    add_volume("host2", paid_iops).load = make_reads(kBlockSize, 128);
+    set_device_iops(NodeType::kStorage, device_iops);
+  }
+
+  double measure_worst_window(LoadedVolume& volume, Duration duration = 3s) {
+    scenario->run_for(2s);
+    return find_worst_window(std::array{&volume}, scenario->run_for(duration));
+  }
+
+  ClusterOptions options{.host_count = 3,
+                         .storage_count = 3,
+                         .cache_size_bytes = 16 * kMiB,
+                         .storage_size_bytes = 256 * kGiB,
+                         .scrub_interval = 1h,
+                         .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
+                         .cache_device = {.max_latency = 60us, .is_zero_elided = true},
+                         .storage_device = {.max_latency = 60us, .is_zero_elided = true}};
+  std::optional<LoadScenario> scenario;
+};
+
+TEST_F(TenantRateTest, RandomReaderKeepsItsRateOnASaturatedBackend) {
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 500);
+  saturate_backend(2000, 4000);
+  reader.load = make_reads(16 * kKiB, 32);
+  expect_at_least("worst_window", measure_worst_window(reader), kWindowTarget);
+}
+
+TEST_F(TenantRateTest, CloneKeepsItsRateWhileItsSiblingScans) {
+  start_cluster();
+  scenario->create_image("base", add_volume("host1", 500));
+  LoadedVolume& reader = add_volume("host0", 2000, kVolumeBytes, 0, "base");
+  LoadedVolume& scanner = add_volume("host0", 500, kVolumeBytes, 0, "base");
+  saturate_backend(4000, 3000);
+  reader.load = make_reads(kBlockSize, 16);
+  scanner.load = make_reads(kMiB, 8);
+  scanner.choose_offset = make_scan(kMiB, kVolumeBytes);
+  expect_at_least("clone_starves_sibling", measure_worst_window(reader), kWindowTarget, kKnownBug);
+}
+
+TEST_F(TenantRateTest, WriterKeepsItsRateWhileANeighbourDiscardsPartsOfChunks) {
+  options.cache_size_bytes = 256 * kMiB;
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 500);
+  LoadedVolume& trimmer = add_volume("host1", 500, 500 * kGiB, 0);
+  set_device_iops(NodeType::kStorage, 1500);
+  writer.load = {.write_fraction = 1, .queue_depth = 16};
+  trimmer.load = {
+      .request_bytes = 3 * kMiB, .write_fraction = 1, .queue_depth = 1, .is_discard = true};
+  trimmer.choose_offset = make_scan(4 * kMiB, 500 * kGiB);
+  expect_at_least("fstrim_starves_neighbours", measure_worst_window(writer, 15s), kWindowTarget,
+                  kKnownBug);
+}
+
+TEST_F(TenantRateTest, ReaderKeepsItsRateWhenANeighbourStartsLargeReads) {
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 7200);
+  LoadedVolume& neighbour = add_volume("host1", 500);
+  set_device_iops(NodeType::kStorage, 3660);
+  reader.load = make_reads(64 * kKiB, 32);
+  scenario->run_for(5s);
+  neighbour.load = make_reads(2 * kMiB, 16);
+  expect_at_least("large_reader_starves_neighbour",
+                  find_worst_window(std::array{&reader}, scenario->run_for(5s)), kWindowTarget,
+                  ExpectedFailure{.is_deterministic = false});
+}
+
+TEST_F(TenantRateTest, WriterKeepsItsRateBesideTheCachedReadsOfAClone) {
+  options.cache_size_bytes = 512 * kMiB;
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 2000, 32 * kMiB, 0);
+  scenario->create_image("base", writer);
+  LoadedVolume& clone = add_volume("host0", 500, 32 * kMiB, 32 * kMiB, "base");
+  set_device_iops(NodeType::kHost, 12'800);
+  writer.load = make_paid_writes(writer);
+  clone.load = make_reads(kMiB, 12);
+  expect_at_least("k15_clone_reads_escape_isolation", measure_worst_window(writer), kWindowTarget,
+                  kKnownBug);
+}
+
+TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
+  start_cluster();
+  LoadedVolume& plain = add_volume("host0", 500);
+  scenario->create_image("base", plain);
+  LoadedVolume& clone = add_volume("host1", 500, kVolumeBytes, kVolumeBytes / 2, "base");
+  set_device_iops(NodeType::kStorage, 1000);
+  plain.load = clone.load = make_reads(kBlockSize, 64);
+  scenario->run_for(2s);
+  const TimeInterval interval = scenario->run_for(4s);
+  expect_at_most(
+      "k15_clone_gets_rate_twice",
+      compute_goodput(std::array{&clone}, interval) / compute_goodput(std::array{&plain}, interval),
+      1.25, ExpectedFailure{.regression_limit = 2.5});
+}
+
+TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 500);
+  saturate_backend(4000, 5000);
+  reader.load = make_reads(8 * kKiB, 8);
+  reader.choose_offset = [offset = std::uint64_t{0}]() mutable {
+    offset += offset < 8 * kMiB ? 8 * kKiB : 256 * kKiB;
+    return offset % kVolumeBytes;
+  };
+  expect_at_least("read_ahead_consumes_paid_rate", measure_worst_window(reader), kWindowTarget,
+                  kKnownBug);
+}
+
+TEST_F(TenantRateTest, RandomWriterKeepsItsRateOverALargeVolume) {
+  options.cache_size_bytes = 256 * kMiB;
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 500, 200 * kGiB, 0);
+  set_device_iops(NodeType::kStorage, 1000);
+  writer.load = make_paid_writes(writer);
+  expect_at_least("wide_random_writes_miss_rate", measure_worst_window(writer, 60s), kWindowTarget,
+                  kKnownBug);
+}
+
+TEST_F(TenantRateTest, WriterKeepsItsRateAfterDiscardingALargeVolume) {
+  options.cache_size_bytes = 256 * kMiB;
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 500, 1024 * kGiB, 0);
+  add_volume("host2", 2000, kGiB, kGiB).load = make_reads(64 * kKiB, 32);
+  set_device_iops(NodeType::kStorage, 2000);
+  writer.load = {kGiB, 1, 1, 0, /*is_discard=*/true};
+  writer.choose_offset = make_scan(kGiB, 1024 * kGiB);
+  ASSERT_TRUE(
+      scenario->get_simulator().run_until([&] { return writer.completions.size() >= 1024; }, 300s));
+  writer.choose_offset = nullptr;
+  writer.load = make_paid_writes(writer);
+  expect_at_least("discard_blocks_own_writes", measure_worst_window(writer, 15s), kWindowTarget,
+                  kKnownBug);
+}
+
+TEST_F(TenantRateTest, ReaderKeepsItsRateInAPartitionAtSector63) {
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 500);
+  saturate_backend(2000, 4000);
+  reader.load = make_reads(16 * kKiB, 32);
+  reader.choose_offset = [this] {
+    const std::uint64_t offset_count = kVolumeBytes / (16 * kKiB) - 2;
+    return 63 * kSectorSize +
+           scenario->get_simulator().get_random().generate_below(offset_count) * 16 * kKiB;
+  };
+  expect_at_least("misaligned_requests_cost_more", measure_worst_window(reader), kWindowTarget,
+                  kKnownBug);
+}
+
+TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNodeStops) {
+  options.storage_count = 6;
+  options.cache_size_bytes = 40 * kMiB;
+  start_cluster();
+  std::vector<LoadedVolume*> writers;
+  for (const char* host : {"host0", "host1", "host2"}) {
+    writers.push_back(&add_volume(host, 500, kVolumeBytes, 0));
+    writers.back()->load = {.write_fraction = 1, .queue_depth = 16};
+  }
+  set_device_iops(NodeType::kStorage, 1500);
+  scenario->run_for(5s);
+  scenario->get_cluster().set_paused(scenario->get_cluster().get_node("storage0"), true);
+  expect_at_least("k14_small_budget_storage_failure",
+                  find_worst_window(writers, scenario->run_for(5s)), kWindowTarget, kKnownBug);
+}
+
+TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {
+  options.cache_size_bytes = kGiB;
+  start_cluster();
+  std::array<LoadedVolume*, 24> volumes{};
+  for (std::size_t index = 0; index < volumes.size(); ++index) {
+    volumes.at(index) = &add_volume(fmt::format("host{}", index % 3), 500, 32 * kMiB, 0);
+  }
+  set_device_iops(NodeType::kHost, 1280);
+  const std::uint64_t initial_count = get_probe_counter("host.live_fragment_sealed");
+  for (LoadedVolume* volume : volumes) {
+    volume->load = {.request_bytes = 256 * kKiB, .queue_depth = 96};
+  }
+  scenario->run_for(15s);
+  const std::uint64_t seal_count = get_probe_counter("host.live_fragment_sealed") - initial_count;
+  expect_at_most("k15_saturated_cache_seals", static_cast<double>(seal_count), 0,
+                 ExpectedFailure{.regression_limit = 500});
+}
+
+// The failing seeds change with the code. About one in fifteen fails.
+TEST(RandomOverloadTest, GoodputReturnsAfterFaults) {
+  spdlog::set_level(spdlog::level::off);
+  double failure_count = 0;
+  for (const std::uint64_t seed : {19U, 22U, 32U}) {
+    failure_count += run_random_overload(seed).status.is_ok() ? 0 : 1;
+  }
+  expect_at_most("k14_overload_seeds", failure_count, 0,
+                 ExpectedFailure{.regression_limit = 3, .is_deterministic = false});
+}
+
+}  // namespace
+}  // namespace twinblk
