@@ -224,6 +224,9 @@ ManagerConfig read_manager(const ConfigTable& root) {
       table.read_optional("groups", make_integer_parser(1, placement::kMaxGroupCount))
           .value_or(placement.group_count));
   read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);
+  if (placement.eviction_delay < std::chrono::milliseconds(100)) {
+    table.add_error("eviction_delay", "expected at least 100ms");
+  }
   read_override(table, "replacement_delay", placement.replacement_delay, parse_duration);
   return config;
 }
