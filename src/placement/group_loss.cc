@@ -27,6 +27,8 @@ bool is_destroyed_group(const proto::PlacementGroup& group,
 void reset_group(proto::PlacementGroup& group, std::uint64_t map_version,
                  std::uint64_t first_intact_volume_id) {
   group.clear_replicas();
+  group.clear_retained_shard_ids();
+  group.clear_is_unproven();
   group.set_version(map_version);
   group.set_loss_version(map_version);
   group.set_first_intact_volume_id(first_intact_volume_id);

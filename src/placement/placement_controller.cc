@@ -8,6 +8,7 @@
 #include "metadata/coalesced_read.h"
 #include "metadata/record_keys.h"
 #include "placement/group_loss.h"
+#include "placement/high_water_marks.h"
 #include "placement/placement_map.h"
 #include "placement/redundancy.h"
 #include "placement/replica_planner.h"
@@ -34,7 +35,10 @@ constexpr Duration kLossPollTimeout = 2s;
 constexpr Duration kCreationDelay = 300ms;
 // After a change the controller polls this many times at a shorter interval.
 constexpr int kFastPollCount = 4;
-// In multiples of eviction_delay.
+// A longer eviction_delay does not slow the polls, because they are the witness of a rollback.
+constexpr Duration kMaxPollPeriod = 1s;
+constexpr Duration kMaxPollTimeout = 2s;
+// In multiples of the poll period.
 constexpr int kMarkIntervalFactor = 10;
 constexpr std::size_t kMaxEncodedDeltaCount = 64;
 constexpr std::size_t kMaxComparedNodeCount = 90;  // etcd limits the size of a transaction.
@@ -87,9 +91,14 @@ std::uint32_t count_groups(const proto::PlacementMap& map, const std::string& no
   const auto is_on_node = [&](const proto::Replica& replica) {
     return map.shards(static_cast<int>(replica.shard_id())).node_name() == node_name;
   };
+  const auto is_running_on_node = [&](std::uint32_t shard_id) {
+    const proto::PlacementShard& shard = map.shards(static_cast<int>(shard_id));
+    return shard.node_name() == node_name && !shard.is_suspended();
+  };
   return static_cast<std::uint32_t>(
       std::ranges::count_if(map.groups(), [&](const proto::PlacementGroup& group) {
-        return std::ranges::any_of(group.replicas(), is_on_node) &&
+        return (std::ranges::any_of(group.replicas(), is_on_node) ||
+                std::ranges::any_of(group.retained_shard_ids(), is_running_on_node)) &&
                (!requires_joining || std::ranges::any_of(group.replicas(), placement::is_joining));
       }));
 }
@@ -134,6 +143,7 @@ class PlacementController::Implementation {
   Future<Result<Message<proto::PlacementMap>>> serve_placement(std::uint64_t known_version);
   Future<> run_control_loop();
   Future<> wait_until_silent_and_slow(TimePoint earliest_time, std::uint32_t shard_id);
+  Future<std::vector<ShardObservation>> observe_shards(const std::vector<proto::NodeRecord>& nodes);
   Future<Result<bool>> update_map();
   Result<bool> plan_first_map(proto::PlacementMap& map,
                               const std::vector<ShardObservation>& observations);
@@ -146,7 +156,11 @@ class PlacementController::Implementation {
   RpcClient& rpc_client_;
   std::function<std::vector<proto::NodeRecord>()> list_storage_nodes_;
   PlacementOptions options_;
+  Duration poll_period_ = std::min(options_.eviction_delay, kMaxPollPeriod);  // Of four polls.
   placement::ShardMonitor monitor_;
+  placement::HighWaterMarks marks_;
+  proto::PollSummary previous_poll_;
+  TimePoint previous_poll_time_ = loop_.get_time();
   std::shared_ptr<const proto::PlacementMap> map_ = std::make_shared<proto::PlacementMap>();
   Revision revision_ = 0;
   std::map<std::uint64_t, std::string> encoded_deltas_;  // Of map_, by known version.
@@ -176,7 +190,8 @@ Future<Status> PlacementController::Implementation::read_map_if_changed() {
   }
   proto::PlacementMap map;
   CO_RETURN_IF_ERROR(placement::apply_delta(map, stored_map));
-  install_map(std::move(map), map_entry->revision);
+  // An earlier release restored the two keys in separate transactions.
+  install_map(std::move(map), std::max(map_entry->revision, version_entry->revision));
   co_return Status();
 }
 
@@ -204,8 +219,9 @@ Future<Result<Message<proto::PlacementMap>>> PlacementController::Implementation
     if (encoded_deltas_.size() == kMaxEncodedDeltaCount) {
       encoded_deltas_.clear();
     }
-    encoded_deltas_[known_version] =
-        placement::make_delta(*map_, known_version).SerializeAsString();
+    proto::PlacementMap delta = placement::make_delta(*map_, known_version);
+    marks_.apply_marks(delta);
+    encoded_deltas_[known_version] = delta.SerializeAsString();
   }
   Message<proto::PlacementMap> response;
   response.body.set_encoded_delta(encoded_deltas_[known_version]);
@@ -227,12 +243,12 @@ Future<> PlacementController::Implementation::run_control_loop() {
     if (has_changed.is_ok() && *has_changed) {
       // The next poll tells the shards about the new version.
       fast_poll_count = kFastPollCount;
-      co_await loop_.sleep_for(options_.eviction_delay / 100);
+      co_await loop_.sleep_for(poll_period_ / 100);
     } else if (fast_poll_count > 0 || (has_changed.is_ok() && map_->version() == 0)) {
       fast_poll_count = std::max(fast_poll_count - 1, 0);
-      co_await loop_.sleep_for(options_.eviction_delay / 16);
+      co_await loop_.sleep_for(poll_period_ / 16);
     } else {
-      co_await loop_.sleep_for(options_.eviction_delay / 4);
+      co_await loop_.sleep_for(poll_period_ / 4);
     }
   }
 }
@@ -246,6 +262,29 @@ Future<> PlacementController::Implementation::wait_until_silent_and_slow(TimePoi
   co_await loop_.sleep_until(earliest_time);
 }
 
+Future<std::vector<ShardObservation>> PlacementController::Implementation::observe_shards(
+    const std::vector<proto::NodeRecord>& nodes) {
+  const TimePoint start_time = loop_.get_time();
+  const auto shard_count = static_cast<std::size_t>(map_->shards_size());
+  proto::GetShardStatusRequest request;
+  *request.mutable_previous_poll() = previous_poll_;
+  request.mutable_previous_poll()->set_age_ms(
+      static_cast<std::uint64_t>((start_time - previous_poll_time_) / 1ms));
+  Future<std::vector<ShardObservation>> poll = placement::poll_shards(
+      rpc_client_, *map_, nodes, std::min(options_.eviction_delay / 2, kMaxPollTimeout),
+      std::bind_front(&Implementation::wait_until_silent_and_slow, this,
+                      start_time + options_.eviction_delay / 4),
+      std::move(request));
+  std::vector<ShardObservation> observations = co_await poll;
+  const auto listed_shards = std::span(observations).first(shard_count);
+  previous_poll_ = placement::summarize_poll(listed_shards);
+  previous_poll_time_ = start_time;
+  monitor_.record_other_polls(listed_shards, start_time);
+  marks_.record_poll(listed_shards);
+  encoded_deltas_.erase(0);  // A starting shard reads its mark from the complete map.
+  co_return observations;
+}
+
 // The poll follows the read, and the commit compares with the read's revision. So no manager acts
 // on a status that is older than the map that it changes.
 Future<Result<bool>> PlacementController::Implementation::update_map() {
@@ -254,11 +293,7 @@ Future<Result<bool>> PlacementController::Implementation::update_map() {
   const Revision revision = revision_;
   proto::PlacementMap map = *map_;
   const std::vector<proto::NodeRecord> nodes = list_storage_nodes_();
-  Future<std::vector<ShardObservation>> poll =
-      placement::poll_shards(rpc_client_, map, nodes, options_.eviction_delay / 2,
-                             std::bind_front(&Implementation::wait_until_silent_and_slow, this,
-                                             loop_.get_time() + options_.eviction_delay / 4));
-  std::vector<ShardObservation> observations = co_await poll;
+  std::vector<ShardObservation> observations = co_await observe_shards(nodes);
   // A manager that reaches no shard is probably cut off itself.
   if (std::ranges::none_of(observations,
                            [](const auto& shard) { return shard.status.has_value(); })) {
@@ -268,6 +303,7 @@ Future<Result<bool>> PlacementController::Implementation::update_map() {
   std::vector<Transaction::Comparison> comparisons = compare_moved_nodes(map, nodes, observations);
   const TimePoint now = loop_.get_time();
   map.set_version(map.version() + 1);
+  const std::vector<std::uint32_t> marked_ids = marks_.apply_marks(map);
   monitor_.update_shards(map, observations, now);
   placement::update_devices(map, observations);
   if (revision == 0) {
@@ -281,15 +317,18 @@ Future<Result<bool>> PlacementController::Implementation::update_map() {
     settled_input_digest_ = has_entry_of_latest_version(map) ? 0 : digest;
   }
   const bool has_changed = has_entry_of_latest_version(map);
-  const bool has_new_mark = record_high_water_marks(map, observations);
+  const bool has_new_mark = record_high_water_marks(map, observations) || !marked_ids.empty();
   if (!has_changed) {
-    if (!has_new_mark || now < next_mark_time_) {
+    // The last mark of a shard that has stopped must outlive this manager.
+    const bool has_final_mark =
+        std::ranges::any_of(marked_ids, [&](std::uint32_t id) { return !observations[id].status; });
+    if (!has_new_mark || (now < next_mark_time_ && !has_final_mark)) {
       co_return false;
     }
     // Only a starting shard reads the marks, so they need no new version.
     map.set_version(map.version() - 1);
   }
-  next_mark_time_ = now + kMarkIntervalFactor * options_.eviction_delay;
+  next_mark_time_ = now + kMarkIntervalFactor * poll_period_;
   status = co_await commit_map(std::move(map), revision, std::move(comparisons));
   CO_RETURN_IF_ERROR(status);
   co_return has_changed;

@@ -54,7 +54,9 @@ Status validate_entries(const proto::PlacementMap& map, const proto::PlacementMa
                  !proto::ReplicaState_IsValid(replica.state());
         });
     if (group.index() > group_count || group.replicas_size() > kMaxReplicaCount ||
-        group.version() == 0 || has_invalid_replica) {
+        group.version() == 0 || has_invalid_replica ||
+        std::ranges::any_of(group.retained_shard_ids(),
+                            [&](std::uint32_t id) { return id >= shard_count; })) {
       return make_error(ErrorCode::kCorruption, "placement group_index={} is invalid",
                         group.index());
     }

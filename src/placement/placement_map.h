@@ -22,6 +22,8 @@ inline constexpr std::uint64_t kMinChunkSizeBytes = 16 * kKiB;
 inline constexpr std::uint64_t kMaxChunkSizeBytes = 16 * kMiB;
 // A suspended shard whose device is slower than this stays suspended, and measures it again.
 inline constexpr Duration kMaxReadmissionOperationTime = std::chrono::milliseconds(50);
+// Receivers limit PollSummary.age_ms to this.
+inline constexpr std::uint64_t kMaxPollAgeMs = 86'400'000;
 // The most data blocks in one message to or from a storage shard.
 inline constexpr std::uint32_t kMaxMessageBlockCount = 256;
 
@@ -85,6 +87,11 @@ inline bool is_holder(const proto::PlacementGroup& group, std::uint32_t shard_id
   return find_replica(group, shard_id) != nullptr || is_retained(group, shard_id);
 }
 std::vector<std::uint32_t> list_holder_ids(const proto::PlacementGroup& group);
+// True for the holders that the in-sync replicas merge once in each of their sessions.
+inline bool may_have_newer_blocks(const proto::PlacementGroup& group, std::uint32_t shard_id) {
+  const proto::Replica* replica = find_replica(group, shard_id);
+  return (replica != nullptr && is_in_sync(*replica)) || is_retained(group, shard_id);
+}
 
 // For a restored map that may be older than the storage devices. No shard then erases a group
 // before the managers have learned which groups it holds.

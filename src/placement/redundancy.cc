@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "placement/group_holders.h"
 #include "placement/placement_map.h"
 #include "placement/shard_devices.h"
 
@@ -17,6 +18,8 @@ struct GroupCounts {
   int unwritable_count = 0;
   int degraded_count = 0;
   int lost_count = 0;
+  int corrupt_count = 0;
+  int merging_count = 0;
 };
 
 // Returns an empty string for a replica that counts as a verified copy.
@@ -88,6 +91,28 @@ void assess_group(const proto::PlacementMap& map, const proto::PlacementGroup& g
   }
 }
 
+void assess_holders(const proto::PlacementGroup& group,
+                    std::span<const ShardObservation> observations, GroupCounts& counts,
+                    std::map<std::string, std::string>& node_problems) {
+  const HolderEvidence evidence(group, observations);
+  const bool is_corrupt = evidence.has_unreadable_blocks();
+  bool is_merging = false;
+  for (const std::uint32_t holder_id : list_holder_ids(group)) {
+    const ShardObservation& holder = observations[holder_id];
+    if (is_corrupt && !holder.status && !holder.is_removed) {
+      node_problems[holder.node_name] =
+          "is unavailable and may hold the only intact copy of a block";
+    }
+    is_merging |=
+        holder.status && may_have_newer_blocks(group, holder_id) &&
+        std::ranges::any_of(group.replicas(), [&](const proto::Replica& replica) {
+          return is_in_sync(replica) && evidence.awaits_merge(replica.shard_id(), holder_id);
+        });
+  }
+  counts.corrupt_count += is_corrupt ? 1 : 0;
+  counts.merging_count += is_merging ? 1 : 0;
+}
+
 }  // namespace
 
 RedundancyReport assess_redundancy(const proto::PlacementMap& map,
@@ -100,6 +125,7 @@ RedundancyReport assess_redundancy(const proto::PlacementMap& map,
   std::map<std::string, std::string> node_problems;
   for (const proto::PlacementGroup& group : map.groups()) {
     assess_group(map, group, observations, counts, node_problems);
+    assess_holders(group, observations, counts, node_problems);
   }
 
   RedundancyReport report{.level = RedundancyLevel::kOk};
@@ -115,9 +141,14 @@ RedundancyReport assess_redundancy(const proto::PlacementMap& map,
   add_problem(counts.lost_count, RedundancyLevel::kCritical,
               "lack the devices that hold their data, so destage waits; return one of those "
               "devices or, if all are destroyed, run `twinblk node abandon` with their nodes");
+  add_problem(counts.corrupt_count, RedundancyLevel::kCritical,
+              "have blocks without a reachable intact copy, which fail until they are written "
+              "again; the logs of the storage nodes name the volumes");
   add_problem(counts.unwritable_count, RedundancyLevel::kCritical, "cannot accept writes");
   add_problem(counts.degraded_count, RedundancyLevel::kDegraded,
               "have verified replicas in fewer than three racks");
+  add_problem(counts.merging_count, RedundancyLevel::kDegraded,
+              "are being compared with a storage node that has returned");
   if (report.level == RedundancyLevel::kOk) {
     return report;
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "placement/group_holders.h"
 #include "placement/placement_map.h"
 #include "placement/shard_devices.h"
 
@@ -16,6 +17,7 @@ namespace {
 using proto::PlacementGroup;
 using proto::Replica;
 using RackSet = absl::InlinedVector<std::size_t, kMaxReplicaCount>;
+using ShardIds = absl::InlinedVector<std::uint32_t, kReplicaCount>;
 
 // Rebalancing starts no further move to a shard with this many joining replicas.
 constexpr int kMaxJoiningCount = 16;
@@ -45,7 +47,7 @@ class ReplicaPlanner {
     int replica_count = 0;  // Active and not outgoing.
     int joining_count = 0;
     int outgoing_count = 0;
-    double incoming_bytes = 0;  // What its joining replicas have yet to copy.
+    DataSize incoming_size;  // What its joining replicas have yet to copy.
   };
   struct Rack {
     std::vector<std::uint32_t> candidates;        // The shards that may receive replicas.
@@ -85,11 +87,14 @@ class ReplicaPlanner {
            (static_cast<double>(observations_[shard_id].status->size_bytes()) + 1);
   }
 
-  // Once its joining replicas have caught up and it has copied `extra_bytes` more.
-  double get_projected_fill(std::uint32_t shard_id, double extra_bytes) const {
-    return observations_[shard_id].get_fill_fraction(loads_[shard_id].incoming_bytes + extra_bytes);
+  // Once its joining replicas have caught up and it has copied `extra_size` more.
+  double get_projected_fill(std::uint32_t shard_id, DataSize extra_size) const {
+    extra_size.add_size(loads_[shard_id].incoming_size, 1);
+    return observations_[shard_id].get_fill_fraction(extra_size);
   }
-  double get_group_bytes(const PlacementGroup& group) const { return group_bytes_[group.index()]; }
+  DataSize get_group_bytes(const PlacementGroup& group) const {
+    return group_bytes_[group.index()];
+  }
 
   template <typename Predicate>
   RackSet collect_racks(const PlacementGroup& group, Predicate predicate) const {
@@ -116,10 +121,12 @@ class ReplicaPlanner {
   bool is_useful_move(const PlacementGroup& group, const Replica& replica,
                       std::uint32_t target_id) const;
   void promote_replicas(PlacementGroup& group);
-  void evict_replicas(PlacementGroup& group);
-  void remove_surplus_replicas(PlacementGroup& group);
+  void evict_replicas(PlacementGroup& group, const HolderEvidence& evidence);
+  ShardIds choose_final_replicas(const PlacementGroup& group) const;
+  void remove_surplus_replicas(PlacementGroup& group, const HolderEvidence& evidence);
+  void release_retained_shards(PlacementGroup& group, const HolderEvidence& evidence);
   void readmit_replicas(PlacementGroup& group);
-  void cancel_oversized_copies(PlacementGroup& group);
+  void cancel_oversized_copies(PlacementGroup& group, const HolderEvidence& evidence);
   bool has_space_for_replacement(const PlacementGroup& group, std::uint32_t shard_id) const;
   bool make_room_for_replica(PlacementGroup& group);
   void add_replacements(PlacementGroup& group);
@@ -128,8 +135,8 @@ class ReplicaPlanner {
   std::span<const ShardObservation> observations_;
   std::vector<ShardLoad> loads_;
   std::vector<Rack> racks_;
-  std::vector<double> group_bytes_;  // By group index: the size of its largest in-sync replica.
-  double mean_group_bytes_ = 0;
+  std::vector<DataSize> group_bytes_;  // By group index: the size of its largest in-sync replica.
+  DataSize mean_group_bytes_;
 };
 
 ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
@@ -150,14 +157,13 @@ ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
     }
   }
   for (const PlacementGroup& group : map.groups()) {
-    double& size_bytes = group_bytes_[group.index()];
+    DataSize& size = group_bytes_[group.index()];
     for (const Replica& replica : group.replicas()) {
       if (is_in_sync(replica)) {
-        size_bytes =
-            std::max(size_bytes, static_cast<double>(get_status(group, replica).allocated_bytes()));
+        size = std::max(size, DataSize::from_status(get_status(group, replica)));
       }
     }
-    mean_group_bytes_ += size_bytes / map.groups_size();
+    mean_group_bytes_.add_size(size, 1.0 / map.groups_size());
     for (const Replica& replica : group.replicas()) {
       count_replica(group, replica, 1);
     }
@@ -200,8 +206,8 @@ void ReplicaPlanner::count_replica(const PlacementGroup& group, const Replica& r
   load.joining_count += is_joining(replica) ? sign : 0;
   load.outgoing_count += replica.is_outgoing() ? sign : 0;
   if (is_joining(replica)) {
-    const auto copied_bytes = static_cast<double>(get_status(group, replica).allocated_bytes());
-    load.incoming_bytes += sign * std::max(get_group_bytes(group) - copied_bytes, 0.0);
+    const DataSize copied_size = DataSize::from_status(get_status(group, replica));
+    load.incoming_size.add_size(get_group_bytes(group).compute_excess(copied_size), sign);
   }
   racks_[load.rack].best_candidate.reset();
 }
@@ -293,7 +299,7 @@ bool ReplicaPlanner::is_only_full_replica(const PlacementGroup& group,
 
 // An incomplete replica is readmitted in the same step, so that writes continue while it catches
 // up.
-void ReplicaPlanner::evict_replicas(PlacementGroup& group) {
+void ReplicaPlanner::evict_replicas(PlacementGroup& group, const HolderEvidence& evidence) {
   for (Replica& replica : *group.mutable_replicas()) {
     const bool is_evictable =
         is_in_sync(replica)
@@ -303,12 +309,17 @@ void ReplicaPlanner::evict_replicas(PlacementGroup& group) {
             : is_suspended(replica) || is_out_of_space(replica);
     if (is_active(replica) && is_evictable) {
       COUNT_PROBE("placement.replica_evicted");
+      // The remaining replicas may have restarted on devices that lack the latest writes.
+      if (is_in_sync(replica) && !evidence.is_merged_by_any(replica.shard_id())) {
+        retain_shard(group, replica.shard_id(), map_.version());
+      }
       set_replica(group, replica, proto::REPLICA_STATE_EVICTED);
     }
   }
 }
 
-void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group) {
+// Returns three shards in different racks, or none.
+ShardIds ReplicaPlanner::choose_final_replicas(const PlacementGroup& group) const {
   absl::InlinedVector<const Replica*, kMaxReplicaCount> permanent_replicas;
   for (const Replica& replica : group.replicas()) {
     if (is_permanent(group, replica)) {
@@ -319,24 +330,53 @@ void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group) {
     return std::pair(get_load(replica->shard_id(), 0), replica->shard_id());
   });
   RackSet racks;
-  absl::InlinedVector<std::uint32_t, kReplicaCount> retained_ids;
-  bool has_intact_replica = false;
+  ShardIds shard_ids;
   for (const Replica* replica : permanent_replicas) {
     if (std::ssize(racks) < kReplicaCount && !contains_rack(racks, get_rack(*replica))) {
       racks.push_back(get_rack(*replica));
-      retained_ids.push_back(replica->shard_id());
-      has_intact_replica |= !get_status(group, *replica).has_bad_blocks();
+      shard_ids.push_back(replica->shard_id());
     }
   }
-  // A surplus replica may hold the only good copy of a bad block.
-  if (std::ssize(racks) < kReplicaCount || !has_intact_replica) {
-    return;
-  }
-  for (int position = group.replicas_size() - 1; position >= 0; --position) {
+  return std::ssize(shard_ids) == kReplicaCount ? shard_ids : ShardIds();
+}
+
+// Without evidence, a running replica stays and a stopped one is retained.
+void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group,
+                                             const HolderEvidence& evidence) {
+  const ShardIds final_ids = choose_final_replicas(group);
+  for (int position = group.replicas_size() - 1; position >= 0 && !final_ids.empty(); --position) {
     const Replica& replica = group.replicas(position);
-    if (std::ranges::find(retained_ids, replica.shard_id()) == retained_ids.end()) {
-      COUNT_PROBE("placement.replica_removed");
-      remove_replica(group, position);
+    const bool is_dispensable = evidence.is_dispensable(replica.shard_id(), final_ids);
+    if (std::ranges::count(final_ids, replica.shard_id()) > 0 ||
+        (!is_dispensable && (!is_suspended(replica) || get_observation(replica).status))) {
+      continue;
+    }
+    if (!is_dispensable) {
+      retain_shard(group, replica.shard_id(), map_.version());
+    }
+    COUNT_PROBE("placement.replica_removed");
+    remove_replica(group, position);
+  }
+}
+
+void ReplicaPlanner::release_retained_shards(PlacementGroup& group,
+                                             const HolderEvidence& evidence) {
+  const auto may_release = [&](std::uint32_t shard_id) {
+    // Its replica keeps the data.
+    if (find_replica(group, shard_id) != nullptr) {
+      return evidence.is_merged_by_all(shard_id);
+    }
+    const ShardIds final_ids = choose_final_replicas(group);
+    const ShardObservation& observation = observations_[shard_id];
+    return evidence.is_dispensable(shard_id, final_ids) ||
+           (observation.is_removed && !observation.status && !final_ids.empty() &&
+            !evidence.has_bad_blocks());
+  };
+  auto& shard_ids = *group.mutable_retained_shard_ids();
+  for (int position = shard_ids.size() - 1; position >= 0; --position) {
+    if (may_release(shard_ids[position])) {
+      shard_ids.erase(shard_ids.begin() + position);
+      group.set_version(map_.version());
     }
   }
 }
@@ -356,12 +396,16 @@ void ReplicaPlanner::readmit_replicas(PlacementGroup& group) {
 
 // The groups have grown since their copies began, or the shard has a smaller device now. If it
 // filled, it would be evicted from its complete groups too.
-void ReplicaPlanner::cancel_oversized_copies(PlacementGroup& group) {
+void ReplicaPlanner::cancel_oversized_copies(PlacementGroup& group,
+                                             const HolderEvidence& evidence) {
   for (int position = group.replicas_size() - 1; position >= 0; --position) {
     const Replica& replica = group.replicas(position);
-    if (is_joining(replica) && get_projected_fill(replica.shard_id(), 0) > 1 &&
+    if (is_joining(replica) && get_projected_fill(replica.shard_id(), {}) > 1 &&
         !get_status(group, replica).is_complete() && may_evict_from(group, replica)) {
       COUNT_PROBE("placement.oversized_copy_cancelled");
+      if (evidence.has_bad_blocks()) {
+        retain_shard(group, replica.shard_id(), map_.version());
+      }
       remove_replica(group, position);
     }
   }
@@ -392,6 +436,7 @@ bool ReplicaPlanner::make_room_for_replica(PlacementGroup& group) {
       const Replica& replica = group.replicas(position);
       if (may_be_active ? is_redundant(replica) : !is_active(replica)) {
         COUNT_PROBE("placement.full_group_trimmed");
+        retain_shard(group, replica.shard_id(), map_.version());
         remove_replica(group, position);
       }
     }
@@ -442,9 +487,9 @@ void ReplicaPlanner::rebalance_group(PlacementGroup& group) {
   if (group.version() == map_.version() || std::ranges::any_of(replicas, is_joining)) {
     return;
   }
-  // A replica that is still outgoing belongs to a move that has failed.
+  // Without three others, a replica that is still outgoing belongs to a move that has failed.
   for (Replica& replica : *group.mutable_replicas()) {
-    if (replica.is_outgoing()) {
+    if (replica.is_outgoing() && choose_final_replicas(group).empty()) {
       set_replica(group, replica, replica.state());
       return;
     }
@@ -469,13 +514,15 @@ void ReplicaPlanner::rebalance_group(PlacementGroup& group) {
 }
 
 void ReplicaPlanner::update_group(PlacementGroup& group) {
+  const HolderEvidence evidence(group, observations_);
   promote_replicas(group);
-  evict_replicas(group);
+  release_retained_shards(group, evidence);
+  evict_replicas(group, evidence);
   if (group.replicas_size() > kReplicaCount) {
-    remove_surplus_replicas(group);
+    remove_surplus_replicas(group, evidence);
   }
   readmit_replicas(group);
-  cancel_oversized_copies(group);
+  cancel_oversized_copies(group, evidence);
   add_replacements(group);
 }
 
@@ -486,6 +533,7 @@ bool create_groups(proto::PlacementMap& map, std::span<const ShardObservation> o
 }
 
 void update_groups(proto::PlacementMap& map, std::span<const ShardObservation> observations) {
+  apply_inventories(map, observations);
   ReplicaPlanner planner(map, observations);
   for (PlacementGroup& group : *map.mutable_groups()) {
     planner.update_group(group);
@@ -504,11 +552,15 @@ std::uint64_t compute_input_digest(const proto::PlacementMap& map,
     add_values(shard.is_leaving, shard.is_removed, shard.is_overdue, shard.status.has_value());
     if (shard.status) {
       add_values(shard.status->size_bytes(), shard.status->is_nearly_full(),
-                 shard.status->is_out_of_space(),
+                 shard.status->is_out_of_space(), shard.status->has_inventory(),
                  static_cast<std::uint64_t>(kFillStepCount * shard.get_fill_fraction()));
       for (const proto::ReplicaStatus& replica : shard.status->replicas()) {
         add_values(replica.group_index(), replica.group_version(), replica.is_caught_up(),
-                   replica.is_complete(), replica.has_bad_blocks());
+                   replica.is_complete(), replica.has_bad_blocks(), replica.needs_verification(),
+                   replica.has_started_empty(),
+                   static_cast<std::uint64_t>(replica.unmerged_shard_ids_size()));
+        std::ranges::for_each(replica.unmerged_shard_ids(), add_values);
+        std::ranges::for_each(replica.exhausted_shard_ids(), add_values);
       }
     }
   }

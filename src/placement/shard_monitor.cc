@@ -31,6 +31,7 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 constexpr int kSlowWindowFactor = 10;
 // A blocked host reports every 250 ms, and a report times out after a second.
 constexpr Duration kMaxReportGap = std::chrono::milliseconds(1500);
+constexpr int kMaxRelayCount = 16;  // The shards relay the same polls.
 
 std::vector<ShardObservation> list_shards(const proto::PlacementMap& map,
                                           const std::vector<proto::NodeRecord>& nodes) {
@@ -60,9 +61,8 @@ std::vector<ShardObservation> list_shards(const proto::PlacementMap& map,
 }
 
 bool has_replicas(const proto::PlacementMap& map, std::uint32_t shard_id) {
-  return std::ranges::any_of(map.groups(), [&](const proto::PlacementGroup& group) {
-    return find_replica(group, shard_id) != nullptr;
-  });
+  return std::ranges::any_of(
+      map.groups(), [&](const proto::PlacementGroup& group) { return is_holder(group, shard_id); });
 }
 
 void record_response(ShardObservation& shard, Result<Message<proto::ShardStatus>> response) {
@@ -127,6 +127,7 @@ void add_new_shards(proto::PlacementMap& map, std::vector<ShardObservation>& obs
     shard.set_id(id);
     shard.set_node_name(observations[id].node_name);
     shard.set_shard_index(observations[id].shard_index);
+    shard.set_needs_inventory(observations[id].status->record_count() > 0);
   }
 }
 
@@ -134,9 +135,9 @@ void add_new_shards(proto::PlacementMap& map, std::vector<ShardObservation>& obs
 
 Future<std::vector<ShardObservation>> poll_shards(
     RpcClient& rpc_client, const proto::PlacementMap& map, std::vector<proto::NodeRecord> nodes,
-    Duration timeout, std::function<Future<>(std::uint32_t)> wait_for_abandonment) {
+    Duration timeout, std::function<Future<>(std::uint32_t)> wait_for_abandonment,
+    proto::GetShardStatusRequest request) {
   std::vector<ShardObservation> shards = list_shards(map, nodes);
-  proto::GetShardStatusRequest request;
   request.set_map_version(map.version());
   std::vector<Future<Result<Message<proto::ShardStatus>>>> responses;
   responses.reserve(shards.size());
@@ -167,6 +168,17 @@ Future<std::vector<ShardObservation>> poll_shards(
   co_return shards;
 }
 
+proto::PollSummary summarize_poll(std::span<const ShardObservation> observations) {
+  proto::PollSummary summary;
+  summary.set_shard_count(static_cast<std::uint32_t>(observations.size()));
+  for (std::uint32_t id = 0; id < observations.size(); ++id) {
+    if (!observations[id].status) {
+      summary.add_failed_shard_ids(id);
+    }
+  }
+  return summary;
+}
+
 void ShardMonitor::record_slow_report(std::uint32_t shard_id, const std::string& reporter,
                                       TimePoint now) {
   if (shard_id >= histories_.size() || now < histories_[shard_id].min_report_time) {
@@ -194,9 +206,11 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
   const std::uint64_t typical_time_us = get_median_operation_time_us(observations);
   const bool are_outliers = record_slow_shards(map, observations, typical_time_us, now);
   std::vector<bool> has_new_session(observations.size());
+  std::vector<bool> has_returned(observations.size());
   for (proto::PlacementShard& shard : *map.mutable_shards()) {
     ShardObservation& observation = observations[shard.id()];
     const std::string previous_encoding = shard.SerializeAsString();
+    const bool was_suspended = shard.is_suspended();
     if (observation.status) {
       shard.set_rack(observation.rack);
       shard.set_address(observation.address);
@@ -220,6 +234,8 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
     update_suspension(shard, observation,
                       are_outliers && (histories_[shard.id()].is_confirmed_slow || has_relapsed),
                       typical_time_us, now);
+    has_returned[shard.id()] =
+        has_new_session[shard.id()] || (was_suspended && !shard.is_suspended());
     if (shard.SerializeAsString() != previous_encoding) {
       shard.set_version(map.version());
     }
@@ -227,9 +243,33 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
   // The shard may have lost a write that it acknowledged and that is still on its way to the other
   // replicas. A new version makes them refuse it, so the host repeats it on all of them.
   for (proto::PlacementGroup& group : *map.mutable_groups()) {
-    for (const proto::Replica& replica : group.replicas()) {
-      if (has_new_session[replica.shard_id()]) {
-        group.set_version(map.version());
+    const auto is_new = [&](std::uint32_t shard_id) -> bool { return has_new_session[shard_id]; };
+    if (std::ranges::any_of(group.replicas(), is_new, &proto::Replica::shard_id) ||
+        std::ranges::any_of(group.retained_shard_ids(),
+                            [&](std::uint32_t id) -> bool { return has_returned[id]; })) {
+      group.set_version(map.version());
+    }
+  }
+}
+
+// A relayed age lacks the delay of the manager's request, so the newest time is slightly too late.
+void ShardMonitor::record_other_polls(std::span<const ShardObservation> observations,
+                                      TimePoint poll_time) {
+  int relay_count = 0;
+  for (const ShardObservation& relay : observations) {
+    if (!relay.status || relay.status->other_polls().empty() || ++relay_count > kMaxRelayCount) {
+      continue;
+    }
+    for (const proto::PollSummary& poll : relay.status->other_polls()) {
+      const std::set<std::uint32_t> failed_ids(poll.failed_shard_ids().begin(),
+                                               poll.failed_shard_ids().end());
+      const TimePoint time =
+          poll_time - std::chrono::milliseconds(std::min(poll.age_ms(), kMaxPollAgeMs));
+      for (std::uint32_t id = 0; id < std::min<std::size_t>(poll.shard_count(), histories_.size());
+           ++id) {
+        if (!failed_ids.contains(id)) {
+          histories_[id].other_contact_time = std::max(histories_[id].other_contact_time, time);
+        }
       }
     }
   }
@@ -288,9 +328,12 @@ void ShardMonitor::update_suspension(proto::PlacementShard& shard, ShardObservat
     history.first_failure_time = history.failed_poll_count == 0 ? now : history.first_failure_time;
     history.failed_poll_count = std::min(history.failed_poll_count + 1, kMinFailedPollCount);
   }
+  const bool answers_other_manager =
+      history.other_contact_time >
+      std::max(history.first_failure_time, now - 2 * options_.eviction_delay);
   // A refused connection or a failed device is no transient delay, so there is nothing to wait for.
   const bool is_down =
-      history.failed_poll_count >= kMinFailedPollCount &&
+      history.failed_poll_count >= kMinFailedPollCount && !answers_other_manager &&
       (!observation.has_timed_out || now - history.first_failure_time >= options_.eviction_delay);
   const auto& status = observation.status;
   const Duration state_duration = now - history.transition_time;

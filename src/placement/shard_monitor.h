@@ -18,11 +18,16 @@ namespace twinblk::placement {
 // A call counts as timed out once the result of `wait_for_abandonment`, for its shard id, is ready.
 Future<std::vector<ShardObservation>> poll_shards(
     RpcClient& rpc_client, const proto::PlacementMap& map, std::vector<proto::NodeRecord> nodes,
-    Duration timeout, std::function<Future<>(std::uint32_t)> wait_for_abandonment = {});
+    Duration timeout, std::function<Future<>(std::uint32_t)> wait_for_abandonment = {},
+    proto::GetShardStatusRequest request = {});
+
+// Returns the summary without its age. `observations` is in the order of the shard ids.
+proto::PollSummary summarize_poll(std::span<const ShardObservation> observations);
 
 // Decides from successive polls which shards are suspended. It performs no I/O.
 //
-// One observation never suspends a shard: it needs a second observer, or must persist.
+// One observation never suspends a shard: it needs a second observer, or must persist. Failed polls
+// do not count while another manager reaches the shard.
 class ShardMonitor {
  public:
   explicit ShardMonitor(const PlacementOptions& options) : options_(options) {}
@@ -31,6 +36,8 @@ class ShardMonitor {
   // True if the shard has failed exactly one poll, and a host has reported it as slow since.
   bool is_silent_and_slow(std::uint32_t shard_id) const;
 
+  // Takes the other managers' polls from the responses to a poll that began at `poll_time`.
+  void record_other_polls(std::span<const ShardObservation> observations, TimePoint poll_time);
   // Adds new shards to `map` and updates the others; a change gets the version map.version().
   // Leaves one element in `observations` for each shard of `map`, with is_overdue set.
   void update_shards(proto::PlacementMap& map, std::vector<ShardObservation>& observations,
@@ -47,7 +54,8 @@ class ShardMonitor {
   struct History {
     int failed_poll_count = 0;
     TimePoint first_failure_time;
-    bool is_reported_slow = false;  // Since the previous poll.
+    TimePoint other_contact_time = TimePoint::min();  // When another manager last reached it.
+    bool is_reported_slow = false;                    // Since the previous poll.
     std::optional<ReportSeries> reports;
     // The first of the consecutive polls at which its device has limited the floors.
     std::optional<TimePoint> limiting_start_time;
