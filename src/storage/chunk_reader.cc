@@ -54,18 +54,33 @@ void select_blocks(const ChunkSelection& selection, ReadAttempt& attempt) {
   attempt.end_block = index;
 }
 
-Future<> read_selected_data(ChunkStore& store, ReadAttempt& attempt, TimePoint deadline) {
+Future<> read_selected_data(ChunkStore& store, std::uint32_t slot_index, std::span<SlotRead> reads,
+                            TimePoint deadline) {
   absl::InlinedVector<Future<Result<Buffer>>, 1> results;
-  for (const SlotRead& read : attempt.reads) {
-    results.push_back(store.read_slot(attempt.record.slot_index.value(), read.first_block,
-                                      read.end_block - read.first_block, deadline));
+  for (const SlotRead& read : reads) {
+    results.push_back(
+        store.read_slot(slot_index, read.first_block, read.end_block - read.first_block, deadline));
   }
   for (std::size_t position = 0; position < results.size(); ++position) {
     Result<Buffer> bytes = co_await results[position];
     if (bytes.is_ok()) {
-      attempt.reads[position].bytes = *std::move(bytes);
+      reads[position].bytes = *std::move(bytes);
     }
   }
+}
+
+// Replaces each failed read of several blocks by one read for each, so that an unreadable sector
+// costs only its own block. Returns false if there is none.
+bool split_failed_reads(ReadAttempt& attempt) {
+  const std::size_t read_count = attempt.reads.size();
+  for (SelectedBlock& block : attempt.blocks) {
+    const SlotRead& read = attempt.reads[block.read_position];
+    if (block.entry.has_data() && read.bytes.is_empty() && read.end_block > read.first_block + 1) {
+      block.read_position = static_cast<std::uint32_t>(attempt.reads.size());
+      attempt.reads.push_back({block.index, block.index + 1});
+    }
+  }
+  return attempt.reads.size() > read_count;
 }
 
 // Returns false if a block is bad.
@@ -106,7 +121,8 @@ ChunkReadResult make_result(const ReadAttempt& attempt) {
     BlockRun& run =
         runs.emplace_back(BlockRun{block->index, 0, block->entry.get_version(), block->kind});
     for (; block != attempt.blocks.end() && block->index == run.get_end_block() &&
-           block->kind == run.kind && block->entry.get_version() == run.version;
+           block->kind == run.kind && block->entry.get_version() == run.version &&
+           (read == nullptr || read == &attempt.reads[block->read_position]);
          ++block) {
       ++run.block_count;
       if (read != nullptr) {
@@ -174,7 +190,13 @@ Future<Result<ChunkReadResult>> read_chunk(ChunkStore& store, ChunkSelection sel
     if (attempt.reads.empty()) {
       co_return make_result(attempt);
     }
-    co_await read_selected_data(store, attempt, selection.deadline);
+    const std::uint32_t slot_index = attempt.record.slot_index.value();
+    std::size_t read_count = 0;
+    do {
+      const std::span<SlotRead> reads = std::span(attempt.reads).subspan(read_count);
+      read_count = attempt.reads.size();
+      co_await read_selected_data(store, slot_index, reads, selection.deadline);
+    } while (split_failed_reads(attempt));
     const bool is_intact = verify_blocks(attempt);
     if (!is_intact) {
       co_await store.wait_for_current_round();

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "storage/commit_round.h"
+#include "storage/sector_errors.h"
 #include "storage/write_pipeline.h"
 
 namespace twinblk::storage {
@@ -27,11 +28,12 @@ Future<Status> load_records(Device& device, StoreMetadata& metadata) {
   for (std::uint64_t offset = layout.records_offset; remaining_count > 0;) {
     const std::uint64_t page_count = std::min<std::uint64_t>(
         divide_rounding_up(remaining_count, kRecordsPerPage), kPagesPerRead);
-    const Result<Buffer> pages = co_await device.read(offset, page_count * kBlockSize);
+    const Result<MetadataRead> pages =
+        co_await read_metadata(device, offset, page_count * kBlockSize);
     CO_RETURN_IF_ERROR(pages);
     for (std::uint64_t page = 0; page < page_count; ++page) {
       const std::uint32_t count = std::min(remaining_count, kRecordsPerPage);
-      metadata.index.load_page(pages->get_bytes().subspan(page * kBlockSize), count);
+      metadata.index.load_page(pages->bytes.get_bytes().subspan(page * kBlockSize), count);
       remaining_count -= count;
     }
     offset += page_count * kBlockSize;
@@ -108,9 +110,13 @@ Future<Result<Superblock>> open_device(EventLoop& loop, Device& device) {
   }
   Status status = co_await device.sync();
   CO_RETURN_IF_ERROR(status);
-  const Result<Buffer> area = co_await device.read(0, kSuperblockAreaBytes);
+  const Result<MetadataRead> area = co_await read_metadata(device, 0, kSuperblockAreaBytes);
   CO_RETURN_IF_ERROR(area);
-  Result<Superblock> stored = decode_superblocks(*area);
+  Result<Superblock> stored = decode_superblocks(area->bytes);
+  if (!stored.is_ok() && !area->unreadable_offsets.empty()) {
+    co_return make_error(ErrorCode::kIoError, "cannot read the superblock at offset={}, and {}",
+                         area->unreadable_offsets.front(), stored.get_status());
+  }
   if (stored.is_ok() && stored->size_bytes > device.get_size_bytes()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the storage device was formatted with size_bytes={} but now has {}",

@@ -1,5 +1,7 @@
 #include "storage/table_cache.h"
 
+#include "storage/sector_errors.h"
+
 namespace twinblk::storage {
 namespace {
 
@@ -45,11 +47,11 @@ TableReference TableCache::get_table(std::uint32_t table_index) {
 }
 
 Future<> TableCache::load_table(std::uint32_t table_index, TableReference table) {
-  const Result<Buffer> bytes = co_await device_->read(
-      layout_.tables_offset + table_index * layout_.table_bytes, layout_.table_bytes);
+  const Result<MetadataRead> bytes = co_await read_metadata(
+      *device_, layout_.tables_offset + table_index * layout_.table_bytes, layout_.table_bytes);
   table->entries.resize(entry_count_);
   if (bytes.is_ok()) {
-    std::memcpy(static_cast<void*>(table->entries.data()), bytes->get_bytes().data(),
+    std::memcpy(static_cast<void*>(table->entries.data()), bytes->bytes.get_bytes().data(),
                 entry_count_ * sizeof(BlockEntry));
   }
   table->state = bytes.is_ok() ? BlockTable::State::kUnverified : BlockTable::State::kUnreadable;
