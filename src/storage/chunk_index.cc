@@ -122,6 +122,7 @@ void ChunkIndex::link_record(std::uint32_t record_index) {
   }
   group_digests_[key.group_index] += record.digest.value();
   group_slot_counts_[key.group_index] += record.has_slot() ? 1U : 0U;
+  group_stored_bytes_[key.group_index] += get_stored_bytes(record);
   if (record.needs_repair != 0) {
     repair_keys_.insert(key);
   }
@@ -148,6 +149,7 @@ void ChunkIndex::apply_record(std::uint32_t record_index, const ChunkRecord& rec
     if (find_record_index(key) == record_index) {
       group_digests_[key.group_index] -= previous.digest.value();
       group_slot_counts_[key.group_index] -= previous.has_slot() ? 1U : 0U;
+      group_stored_bytes_[key.group_index] -= get_stored_bytes(previous);
       repair_keys_.erase(key);
       if (record.is_in_use == 0 || record.get_key() != key) {
         unlink_record(previous);

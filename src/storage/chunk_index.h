@@ -28,6 +28,9 @@ class IndexAllocator {
   // Requires get_free_count() > 0.
   std::uint32_t allocate_index();
   void release_index(std::uint32_t index) { released_.push_back(index); }
+  // The free indexes are these, and all from get_next_unused() on.
+  const std::vector<std::uint32_t>& get_released() const { return released_; }
+  std::uint32_t get_next_unused() const { return next_unused_; }
 
  private:
   std::uint32_t capacity_ = 0;
@@ -50,6 +53,7 @@ class ChunkIndex {
         layout_(layout),
         group_digests_(geometry.group_count),
         group_slot_counts_(geometry.group_count),
+        group_stored_bytes_(geometry.group_count),
         has_marker_(geometry.group_count) {}
 
   // Loading: append the checkpoint's pages, store the journal's records, and build the index.
@@ -87,6 +91,9 @@ class ChunkIndex {
   std::uint64_t get_group_allocated_bytes(std::uint32_t group_index) const {
     return group_slot_counts_[group_index] * layout_.slot_bytes;
   }
+  std::uint64_t get_group_stored_bytes(std::uint32_t group_index) const {
+    return group_stored_bytes_[group_index];
+  }
   bool is_complete(std::uint32_t group_index) const {
     return group_index < has_marker_.size() && has_marker_[group_index];
   }
@@ -119,6 +126,10 @@ class ChunkIndex {
   CachedIndex& get_cached_index(const ChunkKey& key) const;
   bool is_valid(std::uint32_t record_index) const;
   bool overlaps_previous_range(const ChunkRecord& record) const;
+  std::uint64_t get_stored_bytes(const ChunkRecord& record) const {
+    return record.data_block_count.value() * kBlockSize +
+           (record.has_table() ? layout_.table_bytes : 0);
+  }
   void link_record(std::uint32_t record_index);
   void unlink_record(const ChunkRecord& record);
 
@@ -129,7 +140,8 @@ class ChunkIndex {
   absl::btree_map<ChunkKey, std::uint32_t> record_indexes_;
   std::vector<std::uint64_t> group_digests_;
   std::vector<std::uint64_t> group_slot_counts_;
-  std::vector<bool> has_marker_;  // By group.
+  std::vector<std::uint64_t> group_stored_bytes_;  // Of data blocks and block tables.
+  std::vector<bool> has_marker_;                   // By group.
   // Direct-mapped entries of record_indexes_. An update looks its chunk up six times, and the tree
   // misses the processor's cache at several levels.
   mutable std::vector<CachedIndex> cached_indexes_{kCachedIndexCount};

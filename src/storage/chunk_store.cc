@@ -18,6 +18,9 @@ constexpr std::uint64_t kMaxRoundDataBytes = 16 * kMiB;
 // With the one update that exceeds it, a round still fits in the smallest journal half.
 constexpr std::uint64_t kMaxRoundJournalBytes = 64 * kKiB;
 constexpr int kMaxConsecutiveReadErrorCount = 32;
+constexpr Duration kMaxReadStall = 5s;
+// On a full file system, the journal stays in this part of each half instead of filling holes.
+constexpr std::uint64_t kFullJournalBytes = 128 * kKiB;
 constexpr Duration kStatusWindow = 2s;
 // For operation_time_us, a round costs its writes, its two syncs and one operation for this size.
 constexpr std::uint64_t kOperationBytes = 64 * kKiB;
@@ -45,8 +48,8 @@ void prefetch_entries(const BlockTable& table, const ChunkContents& contents) {
 ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,
                        std::function<void(std::uint32_t)> on_loss)
     : loop_(loop),
-      unscheduled_device_(device),
-      device_(loop, device),
+      unscheduled_device_(loop, device),
+      device_(loop, unscheduled_device_),
       background_pacer_(loop, device_),
       reclaimer_(loop, device),
       metadata_(std::move(metadata)),
@@ -56,6 +59,14 @@ ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMet
   if (metadata_->journal.get_half_start().half_index !=
       metadata_->superblock.replay_position.half_index) {
     checkpoint_ = write_checkpoint(waiting_device_, *metadata_);
+  }
+  reclaim_free_space();
+  if (metadata_->journal.has_lost_entries()) {
+    COUNT_PROBE("storage.damaged_journal");
+    spdlog::error(
+        "the storage device's journal is damaged after sequence={}; all groups will catch up",
+        get_sequence());
+    erase_markers();
   }
   if (metadata_->invalid_record_indexes.empty()) {
     return;
@@ -70,6 +81,28 @@ ChunkStore::ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMet
     updates.push_back({Kind::kClearInvalidRecord, {kNoIndex, kMarkerVolumeId, record_index}});
   }
   static_cast<void>(commit_updates(std::move(updates)));
+}
+
+// The previous process may not have discarded what it freed. Allocators reuse indexes first, so
+// none beyond the number of records, and those of one round, was ever used.
+void ChunkStore::reclaim_free_space() {
+  if (get_sequence() <= 1) {
+    return;
+  }
+  const DeviceLayout& layout = get_index().get_layout();
+  const auto reclaim_pool = [this](const IndexAllocator& pool, std::uint64_t capacity,
+                                   std::uint64_t offset, std::uint64_t size_bytes) {
+    for (const std::uint32_t index : pool.get_released()) {
+      reclaimer_.add_free_range(offset + index * size_bytes, size_bytes);
+    }
+    const std::uint64_t first = pool.get_next_unused();
+    const std::uint64_t end =
+        std::clamp(get_index().get_record_count() + kMaxRoundUpdateCount, first, capacity);
+    reclaimer_.add_free_range(offset + first * size_bytes, (end - first) * size_bytes);
+  };
+  const Allocators& allocators = get_index().get_allocators();
+  reclaim_pool(allocators.tables, layout.table_capacity, layout.tables_offset, layout.table_bytes);
+  reclaim_pool(allocators.slots, layout.slot_capacity, layout.slots_offset, layout.slot_bytes);
 }
 
 void ChunkStore::erase_markers() {
@@ -159,6 +192,8 @@ Future<> ChunkStore::run_commit_loop() {
       stage_queued_updates(round);
       status = co_await write_round(round);
     }
+    is_checkpoint_requested_ |= space && space->available_bytes == 0 &&
+                                metadata_->journal.get_used_bytes() >= kFullJournalBytes;
     if (!status.is_ok()) {
       fail_device(status);
     }
@@ -245,6 +280,9 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   std::vector<DataWrite> writes = round.list_data_writes();
   round_start_time_ = loop_.get_time();
   round_operation_count_ = writes.size() + 2 + round.get_data_bytes() / kOperationBytes;
+  for (const BlockRange& table : round.list_new_tables()) {
+    co_await reclaimer_.claim_range(table.first * kBlockSize, table.get_size_bytes());
+  }
   if (!writes.empty()) {
     const TimePoint deadline =
         std::ranges::min_element(queue_, {}, &Submission::deadline)->deadline;
@@ -367,9 +405,23 @@ Future<Result<Buffer>> ChunkStore::read_slot(std::uint32_t slot_index, std::uint
       round_operation_count_ == 0 ? 0 : 1 + block_count * kBlockSize / kOperationBytes;
   consecutive_read_error_count_ = bytes.is_ok() ? 0 : consecutive_read_error_count_ + 1;
   if (consecutive_read_error_count_ == kMaxConsecutiveReadErrorCount) {
-    fail_device(bytes.get_status());
+    // A run of unreadable sectors must cost only its own blocks.
+    const Result<Buffer> superblock = co_await device_.read(0, kBlockSize);
+    consecutive_read_error_count_ = 0;
+    if (!superblock.is_ok()) {
+      fail_device(bytes.get_status());
+    }
   }
   co_return bytes;
+}
+
+Status ChunkStore::check_device() const {
+  if (const Duration stall = unscheduled_device_.get_read_stall();
+      failure_.is_ok() && stall > kMaxReadStall) {
+    return make_error(ErrorCode::kIoError, "it has completed no read for duration_s={}",
+                      stall / 1s);
+  }
+  return failure_;
 }
 
 void ChunkStore::fill_space_status(proto::ShardStatus& status) const {
@@ -383,6 +435,8 @@ void ChunkStore::fill_space_status(proto::ShardStatus& status) const {
         std::max(space->used_bytes + space->available_bytes, kBlockSize);
     fraction = std::max(fraction, 1 - static_cast<double>(space->available_bytes) /
                                           static_cast<double>(total_bytes));
+    status.set_backing_capacity_bytes(total_bytes);
+    status.set_backing_used_bytes(space->used_bytes);
   }
   status.set_allocated_bytes((layout.slot_capacity - free_count) * layout.slot_bytes);
   status.set_other_fill_fraction(fraction);

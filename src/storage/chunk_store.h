@@ -10,6 +10,7 @@
 #include "qos/device_scheduler.h"
 #include "storage/bad_block_reporter.h"
 #include "storage/chunk_update.h"
+#include "storage/monitored_device.h"
 #include "storage/space_reclaimer.h"
 #include "storage/space_waiting_device.h"
 #include "storage/store_loader.h"
@@ -62,12 +63,15 @@ class ChunkStore {
   std::uint64_t get_sequence() const { return metadata_->journal.get_sequence(); }
   // After a device failure every update fails with this error.
   const Status& get_failure() const { return failure_; }
+  // Also fails while the device completes no read.
+  Status check_device() const;
   // Counts the data received from other replicas.
   void add_copied_bytes(std::uint64_t size_bytes) { copied_bytes_ += size_bytes; }
   std::uint64_t get_copied_bytes() const { return copied_bytes_; }
   // Sets the fields that describe space and speed. If the device was slow at its last write, this
   // starts another one, so that a later call reports the present speed.
   void fill_status(proto::ShardStatus& status);
+  void fill_space_status(proto::ShardStatus& status) const;
 
  private:
   struct Submission {
@@ -83,7 +87,7 @@ class ChunkStore {
 
   void erase_markers();
   void verify_table(const ChunkRecord& record, BlockTable& table);
-  void fill_space_status(proto::ShardStatus& status) const;
+  void reclaim_free_space();
   void fail_device(const Status& cause);
   void start_commit_loop();
   Future<> run_commit_loop();
@@ -95,7 +99,7 @@ class ChunkStore {
   void complete_submissions();
 
   EventLoop& loop_;
-  const Device& unscheduled_device_;
+  MonitoredDevice unscheduled_device_;
   qos::DeviceScheduler device_;
   SpaceWaitingDevice waiting_device_{loop_, device_};  // All writes pass through it.
   qos::BackgroundPacer background_pacer_;

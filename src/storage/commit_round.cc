@@ -9,6 +9,8 @@ namespace {
 using Kind = ChunkUpdate::Kind;
 
 constexpr std::uint64_t kMaxDataWriteBytes = kMiB;
+// More than the tables that await a checkpoint on all shards of a node.
+constexpr std::uint64_t kLowSpaceBytes = 4 * kGiB;
 
 bool adds_data_blocks(const ChunkContents& contents, const TableReference& table) {
   return std::ranges::any_of(contents.runs, [&table](const BlockRun& run) {
@@ -114,16 +116,39 @@ Status CommitRound::stage_update(const ChunkUpdate& update, TableReference table
   return {};
 }
 
+// True for the discard of a whole chunk that the following compaction can join to a neighbour.
+bool CommitRound::has_zero_neighbour(const ChunkUpdate& update) const {
+  const Geometry& geometry = index_.get_geometry();
+  const std::uint32_t chunk_count = geometry.get_chunk_index(kMaxVolumeSizeBytes / kBlockSize);
+  const auto is_zero = [&](int step) {
+    ChunkKey key = update.key;
+    do {
+      key.chunk_index += static_cast<std::uint32_t>(step);
+    } while (key.chunk_index < chunk_count &&
+             geometry.get_group_index(key.volume_id, key.chunk_index) != key.group_index);
+    if (key.chunk_index >= chunk_count) {
+      return false;
+    }
+    const ChunkRecord* record = find_record(key);
+    return record == nullptr
+               ? index_.find_range_version(key) != BlockVersion()
+               : !record->has_slot() && record->zero_version.decode() != BlockVersion();
+  };
+  return update.contents.zero_version != BlockVersion() && (is_zero(-1) || is_zero(1));
+}
+
 // Each group can always create its marker. What the existing markers leave of that reserve lets a
-// full device catch up, which it must before it can join ranges of different versions.
+// full device catch up, which it must before it can join ranges of different versions. A discard
+// borrows from it too, for a record that lasts only until its compaction.
 std::uint32_t CommitRound::count_available_records(const ChunkUpdate& update) const {
+  const std::uint32_t free_count = index_.get_allocators().records.get_free_count();
   std::uint32_t reserved_count = index_.get_geometry().group_count;
   if (update.key.is_marker()) {
     reserved_count = 0;
-  } else if (update.kind != Kind::kMergeUnlessFenced) {
+  } else if (update.kind != Kind::kMergeUnlessFenced ||
+             (free_count <= reserved_count && has_zero_neighbour(update))) {
     reserved_count -= std::min(reserved_count, index_.get_marker_count());
   }
-  const std::uint32_t free_count = index_.get_allocators().records.get_free_count();
   return free_count - std::min(free_count, reserved_count);
 }
 
@@ -274,6 +299,7 @@ void CommitRound::stage_run(StagedChunk& chunk, const BlockRun& run) {
     if (!record.has_table()) {
       record.table_index = index_.get_allocators().tables.allocate_index();
       chunk.is_table_new = true;
+      data_bytes_ += available_bytes_ < kLowSpaceBytes ? index_.get_layout().table_bytes : 0;
     }
     if (has_data && !record.has_slot()) {
       record.slot_index = index_.get_allocators().slots.allocate_index();
@@ -377,7 +403,29 @@ std::vector<DataWrite> CommitRound::list_data_writes() const {
       }
     }
   }
+  for (const BlockRange& table :
+       available_bytes_ < kLowSpaceBytes ? list_new_tables() : std::vector<BlockRange>()) {
+    DataWrite& write =
+        writes.emplace_back(DataWrite{table.first * kBlockSize, table.get_size_bytes(), {}});
+    append_zeroes(write.data, write.size_bytes);
+  }
   return writes;
+}
+
+BlockRange CommitRound::get_table_range(std::uint32_t table_index) const {
+  const DeviceLayout& layout = index_.get_layout();
+  return {(layout.tables_offset + table_index * layout.table_bytes) / kBlockSize,
+          layout.table_bytes / kBlockSize};
+}
+
+std::vector<BlockRange> CommitRound::list_new_tables() const {
+  std::vector<BlockRange> ranges;
+  for (const auto& [key, chunk] : chunks_) {
+    if (chunk.is_table_new) {
+      ranges.push_back(get_table_range(chunk.record.table_index.value()));
+    }
+  }
+  return ranges;
 }
 
 std::vector<BlockRange> CommitRound::list_freed_ranges() const {
@@ -389,6 +437,9 @@ std::vector<BlockRange> CommitRound::list_freed_ranges() const {
   ranges.reserve(released_slots_.size());
   for (const std::uint32_t slot_index : released_slots_) {
     ranges.push_back({get_first_block(slot_index), layout.slot_bytes / kBlockSize});
+  }
+  for (const std::uint32_t table_index : released_tables_) {
+    ranges.push_back(get_table_range(table_index));
   }
   for (const auto& [key, chunk] : chunks_) {
     for (const auto& [block_index, block] : chunk.blocks) {

@@ -38,7 +38,8 @@ struct DataWrite {
 // updates must outlive it.
 class CommitRound {
  public:
-  // Once the round's data reaches `available_bytes`, an update may only overwrite data blocks.
+  // Once the round's data reaches `available_bytes`, an update may only overwrite data blocks. If
+  // that is low, the round also writes its new tables, so that no checkpoint needs space for them.
   CommitRound(ChunkIndex& index, TableCache& tables, std::uint64_t available_bytes)
       : index_(index), tables_(tables), available_bytes_(available_bytes) {}
 
@@ -61,7 +62,8 @@ class CommitRound {
   // Call these once each, in this order, after the last update.
   std::vector<std::byte> encode_journal_payload();
   std::vector<DataWrite> list_data_writes() const;
-  // The data blocks and whole slots that the round frees, in device blocks.
+  std::vector<BlockRange> list_new_tables() const;  // In device blocks.
+  // The data blocks, whole slots and tables that the round frees, in device blocks.
   std::vector<BlockRange> list_freed_ranges() const;
   void apply_changes();
 
@@ -81,10 +83,12 @@ class CommitRound {
   };
 
   const ChunkRecord* find_record(const ChunkKey& key) const;
+  BlockRange get_table_range(std::uint32_t table_index) const;
   StagedChunk& stage_chunk(const ChunkKey& key);
   Status validate_merge(const ChunkUpdate& update, const TableReference& table) const;
   void stage_merge(const ChunkUpdate& update, TableReference table);
   std::uint32_t count_available_records(const ChunkUpdate& update) const;
+  bool has_zero_neighbour(const ChunkUpdate& update) const;
   Status stage_range_changes(const ChunkUpdate& update, const ZeroRangeChanges& changes);
   void promote_zero_blocks(StagedChunk& chunk);
   void stage_zero_version(StagedChunk& chunk, BlockVersion version);

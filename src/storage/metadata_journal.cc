@@ -2,11 +2,13 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "storage/sector_errors.h"
 
 namespace twinblk::storage {
 namespace {
 
 constexpr std::uint64_t kReplayReadBytes = 128 * kKiB;
+constexpr std::uint64_t kSearchBytes = 512 * kKiB;  // Two of the largest entries.
 
 struct EntryHeader {
   LittleUint32 checksum;  // Of the rest of the header and the payload.
@@ -30,11 +32,24 @@ Future<Result<std::vector<Buffer>>> MetadataJournal::replay_entries() {
   std::vector<Buffer> payloads;
   Status status = co_await replay_half(payloads);
   CO_RETURN_IF_ERROR(status);
+  std::vector<std::uint32_t> checksums;
+  status = co_await find_lost_entries(checksums);
+  CO_RETURN_IF_ERROR(status);
   const JournalPosition first_half_start = half_start_;
   const std::uint64_t first_half_bytes = used_bytes_;
   switch_half();
   status = co_await replay_half(payloads);
   CO_RETURN_IF_ERROR(status);
+  if (used_bytes_ > 0) {
+    has_lost_entries_ = false;  // The first half ended where this one continues.
+    checksums.clear();
+  }
+  status = co_await find_lost_entries(checksums);
+  CO_RETURN_IF_ERROR(status);
+  if (has_lost_entries_) {
+    // The entries behind the damage must look stale at the next start.
+    skip_past_sequence(end_.previous_sequence + 2 * half_bytes_ / kBlockSize);
+  }
   if (used_bytes_ == 0) {
     half_start_ = first_half_start;
     end_.half_index = first_half_start.half_index;
@@ -52,9 +67,10 @@ Future<Status> MetadataJournal::replay_half(std::vector<Buffer>& payloads) {
     if (unparsed.get_size() < entry_bytes) {
       const std::uint64_t size_bytes =
           std::min(std::max(entry_bytes, kReplayReadBytes), half_bytes_ - used_bytes_);
-      Result<Buffer> bytes = co_await device_->read(get_device_offset(), size_bytes);
+      Result<MetadataRead> bytes =
+          co_await read_metadata(*device_, get_device_offset(), size_bytes);
       CO_RETURN_IF_ERROR(bytes);
-      unparsed = *std::move(bytes);
+      unparsed = std::move(bytes->bytes);
     }
     std::span<const std::byte> input = unparsed.get_bytes();
     EntryHeader header{};
@@ -78,6 +94,44 @@ Future<Status> MetadataJournal::replay_half(std::vector<Buffer>& payloads) {
     unparsed = unparsed.get_slice(entry_bytes, unparsed.get_size() - entry_bytes);
     entry_bytes = kBlockSize;
   }
+  co_return Status();
+}
+
+// An entry is written only after its predecessor is durable. `checksums` collects what a successor
+// of a damaged entry would continue: the stored checksum, or the computed one if only that is
+// wrong.
+Future<Status> MetadataJournal::find_lost_entries(std::vector<std::uint32_t>& checksums) {
+  const std::uint64_t size_bytes = std::min(kSearchBytes, half_bytes_ - used_bytes_);
+  if (size_bytes == 0) {
+    co_return Status();
+  }
+  const Result<MetadataRead> read =
+      co_await read_metadata(*device_, get_device_offset(), size_bytes);
+  CO_RETURN_IF_ERROR(read);
+  std::uint64_t first_entry_bytes = kBlockSize;
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += kBlockSize) {
+    std::span<const std::byte> input = read->bytes.get_bytes().subspan(offset);
+    EntryHeader header{};
+    read_object(input, header);
+    const bool is_plausible = header.sequence.value() > end_.previous_sequence &&
+                              header.payload_bytes.value() <= input.size();
+    if (is_plausible) {
+      const std::span<const std::byte> payload = input.first(header.payload_bytes.value());
+      const auto is_successor = [&](std::uint32_t checksum) {
+        return header.checksum.value() == compute_entry_checksum(header, payload, checksum);
+      };
+      has_lost_entries_ |= std::ranges::any_of(checksums, is_successor);
+      if (offset == 0) {
+        first_entry_bytes = get_entry_bytes(payload.size());
+        checksums.push_back(compute_entry_checksum(header, payload, end_.previous_checksum));
+      }
+    }
+    if (is_plausible || offset == 0) {
+      checksums.push_back(header.checksum.value());
+    }
+  }
+  has_lost_entries_ |= !read->unreadable_offsets.empty() &&
+                       read->unreadable_offsets.front() < get_device_offset() + first_entry_bytes;
   co_return Status();
 }
 

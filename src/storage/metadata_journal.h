@@ -20,8 +20,11 @@ class MetadataJournal {
 
   // Returns the payloads after the constructor's position, and continues after the last one.
   Future<Result<std::vector<Buffer>>> replay_entries();
+  // True if the replay ended at an entry that is unreadable or has a successor, unlike a torn one.
+  bool has_lost_entries() const { return has_lost_entries_; }
 
   bool has_space(std::size_t payload_bytes) const;
+  std::uint64_t get_used_bytes() const { return used_bytes_; }
   double get_used_fraction() const {
     return static_cast<double>(used_bytes_) / static_cast<double>(half_bytes_);
   }
@@ -42,6 +45,7 @@ class MetadataJournal {
     return kSuperblockAreaBytes + end_.half_index * half_bytes_ + used_bytes_;
   }
   Future<Status> replay_half(std::vector<Buffer>& payloads);
+  Future<Status> find_lost_entries(std::vector<std::uint32_t>& checksums);
 
   Device* device_;
   std::uint64_t half_bytes_;
@@ -49,6 +53,7 @@ class MetadataJournal {
   JournalPosition end_;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t skipped_sequence_ = 0;
+  bool has_lost_entries_ = false;
 };
 
 }  // namespace twinblk::storage

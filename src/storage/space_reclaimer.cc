@@ -15,6 +15,7 @@ constexpr Duration kStartDelay = std::chrono::milliseconds(500);
 // for most of the time.
 constexpr std::uint64_t kMaxDiscardBytes = 4 * kMiB;
 constexpr int kIdleFactor = 3;
+constexpr int kMaxFailureCount = 16;  // Consecutive ones.
 constexpr std::size_t kMaxRangeCount = 1 << 20;
 
 }  // namespace
@@ -40,7 +41,7 @@ Future<> SpaceReclaimer::claim_range(std::uint64_t offset, std::uint64_t size_by
 
 Future<> SpaceReclaimer::discard_free_ranges() {
   co_await loop_.sleep_for(kStartDelay);
-  while (!free_ranges_.empty()) {
+  for (int failure_count = 0; !free_ranges_.empty();) {
     const std::uint64_t offset = boost::icl::first(*free_ranges_.begin());
     const std::uint64_t size_bytes =
         std::min<std::uint64_t>(boost::icl::length(*free_ranges_.begin()), kMaxDiscardBytes);
@@ -50,7 +51,8 @@ Future<> SpaceReclaimer::discard_free_ranges() {
     const Status status = co_await device_.discard(offset, size_bytes);
     discarding_range_.reset();
     discard_completed_.notify_all();
-    if (!status.is_ok()) {
+    failure_count = status.is_ok() ? 0 : failure_count + 1;
+    if (status.get_code() == ErrorCode::kUnsupported || failure_count == kMaxFailureCount) {
       spdlog::info("freed space is reused but no longer discarded: {}", status);
       is_supported_ = false;
       free_ranges_.clear();

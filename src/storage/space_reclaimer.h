@@ -11,7 +11,7 @@
 namespace twinblk::storage {
 
 // Discards freed device ranges in the background, one at a time, so that a sparse file shrinks and
-// no commit round waits for that. What is pending at a crash stays allocated until it is reused.
+// no commit round waits for that. Its state is in memory, so a start adds all free ranges again.
 class SpaceReclaimer {
  public:
   SpaceReclaimer(EventLoop& loop, Device& device) : loop_(loop), device_(device) {}
