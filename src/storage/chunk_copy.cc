@@ -1,6 +1,7 @@
 #include "storage/chunk_copy.h"
 
 #include "storage/chunk_reader.h"
+#include "storage/missing_blocks.h"
 
 namespace twinblk::storage {
 namespace {
@@ -127,10 +128,14 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
     Result<ChunkContents> contents = decode_contents(*response, chunk_block_count, is_repair);
     CO_RETURN_IF_ERROR(contents);
     if (!contents->runs.empty() || contents->zero_version != BlockVersion()) {
-      Future<Status> commit =
-          store.commit_update({ChunkUpdate::Kind::kMerge, key, *std::move(contents)}, tag);
+      Future<Status> commit = store.commit_update({ChunkUpdate::Kind::kMerge, key, *contents}, tag);
       const Status status = co_await commit;
-      CO_RETURN_IF_ERROR(status);
+      if (status.get_code() == ErrorCode::kNoSpace && source.missing_blocks != nullptr) {
+        source.missing_blocks->add_contents(
+            key.volume_id, store.get_geometry().get_chunk_range(key.chunk_index), *contents);
+      } else {
+        CO_RETURN_IF_ERROR(status);
+      }
     }
     request.set_first_block(response->body.end_block());
   }

@@ -12,6 +12,8 @@
 
 namespace twinblk::storage {
 
+class MissingBlocks;
+
 // The most data blocks in one background transfer. A device cannot interrupt a large one for a
 // floor read, so they are smaller under congestion.
 inline std::uint32_t get_transfer_block_count(bool is_congested) {
@@ -29,6 +31,8 @@ struct CopySource {
   std::function<bool()> is_outdated;
   // Destage waits for the copy, so it is not paced. Requests with earlier deadlines still pass it.
   bool is_urgent = false;
+  // If set, the copy adds what does not fit to it instead of failing with kNoSpace.
+  MissingBlocks* missing_blocks = nullptr;
 };
 
 // Merges the source's blocks that are newer than the store's, and its copies of `bad_blocks`.

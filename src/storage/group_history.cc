@@ -42,6 +42,13 @@ Future<Status> adopt_loss_version(ChunkStore& store, std::uint32_t group_index,
   // Earlier writes, or the marker of a cancelled call, may still be queued.
   Status status = co_await store.wait_for_earlier_updates();
   const ChunkIndex& index = store.get_index();
+  if (const std::uint64_t stored_version = get_stored_loss_version(index, group_index);
+      stored_version > loss_version) {
+    co_return make_error(
+        ErrorCode::kRefused,
+        "group_index={} has loss_version={} on the device, but {} in the restored map", group_index,
+        stored_version, loss_version);
+  }
   while (status.is_ok() && get_stored_loss_version(index, group_index) != loss_version) {
     Future<Status> commit =
         store.commit_updates(plan_next_updates(index, group_index, loss_version));

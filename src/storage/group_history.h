@@ -14,7 +14,7 @@ std::uint64_t get_stored_loss_version(const ChunkIndex& index, std::uint32_t gro
 
 // Waits for the queued updates. Then erases the group's records and stores `loss_version`, unless
 // that is stored already. The caller admits no write or copy until then. It may be cancelled and
-// called again at any point.
+// called again at any point. It fails with kRefused if the records are newer than `loss_version`.
 Future<Status> adopt_loss_version(ChunkStore& store, std::uint32_t group_index,
                                   std::uint64_t loss_version);
 

@@ -89,6 +89,14 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
   Result<ChunkReadResult> result = co_await read_chunk(store, selection);
   CO_RETURN_IF_ERROR(result);
   CO_RETURN_IF_ERROR(replicas.validate_catch_up_id(key->group_index, catch_up_id));
+  if (replicas.get_missing_blocks(key->group_index)
+          .is_outdated(key->volume_id, store.get_geometry().get_chunk_range(key->chunk_index),
+                       range, result->contents)) {
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the device had no space for a write to volume_id={} first_block={} block_count={}",
+        key->volume_id, range.first, range.count);
+  }
 
   Message<proto::ReadBlocksResponse> response;
   const BlockState default_state = get_default_state(result->contents.zero_version);
@@ -136,7 +144,9 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
     const Result<ChunkKey> key = locate_range(geometry, request.body.volume_id(), range);
     CO_RETURN_IF_ERROR(key);
     CO_RETURN_IF_ERROR(replicas.admit_read(key->group_index, request.body.map_version()));
-    if (replicas.has_lost_blocks(*key)) {
+    if (replicas.has_lost_blocks(*key) ||
+        replicas.get_missing_blocks(key->group_index).find_max_version(key->volume_id, range) !=
+            BlockVersion()) {
       append_range(response.body, BlockState::kData, range);
       continue;
     }

@@ -24,35 +24,6 @@ constexpr Duration kManagerTimeout = 2s;
 constexpr std::size_t kEraseBatchSize = 1024;
 constexpr int kMaxQueriedVolumeCount = 1024;
 
-Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key,
-                                                           bool is_scrub = false) {
-  qos::BackgroundPacer& pacer = store.get_background_pacer();
-  std::vector<std::uint32_t> bad_blocks;
-  ChunkSelection selection{key, 0, store.get_geometry().chunk_block_count};
-  while (selection.first_block < selection.end_block) {
-    qos::RequestTag tag{.slack = Duration::zero()};
-    if (is_scrub) {
-      tag = co_await pacer.admit_transfer();
-    }
-    selection.max_data_block_count =
-        get_transfer_block_count(pacer.get_local_congestion().is_congested());
-    selection.deadline = store.get_scheduler().admit_request(0, tag);
-    const Result<ChunkReadResult> result = co_await read_chunk(store, selection);
-    CO_RETURN_IF_ERROR(result);
-    std::uint64_t block_count = 0;
-    for (const BlockRun& run : result->contents.runs) {
-      block_count += run.data.checksums.size();
-      for (std::uint32_t index = run.first_block;
-           run.kind == BlockRun::Kind::kBad && index < run.get_end_block(); ++index) {
-        bad_blocks.push_back(index);
-      }
-    }
-    pacer.charge_transfer(count_paid_ios(block_count * kBlockSize), {});
-    selection.first_block = result->end_block;
-  }
-  co_return bad_blocks;
-}
-
 Future<> scrub_group(ShardContext context, std::uint32_t group_index, Duration interval) {
   const ChunkIndex& index = context.store.get_index();
   for (ChunkKey key{.group_index = group_index};; ++key.chunk_index) {
@@ -76,20 +47,25 @@ Future<> scrub_group(ShardContext context, std::uint32_t group_index, Duration i
 }
 
 // Returns true if the chunk has no bad block left.
-Future<bool> repair_chunk(ShardContext context, ChunkKey key) {
+Future<bool> repair_chunk(ShardContext context, ReplicaSet& replicas, ChunkKey key) {
   const auto get_loss_version = [context, key] {
     return context.placement.get_group(key.group_index).loss_version();
   };
   CopySource source{.loss_version = get_loss_version()};
   source.is_outdated = [=, version = source.loss_version] { return get_loss_version() != version; };
-  std::vector<Endpoint> sources;
-  for (const proto::Replica& replica : context.placement.get_group(key.group_index).replicas()) {
-    if (replica.shard_id() != context.shard_id) {
-      sources.push_back(context.placement.get_endpoint(replica.shard_id()));
+  std::vector<std::pair<Endpoint, std::uint64_t>> sources;  // With their session ids.
+  SessionIds exhausted_session_ids;
+  for (const std::uint32_t shard_id :
+       placement::list_holder_ids(context.placement.get_group(key.group_index))) {
+    if (shard_id == context.shard_id) {
+      exhausted_session_ids.insert(context.get_shard(shard_id).session_id());
+    } else {
+      sources.emplace_back(context.placement.get_endpoint(shard_id),
+                           context.get_shard(shard_id).session_id());
     }
   }
   Result<std::vector<std::uint32_t>> bad_blocks = co_await find_bad_blocks(context.store, key);
-  for (const Endpoint& endpoint : sources) {
+  for (const auto& [endpoint, session_id] : sources) {
     if (!bad_blocks.is_ok() || bad_blocks->empty()) {
       break;
     }
@@ -97,12 +73,17 @@ Future<bool> repair_chunk(ShardContext context, ChunkKey key) {
     Future<Status> copy =
         limit_duration(context.loop, kRepairTimeout,
                        copy_chunk(context.store, context.rpc_client, source, key, *bad_blocks));
-    co_await wait_for_any(copy);
+    const Status status = co_await copy;
+    if (status.is_ok()) {
+      exhausted_session_ids.insert(session_id);
+    }
     bad_blocks = co_await find_bad_blocks(context.store, key);
   }
   if (!bad_blocks.is_ok() || !bad_blocks->empty()) {
+    replicas.record_repair(key, std::move(exhausted_session_ids));
     co_return false;
   }
+  replicas.record_repair(key, {});
   COUNT_PROBE("storage.chunk_repaired");
   Future<Status> commit = context.store.commit_update({Kind::kClearRepairFlag, key});
   co_await wait_for_any(commit);
@@ -140,6 +121,35 @@ Future<> release_volume(ChunkStore& store, VolumeId volume_id) {
 
 }  // namespace
 
+Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key,
+                                                           bool is_scrub) {
+  qos::BackgroundPacer& pacer = store.get_background_pacer();
+  std::vector<std::uint32_t> bad_blocks;
+  ChunkSelection selection{key, 0, store.get_geometry().chunk_block_count};
+  while (selection.first_block < selection.end_block) {
+    qos::RequestTag tag{.slack = Duration::zero()};
+    if (is_scrub) {
+      tag = co_await pacer.admit_transfer();
+    }
+    selection.max_data_block_count =
+        get_transfer_block_count(pacer.get_local_congestion().is_congested());
+    selection.deadline = store.get_scheduler().admit_request(0, tag);
+    const Result<ChunkReadResult> result = co_await read_chunk(store, selection);
+    CO_RETURN_IF_ERROR(result);
+    std::uint64_t block_count = 0;
+    for (const BlockRun& run : result->contents.runs) {
+      block_count += run.data.checksums.size();
+      for (std::uint32_t index = run.first_block;
+           run.kind == BlockRun::Kind::kBad && index < run.get_end_block(); ++index) {
+        bad_blocks.push_back(index);
+      }
+    }
+    pacer.charge_transfer(count_paid_ios(block_count * kBlockSize), {});
+    selection.first_block = result->end_block;
+  }
+  co_return bad_blocks;
+}
+
 Future<> scrub_chunks(ShardContext context, Duration interval) {
   const std::uint32_t group_count = context.store.get_geometry().group_count;
   // The position is not stored, so a random start keeps restarts from starving the last groups.
@@ -155,7 +165,7 @@ Future<> scrub_chunks(ShardContext context, Duration interval) {
   }
 }
 
-Future<> repair_bad_blocks(ShardContext context) {
+Future<> repair_bad_blocks(ShardContext context, ReplicaSet& replicas) {
   const absl::btree_set<ChunkKey>& keys = context.store.get_index().get_repair_keys();
   Backoff backoff(kRepairInterval, kMaxRepairBackoff);
   while (true) {
@@ -166,7 +176,7 @@ Future<> repair_bad_blocks(ShardContext context) {
       ChunkKey last_key;
       for (; key != keys.end() && repairs.size() < kMaxConcurrentRepairCount; ++key) {
         last_key = *key;
-        repairs.push_back(repair_chunk(context, last_key));
+        repairs.push_back(repair_chunk(context, replicas, last_key));
       }
       for (Future<bool>& repair : repairs) {
         const bool is_repaired = co_await repair;

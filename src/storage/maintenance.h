@@ -6,12 +6,16 @@
 
 namespace twinblk::storage {
 
+// Reads the whole chunk, and returns the indexes of its bad blocks. A scrub is paced.
+Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key,
+                                                           bool is_scrub = false);
+
 // Verifies every block table and data block at least once in `interval`; a small store is verified
 // more often. Damage is left to repair_bad_blocks() and to catch-up.
 Future<> scrub_chunks(ShardContext context, Duration interval);
 
 // Replaces bad blocks by another replica's copy of the same or a newer version.
-Future<> repair_bad_blocks(ShardContext context);
+Future<> repair_bad_blocks(ShardContext context, ReplicaSet& replicas);
 
 // Erases the chunks of groups that moved to other shards.
 Future<> release_moved_groups(ShardContext context, const ReplicaSet& replicas);

@@ -1,11 +1,7 @@
 #include "storage/replica_set.h"
 
-#include <spdlog/spdlog.h>
-
-#include <deque>
 #include <set>
 
-#include "base/backoff.h"
 #include "base/probe.h"
 #include "metadata/generation.h"
 #include "placement/group_loss.h"
@@ -14,22 +10,8 @@
 namespace twinblk::storage {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::uint64_t kMaxCopyingGroupCount = 4;
-constexpr std::size_t kMaxCopyingChunkCount = 8;  // For each group.
 constexpr std::size_t kMaxListedChunkCount = 1024;
-// A listing waits for the queued writes of the source, so each timeout doubles the next one.
-constexpr Duration kInitialListTimeout = 1s;
-constexpr Duration kMaxListTimeout = 32s;
-constexpr Duration kInitialBackoff = 20ms;
-constexpr Duration kMaxBackoff = 1s;
-
-Status make_lost_group_error(ErrorCode code, std::uint32_t group_index) {
-  return make_error(code,
-                    "every in-sync replica of group_index={} has lost data or lacks its device",
-                    group_index);
-}
 
 std::size_t count_suspended_nodes(const proto::PlacementMap& map) {
   std::set<std::string_view> names;
@@ -49,9 +31,21 @@ ReplicaSet::ReplicaSet(ShardContext context, placement::DeviceId device_id,
       device_id_(device_id),
       session_id_(session_id),
       copying_groups_(kMaxCopyingGroupCount),
-      routine_groups_(kMaxCopyingGroupCount) {
+      routine_groups_(kMaxCopyingGroupCount),
+      comparing_groups_(kMaxCopyingGroupCount) {
   apply_map();
   compaction_ = context_.store.get_compactor().compact_continuously(context_, *this);
+}
+
+// Returns the existing one, if there is any.
+ReplicaSet::Replica& ReplicaSet::create_replica(std::uint32_t group_index) {
+  const auto [entry, is_new] = replicas_.try_emplace(group_index);
+  if (is_new && (early_group_indexes_.erase(group_index) > 0 ||
+                 !context_.store.get_index().has_records(group_index))) {
+    entry->second.has_started_empty = true;
+    entry->second.needs_verification = false;
+  }
+  return entry->second;
 }
 
 void ReplicaSet::apply_map() {
@@ -63,7 +57,7 @@ void ReplicaSet::apply_map() {
       replicas_.erase(group.index());
       continue;
     }
-    Replica& replica = replicas_[group.index()];
+    Replica& replica = create_replica(group.index());
     const bool is_blocked = placement::has_suspended_in_sync_replica(map, group);
     const bool was_blocked = std::exchange(replica.is_blocked, is_blocked);
     const bool may_be_urgent = is_blocked && is_one_node_suspended;
@@ -93,6 +87,7 @@ void ReplicaSet::apply_map() {
     if (replica.catch_up_id == 0 && placement::is_active(*entry) && is_device_recorded()) {
       replica.catch_up = catch_up(group.index(), replica);
     }
+    start_background_tasks(group.index(), replica);
   }
 }
 
@@ -100,6 +95,19 @@ void ReplicaSet::apply_map() {
 void ReplicaSet::record_loss(std::uint32_t group_index) {
   if (const auto replica = replicas_.find(group_index); replica != replicas_.end()) {
     replica->second.catch_up_id = 0;
+    replica->second.has_started_empty = false;
+    replica->second.merged_session_ids.clear();
+  }
+  early_group_indexes_.erase(group_index);
+}
+
+void ReplicaSet::record_repair(const ChunkKey& key, SessionIds exhausted_session_ids) {
+  if (const auto replica = replicas_.find(key.group_index); replica != replicas_.end()) {
+    auto& sessions_by_chunk = replica->second.exhausted_session_ids;
+    sessions_by_chunk.erase(key);
+    if (!exhausted_session_ids.empty()) {
+      sessions_by_chunk.emplace(key, std::move(exhausted_session_ids));
+    }
   }
 }
 
@@ -177,12 +185,21 @@ Status ReplicaSet::validate_catch_up_id(std::uint32_t group_index,
 bool ReplicaSet::has_completed_writes(std::uint32_t group_index, std::uint64_t map_version) const {
   const Replica* replica = find_replica(group_index);
   return replica != nullptr && replica->state == proto::REPLICA_STATE_IN_SYNC &&
-         replica->catch_up_id != 0 && context_.placement.get_version() >= map_version;
+         replica->catch_up_id != 0 && replica->missing_blocks.is_empty() &&
+         context_.placement.get_version() >= map_version;
 }
 
 bool ReplicaSet::may_release_group(std::uint32_t group_index) const {
-  return find_replica(group_index) == nullptr &&
+  return context_.shard_id != kNoIndex &&
+         !context_.get_shard(context_.shard_id).needs_inventory() &&
+         !placement::is_holder(context_.placement.get_group(group_index), context_.shard_id) &&
          context_.placement.get_version() >= max_admitted_map_version_;
+}
+
+Status ReplicaSet::make_lost_group_error(std::uint32_t group_index) {
+  return make_error(ErrorCode::kRefused,
+                    "every in-sync replica of group_index={} has lost data or lacks its device",
+                    group_index);
 }
 
 Status ReplicaSet::make_refusal(std::uint32_t group_index, std::uint64_t map_version,
@@ -195,11 +212,15 @@ Status ReplicaSet::make_refusal(std::uint32_t group_index, std::uint64_t map_ver
 
 Status ReplicaSet::admit_write(std::uint32_t group_index, std::uint64_t map_version) {
   const Replica* replica = find_replica(group_index);
-  if (replica == nullptr || replica->state == proto::REPLICA_STATE_EVICTED) {
+  // The host's map then has a joining replica here, and no manager may be left to deliver it.
+  const std::uint64_t known_version = context_.placement.get_version();
+  const bool is_early = map_version > known_version && context_.shard_id != kNoIndex &&
+                        get_map_generation(map_version) == get_map_generation(known_version);
+  if (!is_early && (replica == nullptr || replica->state == proto::REPLICA_STATE_EVICTED)) {
     return make_refusal(group_index, map_version, "the shard has no active replica");
   }
   // I16: another replica may already have copied from this one, and would miss the write.
-  if (replica->group_version > map_version) {
+  if (replica != nullptr && replica->group_version > map_version) {
     COUNT_PROBE("storage.outdated_write_refused");
     return make_refusal(group_index, map_version, "the request's map is outdated");
   }
@@ -213,11 +234,15 @@ Status ReplicaSet::admit_write(std::uint32_t group_index, std::uint64_t map_vers
                       group_index);
   }
   // I13, I25: the device that has the earlier writes may return, and must not have missed this one.
-  if (replica->state == proto::REPLICA_STATE_IN_SYNC && !is_complete(group_index)) {
+  if (replica != nullptr && replica->state == proto::REPLICA_STATE_IN_SYNC &&
+      !is_complete(group_index)) {
     COUNT_PROBE("storage.write_refused_by_incomplete_replica");
     return make_error(ErrorCode::kRefused,
                       "the device with format_id={:x} lacks earlier writes of group_index={}",
                       device_id_.format_id, group_index);
+  }
+  if (replica == nullptr && !context_.store.get_index().has_records(group_index)) {
+    early_group_indexes_.insert(group_index);
   }
   max_admitted_map_version_ = std::max(max_admitted_map_version_, map_version);
   return {};
@@ -225,11 +250,13 @@ Status ReplicaSet::admit_write(std::uint32_t group_index, std::uint64_t map_vers
 
 Status ReplicaSet::admit_read(std::uint32_t group_index, std::uint64_t map_version) const {
   const Replica* replica = find_replica(group_index);
-  if (replica == nullptr || replica->state != proto::REPLICA_STATE_IN_SYNC) {
+  // A host may learn of a promotion first. Only a report of this catch-up can have caused it.
+  if (replica == nullptr ||
+      (replica->state != proto::REPLICA_STATE_IN_SYNC && replica->catch_up_id == 0)) {
     return make_refusal(group_index, map_version, "the shard has no in-sync replica");
   }
   if (replica->is_lost) {
-    return make_lost_group_error(ErrorCode::kCorruption, group_index);
+    return make_error(ErrorCode::kCorruption, "{}", make_lost_group_error(group_index));
   }
   // I15: a restored map may lack this replica's eviction, and its arrival starts a catch-up.
   if (get_map_generation(map_version) > get_map_generation(context_.placement.get_version())) {
@@ -246,22 +273,66 @@ void ReplicaSet::fill_status(proto::ShardStatus& status) const {
   const ChunkIndex& index = context_.store.get_index();
   status.set_copied_bytes(context_.store.get_copied_bytes());
   status.set_slot_capacity_bytes(index.get_layout().slot_capacity * index.get_layout().slot_bytes);
-  for (const auto& [group_index, replica] : replicas_) {
+  const auto add_entry = [&](std::uint32_t group_index, const Replica* replica) {
     proto::ReplicaStatus& entry = *status.add_replicas();
     entry.set_group_index(group_index);
-    entry.set_group_version(replica.group_version);
-    entry.set_is_caught_up(replica.catch_up_id != 0);
     entry.set_is_complete(index.is_complete(group_index) && has_current_history(group_index));
     entry.set_has_bad_blocks(index.has_bad_blocks(group_index));
     entry.set_allocated_bytes(index.get_group_allocated_bytes(group_index));
+    entry.set_stored_bytes(index.get_group_stored_bytes(group_index));
+    if (replica != nullptr) {
+      entry.set_group_version(replica->group_version);
+      entry.set_is_caught_up(replica->catch_up_id != 0);
+      fill_holder_status(*replica, entry);
+    }
+  };
+  if (context_.shard_id == kNoIndex || !context_.get_shard(context_.shard_id).needs_inventory()) {
+    for (const auto& [group_index, replica] : replicas_) {
+      add_entry(group_index, &replica);
+    }
+    return;
+  }
+  status.set_has_inventory(true);
+  for (const proto::PlacementGroup& group : context_.placement.get_map().groups()) {
+    const Replica* replica = find_replica(group.index());
+    if (replica != nullptr ||
+        (index.has_records(group.index()) &&
+         get_stored_loss_version(index, group.index()) >= group.loss_version())) {
+      add_entry(group.index(), replica);
+    }
+  }
+}
+
+void ReplicaSet::fill_holder_status(const Replica& replica, proto::ReplicaStatus& entry) const {
+  entry.set_needs_verification(replica.needs_verification || !replica.missing_blocks.is_empty());
+  entry.set_has_started_empty(replica.has_started_empty);
+  const auto& bad_keys = context_.store.get_index().get_repair_keys();
+  for (const std::uint32_t shard_id :
+       placement::list_holder_ids(context_.placement.get_group(entry.group_index()))) {
+    const std::uint64_t session_id = context_.get_shard(shard_id).session_id();
+    if (shard_id != context_.shard_id && !replica.merged_session_ids.contains(session_id)) {
+      entry.add_unmerged_shard_ids(shard_id);
+    }
+    const auto is_exhausted = [&](const ChunkKey& key) {
+      const auto chunk = replica.exhausted_session_ids.find(key);
+      return chunk != replica.exhausted_session_ids.end() && chunk->second.contains(session_id);
+    };
+    if (entry.has_bad_blocks() &&
+        std::all_of(bad_keys.lower_bound({.group_index = entry.group_index()}),
+                    bad_keys.lower_bound({.group_index = entry.group_index() + 1}), is_exhausted)) {
+      entry.add_exhausted_shard_ids(shard_id);
+    }
   }
 }
 
 Status ReplicaSet::validate_group_version(std::uint32_t group_index,
                                           std::uint64_t group_version) const {
-  const Replica* replica = find_replica(group_index);
-  if (replica != nullptr && (group_version == 0 || replica->group_version == group_version)) {
-    return {};
+  if (group_index < context_.placement.get_map().group_count()) {
+    const proto::PlacementGroup& group = context_.placement.get_group(group_index);
+    if (placement::is_holder(group, context_.shard_id) &&
+        (group_version == 0 || group.version() == group_version)) {
+      return {};
+    }
   }
   context_.placement.request_refresh();
   return make_error(ErrorCode::kUnavailable,
@@ -287,8 +358,17 @@ Future<Result<Message<proto::ListChunksResponse>>> ReplicaSet::list_chunks(
   const ChunkIndex& index = context_.store.get_index();
   Message<proto::ListChunksResponse> response;
   response.body.set_session_id(session_id_);
-  response.body.set_is_caught_up(is_caught_up(group_index));
   response.body.set_is_complete(is_complete(group_index));
+  if (const Replica* replica = find_replica(group_index)) {
+    const bool has_all_blocks = replica->missing_blocks.is_empty();
+    response.body.set_is_caught_up(replica->catch_up_id != 0 && has_all_blocks);
+    response.body.set_has_missing_blocks(replica->catch_up_id != 0 && !has_all_blocks);
+    response.body.set_has_started_empty(replica->has_started_empty);
+    if (has_all_blocks) {
+      response.body.mutable_merged_session_ids()->Add(replica->merged_session_ids.begin(),
+                                                      replica->merged_session_ids.end());
+    }
+  }
   if (request.group_digest() == index.get_group_digest(group_index)) {
     co_return response;
   }
@@ -299,6 +379,7 @@ Future<Result<Message<proto::ListChunksResponse>>> ReplicaSet::list_chunks(
     chunk.set_volume_id(record->volume_id.value());
     chunk.set_chunk_index(record->chunk_index.value());
     chunk.set_digest(record->digest.value());
+    chunk.set_has_no_data(!record->has_slot());
     encode_zero_range(*record, chunk);
   }
   response.body.set_has_more(response.body.chunks_size() == kMaxListedChunkCount);
@@ -323,151 +404,6 @@ Future<Result<Message<proto::CopyChunkResponse>>> ReplicaSet::copy_chunk(
   CO_RETURN_IF_ERROR(validate_history(key.group_index, loss_version));
   response->body.set_session_id(session_id_);
   co_return response;
-}
-
-// apply_map() cancels it when the group's version changes.
-Future<> ReplicaSet::catch_up(std::uint32_t group_index, Replica& replica) {
-  // Until the map has this session id, a write that the shard lost may still reach the sources.
-  const std::uint64_t session_id =
-      context_.placement.get_map().shards(static_cast<int>(context_.shard_id)).session_id();
-  Backoff backoff(kInitialBackoff, kMaxBackoff);
-  replica.list_timeout = kInitialListTimeout;
-  while (session_id == session_id_) {
-    Status status = co_await merge_sources(group_index, replica);
-    if (status.is_ok() && session_id == session_id_ &&
-        !context_.store.get_index().is_complete(group_index)) {
-      Future<Status> commit = context_.store.commit_update(
-          {ChunkUpdate::Kind::kMerge, ChunkKey::make_marker(group_index)});
-      status = co_await commit;
-    }
-    if (status.is_ok() && session_id == session_id_) {
-      replica.catch_up_id = ++last_catch_up_id_;
-      replica.is_lost = false;
-      co_return;
-    }
-    if (status.get_code() == ErrorCode::kRefused && !std::exchange(replica.is_lost, true)) {
-      COUNT_PROBE("storage.group_lost");
-      spdlog::error("{}", status);
-    }
-    if (status.get_code() == ErrorCode::kTimeout) {
-      replica.list_timeout = std::min(2 * replica.list_timeout, kMaxListTimeout);
-    }
-    co_await context_.loop.sleep_for(backoff.take_delay());
-  }
-}
-
-Future<Status> ReplicaSet::merge_sources(std::uint32_t group_index, const Replica& replica) {
-  const std::uint64_t loss_version = context_.placement.get_group(group_index).loss_version();
-  Status error = co_await adopt_loss_version(context_.store, group_index, loss_version);
-  CO_RETURN_IF_ERROR(error);
-  std::vector<std::uint32_t> source_ids;
-  for (const proto::Replica& source : context_.placement.get_group(group_index).replicas()) {
-    if (placement::is_in_sync(source) && source.shard_id() != context_.shard_id) {
-      source_ids.push_back(source.shard_id());
-    }
-  }
-  // The first replicas after an accepted loss have nothing to copy.
-  if (source_ids.empty() && loss_version != 0 && replica.state == proto::REPLICA_STATE_JOINING) {
-    COUNT_PROBE("storage.reset_group_started_empty");
-    co_return Status();
-  }
-  // Suspended sources come last. The hash spreads a rebuild over the others.
-  std::ranges::sort(source_ids, {}, [&](std::uint32_t id) {
-    return std::pair(context_.placement.get_map().shards(static_cast<int>(id)).is_suspended(),
-                     placement::combine_hash(replica.group_version + group_index, id));
-  });
-  bool has_complete_replica = is_complete(group_index);
-  for (const std::uint32_t source_id : source_ids) {
-    const Result<SourceState> source = co_await merge_source(group_index, replica, source_id);
-    if (!source.is_ok()) {
-      error = source.get_status();
-    } else if (source->is_caught_up) {
-      co_return Status();
-    } else {
-      has_complete_replica |= source->is_complete;
-    }
-  }
-  CO_RETURN_IF_ERROR(error);
-  if (replica.state != proto::REPLICA_STATE_IN_SYNC) {
-    co_return make_error(ErrorCode::kUnavailable, "no source is caught up");
-  }
-  if (!has_complete_replica) {
-    co_return make_lost_group_error(ErrorCode::kRefused, group_index);
-  }
-  COUNT_PROBE("storage.caught_up_from_all_replicas");
-  co_return Status();
-}
-
-Future<Result<ReplicaSet::SourceState>> ReplicaSet::merge_source(std::uint32_t group_index,
-                                                                 const Replica& replica,
-                                                                 std::uint32_t source_id) {
-  CopySource source{context_.placement.get_endpoint(source_id), replica.group_version};
-  source.loss_version = context_.placement.get_group(group_index).loss_version();
-  source.is_urgent = replica.is_urgent;
-  proto::ListChunksRequest request;
-  request.set_group_index(group_index);
-  request.set_group_version(replica.group_version);
-  const CallOptions options{.timeout = replica.list_timeout, .channel = Channel::kBulk};
-  std::optional<SourceState> state;
-  while (true) {
-    request.set_group_digest(context_.store.get_index().get_group_digest(group_index));
-    const Result<Message<proto::ListChunksResponse>> response =
-        co_await context_.rpc_client.call<proto::ListChunksResponse>(source.endpoint, request,
-                                                                     options);
-    CO_RETURN_IF_ERROR(response);
-    const proto::ListChunksResponse& list = response->body;
-    if (!state) {
-      state = {list.is_caught_up(), list.is_complete()};
-      source.session_id = list.session_id();
-    } else if (list.session_id() != source.session_id) {
-      co_return make_error(ErrorCode::kUnavailable, "node={} restarted", source.endpoint.name);
-    }
-    if (list.chunks().empty() ||
-        (!state->is_caught_up && replica.state != proto::REPLICA_STATE_IN_SYNC)) {
-      co_return *state;
-    }
-    Future<Status> copy = copy_different_chunks(group_index, source, list);
-    const Status status = co_await copy;
-    CO_RETURN_IF_ERROR(status);
-    if (!list.has_more()) {
-      co_return *state;
-    }
-    request.set_first_volume_id(list.chunks().rbegin()->volume_id());
-    request.set_first_chunk_index(list.chunks().rbegin()->chunk_index() + 1);
-  }
-}
-
-// It continues after kNoSpace, because a later chunk may be a discard that frees space.
-Future<Status> ReplicaSet::copy_different_chunks(std::uint32_t group_index, CopySource source,
-                                                 const proto::ListChunksResponse& list) {
-  Semaphore::Permit routine_permit;
-  if (!source.is_urgent) {
-    routine_permit = co_await routine_groups_.acquire();
-  }
-  const Semaphore::Permit permit = co_await copying_groups_.acquire();
-  Status error;
-  std::deque<Future<Status>> copies;
-  for (auto chunk = list.chunks().begin(); chunk != list.chunks().end() || !copies.empty();) {
-    if (chunk == list.chunks().end() || copies.size() == kMaxCopyingChunkCount) {
-      const Status status = co_await copies.front();
-      copies.pop_front();
-      if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) {
-        co_return status;
-      }
-      error = status.is_ok() ? error : status;
-      continue;
-    }
-    const ChunkKey key{group_index, VolumeId{chunk->volume_id()}, chunk->chunk_index()};
-    const ChunkRecord* record = context_.store.get_index().find_record(key);
-    if (key.is_zero_range()) {
-      copies.push_back(merge_zero_range(context_.store, group_index, *chunk));
-    } else if (record == nullptr || record->digest.value() != chunk->digest()) {
-      COUNT_PROBE("storage.chunk_copied");
-      copies.push_back(storage::copy_chunk(context_.store, context_.rpc_client, source, key, {}));
-    }
-    ++chunk;
-  }
-  co_return error;
 }
 
 }  // namespace twinblk::storage

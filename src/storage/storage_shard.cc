@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <optional>
 #include <tuple>
 
@@ -65,7 +66,8 @@ class RunningShard final : public StorageShard {
   template <typename Request, typename Response>
   void register_replica_method(ResponseFuture<Response> (ReplicaSet::*handler)(Request));
   void register_write_methods();
-  ResponseFuture<proto::ShardStatus> report_status(std::uint64_t map_version);
+  ResponseFuture<proto::ShardStatus> report_status(const std::string& manager,
+                                                   const proto::GetShardStatusRequest& request);
   ResponseFuture<proto::PlacementMap> report_placement(std::uint64_t known_version) const;
   Status get_device_error() const { return store_ ? store_->get_failure() : Status(); }
   std::uint64_t get_sequence() const { return std::max(store_->get_sequence(), skipped_sequence_); }
@@ -91,7 +93,10 @@ class RunningShard final : public StorageShard {
   std::uint64_t map_generation_ = 0;
   std::uint64_t skipped_sequence_ = 0;  // An outdated device continues above it.
   storage::Superblock superblock_;
+  std::uint32_t shard_id_ = storage::kNoIndex;
   bool was_polled_ = false;
+  std::map<std::string, std::pair<TimePoint, proto::PollSummary>>
+      polls_;  // By manager, with its start.
   Status startup_error_;
   RpcClient rpc_client_;
   NodeJournal journal_;
@@ -188,8 +193,8 @@ void RunningShard::start_serving(std::unique_ptr<Listener> listener) {
   register_replica_method(&ReplicaSet::list_chunks);
   register_replica_method(&ReplicaSet::copy_chunk);
   rpc_server_->register_method<proto::GetShardStatusRequest, proto::ShardStatus>(
-      {"manager"}, [this](const PeerIdentity&, const auto& request) {
-        return report_status(request.body.map_version());
+      {"manager"}, [this](const PeerIdentity& peer, const auto& request) {
+        return report_status(peer.name, request.body);
       });
   rpc_server_->register_method<proto::GetPlacementRequest, proto::PlacementMap>(
       {"host", "storage", "manager"}, [this](const PeerIdentity&, const auto& request) {
@@ -245,11 +250,24 @@ void RunningShard::observe_map_version(std::uint64_t map_version) {
   }
 }
 
-ResponseFuture<proto::ShardStatus> RunningShard::report_status(std::uint64_t map_version) {
+ResponseFuture<proto::ShardStatus> RunningShard::report_status(
+    const std::string& manager, const proto::GetShardStatusRequest& request) {
+  using std::chrono::milliseconds;
   was_polled_ = true;
-  observe_map_version(map_version);
-  return ResponseFuture<proto::ShardStatus>::make_ready(
-      Message<proto::ShardStatus>{create_status()});
+  observe_map_version(request.map_version());
+  const TimePoint now = loop_.get_time();
+  if (request.has_previous_poll()) {
+    const proto::PollSummary& poll = request.previous_poll();
+    polls_[manager] = {now - milliseconds(std::min(poll.age_ms(), placement::kMaxPollAgeMs)), poll};
+  }
+  Message<proto::ShardStatus> response{create_status()};
+  for (auto& [name, poll] : polls_) {
+    if (name != manager) {
+      poll.second.set_age_ms(static_cast<std::uint64_t>((now - poll.first) / milliseconds(1)));
+      *response.body.add_other_polls() = poll.second;
+    }
+  }
+  return ResponseFuture<proto::ShardStatus>::make_ready(std::move(response));
 }
 
 proto::ShardStatus RunningShard::create_status() {
@@ -258,7 +276,8 @@ proto::ShardStatus RunningShard::create_status() {
   status.set_session_id(session_id_);
   status.set_format_id(superblock_.format_id);
   status.set_size_bytes(superblock_.size_bytes);
-  if (const Status error = startup_error_.is_ok() ? get_device_error() : startup_error_;
+  if (const Status error =
+          startup_error_.is_ok() && store_ ? store_->check_device() : startup_error_;
       !error.is_ok()) {
     status.set_device_error(std::string(error.get_message()));
   }
@@ -267,6 +286,11 @@ proto::ShardStatus RunningShard::create_status() {
     status.set_read_bytes(read_bytes_);
     store_->fill_status(status);
     replicas_->fill_status(status);
+    // The shards of a node share its file.
+    status.set_backing_capacity_bytes(status.backing_capacity_bytes() / options_.shard.shard_count);
+    status.set_backing_used_bytes(status.backing_used_bytes() / options_.shard.shard_count);
+  } else if (store_) {
+    status.set_record_count(store_->get_index().get_chunk_count());
   }
   return status;
 }
@@ -280,10 +304,12 @@ ResponseFuture<proto::PlacementMap> RunningShard::report_placement(
       Message<proto::PlacementMap>{placement::make_delta(placement_.get_map(), known_version)});
 }
 
+// An entry of an earlier generation remains in the cache if the restored map has fewer shards.
 const proto::PlacementShard* RunningShard::find_own_entry() const {
   for (const proto::PlacementShard& shard : placement_.get_map().shards()) {
     if (shard.node_name() == options_.shard.node_name &&
-        shard.shard_index() == options_.shard.shard_index) {
+        shard.shard_index() == options_.shard.shard_index &&
+        get_map_generation(shard.version()) == map_generation_) {
       return &shard;
     }
   }
@@ -312,12 +338,12 @@ Future<> RunningShard::join_cluster() {
     co_return;
   }
   const storage::ShardContext context{loop_,      rpc_client_, manager_client_,
-                                      placement_, *store_,     find_own_entry()->id()};
+                                      placement_, *store_,     shard_id_};
   replicas_ = std::make_unique<ReplicaSet>(
       context, placement::DeviceId::make(superblock_.format_id, get_sequence()), session_id_);
   host_writes_.emplace(context, *replicas_);
   tasks_.add_task(storage::scrub_chunks(context, options_.scrub_interval));
-  tasks_.add_task(storage::repair_bad_blocks(context));
+  tasks_.add_task(storage::repair_bad_blocks(context, *replicas_));
   tasks_.add_task(storage::release_moved_groups(context, *replicas_));
   tasks_.add_task(storage::release_deleted_volumes(context, options_.deletion_check_interval));
 }
@@ -367,6 +393,10 @@ Future<Status> RunningShard::prepare_store(proto::PlacementShard entry) {
 void RunningShard::apply_map() {
   const std::uint64_t generation = get_map_generation(placement_.get_version());
   const bool is_restored = std::exchange(map_generation_, generation) != generation;
+  if (is_restored || shard_id_ == storage::kNoIndex) {
+    const proto::PlacementShard* entry = find_own_entry();
+    shard_id_ = entry == nullptr ? storage::kNoIndex : entry->id();
+  }
   if (replicas_) {
     if (is_restored) {
       restart_catch_up();

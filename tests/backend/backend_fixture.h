@@ -7,6 +7,7 @@
 
 #include "backend_cluster.h"
 #include "base/probe.h"
+#include "proto/storage.pb.h"
 #include "stamped_blocks.h"
 
 namespace twinblk::testing {
@@ -31,6 +32,30 @@ class BackendFixture : public ::testing::Test {
   TestStorageNode& get_node(std::size_t index) { return cluster_->get_nodes()[index]; }
   SimulatedDevice& get_device(std::size_t index) { return *get_node(index).devices.front(); }
 
+  std::uint32_t count_groups(std::size_t node_index) {
+    return cluster_->get_managers().front().process->controller->count_groups_on_node(
+        get_node(node_index).record.name());
+  }
+
+  std::uint64_t get_allocated_bytes(std::size_t node_index) {
+    return cluster_->get_shard_status(get_node(node_index))->allocated_bytes();
+  }
+
+  void set_file_system_sizes(std::optional<std::uint64_t> size_bytes) {
+    for (std::size_t index = 0; index < cluster_->get_nodes().size(); ++index) {
+      get_device(index).get_options().file_system_bytes = size_bytes;
+    }
+  }
+
+  void restart_all_nodes() {
+    for (TestStorageNode& node : cluster_->get_nodes()) {
+      if (node.process) {
+        cluster_->stop_node(node);
+        cluster_->start_node(node);
+      }
+    }
+  }
+
   std::unique_ptr<BackendVolume> open_volume(TestHost& host, Epoch epoch) {
     return get_simulator().run_until_ready(host.backend->open_volume(kVolumeId, epoch));
   }
@@ -46,6 +71,24 @@ class BackendFixture : public ::testing::Test {
 
   Stamps read_blocks(BlockRange range) {
     return decode_stamps(*get_simulator().run_until_ready(volume_->read(range)));
+  }
+
+  // Sends one extent to one replica, as a delayed message would.
+  Status send_write(std::size_t node_index, std::uint64_t map_version, std::uint64_t batch_number,
+                    const Extent& extent) {
+    proto::WriteBlocksRequest request;
+    request.set_map_version(map_version);
+    request.set_volume_id(to_integer(kVolumeId));
+    request.set_epoch(1);
+    request.set_batch_number(batch_number);
+    request.add_first_blocks(extent.range.first);
+    request.add_block_counts(static_cast<std::uint32_t>(extent.range.count));
+    request.add_has_data(!extent.is_zero());
+    request.mutable_checksums()->Add(extent.data.checksums.begin(), extent.data.checksums.end());
+    return cluster_
+        ->call_shard<proto::EmptyResponse>(get_endpoint(get_node(node_index)), "host", request,
+                                           {extent.data.bytes})
+        .get_status();
   }
 
   // Returns no stamps if the node refuses.

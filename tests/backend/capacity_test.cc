@@ -41,12 +41,6 @@ class CapacityTest : public BackendFixture {
     EXPECT_EQ(cluster_->get_map().version(), version);
   }
 
-  void set_file_system_sizes(std::optional<std::uint64_t> size_bytes) {
-    for (std::size_t index = 0; index < cluster_->get_nodes().size(); ++index) {
-      get_device(index).get_options().file_system_bytes = size_bytes;
-    }
-  }
-
   void expect_full_storage() {
     const RedundancyReport report = cluster_->check_redundancy();
     EXPECT_THAT(report.problems, Contains(HasSubstr("is full")));

@@ -1,5 +1,4 @@
 #include "backend_fixture.h"
-#include "proto/storage.pb.h"
 
 namespace twinblk::testing {
 namespace {
@@ -10,24 +9,6 @@ using ::testing::IsEmpty;
 
 class InvariantsTest : public BackendFixture {
  protected:
-  // Sends one extent to one replica, as a delayed message would.
-  Status send_write(std::size_t node_index, std::uint64_t map_version, std::uint64_t batch_number,
-                    const Extent& extent) {
-    proto::WriteBlocksRequest request;
-    request.set_map_version(map_version);
-    request.set_volume_id(to_integer(kVolumeId));
-    request.set_epoch(1);
-    request.set_batch_number(batch_number);
-    request.add_first_blocks(extent.range.first);
-    request.add_block_counts(static_cast<std::uint32_t>(extent.range.count));
-    request.add_has_data(!extent.is_zero());
-    request.mutable_checksums()->Add(extent.data.checksums.begin(), extent.data.checksums.end());
-    return cluster_
-        ->call_shard<proto::EmptyResponse>(get_endpoint(get_node(node_index)), "host", request,
-                                           {extent.data.bytes})
-        .get_status();
-  }
-
   void set_storage_link_blocked(std::size_t first, std::size_t second) {
     cluster_->get_fabric().set_partitioned(get_node(first).record.name(),
                                            get_node(second).record.name(), true);

@@ -15,15 +15,6 @@ class OperationsTest : public BackendFixture {
  protected:
   static constexpr BlockRange kFilledRange{0, 32 * kChunkBlockCount};
 
-  std::uint32_t count_groups(std::size_t node_index) {
-    return cluster_->get_managers().front().process->controller->count_groups_on_node(
-        get_node(node_index).record.name());
-  }
-
-  std::uint64_t get_allocated_bytes(std::size_t node_index) {
-    return cluster_->get_shard_status(get_node(node_index))->allocated_bytes();
-  }
-
   // Checks the read stall, that a write completes, and that three copies return elsewhere.
   void expect_service_after(const std::function<void(TestStorageNode&)>& inject_fault) {
     start_cluster({});

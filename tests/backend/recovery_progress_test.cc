@@ -1,0 +1,75 @@
+// Reads and writes do not wait for a rebuild, a manager or one manager's link.
+
+#include "backend_fixture.h"
+
+namespace twinblk::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+using RecoveryProgressTest = BackendFixture;
+
+TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
+  constexpr BlockRange kRange{0, 2048 * kChunkBlockCount};
+  start_cluster({.device_size_bytes = 256 * kMiB,
+                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 16}});
+  write_blocks(kRange, 7);
+  std::uint64_t block = 0;
+  while (std::ranges::count(cluster_->find_replica_nodes(kVolumeId, block), &get_node(3)) == 0) {
+    block += kChunkBlockCount;
+  }
+  get_device(3).get_options().service_time = 2ms;
+  cluster_->stop_node(get_node(0));
+  get_node(0).record.set_is_draining(true);
+  get_simulator().run_for(1s);
+  ASSERT_TRUE(send_write(1, cluster_->get_map().version(), 9, make_extent({block, 1}, 8)).is_ok());
+  // A slow start would get the node evicted.
+  get_device(3).get_options() = {};
+  restart_all_nodes();
+  ASSERT_TRUE(completes_within(get_node(3).process->shards.front(), 1s));
+  get_device(3).get_options().service_time = 2ms;
+  get_simulator().run_for(2s);
+  ASSERT_GT(count_groups(0), 4U);
+  EXPECT_EQ(read_replica(3, {block + 1, 1}), Stamps{7});
+}
+
+TEST_F(RecoveryProgressTest, WriteUnderMapThatOnlyHostHasCompletes) {
+  constexpr BlockRange kRange{0, 32 * kChunkBlockCount};
+  start_cluster({});
+  get_node(3).record.set_is_draining(true);
+  get_simulator().run_for(5s);
+  const std::uint64_t version = cluster_->get_map().version();
+  get_node(3).record.set_is_draining(false);
+  get_simulator().run_until([&] { return cluster_->get_map().version() > version; });
+  for (TestStorageNode& node : cluster_->get_nodes()) {
+    cluster_->get_fabric().set_partitioned("manager0", node.record.name(), true);
+  }
+  volume_ = open_volume(*host_, Epoch{2});
+  Future<Status> write = start_write(kRange, 7);
+  ASSERT_TRUE(completes_within(write, 2s));
+
+  cluster_->get_fabric().heal_partitions();
+  get_simulator().run_for(30s);
+  for (std::uint64_t block = 0; block < kRange.count; block += kChunkBlockCount) {
+    if (std::ranges::count(cluster_->find_replica_nodes(kVolumeId, block), &get_node(3)) > 0) {
+      EXPECT_EQ(read_replica(3, {block, 1}), Stamps{7}) << "block=" << block;
+    }
+  }
+  EXPECT_GT(count_groups(3), 0U);
+}
+
+TEST_F(RecoveryProgressTest, NodeIsSuspendedOnlyIfNoManagerReachesIt) {
+  start_cluster({.manager_count = 2});
+  get_simulator().run_for(2s);
+  const std::uint64_t version = cluster_->get_map().version();
+  cluster_->get_fabric().set_partitioned("manager0", "storage0", true);
+  get_simulator().run_for(30s);
+  EXPECT_EQ(cluster_->get_map().version(), version);
+
+  cluster_->get_managers().back().process = nullptr;
+  get_simulator().run_for(15s);
+  EXPECT_EQ(count_groups(0), 0U);
+}
+
+}  // namespace
+}  // namespace twinblk::testing
