@@ -256,7 +256,7 @@ Status ReplicaSet::admit_read(std::uint32_t group_index, std::uint64_t map_versi
     return make_refusal(group_index, map_version, "the shard has no in-sync replica");
   }
   if (replica->is_lost) {
-    return make_error(ErrorCode::kCorruption, "{}", make_lost_group_error(group_index));
+    return make_lost_group_error(group_index);
   }
   // I15: a restored map may lack this replica's eviction, and its arrival starts a catch-up.
   if (get_map_generation(map_version) > get_map_generation(context_.placement.get_version())) {

@@ -45,7 +45,7 @@ class AbsentDeviceTest : public BackendFixture {
 
   void expect_group_lost() {
     EXPECT_EQ(get_simulator().run_until_ready(volume_->read({0, 1})).get_status().get_code(),
-              ErrorCode::kCorruption);
+              ErrorCode::kRefused);
     EXPECT_EQ(cluster_->check_redundancy().level, RedundancyLevel::kCritical);
   }
 

@@ -133,7 +133,7 @@ TEST_F(InvariantsTest, I15ReadFailsWhenEveryReplicaWasEmptied) {
     restart_with_contents(index, {});
   }
   EXPECT_EQ(get_simulator().run_until_ready(volume_->read({0, 1})).get_status().get_code(),
-            ErrorCode::kCorruption);
+            ErrorCode::kRefused);
   EXPECT_EQ(cluster_->check_redundancy().level, RedundancyLevel::kCritical);
 }
 

@@ -137,6 +137,9 @@ Status ModelVolume::check_block(std::uint64_t block_index, std::size_t first_ind
 
 Status ModelVolume::check_read(BlockRange range, const std::vector<std::size_t>& first_indexes,
                                const Result<std::vector<Extent>>& result) const {
+  if (result.get_status().get_code() == ErrorCode::kRefused && is_group_loss_allowed_) {
+    return {};
+  }
   if (result.get_status().get_code() == ErrorCode::kCorruption) {
     // A power loss may tear a block of an unfinished write on every replica.
     for (std::uint64_t offset = 0; offset < range.count; ++offset) {
