@@ -94,6 +94,7 @@ class RunningShard final : public StorageShard {
   std::uint64_t skipped_sequence_ = 0;  // An outdated device continues above it.
   storage::Superblock superblock_;
   std::uint32_t shard_id_ = storage::kNoIndex;
+  bool is_registered_ = false;
   bool was_polled_ = false;
   std::map<std::string, std::pair<TimePoint, proto::PollSummary>>
       polls_;  // By manager, with its start.
@@ -253,6 +254,11 @@ void RunningShard::observe_map_version(std::uint64_t map_version) {
 ResponseFuture<proto::ShardStatus> RunningShard::report_status(
     const std::string& manager, const proto::GetShardStatusRequest& request) {
   using std::chrono::milliseconds;
+  if (!is_registered_) {
+    return ResponseFuture<proto::ShardStatus>::make_ready(
+        make_error(ErrorCode::kUnavailable, "storage node={} has not registered; see its log",
+                   options_.shard.node_name));
+  }
   was_polled_ = true;
   observe_map_version(request.map_version());
   const TimePoint now = loop_.get_time();
@@ -323,6 +329,7 @@ Future<> RunningShard::join_cluster() {
   if (!device_generation.is_ok()) {
     co_return;
   }
+  is_registered_ = true;
   // The managers poll only the registered process.
   tasks_.add_task(
       registration_.poll_node_record([this] { return !std::exchange(was_polled_, false); }));

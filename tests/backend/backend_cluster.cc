@@ -111,6 +111,10 @@ void BackendCluster::register_manager_methods(RpcServer& server) {
           if (node.record.name() != peer.name) {
             continue;
           }
+          if (node.is_registration_refused) {
+            return Future<Result<Message<proto::RegisterShardResponse>>>::make_ready(
+                Status(ErrorCode::kInvalidArgument, "the node has another rack"));
+          }
           while (std::cmp_less(node.record.shards_size(), request.body.shard_count())) {
             node.record.add_shards();
           }

@@ -63,6 +63,7 @@ struct TestStorageNode {
   proto::NodeRecord record;  // What the managers list, once it has a shard.
   std::vector<std::unique_ptr<SimulatedDevice>> devices;
   std::unique_ptr<Process> process;  // Null while the node is down.
+  bool is_registration_refused = false;
 };
 
 // A manager with only the parts that the backend needs.

@@ -71,5 +71,14 @@ TEST_F(RecoveryProgressTest, NodeIsSuspendedOnlyIfNoManagerReachesIt) {
   EXPECT_EQ(count_groups(0), 0U);
 }
 
+TEST_F(RecoveryProgressTest, NodeWhoseRegistrationIsRefusedIsReplaced) {
+  start_cluster({});
+  cluster_->stop_node(get_node(0));
+  get_node(0).is_registration_refused = true;
+  cluster_->start_node(get_node(0));
+  get_simulator().run_for(15s);
+  EXPECT_EQ(count_groups(0), 0U);
+}
+
 }  // namespace
 }  // namespace twinblk::testing
