@@ -5,22 +5,35 @@
 namespace twinblk::log_internal {
 namespace {
 
-Future<Result<Checkpoint>> read_copy(Device& device, Geometry geometry, std::uint64_t copy_index) {
-  const std::uint64_t offset = copy_index * geometry.checkpoint_page_count * kBlockSize;
-  Result<Buffer> bytes = co_await device.read(offset, kBlockSize);
+Future<Result<Buffer>> read_frame(Device& device, FrameType type, std::uint64_t page,
+                                  std::uint64_t end_page) {
+  Result<Buffer> bytes = co_await device.read(page * kBlockSize, kBlockSize);
   CO_RETURN_IF_ERROR(bytes);
-  const std::uint64_t page_count =
-      peek_frame_page_count(bytes->get_bytes(), FrameType::kCheckpoint);
-  if (page_count > 1 && page_count <= geometry.checkpoint_page_count) {
-    bytes = co_await device.read(offset, page_count * kBlockSize);
-    CO_RETURN_IF_ERROR(bytes);
+  const std::uint64_t page_count = peek_frame_page_count(bytes->get_bytes(), type);
+  if (page_count > 1 && page + page_count <= end_page) {
+    bytes = co_await device.read(page * kBlockSize, page_count * kBlockSize);
   }
+  co_return bytes;
+}
+
+Future<Result<Checkpoint>> read_copy(Device& device, Geometry geometry, std::uint64_t copy_index) {
+  std::uint64_t page = copy_index * geometry.checkpoint_page_count;
+  const std::uint64_t end_page = page + geometry.checkpoint_page_count;
+  Result<Buffer> bytes = co_await read_frame(device, FrameType::kCheckpoint, page, end_page);
+  CO_RETURN_IF_ERROR(bytes);
   Result<Checkpoint> checkpoint = decode_checkpoint(bytes->get_bytes());
   CO_RETURN_IF_ERROR(checkpoint);
   if (checkpoint->geometry.device_size_bytes != geometry.device_size_bytes) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the log was formatted for size_bytes={}, but the device has {}",
                          checkpoint->geometry.device_size_bytes, geometry.device_size_bytes);
+  }
+  page += bytes->get_size() / kBlockSize;
+  if (page < end_page) {
+    bytes = co_await read_frame(device, FrameType::kCommitMarks, page, end_page);
+    if (bytes.is_ok()) {
+      checkpoint->commit_marks = decode_commit_marks(bytes->get_bytes(), *checkpoint);
+    }
   }
   co_return checkpoint;
 }
@@ -61,6 +74,11 @@ Future<Result<LoadedCheckpoint>> load_checkpoint(EventLoop& loop, Device& device
     const bool is_first_newest =
         !second.is_ok() || (first.is_ok() && first->number >= second->number);
     LoadedCheckpoint loaded{is_first_newest ? *first : *second, is_first_newest ? 0U : 1U};
+    // The newer copy's marks may be torn or corrupt.
+    if (const Result<Checkpoint>& other = is_first_newest ? second : first; other.is_ok()) {
+      std::vector<RecordKey>& marks = loaded.checkpoint.commit_marks;
+      marks.insert(marks.end(), other->commit_marks.begin(), other->commit_marks.end());
+    }
     co_return loaded;
   }
   const Result<Buffer> prefix = co_await device.read(0, kBlankPrefixSize);
@@ -85,6 +103,11 @@ Future<Status> write_checkpoint(Device& device, Checkpoint checkpoint,
         (first_copy_index ^ step) * checkpoint.geometry.checkpoint_page_count;
     BufferList pages;
     pages.push_back(encode_checkpoint(checkpoint, page));
+    const std::uint64_t used_count = pages.front().get_size() / kBlockSize;
+    const std::uint64_t free_count = checkpoint.geometry.checkpoint_page_count - used_count;
+    if (!checkpoint.commit_marks.empty() && free_count > 0) {
+      pages.push_back(encode_commit_marks(checkpoint, page + used_count, free_count));
+    }
     const Status status = co_await device.write(page * kBlockSize, pages, Durability::kSynced);
     CO_RETURN_IF_ERROR(status);
   }

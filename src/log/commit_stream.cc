@@ -193,6 +193,7 @@ void CommitStream::commit_batch() {
   ++segment_->commit_count;
   commit.segment = segment_;
   commit.submit_time = state_.loop.get_time();
+  state_.record_write_start(commit.submit_time);
   if (!queue_.empty()) {
     state_.write_load.backlog_time = commit.submit_time;
   }
@@ -204,7 +205,9 @@ void CommitStream::Commit::resume() {
   const std::shared_ptr<OpenSegment> written_segment = std::move(segment);
   --stream->commit_count_;
   --written_segment->commit_count;
-  stream->state_.write_load.write_latency = stream->state_.loop.get_time() - submit_time;
+  const TimePoint now = stream->state_.loop.get_time();
+  stream->state_.write_load.write_latency = now - submit_time;
+  stream->state_.record_write_end(now);
   stream->complete_batch(*this, write.get_value());
   if (written_segment != stream->segment_ && written_segment->commit_count == 0) {
     stream->tasks_.add_task(stream->seal_segment(written_segment));

@@ -64,12 +64,13 @@ class ByteReader {
   bool is_overrun_ = false;
 };
 
-// The values are the ASCII magic numbers "TBLB", "TBCP", "TBBH" and "TBSM".
+// The values are the ASCII magic numbers "TBLB", "TBCP", "TBBH", "TBSM" and "TBCM".
 enum class FrameType : std::uint32_t {
   kDeviceLabel = 0x424c4254,
   kCheckpoint = 0x50434254,
   kBatchHeader = 0x48424254,
   kSummary = 0x4d534254,
+  kCommitMarks = 0x4d434254,
 };
 
 inline constexpr std::uint32_t kFormatVersion = 1;

@@ -20,6 +20,7 @@ constexpr std::uint64_t kMaxGeneration = std::uint64_t{1} << 63;
 constexpr std::uint64_t kCheckpointFixedSize = kFrameHeaderSize + 32;
 constexpr std::uint64_t kSegmentGenerationSize = 12;
 constexpr std::uint64_t kTrimPointSize = 16;
+constexpr std::uint64_t kCommitMarkSize = 24;
 
 constexpr std::uint32_t kBlockCountMask = (1U << 19) - 1;
 constexpr std::uint32_t kHeaderDistanceMask = (1U << 11) - 1;
@@ -145,6 +146,20 @@ std::optional<BlockData> verify_digest(const Buffer& bytes, std::uint32_t digest
   return std::nullopt;
 }
 
+LogEntry make_commit_mark_entry(const RecordKey& mark) {
+  const std::uint64_t sequence = to_integer(mark.sequence);
+  LogEntry entry{.key = {mark.volume_id, mark.epoch, Sequence{0}}};
+  entry.slot.first_block = static_cast<std::uint32_t>(sequence);
+  entry.slot.digest = static_cast<std::uint32_t>(sequence >> 32);
+  entry.slot.type = EntryType::kTrim;
+  return entry;
+}
+
+RecordKey extract_commit_mark(const LogEntry& trim_entry) {
+  return {trim_entry.key.volume_id, trim_entry.key.epoch,
+          Sequence{std::uint64_t{trim_entry.slot.digest} << 32 | trim_entry.slot.first_block}};
+}
+
 EncodedEntry encode_entry(const LogEntry& entry) {
   const RecordSlot& slot = entry.slot;
   const auto join_words = [](std::uint64_t first, std::uint64_t second) {
@@ -255,6 +270,36 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes) {
         {VolumeId{reader.read_uint64()}, Sequence{reader.read_uint64()}});
   }
   return checkpoint;
+}
+
+Buffer encode_commit_marks(const Checkpoint& checkpoint, std::uint64_t page,
+                           std::uint64_t max_page_count) {
+  const std::size_t count =
+      std::min(checkpoint.commit_marks.size(),
+               (max_page_count * kBlockSize - kFrameHeaderSize) / kCommitMarkSize);
+  ByteWriter body;
+  for (const RecordKey& mark : std::span(checkpoint.commit_marks).first(count)) {
+    body.write_uint64(to_integer(mark.volume_id));
+    body.write_uint64(to_integer(mark.epoch));
+    body.write_uint64(to_integer(mark.sequence));
+  }
+  return encode_frame({FrameType::kCommitMarks, checkpoint.format_id, checkpoint.number, page},
+                      body.get_bytes());
+}
+
+std::vector<RecordKey> decode_commit_marks(std::span<const std::byte> bytes,
+                                           const Checkpoint& checkpoint) {
+  std::vector<RecordKey> marks;
+  const Result<Frame> frame = decode_frame(bytes, FrameType::kCommitMarks);
+  if (!frame.is_ok() || frame->header.format_id != checkpoint.format_id ||
+      frame->header.generation != checkpoint.number) {
+    return marks;
+  }
+  for (ByteReader reader(frame->body); reader.get_remaining_bytes().size() >= kCommitMarkSize;) {
+    marks.push_back({VolumeId{reader.read_uint64()}, Epoch{reader.read_uint64()},
+                     Sequence{reader.read_uint64()}});
+  }
+  return marks;
 }
 
 }  // namespace twinblk::log_internal

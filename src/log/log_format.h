@@ -51,7 +51,7 @@ struct SegmentIdentity {
 enum class EntryType : std::uint32_t {
   kData = 0,
   kZero = 1,
-  kLost = 2,  // A data record whose data could not be relocated.
+  kLost = 2,  // A data record whose data was unreadable at a relocation or a replay.
   kTrim = 3,
 };
 
@@ -76,6 +76,11 @@ struct LogEntry {
   RecordSlot slot;
 };
 
+// A commit mark is stored as a trim entry with sequence zero.
+LogEntry make_commit_mark_entry(const RecordKey& mark);
+// The sequence of the result is zero for any other trim entry.
+RecordKey extract_commit_mark(const LogEntry& trim_entry);
+
 struct TrimPoint {
   VolumeId volume_id{};
   Sequence sequence{};
@@ -95,6 +100,7 @@ struct Checkpoint {
   std::uint64_t last_generation = 0;
   std::vector<SegmentGeneration> segments;  // Sorted by index.
   std::vector<TrimPoint> trim_points;
+  std::vector<RecordKey> commit_marks;  // In a frame of their own, which follows the checkpoint's.
 };
 
 // The decoded form of a batch header or a summary.
@@ -103,6 +109,8 @@ struct EntryList {
   // Batch headers only: the checksums of the data pages that follow the header, in page order.
   std::vector<std::uint32_t> page_checksums;
   std::uint64_t high_water_mark = 0;
+  // Scans only: the records whose data is torn or corrupt. They are not in `entries`.
+  std::vector<LogEntry> unverified_entries;
 };
 
 Status validate_record_header(const RecordKey& key, const RecordHeader& header);
@@ -123,5 +131,11 @@ Result<EntryList> decode_summary(std::span<const std::byte> bytes, const Segment
 
 Buffer encode_checkpoint(const Checkpoint& checkpoint, std::uint64_t page);
 Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes);
+// Omits the marks that exceed `max_page_count`, which is positive.
+Buffer encode_commit_marks(const Checkpoint& checkpoint, std::uint64_t page,
+                           std::uint64_t max_page_count);
+// Returns no mark unless `bytes` starts with an intact frame that belongs to `checkpoint`.
+std::vector<RecordKey> decode_commit_marks(std::span<const std::byte> bytes,
+                                           const Checkpoint& checkpoint);
 
 }  // namespace twinblk::log_internal

@@ -31,6 +31,16 @@ struct LogState {
     last_assigned_mark = std::max(last_assigned_mark, durable_mark);
   }
 
+  // These enclose each write of a batch or a checkpoint.
+  void record_write_start(TimePoint now) {
+    if (pending_write_count++ == 0) {
+      write_load.stall_start_time = now;
+    }
+  }
+  void record_write_end(TimePoint now) {
+    write_load.stall_start_time = --pending_write_count > 0 ? std::optional(now) : std::nullopt;
+  }
+
   // I4: the first error is permanent.
   void record_write_status(const Status& status) {
     if (!status.is_ok() && device_status.is_ok()) {
@@ -51,6 +61,9 @@ struct LogState {
   std::uint64_t last_assigned_mark = 0;
   Status device_status;
   WriteLoad write_load;
+  std::uint32_t pending_write_count = 0;
+  // Until a checkpoint of the present state has replaced it.
+  std::optional<Checkpoint> replayed_checkpoint;
   SegmentTable segments;
   RecordIndex index{segments};
 };

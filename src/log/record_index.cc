@@ -110,6 +110,35 @@ std::vector<LogEntry> RecordIndex::list_records(const SegmentIdentity& segment) 
   return entries;
 }
 
+std::optional<RecordKey> RecordIndex::find_commit_mark(VolumeId volume_id) const {
+  const Volume* volume = find_volume(volume_id);
+  return volume != nullptr && volume->has_commit_mark() ? std::optional(volume->commit_mark_)
+                                                        : std::nullopt;
+}
+
+std::vector<RecordKey> RecordIndex::list_commit_marks() const {
+  std::vector<RecordKey> marks;
+  for (const auto& [volume_id, volume] : volumes_) {
+    if (volume->has_commit_mark()) {
+      marks.push_back(volume->commit_mark_);
+    }
+  }
+  std::ranges::sort(marks, {}, &RecordKey::volume_id);
+  return marks;
+}
+
+bool RecordIndex::raise_commit_mark(const RecordKey& mark) {
+  if (mark.sequence <= get_trim_sequence(mark.volume_id)) {
+    return false;
+  }
+  RecordKey& stored = find_or_add_volume(mark.volume_id).commit_mark_;
+  if (std::pair(mark.epoch, mark.sequence) <= std::pair(stored.epoch, stored.sequence)) {
+    return false;
+  }
+  stored = mark;
+  return true;
+}
+
 void RecordIndex::add_to_ranges(Fragment& fragment, Sequence sequence) {
   SequenceRange& last_range = fragment.last_range;
   auto& ranges = fragment.earlier_ranges;
@@ -271,6 +300,7 @@ void RecordIndex::remove_volume(VolumeId volume_id) {
   }
   erase_empty_fragments(*volume);
   volume->trim_sequence_ = Sequence{0};
+  volume->commit_mark_ = {};
   erase_if_unused(volume_id);
 }
 

@@ -43,7 +43,10 @@ class RecordIndex {
    private:
     friend class RecordIndex;
 
-    bool is_empty() const { return fragments_.empty() && trim_sequence_ == Sequence{0}; }
+    bool is_empty() const {
+      return fragments_.empty() && trim_sequence_ == Sequence{0} && !has_commit_mark();
+    }
+    bool has_commit_mark() const { return commit_mark_.sequence > trim_sequence_; }
     const Fragment* find_fragment(Epoch epoch) const {
       if (recent_fragment_ != nullptr && recent_fragment_->epoch == epoch) {
         return recent_fragment_;
@@ -56,6 +59,7 @@ class RecordIndex {
     std::uint64_t cost_bytes_ = 0;
     Fragment* recent_fragment_ = nullptr;  // Of the last insertion.
     std::map<Epoch, Fragment> fragments_;  // None is empty.
+    RecordKey commit_mark_;
     bool is_pinned_ = false;
   };
 
@@ -80,6 +84,12 @@ class RecordIndex {
   std::vector<FragmentContents> list_fragments(VolumeId volume_id) const;
   // The time is proportional to the size of the whole index.
   std::vector<LogEntry> list_records(const SegmentIdentity& segment) const;
+
+  // These ignore a mark at or below the trim point. The list is sorted.
+  std::optional<RecordKey> find_commit_mark(VolumeId volume_id) const;
+  std::vector<RecordKey> list_commit_marks() const;
+  // Returns true if the volume's mark has changed.
+  bool raise_commit_mark(const RecordKey& mark);
 
   // Return false if the key is present. They ignore a record at or below the trim point.
   bool insert_record(const LogEntry& entry);

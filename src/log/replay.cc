@@ -22,11 +22,15 @@ class Replayer {
     for (const TrimPoint& trim_point : checkpoint.trim_points) {
       state_.index.trim_volume(trim_point.volume_id, trim_point.sequence);
     }
+    for (const RecordKey& mark : checkpoint.commit_marks) {
+      state_.index.raise_commit_mark(mark);
+    }
     std::ranges::sort(checkpoint.segments, {}, &SegmentGeneration::generation);
     Status status = co_await load_segments(checkpoint.segments);
     CO_RETURN_IF_ERROR(status);
     co_await resolve_duplicates();
-    for (const LoadedSegment& segment : scanned_segments_) {
+    for (LoadedSegment& segment : scanned_segments_) {
+      keep_committed_records(segment.contents);
       status = co_await summarize_segment(segment);
       CO_RETURN_IF_ERROR(status);
     }
@@ -80,8 +84,24 @@ class Replayer {
     for (const LogEntry& entry : contents.entries) {
       if (entry.slot.type == EntryType::kTrim) {
         state_.index.trim_volume(entry.key.volume_id, entry.key.sequence);
+        state_.index.raise_commit_mark(extract_commit_mark(entry));
       } else if (!state_.index.insert_record(entry)) {
         duplicates_.push_back(entry);
+      }
+    }
+  }
+
+  // I9: a committed record was durable, so it is corrupt and not torn.
+  void keep_committed_records(EntryList& contents) {
+    for (LogEntry entry : contents.unverified_entries) {
+      const std::optional<RecordKey> mark = state_.index.find_commit_mark(entry.key.volume_id);
+      entry.slot.type = EntryType::kLost;
+      if (mark && mark->epoch == entry.key.epoch && mark->sequence >= entry.key.sequence &&
+          state_.index.insert_record(entry)) {
+        COUNT_PROBE("log.corrupt_record_kept");
+        contents.entries.push_back(entry);
+      } else {
+        COUNT_PROBE("log.torn_record_dropped");
       }
     }
   }
@@ -171,6 +191,7 @@ Future<Result<std::unique_ptr<LogState>>> replay_log(EventLoop& loop, Device& de
   Replayer replayer(*state);
   status = co_await replayer.replay(loaded->checkpoint);
   CO_RETURN_IF_ERROR(status);
+  state->replayed_checkpoint = loaded->checkpoint;
   co_return std::move(state);
 }
 

@@ -83,7 +83,7 @@ EntryList collect_intact_entries(const std::vector<Buffer>& chunks,
       if (bytes.is_empty() || verify_digest(bytes, entry.slot.digest)) {
         result.entries.push_back(entry);
       } else {
-        COUNT_PROBE("log.torn_record_dropped");
+        result.unverified_entries.push_back(entry);
       }
     }
     page += header->page_checksums.size();
@@ -107,7 +107,8 @@ Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer
 Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
                                            RecordSlot slot, BlockRange range) {
   if (slot.type == EntryType::kLost) {
-    co_return make_error(ErrorCode::kCorruption, "the data was unreadable when it was relocated");
+    co_return make_error(ErrorCode::kCorruption,
+                         "the data was unreadable when it was relocated or replayed");
   }
   const std::uint64_t offset = range.first - slot.first_block;
   if (range.count < slot.block_count && slot.block_count > kMaxWholeReadBlocks) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <tuple>
 
 #include "base/probe.h"
 #include "base/synchronization.h"
@@ -105,6 +106,18 @@ class SegmentedWriteLog final : public WriteLog {
     return pending->second.promise.get_future();
   }
 
+  void raise_commit_mark(const RecordKey& mark) override {
+    if (state_->index.raise_commit_mark(mark) && state_->device_status.is_ok()) {
+      // If it finds no space, the next checkpoint has it.
+      small_stream_.enqueue_entry(make_commit_mark_entry(mark), {},
+                                  [](const LogEntry&, const Status&) {});
+    }
+  }
+
+  std::optional<RecordKey> find_commit_mark(VolumeId volume_id) const override {
+    return state_->index.find_commit_mark(volume_id);
+  }
+
   void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept) override {
     state_->index.discard_records(volume_id, epoch, last_kept);
     appends_.discard_records(volume_id, epoch, last_kept);
@@ -114,6 +127,9 @@ class SegmentedWriteLog final : public WriteLog {
     complete_trims({volume_id, kLastSequence}, Status());
     state_->index.remove_volume(volume_id);
     appends_.remove_volume(volume_id);
+    if (state_->replayed_checkpoint) {
+      request_checkpoint();
+    }
   }
 
   std::vector<VolumeId> list_volumes() const override { return state_->index.list_volumes(); }
@@ -237,7 +253,7 @@ class SegmentedWriteLog final : public WriteLog {
       return make_error(ErrorCode::kUnavailable, "pending_trim_count={} is at its limit",
                         pending_trims_.size());
     }
-    // The other half is for trim points of removed volumes, which replay can bring back.
+    // The other half is for commit marks, and for the trim points that replay brings back.
     const std::uint64_t max_volume_count = state_->geometry.get_trim_capacity() / 2;
     if (get_trim_sequence(volume_id) == Sequence{0} &&
         state_->index.get_volume_count() + pending_trims_.size() >= max_volume_count &&
@@ -280,20 +296,46 @@ class SegmentedWriteLog final : public WriteLog {
     state_->segments.notify_change();
   }
 
+  // Replay brings back the trim points of any number of removed volumes. Until enough are removed
+  // again, the replayed checkpoint stays, and with it the segments that hold them.
+  bool exceeds_trim_capacity() const {
+    return state_->replayed_checkpoint &&
+           list_trim_points().size() > state_->geometry.get_trim_capacity();
+  }
+
+  Future<Status> store_checkpoint(Checkpoint& checkpoint, std::uint64_t mark) {
+    checkpoint.number = ++state_->checkpoint_number;
+    checkpoint.high_water_mark = mark;
+    state_->record_write_start(state_->loop.get_time());
+    const Status status =
+        co_await write_checkpoint(state_->device, checkpoint, state_->first_checkpoint_copy);
+    state_->record_write_end(state_->loop.get_time());
+    state_->record_write_status(status);
+    if (status.is_ok()) {
+      state_->raise_high_water_mark(mark);
+    }
+    co_return status;
+  }
+
   Future<> take_checkpoint() {
-    is_checkpoint_requested_ = false;
     // A restart alone must not raise the mark, or it could conceal a rollback.
     const std::uint64_t mark =
         std::max(required_mark_,
                  pending_trims_.empty() ? state_->high_water_mark : ++state_->last_assigned_mark);
-    Checkpoint checkpoint{state_->format_id, ++state_->checkpoint_number, mark, state_->geometry};
-    checkpoint.trim_points = list_trim_points();
+    if (exceeds_trim_capacity()) {
+      COUNT_PROBE("log.replayed_checkpoint_kept");
+      std::ignore = co_await store_checkpoint(*state_->replayed_checkpoint, mark);
+      co_return;
+    }
+    is_checkpoint_requested_ = false;
+    state_->replayed_checkpoint.reset();
+    Checkpoint checkpoint{.format_id = state_->format_id,
+                          .geometry = state_->geometry,
+                          .trim_points = list_trim_points(),
+                          .commit_marks = state_->index.list_commit_marks()};
     state_->segments.begin_checkpoint(checkpoint);
-    const Status status =
-        co_await write_checkpoint(state_->device, checkpoint, state_->first_checkpoint_copy);
-    state_->record_write_status(status);
+    const Status status = co_await store_checkpoint(checkpoint, mark);
     if (status.is_ok()) {
-      state_->raise_high_water_mark(mark);
       state_->segments.finish_checkpoint();
       for (const TrimPoint& trim_point : checkpoint.trim_points) {
         accept_durable_trim(trim_point);
@@ -318,7 +360,9 @@ class SegmentedWriteLog final : public WriteLog {
         COUNT_PROBE("log.trim_in_checkpoint");
         request_checkpoint();
       }
-      if (is_checkpoint_requested_ || state_->segments.needs_checkpoint()) {
+      if (exceeds_trim_capacity()
+              ? required_mark_ > state_->high_water_mark
+              : is_checkpoint_requested_ || state_->segments.needs_checkpoint()) {
         co_await wait_until_idle_or_urgent();
         if (state_->device_status.is_ok()) {
           co_await take_checkpoint();

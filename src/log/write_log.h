@@ -26,6 +26,8 @@ struct WriteLoad {
   Duration write_latency{};  // Of the latest batch. It excludes the wait in the log's queue.
   // When a full batch was last submitted while more records were waiting.
   std::optional<TimePoint> backlog_time;
+  // Since when writes have been in flight without any completion.
+  std::optional<TimePoint> stall_start_time;
 };
 
 // The write log of one shard: the records of every volume that it owns or mirrors, on a prefix of
@@ -57,12 +59,18 @@ class WriteLog {
   // all epochs. It succeeds even if the log is full. A shard holds at least 240 trim points (4,000
   // from 256 MiB on); one more volume gets kNoSpace.
   virtual Future<Status> trim(VolumeId volume_id, Sequence sequence) = 0;
+  // Stores evidence that the records of the key's volume and epoch through its sequence were
+  // committed. Replay then lists such a record as damaged if its data is corrupt, and does not drop
+  // it as torn. It is durable after the next batch, if the log has space.
+  virtual void raise_commit_mark(const RecordKey& mark) = 0;
+  // The volume's latest mark, unless it is trimmed.
+  virtual std::optional<RecordKey> find_commit_mark(VolumeId volume_id) const = 0;
   // Frees the records of one epoch above `last_kept`. They may reappear after a restart.
   virtual void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept) = 0;
-  // Frees the volume's records and its trim point. Either may reappear after a restart.
+  // Frees the volume's records, trim point and commit mark. Each may reappear after a restart.
   virtual void remove_volume(VolumeId volume_id) = 0;
 
-  // Sorted; includes volumes that have only a trim point.
+  // Sorted; includes volumes that have only a trim point or a commit mark.
   virtual std::vector<VolumeId> list_volumes() const = 0;
   virtual Sequence get_trim_sequence(VolumeId volume_id) const = 0;
   // Sorted by epoch. The time is proportional to the size of the result.
