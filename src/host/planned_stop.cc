@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/probe.h"
 #include "metadata/lease_transitions.h"
@@ -12,28 +13,24 @@ namespace {
 
 using std::chrono::seconds;
 
-// It covers the takeover from an owner that crashed at the start of the stop.
-constexpr Duration kMirrorSealTimeout = seconds(5);
-constexpr Duration kOwnerSealTimeout = seconds(5);
+// Without progress. It covers the takeover from an owner that crashed at the start of the stop.
+constexpr Duration kSealTimeout = seconds(5);
 // It covers an etcd election.
 constexpr Duration kManagerSilenceTimeout = seconds(2);
+// A poll that takes longer was delayed by this process, which may have been paused or busy.
+constexpr Duration kMaxCountedPollDuration = std::chrono::milliseconds(100);
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 
 class PlannedStop {
  public:
   PlannedStop(ShardContext& context, const VolumeControllers& controllers,
               std::function<Future<Status>()> sync_records)
-      : context_(context),
-        controllers_(controllers),
-        sync_records_(std::move(sync_records)),
-        manager_response_time_(context.loop.get_time()) {}
+      : context_(context), controllers_(controllers), sync_records_(std::move(sync_records)) {}
 
   Future<> seal_fragments() {
     // The local guests are served for as long as other hosts delay the stop.
-    const bool is_mirror_sealed =
-        co_await wait_for_seals(/*is_service_ended=*/false, kMirrorSealTimeout);
-    const bool is_owner_sealed =
-        co_await wait_for_seals(/*is_service_ended=*/true, kOwnerSealTimeout);
+    const bool is_mirror_sealed = co_await wait_for_seals(/*is_service_ended=*/false);
+    const bool is_owner_sealed = co_await wait_for_seals(/*is_service_ended=*/true);
     if (is_mirror_sealed && is_owner_sealed) {
       co_return;
     }
@@ -73,32 +70,47 @@ class PlannedStop {
            (session != nullptr && session->can_open_fragment());
   }
 
-  // Returns true if no seal is pending.
-  bool poll_seals(bool is_service_ended) const {
-    bool is_complete = true;
+  // Returns the number of pending takeovers and seals.
+  std::size_t poll_seals(bool is_service_ended) const {
+    std::size_t step_count = 0;
     for (const auto& [volume_id, controller] : controllers_) {
-      if (LeaseSession* session = controller->get_session(); session && is_service_ended) {
+      LeaseSession* session = controller->get_session();
+      if (session != nullptr && is_service_ended) {
         session->close_log();
       }
-      is_complete &= is_service_ended ? !is_owner_of_open_log(*controller)
-                                      : !is_mirror_of_open_fragment(*controller);
+      if (is_service_ended ? is_owner_of_open_log(*controller)
+                           : is_mirror_of_open_fragment(*controller)) {
+        step_count += session != nullptr ? 1 : 2;
+      }
     }
-    return is_complete;
+    return step_count;
   }
 
   // Returns false after a timeout.
-  Future<bool> wait_for_seals(bool is_service_ended, Duration timeout) {
+  Future<bool> wait_for_seals(bool is_service_ended) {
     EventLoop& loop = context_.loop;
-    const TimePoint deadline = loop.get_time() + timeout;
-    while (loop.get_time() < std::min(deadline, manager_response_time_ + kManagerSilenceTimeout)) {
-      const Status status = co_await sync_records_();
-      if (status.is_ok()) {
-        manager_response_time_ = loop.get_time();
+    std::size_t min_step_count = std::numeric_limits<std::size_t>::max();
+    Duration stall_duration{};
+    Future<Status> sync;
+    while (stall_duration < kSealTimeout && manager_silence_ < kManagerSilenceTimeout) {
+      const TimePoint poll_time = loop.get_time();
+      Future<> timer = loop.sleep_for(kPollInterval);
+      if (!sync.is_pending()) {
+        sync = sync_records_();
       }
-      if (status.is_ok() && poll_seals(is_service_ended)) {
+      co_await wait_for_any(sync, timer);
+      const bool is_synced = sync.is_ready() && sync.get_value().is_ok();
+      const std::size_t step_count = poll_seals(is_service_ended);
+      if (is_synced && step_count == 0) {
         co_return true;
       }
-      co_await loop.sleep_for(kPollInterval);
+      co_await timer;
+      const Duration elapsed = std::min(loop.get_time() - poll_time, kMaxCountedPollDuration);
+      // Each step is a response of a manager, while `sync` may be waiting behind the others.
+      const bool has_progress = step_count < min_step_count;
+      min_step_count = std::min(min_step_count, step_count);
+      stall_duration = has_progress ? Duration() : stall_duration + elapsed;
+      manager_silence_ = has_progress || is_synced ? Duration() : manager_silence_ + elapsed;
     }
     co_return false;
   }
@@ -106,7 +118,7 @@ class PlannedStop {
   ShardContext& context_;
   const VolumeControllers& controllers_;
   std::function<Future<Status>()> sync_records_;
-  TimePoint manager_response_time_;
+  Duration manager_silence_{};
 };
 
 }  // namespace

@@ -32,8 +32,8 @@ class ManagerClient {
 
   // After kUnavailable it sends the request to each other manager within `timeout`, so a request
   // may run more than once. kConflict, kFenced and kFailedPrecondition mean that it had no effect.
-  // `timeout` starts when few enough earlier calls are outstanding; a call that was sent just
-  // before its deadline would only add to an overload.
+  // It waits up to `timeout` until few enough earlier calls are outstanding, and `timeout` then
+  // starts again; a call that was sent just before its deadline would only add to an overload.
   // `request` is consumed before the function returns.
   template <typename Response, typename Request>
   Future<Result<Response>> call(const Request& request, Duration timeout) {
@@ -50,8 +50,17 @@ class ManagerClient {
   template <typename Response, typename Request>
   Future<Result<Response>> call_with_failover(Request request, Duration timeout) {
     Status error(ErrorCode::kUnavailable, "no manager is configured");
-    while (outstanding_count_ + 1 > call_window_) {
-      co_await call_ended_.wait();
+    if (is_call_window_full()) {
+      Future<> timer = loop_.sleep_for(timeout);
+      while (is_call_window_full()) {
+        if (timer.is_ready()) {
+          co_return make_error(ErrorCode::kTimeout,
+                               "earlier calls to the managers did not end within timeout_ms={}",
+                               timeout / std::chrono::milliseconds(1));
+        }
+        Future<> ended = call_ended_.wait();
+        co_await wait_for_any(ended, timer);
+      }
     }
     ++outstanding_count_;
     const absl::Cleanup end_call = [this] {
@@ -101,6 +110,7 @@ class ManagerClient {
     co_return error;
   }
 
+  bool is_call_window_full() const { return outstanding_count_ + 1 > call_window_; }
   // Completes if the manager does not answer a ping while a call is outstanding. That tells a
   // machine without power from a slow etcd long before the call's timeout.
   Future<> wait_for_silence(std::size_t index);

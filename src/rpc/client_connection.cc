@@ -63,11 +63,12 @@ Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
                                                     BufferList payload, Duration timeout,
                                                     std::uint64_t object_id,
                                                     bool waits_while_peer_answers) {
+  FrameCall call;
+  call.counts_as_progress_ = !payload.empty();
   Result<EncodedFrame> frame = serialize_message(request, std::move(payload));
   CO_RETURN_IF_ERROR(frame);
   const TimePoint now = loop_.get_time();
   const TimePoint deadline = now + std::min(timeout, TimePoint::max() - now);
-  FrameCall call;
   Future<Result<Frame>> response = call.get_future();
   Future<> timer = loop_.sleep_until(deadline);
   start_call(call, *std::move(frame),
@@ -205,7 +206,9 @@ Status ClientConnection::deliver_response(Frame frame) {
   call.connection_ = nullptr;
   Status error = frame.get_error();
   if (error.is_ok()) {
-    last_success_time_ = loop_.get_time();
+    if (call.counts_as_progress_) {
+      last_success_time_ = loop_.get_time();
+    }
     call.handle_result(std::move(frame));
     return {};
   }

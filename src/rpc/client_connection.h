@@ -25,8 +25,9 @@ class Call : public boost::intrusive::set_base_hook<> {
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
 
-  // When the connection last delivered a successful response to any call. TimePoint::min() if this
-  // call has ended.
+  // When the connection last delivered a successful response to a StatusCall or to a call with a
+  // payload. Other calls may need neither the link nor a device. TimePoint::min() if this call has
+  // ended.
   TimePoint get_progress_time() const;
 
  protected:
@@ -47,6 +48,7 @@ class Call : public boost::intrusive::set_base_hook<> {
   std::uint64_t call_id_ = 0;
   std::uint64_t object_id_ = 0;
   TimePoint deadline_;
+  bool counts_as_progress_ = true;
   EncodedFrame request_;
 };
 
