@@ -40,9 +40,13 @@ bool LeaseSession::is_serving() const {
   return writer != nullptr && writer->has_valid_lease() && !commit_queue_->is_resending();
 }
 
+bool LeaseSession::has_too_many_fragments() const {
+  return scope_.metadata.get_record().fragments_size() > kMaxWritableFragmentCount;
+}
+
 std::optional<DirtyUsage> LeaseSession::get_usage() const {
   const FragmentWriter* writer = get_writer();
-  if (writer == nullptr) {
+  if (writer == nullptr || has_too_many_fragments()) {
     return std::nullopt;
   }
   const DirtyIndex& index = contents_->get_index();
@@ -250,7 +254,10 @@ bool LeaseSession::poll_destage(std::uint64_t operation_id) {
   if (index.get_destaged_sequence() < cut) {
     destager_->request_cut(cut);
   }
-  return index.get_trim_sequence() >= cut;
+  // No rollback of the copies can then bring back a record before the cut.
+  trimmer_->request_stored_trim(cut);
+  return std::min(index.get_trim_sequence(),
+                  Sequence{scope_.metadata.get_record().trim_sequence()}) >= cut;
 }
 
 void LeaseSession::close_log() {
@@ -288,6 +295,10 @@ std::string LeaseSession::describe_problem() const {
   }
   if (!destager_->get_status().is_ok()) {
     return fmt::format("destage is stalled: {}", destager_->get_status());
+  }
+  if (has_too_many_fragments()) {
+    return fmt::format("writes wait until destage has reduced fragment_count to {}",
+                       kMaxWritableFragmentCount);
   }
   return {};
 }

@@ -41,11 +41,11 @@ class LeaseSession {
   // Requires that is_serving() has been true.
   VolumeContents& get_contents() { return *contents_; }
   const Status& get_refusal() const { return refusal_tracker_.get_refusal(); }
-  // Nothing while no fragment is open.
+  // Nothing while no fragment takes new writes.
   std::optional<DirtyUsage> get_usage() const;
 
   // Starts to destage the writes so far, or looks up the cut of a repeated `operation_id`. Returns
-  // true once they are on the backend and trimmed.
+  // true once they are on the backend, and trimmed in the log and in the volume's record.
   bool poll_destage(std::uint64_t operation_id);
   void fill_report(proto::VolumeReport& report) const;
   // Null until the log is recovered.
@@ -75,6 +75,7 @@ class LeaseSession {
 
  private:
   Future<> run_session(std::optional<Handover> handover);
+  bool has_too_many_fragments() const;
   bool has_unsealed_recovered_fragment() const;
   Future<> seal_recovered_fragment();
   // Completes when the lease is known to have been current after this call, or is_over() is true.

@@ -230,9 +230,11 @@ TimePoint VolumeController::find_acquisition_time() {
   if (record.lease().host() == host && record.attachment().host().empty() && exponent == 0) {
     return now;
   }
-  // I11: a holder that still renews its lease may be unable to learn that its attachment ended.
+  // I11: a holder that still renews its lease may be unable to learn that its attachment ended, or
+  // that its migration is to return.
   const proto::Fragment* open = find_open_fragment(record);
-  if (open != nullptr && open->attachment_generation() != record.attachment().generation()) {
+  if (open != nullptr && (open->attachment_generation() != record.attachment().generation() ||
+                          record.migration().phase() == proto::Migration::RETURNING)) {
     outdated_fragment_time_ = std::min(outdated_fragment_time_, now);
   }
   const TimePoint contact_time =

@@ -136,6 +136,7 @@ Future<> VolumeMigration::move_volume() {
     proto::UpdateLeaseRequest::Reconfigure& transition = *request.mutable_reconfigure();
     transition.set_expected_epoch(handover->released_epoch);
     transition.set_last_sequence(to_integer(handover->index.get_committed_sequence()));
+    transition.mutable_tail()->set_first_sequence(transition.last_sequence() + 1);
     transition.mutable_copies()->Add(handover->copies.begin(), handover->copies.end());
     request.set_trim_sequence(to_integer(handover->index.get_destaged_sequence()));
   }

@@ -115,11 +115,25 @@ Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_seque
   return {};
 }
 
+Status record_tail(proto::VolumeRecord& record, const proto::FragmentTail& tail,
+                   const RackLookup& find_rack) {
+  if (!tail.copies().empty()) {
+    RETURN_IF_ERROR(validate_copies(tail.copies(), find_rack));
+  }
+  if (!record.fragments().empty()) {
+    *record.mutable_fragments()->rbegin()->mutable_tail() = tail;
+  }
+  return {};
+}
+
 Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
                        const RackLookup& find_rack) {
   const Request::Reconfigure& transition = request.reconfigure();
   const proto::Fragment* previous = find_open_fragment(record);
   RETURN_IF_ERROR(seal_open_fragment(record, transition.last_sequence()));
+  if (transition.has_tail()) {
+    RETURN_IF_ERROR(record_tail(record, transition.tail(), find_rack));
+  }
   const bool has_returned = previous != nullptr && decide_migration_by_seal(record, *previous);
   remove_trimmed_fragments(record);
   record.set_epoch(record.epoch() + 1);
@@ -146,14 +160,45 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   return {};
 }
 
+Status validate_revision(const proto::VolumeRecord& record, std::int64_t expected_revision) {
+  if (record.revision() != expected_revision) {
+    return make_error(ErrorCode::kConflict,
+                      "volume={}: expected_revision={} differs from revision={}", record.name(),
+                      expected_revision, record.revision());
+  }
+  return {};
+}
+
+void set_empty_tail(proto::Fragment& fragment) {
+  fragment.mutable_tail()->clear_copies();
+  fragment.mutable_tail()->set_first_sequence(fragment.last_sequence() + 1);
+}
+
+// I7.
+Status resolve_tail(proto::VolumeRecord& record, const Request::ResolveTail& transition) {
+  RETURN_IF_ERROR(validate_revision(record, transition.expected_revision()));
+  const std::uint64_t last_kept = transition.last_kept_sequence();
+  for (proto::Fragment& fragment : *record.mutable_fragments()) {
+    if (fragment.epoch() != transition.fragment_epoch()) {
+      continue;
+    }
+    if (!fragment.is_sealed() || Sequence{last_kept} > get_last_kept_sequence(fragment) ||
+        last_kept + 1 < std::max(fragment.first_sequence(), fragment.tail().first_sequence())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume={}: last_kept_sequence={} is not in a sealed tail of "
+                        "fragment_epoch={}",
+                        record.name(), last_kept, fragment.epoch());
+    }
+    fragment.set_dropped_record_count(fragment.last_sequence() - last_kept);
+    set_empty_tail(fragment);
+  }
+  return {};
+}
+
 // I9.
 Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies& transition,
                       const RackLookup& find_rack) {
-  if (record.revision() != transition.expected_revision()) {
-    return make_error(ErrorCode::kConflict,
-                      "volume={}: expected_revision={} differs from revision={}", record.name(),
-                      transition.expected_revision(), record.revision());
-  }
+  RETURN_IF_ERROR(validate_revision(record, transition.expected_revision()));
   RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
   for (proto::Fragment& fragment : *record.mutable_fragments()) {
     if (fragment.epoch() != transition.fragment_epoch()) {
@@ -164,6 +209,7 @@ Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies&
                         record.name(), fragment.epoch());
     }
     *fragment.mutable_copies() = transition.copies();
+    set_empty_tail(fragment);
   }
   return {};
 }
@@ -224,9 +270,34 @@ Sequence get_last_sealed_sequence(const proto::VolumeRecord& record) {
   return Sequence{last.is_sealed() ? last.last_sequence() : last.first_sequence() - 1};
 }
 
+Sequence get_last_kept_sequence(const proto::Fragment& fragment) {
+  return Sequence{fragment.last_sequence() - fragment.dropped_record_count()};
+}
+
+bool has_unresolved_tail(const proto::Fragment& fragment) {
+  return fragment.has_tail() && fragment.tail().first_sequence() <= fragment.last_sequence();
+}
+
+const Copies& get_record_copies(const proto::Fragment& fragment, Sequence sequence) {
+  const proto::FragmentTail& tail = fragment.tail();
+  return !tail.copies().empty() && sequence >= Sequence{tail.first_sequence()} ? tail.copies()
+                                                                               : fragment.copies();
+}
+
+std::set<std::string> list_copy_hosts(const proto::Fragment& fragment) {
+  std::set<std::string> hosts;
+  for (const Copies* copies : {&fragment.copies(), &fragment.tail().copies()}) {
+    for (const proto::Copy& copy : *copies) {
+      hosts.insert(copy.host());
+    }
+  }
+  return hosts;
+}
+
 bool has_copy_on_host(const proto::Fragment& fragment, const std::string& host) {
-  return std::ranges::any_of(fragment.copies(),
-                             [&](const proto::Copy& copy) { return copy.host() == host; });
+  const auto is_on_host = [&](const proto::Copy& copy) { return copy.host() == host; };
+  return std::ranges::any_of(fragment.copies(), is_on_host) ||
+         std::ranges::any_of(fragment.tail().copies(), is_on_host);
 }
 
 bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host) {
@@ -238,9 +309,7 @@ bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host
 std::set<std::string> list_volume_hosts(const proto::VolumeRecord& record) {
   std::set<std::string> hosts{record.attachment().host(), record.lease().host()};
   for (const proto::Fragment& fragment : record.fragments()) {
-    for (const proto::Copy& copy : fragment.copies()) {
-      hosts.insert(copy.host());
-    }
+    hosts.merge(list_copy_hosts(fragment));
     if (!fragment.is_sealed()) {
       hosts.insert(fragment.owner().host());
     }
@@ -258,6 +327,32 @@ void set_attachment(proto::VolumeRecord& record, const std::string& host) {
   record.set_epoch(record.epoch() + 1);
   record.mutable_attachment()->set_export_id(make_export_id(record.epoch()));
   record.clear_migration();
+  release_idle_lease(record);
+}
+
+bool release_idle_lease(proto::VolumeRecord& record) {
+  return record.attachment().host().empty() && !record.lease().host().empty() &&
+         release_lease(record).is_ok();
+}
+
+bool abandon_host(proto::VolumeRecord& record, const std::string& host) {
+  bool has_changed = release_idle_lease(record);
+  for (proto::Fragment& fragment : *record.mutable_fragments()) {
+    const auto abandon_copies = [&](Copies& copies) {
+      for (proto::Copy& copy : copies) {
+        if (copy.host() == host && !copy.is_abandoned()) {
+          copy.set_is_abandoned(true);
+          fragment.set_is_rollback_risk_accepted(true);
+          has_changed = true;
+        }
+      }
+    };
+    abandon_copies(*fragment.mutable_copies());
+    if (fragment.has_tail()) {
+      abandon_copies(*fragment.mutable_tail()->mutable_copies());
+    }
+  }
+  return has_changed;
 }
 
 bool requires_silent_holder(const proto::VolumeRecord& record, const Request& request) {
@@ -302,6 +397,9 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   }
   if (request.has_replace_copies()) {
     return replace_copies(record, request.replace_copies(), find_rack);
+  }
+  if (request.has_resolve_tail()) {
+    return resolve_tail(record, request.resolve_tail());
   }
   if (request.has_release()) {
     return release_lease(record);

@@ -15,7 +15,10 @@
 
 namespace twinblk {
 
-inline constexpr int kMaxFragmentCount = 128;
+// With more fragments, new writes wait for destage. The rest are for reads and for the writes that
+// were in flight; a fragment without a record is removed by its seal.
+inline constexpr int kMaxWritableFragmentCount = 128;
+inline constexpr int kMaxFragmentCount = 2 * kMaxWritableFragmentCount;
 
 // Returns a host's rack, or nothing for an unknown host.
 using RackLookup = std::function<std::optional<std::string>(const std::string& host)>;
@@ -29,6 +32,16 @@ const proto::Fragment* find_fragment(const proto::VolumeRecord& record, Sequence
 // The last sequence that precedes the open fragment, or that would precede a new one.
 Sequence get_last_sealed_sequence(const proto::VolumeRecord& record);
 
+// The end of a sealed fragment without its dropped records.
+Sequence get_last_kept_sequence(const proto::Fragment& fragment);
+// True if the fragment ends in records that one of its copies may never have had.
+bool has_unresolved_tail(const proto::Fragment& fragment);
+// The two hosts that count for one record of the fragment.
+const google::protobuf::RepeatedPtrField<proto::Copy>& get_record_copies(
+    const proto::Fragment& fragment, Sequence sequence);
+
+// These include the copies of a tail.
+std::set<std::string> list_copy_hosts(const proto::Fragment& fragment);
 bool has_copy_on_host(const proto::Fragment& fragment, const std::string& host);
 bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host);
 
@@ -37,8 +50,16 @@ bool has_copy_on_host(const proto::VolumeRecord& record, const std::string& host
 std::set<std::string> list_volume_hosts(const proto::VolumeRecord& record);
 
 // Attaches the volume to `host`, or detaches it if `host` is empty, and ends any migration. The
-// lease does not move: the hosts act on the new record themselves.
+// lease does not move: the hosts act on the new record themselves. See release_idle_lease().
 void set_attachment(proto::VolumeRecord& record, const std::string& host);
+
+// A detached volume without fragments needs no holder, and no other host could take the lease from
+// a stopped one. Returns true if the record changed.
+bool release_idle_lease(proto::VolumeRecord& record);
+
+// For `node remove --accept-rollback-risk`: lets the other copies decide where the fragments on
+// `host` end. Returns true if the record changed.
+bool abandon_host(proto::VolumeRecord& record, const std::string& host);
 
 // True if the request may be applied only when the lease holder does not answer a ping.
 bool requires_silent_holder(const proto::VolumeRecord& record,

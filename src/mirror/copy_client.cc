@@ -60,6 +60,7 @@ Future<CopyReports> CopyClient::query_hosts(Epoch fence_epoch, std::set<std::str
   Query query;
   query.request.body.set_volume_id(to_integer(volume_id_));
   query.request.body.set_lease_epoch(to_integer(fence_epoch));
+  query.request.body.set_shard_key(shard_key_);
   query.pending_count = hosts.size();
   TaskSet calls;
   for (const std::string& host : hosts) {

@@ -40,4 +40,13 @@ SequenceSet CopyReport::get_intact_records(Epoch epoch) const {
   return sequences;
 }
 
+Sequence CopyReport::get_committed_sequence(Epoch epoch) const {
+  for (const auto& fragment : body.fragments()) {
+    if (Epoch{fragment.epoch()} == epoch) {
+      return Sequence{fragment.committed_sequence()};
+    }
+  }
+  return {};
+}
+
 }  // namespace twinblk

@@ -25,6 +25,8 @@ struct CopyReport {
   // The fragment's durable records, including damaged ones.
   SequenceSet get_stored_records(Epoch epoch) const;
   SequenceSet get_intact_records(Epoch epoch) const;
+  // The host has evidence that the fragment's records through this one were committed.
+  Sequence get_committed_sequence(Epoch epoch) const;
 };
 
 using CopyReports = std::map<std::string, CopyReport>;  // By host.

@@ -73,6 +73,7 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
   std::set<std::string> hosts(partners.begin(), partners.end());
   hosts.insert(client.get_local_host());
   hosts.insert(selection.fallback_hosts.begin(), selection.fallback_hosts.end());
+  std::erase_if(hosts, [&](const auto& host) { return selection.excluded_hosts.contains(host); });
   CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
     const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
     return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back()) &&

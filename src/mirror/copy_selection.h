@@ -18,6 +18,7 @@ struct CopySelection {
   std::set<std::string> avoided_hosts;      // Chosen only if no other host answers.
   // Draining hosts that already have a copy. They are no partners, but a last resort.
   std::set<std::string> fallback_hosts;
+  std::set<std::string> excluded_hosts;  // select_copies() does not probe them.
 };
 
 // True if `host` is draining and not the lease holder, whose own copy stays as long as its lease.

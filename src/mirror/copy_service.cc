@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "metadata/lease_transitions.h"
 #include "mirror/record_messages.h"
 #include "rpc/rpc_server.h"
 
@@ -15,6 +16,23 @@ namespace {
 constexpr std::uint64_t kMaxListedRecords = 16384;
 // How long the copies of a host that made a planned stop are not replaced.
 constexpr Duration kRestartTimeout = std::chrono::seconds(15);
+constexpr Duration kDeviceStallTimeout = std::chrono::seconds(3);
+
+// The owner had committed every record that is followed by more data than it may have uncommitted.
+Sequence infer_committed_sequence(const WriteLog& log, RecordKey last, Sequence known_committed) {
+  constexpr std::uint64_t kLimitBytes =
+      kMaxUncommittedBytes + 2 * kMaxRecordDataBlocks * kBlockSize;
+  std::uint64_t cost_bytes = 0;
+  for (std::uint64_t count = 0; last.sequence > known_committed && cost_bytes < kLimitBytes &&
+                                count < kMaxUncommittedRecords;
+       ++count, last.sequence = last.sequence - 1) {
+    if (const std::optional<RecordHeader> header = log.find_header(last);
+        header && !header->is_zero) {
+      cost_bytes += header->get_cost_bytes();
+    }
+  }
+  return std::max(last.sequence, known_committed);
+}
 
 }  // namespace
 
@@ -41,6 +59,16 @@ void CopyService::register_methods(RpcServer& server) {
 
 Status CopyService::get_device_status() const {
   return log_.is_ok() ? (*log_)->get_device_status() : log_.get_status();
+}
+
+Status CopyService::get_health_status() const {
+  RETURN_IF_ERROR(get_device_status());
+  const std::optional<TimePoint> stall_start_time = (*log_)->get_write_load().stall_start_time;
+  if (stall_start_time && loop_.get_time() - *stall_start_time >= kDeviceStallTimeout) {
+    return make_error(ErrorCode::kTimeout, "the device completed no write within timeout_s={}",
+                      kDeviceStallTimeout / std::chrono::seconds(1));
+  }
+  return {};
 }
 
 TimePoint CopyService::get_last_contact_time(VolumeId volume_id) const {
@@ -161,6 +189,8 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   if (!request.body.stopping_host().empty()) {
     record_stop_notice(volume_id, request.body.stopping_host());
   }
+  (*log_)->raise_commit_mark(
+      {volume_id, Epoch{request.body.epoch()}, Sequence{request.body.committed_sequence()}});
   VolumeState& state = volumes_[volume_id];
   state.last_contact_time = loop_.get_time();
   state.lease_expiry = state.last_contact_time + kLeasePeriod;
@@ -193,11 +223,18 @@ void CopyService::remove_expired_claims() {
 
 CopyService::Reply<proto::CopyReport> CopyService::handle_request(
     Message<proto::InspectCopyRequest> request) {
+  // I9: all shards have the same certificate and incarnation, and often the same device generation.
+  const std::uint32_t shard_index = request.body.shard_key() % options_.shard_count;
+  if (request.body.has_shard_key() && shard_index != options_.shard_index) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "volume_id={} is on shard_index={}, but this address has shard_index={}",
+                         request.body.volume_id(), shard_index, options_.shard_index);
+  }
   Message<proto::CopyReport> response;
   proto::CopyReport& report = response.body;
   report.set_incarnation(options_.incarnation);
   report.set_device_generation(options_.device_generation);
-  report.set_is_device_failed(!get_device_status().is_ok());
+  report.set_is_device_failed(!get_health_status().is_ok());
   report.set_is_full(is_full());
   report.set_is_stopping(is_stopping_);
   report.set_mirrored_iops(budgets_.get_mirrored_iops());
@@ -237,6 +274,21 @@ void CopyService::describe_contents(VolumeId volume_id, proto::CopyReport& repor
     for (const Sequence sequence : contents.damaged) {
       fragment.add_damaged(to_integer(sequence));
     }
+  }
+  auto& fragments = *report.mutable_fragments();
+  proto::CopyReport::FragmentContents* newest = fragments.empty() ? nullptr : &*fragments.rbegin();
+  if (const std::optional<RecordKey> mark = (*log_)->find_commit_mark(volume_id)) {
+    const auto listed = std::ranges::find(fragments, to_integer(mark->epoch),
+                                          &proto::CopyReport::FragmentContents::epoch);
+    auto& fragment = listed != fragments.end() ? *listed : *fragments.Add();
+    fragment.set_epoch(to_integer(mark->epoch));
+    fragment.set_committed_sequence(to_integer(mark->sequence));
+  }
+  if (newest != nullptr) {
+    const RecordKey last{volume_id, Epoch{newest->epoch()},
+                         Sequence{newest->ranges().rbegin()->last()}};
+    newest->set_committed_sequence(
+        to_integer(infer_committed_sequence(**log_, last, Sequence{newest->committed_sequence()})));
   }
 }
 
@@ -322,7 +374,14 @@ void CopyService::free_obsolete_records(const proto::VolumeRecord& record) {
     }
   }
   // A local trim point above the record's is the only evidence of where an open fragment resumes.
-  if (log.get_cost_bytes(volume_id) == 0 && log.get_trim_sequence(volume_id) <= trim_sequence) {
+  // So is a commit mark of records that corruption has removed.
+  const std::optional<RecordKey> mark = log.find_commit_mark(volume_id);
+  const proto::Fragment* open = find_open_fragment(record);
+  const bool needs_mark =
+      mark && mark->sequence > trim_sequence &&
+      mark->epoch >= Epoch{open != nullptr ? open->epoch() : record.epoch() + 1};
+  if (log.get_cost_bytes(volume_id) == 0 && log.get_trim_sequence(volume_id) <= trim_sequence &&
+      !needs_mark) {
     log.remove_volume(volume_id);
   } else if (log.get_trim_sequence(volume_id) < trim_sequence) {
     std::ignore = log.trim(volume_id, trim_sequence);

@@ -23,9 +23,16 @@ namespace twinblk {
 inline constexpr Duration kLeasePeriod = std::chrono::seconds(1);
 inline constexpr Duration kRenewalInterval = kLeasePeriod / 4;
 
+// An owner admits no write while its uncommitted records cost this much. Recovery depends on it.
+inline constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
+// It leaves room for the parts of the last admitted request.
+inline constexpr std::uint64_t kMaxUncommittedRecords = 2 * kMaxUncommittedBytes / kBlockSize;
+
 struct CopyServiceOptions {
   std::uint64_t incarnation = 0;
   std::uint64_t device_generation = 0;
+  std::uint32_t shard_index = 0;
+  std::uint32_t shard_count = 1;
   std::uint64_t pool_bytes = 0;         // See BudgetAllocator.
   std::uint64_t total_limit_bytes = 0;  // See BudgetAllocator. It also limits repairs.
   // Completes when the log's space limit has room for this many more bytes, if it can grow.
@@ -90,9 +97,12 @@ class CopyService {
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
+  // The same, but also an error for as long as the device completes no write. Its copies are then
+  // replaced, and it gets no new one.
+  Status get_health_status() const;
   // Null if the device could not be opened.
   WriteLog* find_log() const { return log_.is_ok() ? *log_ : nullptr; }
-  bool can_store_records() const { return get_device_status().is_ok() && !is_full(); }
+  bool can_store_records() const { return get_health_status().is_ok() && !is_full(); }
 
  private:
   // Kept for the life of the process, since a fenced owner may return at any time.

@@ -257,5 +257,14 @@ TEST(BudgetAllocatorTest, SharesFollowPaidRatesAndShrinkWhenLogFills) {
   EXPECT_EQ(allocator.get_mirrored_iops(), 0U);
 }
 
+TEST_F(CopyServiceTest, ShardAtAddressOfAnotherShardReportsNoCopy) {
+  CopyService service(loop_, service_.find_log(), {.shard_index = 1, .shard_count = 2});
+  Message<proto::InspectCopyRequest> request;
+  for (const std::uint32_t shard_key : {0U, 1U, 2U, 3U}) {
+    request.body.set_shard_key(shard_key);
+    EXPECT_EQ(service.handle_request(request).get_value().is_ok(), shard_key % 2 == 1);
+  }
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -20,7 +20,8 @@ struct FragmentWriterOptions {
   // A copy is suspect if it lacks the oldest record and makes no progress for this long. The writer
   // extends that while either host waits for its CPU.
   std::function<Duration()> get_stall_timeout;
-  // Sets the paid rate, weight, activity and dirty bytes of a request whose is_local is set.
+  // Sets the paid rate, weight, activity, dirty bytes and committed sequence of a request whose
+  // is_local is set.
   std::function<void(proto::RenewLeaseRequest&)> describe_demand;
   std::function<void(bool is_local_copy, std::uint64_t window_bytes)> on_window;
   // Called once per record, in order, when it is durable on both copies (I2).

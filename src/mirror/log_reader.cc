@@ -41,7 +41,7 @@ std::optional<RecordKey> LogReader::find_local_key(Sequence sequence) const {
   const proto::Fragment* fragment = find_fragment(record_, sequence);
   const auto failure = failure_times_.find(host);
   if (fragment == nullptr ||
-      std::ranges::count(fragment->copies(), host, &proto::Copy::host) == 0 ||
+      std::ranges::count(get_record_copies(*fragment, sequence), host, &proto::Copy::host) == 0 ||
       (failure != failure_times_.end() &&
        client_.get_loop().get_time() < failure->second + kFailureMemory)) {
     return std::nullopt;
@@ -49,9 +49,10 @@ std::optional<RecordKey> LogReader::find_local_key(Sequence sequence) const {
   return RecordKey{client_.get_volume_id(), Epoch{fragment->epoch()}, sequence};
 }
 
-std::vector<std::string> LogReader::order_copies(const proto::Fragment& fragment) const {
+std::vector<std::string> LogReader::order_copies(const proto::Fragment& fragment,
+                                                 Sequence sequence) const {
   std::vector<std::string> hosts;
-  for (const proto::Copy& copy : fragment.copies()) {
+  for (const proto::Copy& copy : get_record_copies(fragment, sequence)) {
     hosts.push_back(copy.host());
   }
   const TimePoint horizon = client_.get_loop().get_time() - kFailureMemory;
@@ -108,7 +109,7 @@ Future<Result<Message<Response>>> LogReader::call_any_copy(Sequence sequence,
   }
   request.body.set_volume_id(to_integer(client_.get_volume_id()));
   request.body.set_epoch(fragment->epoch());
-  const std::vector<std::string> hosts = order_copies(*fragment);
+  const std::vector<std::string> hosts = order_copies(*fragment, sequence);
   ErrorCode code = ErrorCode::kCorruption;
   std::string causes;
   // The first copy's call stays outstanding while the second is tried, in case it is only slow.

@@ -52,7 +52,7 @@ class LogReader {
   void record_silent_hosts(const std::set<std::string>& hosts, const CopyReports& reports);
 
  private:
-  std::vector<std::string> order_copies(const proto::Fragment& fragment) const;
+  std::vector<std::string> order_copies(const proto::Fragment& fragment, Sequence sequence) const;
   // `request` and `call` outlive the Future.
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> call_copy(const std::string& host,

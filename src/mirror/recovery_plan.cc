@@ -48,6 +48,11 @@ Status make_refusal(const proto::VolumeRecord& record, const proto::Fragment& fr
   for (const proto::Copy& copy : fragment.copies()) {
     causes.push_back(describe_copy(fragment, copy, reports));
   }
+  for (const proto::Copy& copy : fragment.tail().copies()) {
+    if (std::ranges::count(fragment.copies(), copy.host(), &proto::Copy::host) == 0) {
+      causes.push_back(describe_copy(fragment, copy, reports));
+    }
+  }
   return make_error(ErrorCode::kRefused,
                     "volume {} is refused because its writes of epoch {} have no usable copy: {}. "
                     "It recovers by itself when a missing host returns with its cache device",
@@ -115,7 +120,106 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
   return proven_end.value_or(latest_end);
 }
 
+Sequence find_committed_sequence(const proto::Fragment& fragment, const CopyReports& reports) {
+  Sequence committed{};
+  for (const proto::Copy& copy : fragment.copies()) {
+    if (const CopyReport* report = find_report(reports, copy)) {
+      committed = std::max(committed, report->get_committed_sequence(Epoch{fragment.epoch()}));
+    }
+  }
+  return committed;
+}
+
+// The first record that may be uncommitted if the fragment's owner has sent `last_sequence`.
+Sequence find_tail_start(const proto::Fragment& fragment, Sequence last_sequence,
+                         const CopyReports& reports) {
+  return std::max(find_committed_sequence(fragment, reports),
+                  last_sequence - std::min(to_integer(last_sequence), kMaxUncommittedRecords)) +
+         1;
+}
+
+// The same hosts count for every record of `range`.
+bool is_range_available(const proto::Fragment& fragment, SequenceRange range,
+                        const CopyReports& reports) {
+  const Epoch epoch{fragment.epoch()};
+  SequenceSet missing = make_sequence_set(range);
+  SequenceSet stored_on_all = missing;
+  for (const proto::Copy& copy : get_record_copies(fragment, range.first)) {
+    if (const CopyReport* report = find_report(reports, copy)) {
+      missing -= report->get_intact_records(epoch);
+      stored_on_all &= report->get_stored_records(epoch);
+    } else {
+      stored_on_all.clear();
+    }
+  }
+  return (missing - stored_on_all).empty();
+}
+
+bool may_drop_tail(const proto::VolumeRecord& record, const proto::Fragment& fragment,
+                   const proto::Copy& survivor, const CopyReports& reports) {
+  const auto is_decided = [&](const proto::Copy& copy) {
+    return (copy.host() == survivor.host()) != copy.is_abandoned();
+  };
+  if (std::ranges::all_of(fragment.copies(), is_decided) &&
+      std::ranges::all_of(fragment.tail().copies(), is_decided)) {
+    return true;
+  }
+  // A read needs an open fragment, and the owner's CommitQueue lasts as long as its attachment.
+  return fragment.tail().copies().empty() && fragment.epoch() == record.last_fragment_epoch() &&
+         fragment.attachment_generation() == record.attachment().generation() &&
+         survivor.host() == fragment.owner().host() &&
+         reports.at(survivor.host()).body.incarnation() == fragment.owner().incarnation();
+}
+
 }  // namespace
+
+SequenceRange find_tail(const proto::Fragment& open, const RecoveryPlan& plan,
+                        const CopyReports& reports) {
+  SequenceRange tail = get_untrimmed_range(open, plan.trim_sequence, plan.last_sequence);
+  tail.first = std::max(tail.first, find_tail_start(open, tail.last, reports));
+  return tail;
+}
+
+proto::UpdateLeaseRequest make_tail_resolution(const proto::VolumeRecord& record,
+                                               const proto::Fragment& fragment,
+                                               Sequence last_kept) {
+  proto::UpdateLeaseRequest request;
+  request.mutable_resolve_tail()->set_fragment_epoch(fragment.epoch());
+  request.mutable_resolve_tail()->set_last_kept_sequence(to_integer(last_kept));
+  request.mutable_resolve_tail()->set_expected_revision(record.revision());
+  return request;
+}
+
+std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::VolumeRecord& record,
+                                                              const CopyReports& reports) {
+  const Sequence trim_sequence = find_highest_trim_sequence(record, reports);
+  for (const proto::Fragment& fragment : record.fragments()) {
+    const SequenceRange range = get_untrimmed_range(fragment, trim_sequence, {});
+    if (!fragment.is_sealed() ||
+        validate_fragment_available(record, fragment, range, reports).is_ok()) {
+      continue;
+    }
+    const Sequence tail_start = std::max(Sequence{fragment.tail().first_sequence()},
+                                         find_tail_start(fragment, range.last, reports));
+    for (const proto::Copy& copy : fragment.copies()) {
+      const CopyReport* report = find_same_device_report(reports, copy);
+      if (report == nullptr || report->body.is_device_failed()) {
+        continue;
+      }
+      const Sequence end = std::min(
+          find_prefix_end(report->get_stored_records(Epoch{fragment.epoch()}), range.first - 1),
+          range.last);
+      // A complete copy that does not count for the tail yet takes the place of the tail's copies.
+      if (end == range.last
+              ? std::ranges::count(get_record_copies(fragment, end), copy.host(),
+                                   &proto::Copy::host) == 0
+              : end + 1 >= tail_start && may_drop_tail(record, fragment, copy, reports)) {
+        return make_tail_resolution(record, fragment, end);
+      }
+    }
+  }
+  return std::nullopt;
+}
 
 Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports) {
   std::uint64_t trim_sequence = record.trim_sequence();
@@ -130,25 +234,17 @@ Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const Cop
 SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
                                   Sequence last_sequence) {
   return {std::max(trim_sequence + 1, Sequence{fragment.first_sequence()}),
-          fragment.is_sealed() ? Sequence{fragment.last_sequence()} : last_sequence};
+          fragment.is_sealed() ? get_last_kept_sequence(fragment) : last_sequence};
 }
 
 Status validate_fragment_available(const proto::VolumeRecord& record,
                                    const proto::Fragment& fragment, SequenceRange range,
                                    const CopyReports& reports) {
-  const Epoch epoch{fragment.epoch()};
-  SequenceSet missing = make_sequence_set(range);
-  SequenceSet stored_on_all = missing;
-  for (const proto::Copy& copy : fragment.copies()) {
-    if (const CopyReport* report = find_report(reports, copy)) {
-      missing -= report->get_intact_records(epoch);
-      stored_on_all &= report->get_stored_records(epoch);
-    } else {
-      stored_on_all.clear();
-    }
-  }
-  missing -= stored_on_all;
-  return missing.empty() ? Status() : make_refusal(record, fragment, reports);
+  const Sequence tail_start = std::max(range.first, Sequence{fragment.tail().first_sequence()});
+  const bool is_available =
+      is_range_available(fragment, {range.first, std::min(range.last, tail_start - 1)}, reports) &&
+      is_range_available(fragment, {tail_start, range.last}, reports);
+  return is_available ? Status() : make_refusal(record, fragment, reports);
 }
 
 Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports) {
@@ -160,6 +256,14 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
         find_open_fragment_end(*open, std::max(plan.last_sequence, plan.trim_sequence), reports);
     if (!end) {
       return make_refusal(record, *open, reports);
+    }
+    if (const Sequence committed = find_committed_sequence(*open, reports); *end < committed) {
+      return make_error(ErrorCode::kRefused,
+                        "volume {0} is refused because its log of epoch {1} ends at sequence={2} "
+                        "on {3}, before committed_sequence={4}. The copies are corrupt; `twinblk "
+                        "volume salvage {0}` copies the destaged data",
+                        record.name(), open->epoch(), *end,
+                        fmt::join(list_copy_hosts(*open), " and "), committed);
     }
     plan.last_sequence = *end;
     plan.earliest_seal_time = find_lease_end(*open, reports);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/status.h"
 #include "mirror/copy_report.h"
+#include "proto/control.pb.h"
 #include "proto/metadata.pb.h"
 
 namespace twinblk {
@@ -20,10 +22,22 @@ struct RecoveryPlan {
 // acknowledged record (I9, I10).
 Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports);
 
+// The untrimmed records of the open fragment that may not have been committed.
+SequenceRange find_tail(const proto::Fragment& open, const RecoveryPlan& plan,
+                        const CopyReports& reports);
+
+// I7. Finds an unavailable sealed fragment that may end where one surviving copy does. The
+// transition drops records only if an operator has accepted that, or if no read can have seen them
+// and their owner will send them again.
+std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::VolumeRecord& record,
+                                                              const CopyReports& reports);
+proto::UpdateLeaseRequest make_tail_resolution(const proto::VolumeRecord& record,
+                                               const proto::Fragment& fragment, Sequence last_kept);
+
 // I13: a volume's trim point is the maximum over its record and its copies.
 Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports);
 
-// The fragment's records above `trim_sequence`. An open fragment ends at `last_sequence`.
+// The fragment's kept records above `trim_sequence`. An open fragment ends at `last_sequence`.
 SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
                                   Sequence last_sequence);
 

@@ -21,8 +21,7 @@ Future<> FaultInjector::run_destructive_faults() {
   while (is_injecting_) {
     const bool is_host = random_.generate_bool(0.5);
     SimulatedNode& node = choose_node(is_host ? NodeType::kHost : NodeType::kStorage);
-    const DestructiveFault fault =
-        kFaults.at(random_.generate_below(kFaults.size() - (is_host ? 1 : 0)));
+    DestructiveFault fault = kFaults.at(random_.generate_below(kFaults.size() - (is_host ? 1 : 0)));
     snapshots_.clear();
     for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
       snapshots_.push_back(device->take_snapshot());
@@ -37,9 +36,12 @@ Future<> FaultInjector::run_destructive_faults() {
       co_return;
     }
     damaged_host_ = is_host ? &node : nullptr;
-    const bool has_planned_restart = is_host && random_.generate_bool(0.3);
-    Future<> injection =
-        has_planned_restart ? lose_host_during_planned_restart(node) : (this->*fault)(node);
+    if (is_host && random_.generate_bool(0.3)) {
+      fault = &FaultInjector::lose_host_during_planned_restart;
+    } else if (is_host && random_.generate_bool(0.3)) {
+      fault = &FaultInjector::lose_host_after_seal;
+    }
+    Future<> injection = (this->*fault)(node);
     co_await injection;
     // Health cannot reveal corruption that nothing has read, so the node stays damaged.
     if (node.has_corrupt_device) {

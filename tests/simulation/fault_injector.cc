@@ -65,8 +65,10 @@ Status FaultInjector::inject_faults(Duration duration) {
   const Duration end_time = simulator_.get_elapsed_time() + duration;
   is_injecting_ = true;
   if (data_loss_ == DataLoss::kUnbounded) {
-    tasks_.add_task(random_.generate_bool(0.5) ? run_unbounded_wipes()
-                                               : run_unbounded_duplicates());
+    constexpr std::array kFaults{&FaultInjector::run_unbounded_wipes,
+                                 &FaultInjector::run_unbounded_duplicates,
+                                 &FaultInjector::run_unbounded_corruption};
+    tasks_.add_task((this->*random_.choose_element(kFaults))());
   } else if (random_.generate_bool(0.6)) {
     tasks_.add_task(run_destructive_faults());
   } else if (random_.generate_bool(0.5)) {

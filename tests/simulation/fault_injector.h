@@ -95,6 +95,10 @@ class FaultInjector {
   Future<> corrupt_device(SimulatedNode& node);
   Future<> replace_storage_node(SimulatedNode& node);
 
+  // log_faults.cc
+  Future<> lose_host_after_seal(SimulatedNode& node);
+  Future<> run_unbounded_corruption();
+
   // identity_faults.cc
   Future<> register_empty_duplicate();
   Future<> replace_machine(SimulatedNode& node);

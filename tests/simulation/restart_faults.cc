@@ -1,32 +1,20 @@
 // The part of FaultInjector that restarts hosts as planned.
 
-#include <algorithm>
 #include <array>
 #include <string>
 #include <tuple>
 #include <vector>
 
 #include "base/probe.h"
-#include "manager/store/records.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/fault_injector.h"
+#include "simulation/volume_records.h"
 
 namespace twinblk {
 
 using namespace std::chrono_literals;
 
 namespace {
-
-std::vector<proto::VolumeRecord> read_volume_records(SimulatedCluster& cluster) {
-  const KeyValueList list =
-      cluster.get_metadata_server().read_prefix(std::string(kVolumeKeyPrefix));
-  std::vector<proto::VolumeRecord> records;
-  records.reserve(list.entries.size());
-  for (const KeyValue& entry : list.entries) {
-    records.push_back(*parse_record<proto::VolumeRecord>(entry));
-  }
-  return records;
-}
 
 // The hosts that share an open fragment with `host`.
 std::vector<std::string> list_peer_hosts(SimulatedCluster& cluster, const std::string& host) {
@@ -38,15 +26,6 @@ std::vector<std::string> list_peer_hosts(SimulatedCluster& cluster, const std::s
     }
   }
   return peers;
-}
-
-// A recovery may seal unacknowledged records that only one copy has.
-bool has_lease_changed(SimulatedCluster& cluster, const std::vector<proto::VolumeRecord>& initial) {
-  const auto get_lease_epoch = [](const proto::VolumeRecord& record) {
-    return record.lease().epoch();
-  };
-  return !std::ranges::equal(read_volume_records(cluster), initial, {}, get_lease_epoch,
-                             get_lease_epoch);
 }
 
 }  // namespace
@@ -90,21 +69,18 @@ Future<> FaultInjector::lose_host_during_planned_restart(SimulatedNode& lost_nod
   if (&node == &lost_node) {
     co_return;
   }
-  const std::vector<proto::VolumeRecord> records = read_volume_records(cluster_);
   const std::uint64_t timeout_count = get_probe_counter("host.planned_stop_timed_out");
   ++stopping_host_count_;
   Future<> stop = cluster_.stop_host(node, /*is_announced=*/true);
   constexpr std::array<Duration, 3> kMaxDelays{1ms, 500ms, 2s};
   co_await loop_.sleep_for(random_.generate_duration(0s, random_.choose_element(kMaxDelays)));
-  const bool has_two_copies = !has_lease_changed(cluster_, records);
   cluster_.crash_node(lost_node, CrashMode::kPowerLoss);
   const std::size_t crash_count = ++host_crash_count_;
   co_await stop;
   --stopping_host_count_;
   // Another fault may have started `lost_node`, which could then hold the only copy of new data.
   const bool has_stayed_off = !lost_node.process && host_crash_count_ == crash_count;
-  if (has_two_copies && has_stayed_off &&
-      get_probe_counter("host.planned_stop_timed_out") == timeout_count) {
+  if (has_stayed_off && get_probe_counter("host.planned_stop_timed_out") == timeout_count) {
     COUNT_PROBE("fault.lose_host_during_planned_restart");
     cluster_.wipe_node(lost_node);
   }

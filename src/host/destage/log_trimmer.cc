@@ -25,6 +25,13 @@ LogTrimmer::LogTrimmer(LeaseScope& scope, VolumeContents& contents,
   tasks_.add_task(remove_destaged_fragments());
 }
 
+void LogTrimmer::request_stored_trim(Sequence sequence) {
+  if (sequence > Sequence{scope_.metadata.get_record().trim_sequence()} &&
+      requested_sequences_.insert(sequence).second) {
+    scope_.metadata.notify_changed();
+  }
+}
+
 Future<> LogTrimmer::trim_continuously() {
   while (true) {
     if (index_.get_trim_sequence() == index_.get_destaged_sequence()) {
@@ -52,8 +59,13 @@ Future<> LogTrimmer::trim_through(Sequence sequence) {
   }
   if (trimmed_hosts.empty() && Sequence{record.trim_sequence()} < sequence) {
     COUNT_PROBE("host.trimmed_through_etcd");
-    const Status status = co_await store_trim_sequence();
-    if (!status.is_ok()) {
+    if (!fallback_store_.is_pending()) {
+      fallback_store_ = store_trim_sequence();
+    }
+    Future<> timer = loop_.sleep_for(2 * kMinStoreInterval);
+    co_await wait_for_any(fallback_store_, timer);
+    sequence = std::min(sequence, Sequence{record.trim_sequence()});
+    if (sequence <= index_.get_trim_sequence()) {
       co_return;
     }
   }
@@ -71,6 +83,12 @@ Future<Status> LogTrimmer::trim_open_fragment(proto::Fragment fragment, Sequence
   // before another host knows that the records are no longer required.
   if (fragment.copies(0).host() == scope_.copies.get_local_host()) {
     fragment.mutable_copies()->SwapElements(0, 1);
+  }
+  // A fence on either copy must keep both from being trimmed. A local one ends the session.
+  if (const proto::Copy& last = fragment.copies(1); last.host() != scope_.copies.get_local_host()) {
+    const Status status =
+        co_await scope_.copies.trim_copy(last.host(), Sequence{0}, last.incarnation());
+    CO_RETURN_IF_ERROR(status);
   }
   for (const proto::Copy& copy : fragment.copies()) {
     const Status status =
@@ -97,8 +115,13 @@ Future<> LogTrimmer::notify_copy(std::string host, Sequence sequence) {
 Future<> LogTrimmer::remove_destaged_fragments() {
   const proto::VolumeRecord& record = scope_.metadata.get_record();
   while (true) {
-    if (!record.fragments().empty() && record.fragments(0).is_sealed() &&
-        Sequence{record.fragments(0).last_sequence()} <= index_.get_trim_sequence()) {
+    requested_sequences_.erase(requested_sequences_.begin(),
+                               requested_sequences_.upper_bound(Sequence{record.trim_sequence()}));
+    const bool is_requested = !requested_sequences_.empty() &&
+                              *requested_sequences_.begin() <= index_.get_trim_sequence();
+    if (is_requested ||
+        (!record.fragments().empty() && record.fragments(0).is_sealed() &&
+         Sequence{record.fragments(0).last_sequence()} <= index_.get_trim_sequence())) {
       std::ignore = co_await store_trim_sequence();
     } else {
       co_await scope_.metadata.wait_for_change();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/task_set.h"
 #include "host/state/lease_scope.h"
@@ -14,6 +15,9 @@ class LogTrimmer {
  public:
   // `on_trimmed` is called whenever the index's trim sequence has risen.
   LogTrimmer(LeaseScope& scope, VolumeContents& contents, std::function<void()> on_trimmed);
+
+  // Also stores the trim point in etcd once it has reached `sequence`.
+  void request_stored_trim(Sequence sequence);
 
  private:
   Future<> trim_continuously();
@@ -29,6 +33,8 @@ class LogTrimmer {
   const DirtyIndex& index_;
   std::function<void()> on_trimmed_;
   TimePoint next_store_time_;
+  std::set<Sequence> requested_sequences_;
+  Future<Status> fallback_store_;  // It outlasts attempts, so a silent manager delays none.
   TaskSet tasks_;
 };
 

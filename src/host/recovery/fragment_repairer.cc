@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/probe.h"
 #include "metadata/lease_transitions.h"
@@ -78,7 +79,7 @@ Future<bool> FragmentRepairer::run_round() {
   std::set<std::string> hosts;
   for (const proto::Fragment& fragment : record.fragments()) {
     if (!get_required_range(fragment, committed).is_empty()) {
-      hosts.insert({fragment.copies(0).host(), fragment.copies(1).host()});
+      hosts.merge(list_copy_hosts(fragment));
     }
   }
   CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
@@ -90,6 +91,12 @@ Future<bool> FragmentRepairer::run_round() {
   if (find_highest_trim_sequence(record, reports) > index_.get_destaged_sequence()) {
     // An earlier holder destaged more than this lease knew, so the read cache may be out of date.
     COUNT_PROBE("host.higher_trim_point_found");
+    scope_.end_session();
+    co_return false;
+  }
+  const Status availability = validate_available(record, committed, reports);
+  if (!availability.is_ok() && find_tail_resolution(record, reports)) {
+    // The next recovery commits it, and loads an index without any dropped record.
     scope_.end_session();
     co_return false;
   }
@@ -105,7 +112,14 @@ Future<bool> FragmentRepairer::run_round() {
       degraded.push_back(&fragment);
     }
   }
-  co_await refusal_tracker_.record_availability(validate_available(record, committed, reports));
+  co_await refusal_tracker_.record_availability(availability);
+  for (const proto::Fragment& fragment : record.fragments()) {
+    // The resolution also stores the trim point, below which a copy need not be complete.
+    if (has_unresolved_tail(fragment) && is_redundant(fragment)) {
+      const auto request = make_tail_resolution(record, fragment, get_last_kept_sequence(fragment));
+      std::ignore = co_await scope_.update_lease(request, index_.get_destaged_sequence());
+    }
+  }
 
   Status round_status;
   for (const proto::Fragment* fragment : degraded) {
@@ -181,6 +195,11 @@ Future<Status> FragmentRepairer::complete_copies(const proto::Fragment& fragment
         Epoch{fragment.epoch()}, find_missing_records(fragment, committed, report), host,
         index_.get_destaged_sequence());
     statistics_.remirrored_bytes += scope_.log_reader.take_copied_bytes();
+    if (status.is_ok()) {
+      failed_targets_.erase(host);
+    } else {
+      failed_targets_.insert(host);
+    }
     if (first_error.is_ok()) {
       first_error = status;
     }
@@ -210,8 +229,12 @@ Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
                                                 std::vector<std::string> retained) {
   const Sequence last{fragment.last_sequence()};
   CopySelection selection{.destaged_sequence = index_.get_destaged_sequence(),
-                          .retained_hosts = std::move(retained)};
-  if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record())) {
+                          .retained_hosts = std::move(retained),
+                          .avoided_hosts = failed_targets_};
+  if (!fragment.tail().copies().empty()) {
+    selection.preferred_hosts = {fragment.tail().copies(0).host(),
+                                 fragment.tail().copies(1).host()};
+  } else if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record())) {
     selection.preferred_hosts = {open->copies(0).host(), open->copies(1).host()};
   }
   const std::vector<proto::Copy> targets =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "host/recovery/refusal_tracker.h"
@@ -49,6 +50,7 @@ class FragmentRepairer {
   VolumeStatistics& statistics_;
   // By fragment epoch and whether it was sealed at the inspection.
   std::map<std::pair<std::uint64_t, bool>, bool> redundancy_;
+  std::set<std::string> failed_targets_;  // The hosts whose last copy of records failed.
   Status status_;
   Future<> task_;
 };

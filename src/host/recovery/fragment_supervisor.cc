@@ -6,6 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "host/recovery/tail_replication.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -44,12 +45,18 @@ bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::C
 }  // namespace
 
 Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
-                                                    const std::vector<proto::Copy>& copies) {
+                                                    const std::vector<proto::Copy>& copies,
+                                                    const proto::FragmentTail* sealed_tail) {
   proto::UpdateLeaseRequest request;
   auto& transition = *request.mutable_reconfigure();
   transition.set_expected_epoch(scope.metadata.get_record().epoch());
   transition.set_last_sequence(to_integer(index.get_committed_sequence()));
   transition.mutable_copies()->Add(copies.begin(), copies.end());
+  if (find_open_fragment(scope.metadata.get_record()) != nullptr) {
+    transition.mutable_tail()->set_first_sequence(transition.last_sequence() + 1);
+  } else if (sealed_tail != nullptr) {
+    *transition.mutable_tail() = *sealed_tail;
+  }
   return scope.update_lease(std::move(request), index.get_destaged_sequence());
 }
 
@@ -189,7 +196,11 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     const Status status = co_await scope_.metadata.refresh_record();
     CO_RETURN_IF_ERROR(status);
   }
-  const std::vector<proto::Copy> copies = co_await selected;
+  std::vector<proto::Copy> copies = co_await selected;
+  if (status_.get_code() == ErrorCode::kNoSpace) {
+    // I12: the last attempt exceeded kMaxFragmentCount, and destage needs the seal.
+    copies.clear();
+  }
   if (!needs_new_fragment() && !is_drain_target(copies, selection)) {
     COUNT_PROBE("host.suspect_copy_recovered");
     co_return Status();
@@ -204,12 +215,18 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     record_failure(selection.avoided_hosts);
     stop_writer();
   }
+  std::optional<proto::FragmentTail> tail;
+  if (!copies.empty()) {
+    // I7: reads see the tail once the next fragment is open.
+    tail = co_await replicate_sealed_tail(scope_, index_.get_destaged_sequence());
+  }
+  const proto::FragmentTail* sealed_tail = tail ? &*tail : nullptr;
   if (scope_.metadata.get_local_generation() != attachment_generation_) {
     co_return make_error(ErrorCode::kFenced, "the attachment has ended");
   }
   if (!copies.empty() || find_open_fragment(scope_.metadata.get_record()) != nullptr) {
     // Sealing alone lets the records be destaged and recovered from one copy.
-    const auto record = co_await reconfigure_log(scope_, index_, copies);
+    const auto record = co_await reconfigure_log(scope_, index_, copies, sealed_tail);
     CO_RETURN_IF_ERROR(record);
     if (const proto::Fragment* open = find_open_fragment(*record)) {
       start_writer(*open);
@@ -266,7 +283,11 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                        : kStallTimeout;
           },
       .describe_demand =
-          [this](proto::RenewLeaseRequest& request) {
+          [this, start = index_.get_committed_sequence()](proto::RenewLeaseRequest& request) {
+            const Sequence committed = index_.get_committed_sequence();
+            request.set_committed_sequence(
+                committed > std::max(start, index_.get_destaged_sequence()) ? to_integer(committed)
+                                                                            : 0);
             request.set_paid_iops(scope_.metadata.get_record().paid_iops());
             request.set_weight(scope_.metadata.get_record().weight());
             request.set_dirty_bytes(

@@ -75,8 +75,10 @@ class FragmentSupervisor {
 };
 
 // Commits one Reconfigure transition that seals the open fragment, if any, at the index's last
-// record, and opens the next one on `copies` unless that is empty.
-Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
-                                                    const std::vector<proto::Copy>& copies);
+// record, and opens the next one on `copies` unless that is empty. `sealed_tail` is for a last
+// fragment that is sealed already.
+Future<Result<proto::VolumeRecord>> reconfigure_log(
+    LeaseScope& scope, const DirtyIndex& index, const std::vector<proto::Copy>& copies,
+    const proto::FragmentTail* sealed_tail = nullptr);
 
 }  // namespace twinblk

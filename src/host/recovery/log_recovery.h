@@ -17,7 +17,7 @@ struct RecoveredLog {
 
 // Fences the previous holder, finds the end of the log, loads the index and waits until the
 // previous read lease is over. It copies no dirty data except a short tail, and retries for as long
-// as copies are missing.
+// as copies are missing. A fragment that it leaves open has every record on both copies.
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker);
 
 }  // namespace twinblk

@@ -60,13 +60,16 @@ void DirtyIndex::insert_into_table(std::uint32_t block) {
 
 void DirtyIndex::add_record(const RecordHeader& header) {
   const std::uint32_t first = narrow_to_32_bits(header.range.first);
-  const bool is_in_tree = header.range.count > 1 || table_.empty();
+  const bool is_in_tree = header.range.count != 1 || table_.empty();
   ++committed_sequence_;
   committed_data_blocks_ += header.is_zero ? 1 : header.range.count;
   records_.push_back({first, narrow_to_32_bits(header.range.count) & 0x3FFFFFFFU, is_in_tree,
                       header.is_zero, committed_data_blocks_});
   if (!is_in_tree) {
     insert_into_table(first);
+    return;
+  }
+  if (header.range.count == 0) {
     return;
   }
   for (const std::uint32_t index : find_table_entries(header.range)) {

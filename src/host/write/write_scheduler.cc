@@ -12,7 +12,6 @@ namespace twinblk {
 namespace {
 
 // These bound what a mirror change must send again, and what one volume queues at the devices.
-constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
 constexpr std::size_t kMaxBlockedPieces = 128;
 // How long after a small write the large ones are staged, which costs them a round trip.
 constexpr Duration kStagingDuration = std::chrono::milliseconds(100);
@@ -194,7 +193,9 @@ void WriteScheduler::admit_discards_early() {
       earlier_ranges = merge_ranges(std::move(earlier_ranges));
       free_ranges = subtract_ranges(blocks, earlier_ranges);
     }
-    if (free_ranges.empty()) {
+    if (free_ranges.empty() ||
+        commit_queue_.get_record_count() + blocked_ranges_.size() + free_ranges.size() >
+            kMaxUncommittedRecords) {
       earlier_ranges.push_back(blocks.front());
       waiting_.push_back(std::move(piece));
       continue;

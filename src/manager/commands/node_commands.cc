@@ -120,14 +120,11 @@ Future<Status> accept_rollback_risk(ManagerContext& context, std::string host) {
   const std::set<std::uint64_t> volume_ids = context.cache.get_host_volume_ids(host);
   for (const std::uint64_t volume_id : volume_ids) {
     const proto::VolumeRecord* cached = context.cache.find_volume(volume_id);
-    const proto::Fragment* fragment = cached != nullptr ? find_open_fragment(*cached) : nullptr;
-    if (fragment == nullptr || !has_copy_on_host(*fragment, host) ||
-        fragment->is_rollback_risk_accepted()) {
+    proto::VolumeRecord volume = cached != nullptr ? *cached : proto::VolumeRecord();
+    if (!abandon_host(volume, host)) {
       continue;
     }
     COUNT_PROBE("manager.rollback_risk_accepted");
-    proto::VolumeRecord volume = *cached;
-    volume.mutable_fragments()->rbegin()->set_is_rollback_risk_accepted(true);
     const Result<proto::VolumeRecord> stored =
         co_await context.records.write_record(make_volume_key(volume_id), std::move(volume));
     CO_RETURN_IF_ERROR(stored);

@@ -1,5 +1,6 @@
 #include "manager/control/lease_updater.h"
 
+#include <algorithm>
 #include <chrono>
 #include <optional>
 #include <set>
@@ -19,7 +20,9 @@ constexpr Duration kHolderPingTimeout = std::chrono::milliseconds(300);
 // The hosts that the request can add to the record.
 Result<std::set<std::string>> list_request_hosts(const proto::UpdateLeaseRequest& request) {
   std::set<std::string> hosts{request.caller().host()};
-  for (const auto* copies : {&request.reconfigure().copies(), &request.replace_copies().copies()}) {
+  for (const auto* copies :
+       {&request.reconfigure().copies(), &request.reconfigure().tail().copies(),
+        &request.replace_copies().copies()}) {
     if (copies->size() > 2) {
       return make_error(ErrorCode::kInvalidArgument, "copy_count={} exceeds 2", copies->size());
     }
@@ -53,12 +56,16 @@ std::optional<proto::VolumeView> find_cached_view(const MetadataCache& cache,
 }
 
 // Once no volume names a draining host, it may be switched off.
+bool is_new_draining_host(const proto::VolumeView& view, const proto::Copy& copy) {
+  const proto::NodeRecord* node = find_view_node(view, copy.host());
+  return node != nullptr && node->is_draining() &&
+         !list_volume_hosts(view.volume()).contains(copy.host());
+}
+
 Status validate_new_hosts(const proto::VolumeView& view, const proto::UpdateLeaseRequest& request) {
   for (const auto* copies : {&request.reconfigure().copies(), &request.replace_copies().copies()}) {
     for (const proto::Copy& copy : *copies) {
-      const proto::NodeRecord* node = find_view_node(view, copy.host());
-      if (node != nullptr && node->is_draining() &&
-          !list_volume_hosts(view.volume()).contains(copy.host())) {
+      if (is_new_draining_host(view, copy)) {
         COUNT_PROBE("manager.draining_mirror_refused");
         return make_error(ErrorCode::kFailedPrecondition,
                           "volume={}: host={} is draining and accepts no new copy",
@@ -97,6 +104,12 @@ Status apply_request(proto::VolumeView& view, proto::UpdateLeaseRequest request)
     COUNT_PROBE("manager.outdated_copy_refused");
   }
   RETURN_IF_ERROR(validate_new_hosts(view, request));
+  // The seal still commits, and the holder copies the tail again before a read can see it.
+  if (std::ranges::any_of(request.reconfigure().tail().copies(),
+                          std::bind_front(is_new_draining_host, std::cref(view)))) {
+    request.mutable_reconfigure()->mutable_tail()->clear_copies();
+    request.mutable_reconfigure()->clear_copies();
+  }
   const RackLookup find_rack = [&view](const std::string& host) -> std::optional<std::string> {
     const proto::NodeRecord* node = find_view_node(view, host);
     if (node == nullptr || node->role() != proto::NODE_ROLE_HOST) {
@@ -105,6 +118,9 @@ Status apply_request(proto::VolumeView& view, proto::UpdateLeaseRequest request)
     return node->rack();
   };
   RETURN_IF_ERROR(apply_lease_update(*view.mutable_volume(), request, find_rack));
+  if (!request.has_acquire()) {
+    release_idle_lease(*view.mutable_volume());
+  }
   return validate_processes(view, request);
 }
 

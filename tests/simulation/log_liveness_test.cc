@@ -1,0 +1,195 @@
+// Faults of the write log's hosts and managers that may cost only a short time.
+
+#include "metadata/lease_transitions.h"
+#include "simulation/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+class LogLivenessTest : public ScriptedFixture {
+ protected:
+  // Each restart of the mirror seals a fragment with one record.
+  void start_with_fragments(int fragment_count) {
+    options.cache_size_bytes = 64 * kMiB;
+    start_cluster();
+    set_backend_reachable(*owner, false);
+    ASSERT_OK(write_block(*owner, 0, 1));
+    while (read_record().fragments_size() < fragment_count) {
+      SimulatedNode& host = find_current_mirror();
+      cluster->crash_node(host, CrashMode::kProcessKill);
+      cluster->start_node(host);
+      ASSERT_OK(write_block(*owner, 0, 1));
+    }
+  }
+
+  Status migrate_volume(const SimulatedNode& destination, const std::string& name = kVolumeName) {
+    admin::v1::MigrateVolumeRequest request;
+    request.set_name(name);
+    request.set_host(destination.name);
+    return get_status(run_operation(cluster->call_manager(&Manager::migrate_volume, request, 20s)));
+  }
+
+  void expect_seal_by_stop_of_mirror(const Future<>& stop) {
+    ASSERT_TRUE(simulator->run_until([&] { return stop.is_ready(); }, kTimeout));
+    ASSERT_EQ(find_open_fragment(read_record()), nullptr);
+  }
+};
+
+TEST_F(LogLivenessTest, RestartWithManyFragmentsDestagesAndServes) {
+  start_with_fragments(128);
+  cluster->crash_node(*owner, CrashMode::kProcessKill);
+  cluster->start_node(*owner);
+  set_backend_reachable(*owner, true);
+  ASSERT_EQ(read_block(*owner, 0), 1);
+  ASSERT_OK(write_block(*owner, 0, 2));
+}
+
+TEST_F(LogLivenessTest, LossOfMirrorWithManyFragmentsDelaysOnlyWrites) {
+  start_with_fragments(128);
+  SimulatedNode& lost_host = find_current_mirror();
+  cluster->wipe_node(lost_host);
+  simulator->run_for(20s);
+  ASSERT_EQ(read_block(*owner, 0), 1);
+  EXPECT_FALSE(has_copy_on_host(read_record(), lost_host.name));
+  Future<Status> write = get_guest(*owner).write_blocks({0, 1}, 2);
+  simulator->run_for(1s);
+  EXPECT_FALSE(write.is_ready());
+  set_backend_reachable(*owner, true);
+  ASSERT_OK(run_operation(std::move(write)));
+}
+
+TEST_F(LogLivenessTest, DetachReleasesLeaseOfStoppedHost) {
+  start_cluster();
+  simulator->run_until_ready(cluster->stop_host(*owner, /*is_announced=*/true));
+  ASSERT_OK(run_operation(detach_volume()));
+  EXPECT_EQ(read_record().lease().host(), "");
+}
+
+TEST_F(LogLivenessTest, VolumeReturnsFromDestinationThatReachesNoManager) {
+  start_cluster();
+  const SimulatedNode& destination = find_spare_host();
+  ASSERT_OK(migrate_volume(destination));
+  get_guest(destination).start_ring();
+  simulator->run_for(3s);
+  ASSERT_EQ(read_record().migration().phase(), proto::Migration::MOVED);
+  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->get_fabric().set_partitioned(destination.name, manager->name, true);
+  }
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 1), 10s));
+}
+
+TEST_F(LogLivenessTest, BacklogOnHungMirrorDeviceIsCopied) {
+  start_cluster();
+  set_backend_reachable(*owner, false);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  set_device_latency(*mirror, 1h);
+  ASSERT_OK(write_block(*owner, 1, 1));
+  simulator->run_for(8s);
+  ASSERT_FALSE(has_copy_on_host(read_record(), mirror->name));
+  const SimulatedNode& new_owner = find_current_mirror();
+  cluster->wipe_node(*owner);
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  EXPECT_EQ(read_block(new_owner, 0), 1);
+}
+
+TEST_F(LogLivenessTest, RepairLeavesPreferredTargetWithHungDevice) {
+  options.host_count = 6;
+  start_cluster();
+  set_backend_reachable(*owner, false);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  cluster->crash_node(*mirror, CrashMode::kProcessKill);
+  ASSERT_TRUE(simulator->run_until([this] { return read_record().fragments_size() == 2; }));
+  set_device_latency(find_current_mirror(), 1h);
+  simulator->run_for(8s);
+  EXPECT_FALSE(has_copy_on_host(read_record(), mirror->name));
+}
+
+TEST_F(LogLivenessTest, MigrationOfOtherVolumeDoesNotHideHungMirrorDevice) {
+  options.host_count = 3;
+  options.cache_size_bytes = 256 * kMiB;
+  start_cluster();
+  ScriptedGuest& guest = get_guest(*owner);
+  admin::v1::CreateVolumeRequest creation;
+  creation.set_name("other");
+  creation.set_size_bytes(kMiB);
+  creation.set_paid_iops(1000);
+  ASSERT_OK(
+      get_status(run_operation(cluster->call_manager(&Manager::create_volume, creation, 20s))));
+  admin::v1::AttachVolumeRequest attachment;
+  attachment.set_name(creation.name());
+  attachment.set_host(mirror->name);
+  ASSERT_OK(
+      get_status(run_operation(cluster->call_manager(&Manager::attach_volume, attachment, 20s))));
+  ASSERT_OK(migrate_volume(*owner, creation.name()));
+  set_device_latency(*mirror, 1h);
+  ASSERT_OK(run_operation(guest.write_blocks({0, 16}, 1), 500ms));
+}
+
+TEST_F(LogLivenessTest, PauseDuringPlannedStopDoesNotSkipSeal) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  cluster->wipe_node(*owner);
+  const Future<> stop = cluster->stop_host(*mirror, /*is_announced=*/true);
+  simulator->run_for(700ms);
+  cluster->set_paused(*mirror, true);
+  simulator->run_for(20s);
+  cluster->set_paused(*mirror, false);
+  expect_seal_by_stop_of_mirror(stop);
+}
+
+TEST_F(LogLivenessTest, SealDoesNotWaitForIndex) {
+  options.cache_size_bytes = 64 * kMiB;
+  start_with_fragments(100);
+  // The index needs a round trip for each fragment that the new holder has no copy of.
+  const SimulatedNode& new_owner = cluster->add_node(NodeType::kHost, "rack9");
+  simulator->run_for(3s);
+  const std::uint64_t epoch = read_record().last_fragment_epoch();
+  cluster->get_fabric().set_extra_latency(new_owner.name, 50ms);
+  const Future<Status> attach = attach_volume(new_owner);
+  simulator->run_for(4s);
+  ASSERT_FALSE(attach.is_ready());
+  const proto::Fragment fragment = *read_record().fragments().rbegin();
+  ASSERT_EQ(fragment.epoch(), epoch);
+  EXPECT_TRUE(fragment.is_sealed());
+}
+
+class SilentManagerTest : public ScenarioFixture {
+ protected:
+  void start_and_pause_managers() {
+    options.cluster.host_count = 2;
+    options.cluster.manager_count = 1;
+    options.cluster.cache_size_bytes = 64 * kMiB;
+    options.cluster.storage_size_bytes = 512 * kMiB;
+    options.volumes.resize(24);
+    start_scenario();
+    cluster->set_paused(cluster->get_node("manager0"), true);
+    simulator->run_for(5s);
+  }
+};
+
+TEST_F(SilentManagerTest, WritesContinueAfterPauseOfMirror) {
+  start_and_pause_managers();
+  cluster->set_paused(*mirror, true);
+  simulator->run_for(1500ms);
+  cluster->set_paused(*mirror, false);
+  simulator->run_for(3s);
+  for (const auto& workload : scenario->get_volumes()) {
+    workload->reset_statistics();
+  }
+  simulator->run_for(30s);
+  for (const auto& workload : scenario->get_volumes()) {
+    EXPECT_GT(workload->get_statistics().writes.success_count, 0U);
+    EXPECT_LT(workload->get_statistics().writes.max_latency / 1ms, 1000);
+  }
+}
+
+TEST_F(SilentManagerTest, PlannedStopOfIsolatedHostEndsWithinSeconds) {
+  start_and_pause_managers();
+  cluster->set_paused(*mirror, true);
+  simulator->run_for(5s);
+  const Future<> stop = cluster->stop_host(*owner, /*is_announced=*/true);
+  ASSERT_TRUE(simulator->run_until([&] { return stop.is_ready(); }, 4s));
+}
+
+}  // namespace
+}  // namespace twinblk

@@ -1,0 +1,178 @@
+// I7: a seal never makes a volume depend on an unacknowledged record that has one copy.
+
+#include "manager/store/records.h"
+#include "metadata/lease_transitions.h"
+#include "simulation/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+class SealedTailTest : public ScriptedFixture {
+ protected:
+  static constexpr std::uint64_t kBacklogBlockCount = 3072;
+  static constexpr std::uint64_t kTailBlock = kBacklogBlockCount;
+
+  // Copying the backlog to another host takes about 0.8 s.
+  void start_with_backlog() {
+    options.cache_size_bytes = 512 * kMiB;
+    options.cache_device.service_time = 1ms;
+    start_cluster();
+    set_backend_reachable_from_hosts(false);
+    ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, kBacklogBlockCount}, 1)));
+    ASSERT_OK(write_block(*owner, kTailBlock, 1));
+    simulator->run_for(1s);
+    ASSERT_EQ(read_record().fragments_size(), 1);
+  }
+
+  void set_backend_reachable_from_hosts(bool is_reachable) {
+    for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      set_backend_reachable(*host, is_reachable);
+    }
+  }
+
+  void write_tail_to_owner_only() {
+    cluster->get_fabric().set_isolated(mirror->name, true);
+    cluster->get_fabric().set_partitioned(owner->name, mirror->name, true);
+    for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+      cluster->get_fabric().set_partitioned(owner->name, manager->name, true);
+    }
+    tail_write = get_guest(*owner).write_blocks({kTailBlock, 1}, 2);
+    simulator->run_for(5ms);
+  }
+
+  void write_tail_to_mirror_only() {
+    set_device_latency(*owner, 1h);
+    tail_write = get_guest(*owner).write_blocks({kTailBlock, 1}, 2);
+    simulator->run_for(5ms);
+    owner->devices.front()->get_options() = {};
+  }
+
+  void lose_mirror_after_seal() {
+    ASSERT_TRUE(simulator->run_until([this] { return read_record().fragments(0).is_sealed(); }));
+    cluster->wipe_node(*mirror);
+  }
+
+  void lose_owner_and_expect_all_writes(const SimulatedNode& new_owner) {
+    ASSERT_EQ(read_block(new_owner, kTailBlock), 2);
+    ASSERT_TRUE(has_copy_on_host(read_record().fragments(0), mirror->name));
+    cluster->wipe_node(*owner);
+    cluster->get_fabric().set_isolated(mirror->name, false);
+    simulator->run_for(15s);
+    expect_contents(new_owner, 2);
+  }
+
+  void expect_contents(const SimulatedNode& host, int expected_tail_value) {
+    ASSERT_EQ(read_block(host, 0), 1);
+    ASSERT_EQ(read_block(host, kTailBlock), expected_tail_value);
+    ASSERT_OK(write_block(host, 1, 3));
+    set_backend_reachable_from_hosts(true);
+    ASSERT_OK(run_operation(destage_volume()));
+    EXPECT_EQ(read_backend_block(0), 1);
+    EXPECT_EQ(read_backend_block(1), 3);
+    EXPECT_EQ(read_backend_block(kTailBlock), expected_tail_value);
+  }
+
+  Future<Status> tail_write;
+};
+
+TEST_F(SealedTailTest, ForcedAttachSurvivesLossOfOnlyFencedCopy) {
+  start_with_backlog();
+  const SimulatedNode& new_owner = find_spare_host();
+  write_tail_to_owner_only();
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  lose_owner_and_expect_all_writes(new_owner);
+}
+
+TEST_F(SealedTailTest, MigrationFenceSurvivesLossOfOnlyFencedCopy) {
+  start_with_backlog();
+  const SimulatedNode& destination = find_spare_host();
+  admin::v1::MigrateVolumeRequest request;
+  request.set_name(kVolumeName);
+  request.set_host(destination.name);
+  ASSERT_OK(get_status(
+      run_operation(cluster->call_manager(&Manager::migrate_volume, request, kTimeout))));
+  write_tail_to_mirror_only();
+  cluster->crash_node(*owner, CrashMode::kDiscardUnsyncedWrites);
+  ASSERT_OK(write_block(destination, 2, 4));
+  ASSERT_EQ(read_block(destination, kTailBlock), 2);
+  cluster->wipe_node(*mirror);
+  cluster->start_node(*owner);
+  simulator->run_for(15s);
+  expect_contents(destination, 2);
+}
+
+TEST_F(SealedTailTest, TakeoverSurvivesLossOfMirror) {
+  start_with_backlog();
+  write_tail_to_mirror_only();
+  cluster->crash_node(*owner, CrashMode::kDiscardUnsyncedWrites);
+  lose_mirror_after_seal();
+  cluster->start_node(*owner);
+  expect_contents(*owner, 2);
+}
+
+TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
+  options.host_count = 2;
+  start_with_backlog();
+  write_tail_to_mirror_only();
+  cluster->set_paused(*owner, true);
+  lose_mirror_after_seal();
+  cluster->set_paused(*owner, false);
+  cluster->start_node(*mirror);
+  ASSERT_OK(run_operation(std::move(tail_write)));
+  expect_contents(*owner, 2);
+}
+
+TEST_F(SealedTailTest, AcceptedRiskDropsTailThatEarlierReleaseSealed) {
+  start_with_backlog();
+  write_tail_to_owner_only();
+  const SimulatedNode& new_owner = find_spare_host();
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  ASSERT_OK(write_block(new_owner, 2, 4));
+  cluster->wipe_node(*owner);
+  proto::VolumeRecord record = read_record();
+  record.mutable_fragments(0)->clear_tail();
+  Transaction transaction;
+  transaction.mutations = {{make_volume_key(record.id()), record.SerializeAsString()}};
+  ASSERT_OK(get_status(cluster->get_metadata_server().commit(transaction)));
+  simulator->run_for(5s);
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  simulator->run_for(20s);
+  ASSERT_NE(read_record().refusal(), "");
+
+  admin::v1::RemoveNodeRequest request;
+  request.set_name(owner->name);
+  request.set_accept_rollback_risk(true);
+  ASSERT_OK(get_status(
+      run_operation(cluster->call_manager_with_retries(&Manager::remove_node, request, kTimeout))));
+  simulator->run_for(10s);
+  ASSERT_EQ(read_block(new_owner, 2), 4);
+  expect_contents(new_owner, 1);
+}
+
+// I13. Its late writes may lie below the zero ranges of its successor.
+TEST_F(SealedTailTest, OwnerWithOneFencedRemoteCopyDoesNotTrimTheOther) {
+  options.destage_delay = 100ms;
+  start_cluster();
+  owner->devices.front()->get_options().write_error_probability = 1;
+  ASSERT_OK(write_block(*owner, 0, 1));
+  simulator->run_for(3s);
+  const proto::Fragment fragment = *find_open_fragment(read_record());
+  const SimulatedNode& unfenced = cluster->get_node(fragment.copies(0).host());
+  const SimulatedNode& new_owner = cluster->get_node(fragment.copies(1).host());
+  set_backend_reachable_from_hosts(false);
+  ASSERT_OK(write_block(*owner, 1, 1));
+  SimulatedFabric& fabric = cluster->get_fabric();
+  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    fabric.set_partitioned(owner->name, manager->name, true);
+  }
+  fabric.set_partitioned(new_owner.name, owner->name, true);
+  fabric.set_partitioned(new_owner.name, unfenced.name, true);
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  set_backend_reachable(*owner, true);
+  simulator->run_for(5s);
+  ASSERT_EQ(read_backend_block(1), 1);
+  EXPECT_LT(query_trim_sequence(unfenced), 2U);
+}
+
+}  // namespace
+}  // namespace twinblk
