@@ -62,7 +62,9 @@ class ShardedNode {
     prepare_process(config.name, config.log_level);
     Result<NodeDevice> device = NodeDevice::open(config, role);
     RETURN_IF_ERROR(device);
-    return ShardedNode(config, *std::move(device));
+    Result<FileDescriptor> state_lock = lock_state_directory(config.state_directory, config.name);
+    RETURN_IF_ERROR(state_lock);
+    return ShardedNode(config, *std::move(device), *std::move(state_lock));
   }
 
   std::uint32_t get_shard_count() const { return device_.get_shard_count(); }
@@ -104,8 +106,8 @@ class ShardedNode {
   }
 
  private:
-  ShardedNode(const ShardedNodeConfig& config, NodeDevice device)
-      : config_(config), device_(std::move(device)) {
+  ShardedNode(const ShardedNodeConfig& config, NodeDevice device, FileDescriptor state_lock)
+      : config_(config), device_(std::move(device)), state_lock_(std::move(state_lock)) {
     std::random_device random_source;
     std::uniform_int_distribution<std::uint64_t> distribution;
     incarnation_ = make_incarnation(device_.get_lock_id().value_or(distribution(random_source)),
@@ -114,6 +116,7 @@ class ShardedNode {
 
   const ShardedNodeConfig& config_;
   NodeDevice device_;
+  FileDescriptor state_lock_;
   std::uint64_t incarnation_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "daemon/disk_journal_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "daemon/worker_thread.h"
@@ -51,13 +52,36 @@ class DiskJournalFile final : public JournalFile {
 
 }  // namespace
 
+Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory,
+                                            const std::string& node_name) {
+  std::error_code ignored_error;
+  std::filesystem::create_directories(directory, ignored_error);
+  const std::filesystem::path path = directory / "metadata.lock";
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (::access(directory.c_str(), W_OK) != 0 || !file.is_valid()) {
+    return make_file_error("write to state_directory", directory.native());
+  }
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
+    // On a full file system the name is missing, but the lock still holds.
+    if (::ftruncate(file.get(), 0) == 0) {
+      std::ignore = write_contents(file.get(), path, node_name);
+    }
+    return file;
+  }
+  // The managers decide between two processes of one node (I25).
+  const Result<std::string> owner_name = read_whole_file(path);
+  RETURN_IF_ERROR(owner_name);
+  if (*owner_name != node_name) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "state_directory={} is in use by node {}; give each node its own",
+                      directory.native(), *owner_name);
+  }
+  return file;
+}
+
 Result<std::unique_ptr<JournalFile>> open_journal_file(UringEventLoop& loop,
                                                        std::filesystem::path path) {
   std::error_code ignored_error;
-  std::filesystem::create_directories(path.parent_path(), ignored_error);
-  if (::access(path.parent_path().c_str(), W_OK) != 0) {
-    return make_file_error("write to state_directory", path.parent_path().native());
-  }
   Result<std::string> contents = std::string();
   if (std::filesystem::exists(path, ignored_error)) {
     contents = read_whole_file(path);

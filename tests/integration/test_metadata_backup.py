@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from local_cluster import MIB, LocalCluster, wait_until
+from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
 from nbd_client import verify_bytes, write_bytes
 
 
@@ -72,3 +72,14 @@ def test_old_backup_serves_current_data_after_etcd_is_rolled_back_or_lost(
     backup_path.write_bytes(backup_path.read_bytes()[:-1])
     assert "truncated" in cluster.run("metadata", "restore", backup_path,
                                       expected_exit_code=1).stderr
+
+
+def test_second_node_is_refused_a_state_directory_that_is_in_use(cluster: LocalCluster) -> None:
+    nodes = cluster.get_nodes()
+    cluster.kill_nodes(["host0"])
+    config_path = Path(nodes["host0"]["config_file"])
+    state_directory = nodes["storage0"]["data_directory"]
+    config_path.write_text(f'state_directory = "{state_directory}"\n{config_path.read_text()}')
+
+    result = run_twinblk("host", "--config", config_path, expected_exit_code=2)
+    assert "is in use by node storage0" in result.stderr
