@@ -31,15 +31,11 @@ class RunningHostShard final : public HostShard {
         manager_(loop, rpc_client_, options_.shard.managers, &journal_),
         registration_(loop, manager_, options_.shard),
         capability_fetcher_(loop, rpc_client_, manager_),
-        backend_(backend),
-        server_(std::in_place, loop) {
-    server_->require_capabilities(network);
-    server_->report_certificate_lifetime(network);
-    registration_.register_methods(*server_);
-    server_->set_starting(true);
-    server_->start(std::move(listener));
+        backend_(backend) {
+    start_server(network, std::move(listener));
     rejection_ = stop_after_rejection();
     startup_ = register_and_serve(export_factory);
+    restarts_ = restart_after_restores(network, export_factory);
   }
 
   Future<> announce_stop() override {
@@ -53,6 +49,7 @@ class RunningHostShard final : public HostShard {
   }
 
   Future<> stop_and_save_cache() override {
+    restarts_ = {};
     server_.reset();
     if (registry_) {
       registry_->keep_cached_blocks();
@@ -89,6 +86,37 @@ class RunningHostShard final : public HostShard {
     co_await registry_->seal_open_fragments();
   }
 
+  void start_server(Network& network, std::unique_ptr<Listener> listener) {
+    server_.emplace(loop_);
+    server_->require_capabilities(network);
+    server_->report_certificate_lifetime(network);
+    registration_.register_methods(*server_);
+    server_->set_starting(true);
+    server_->start(std::move(listener));
+  }
+
+  // I9: the device generation from a discarded registration may be that of a lost device.
+  Future<> restart_after_restores(Network& network, ExportFactory& export_factory) {
+    while (true) {
+      co_await journal_.wait_for_lost_registration();
+      if (is_stopping_) {
+        server_.reset();
+        co_return;
+      }
+      stop_services();
+      while (!server_ && !is_stopping_) {
+        Result<std::unique_ptr<Listener>> listener = network.listen(options_.shard.listen_address);
+        if (listener.is_ok()) {
+          start_server(network, *std::move(listener));
+          startup_ = register_and_serve(export_factory);
+        } else {
+          spdlog::warn("{}", listener.get_status());
+          co_await loop_.sleep_for(std::chrono::seconds(1));
+        }
+      }
+    }
+  }
+
   void stop_services() {
     planned_stop_ = {};
     startup_ = {};
@@ -102,6 +130,7 @@ class RunningHostShard final : public HostShard {
 
   Future<> stop_after_rejection() {
     std::ignore = co_await registration_.wait_for_rejection();
+    restarts_ = {};
     stop_services();
   }
 
@@ -209,6 +238,7 @@ class RunningHostShard final : public HostShard {
   Future<> scrub_;
   Future<> planned_stop_;
   Future<> startup_;
+  Future<> restarts_;
   Future<> rejection_;
 };
 

@@ -188,6 +188,15 @@ VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::handle_request
     co_return make_error(ErrorCode::kInvalidArgument, "volume_id={} is not on shard_index={}",
                          record.id(), shard.shard_index);
   }
+  // I21: a manager compares this shard's position with etcd before it answers.
+  if (!context_.manager.get_journal().accept_pushed_view(request.body.view(), request.payload)) {
+    proto::GetVolumeRequest read;
+    read.set_volume_id(record.id());
+    auto view = co_await context_.manager.call<proto::VolumeView>(read, kSyncInterval);
+    CO_RETURN_IF_ERROR(view);
+    *request.body.mutable_view()->mutable_volume() = view->volume();
+    *request.body.mutable_view()->mutable_nodes() = view->nodes();
+  }
   for (const proto::NodeRecord& node : request.body.view().nodes()) {
     context_.transport.directory.update_host(node);
   }

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "io/event_loop.h"
+#include "manager/restore/replica_quorum.h"
 #include "manager/store/guarded_store.h"
 #include "manager/store/metadata_cache.h"
 #include "manager/store/record_store.h"
@@ -32,11 +33,16 @@ struct ManagerContext {
       co_return make_error(ErrorCode::kUnavailable, "the shard has not registered");
     }
     const CallOptions options{.timeout = timeout};
+    BufferList position;
+    // I21: a record is always accompanied by the position that it was read at.
+    if (std::is_same_v<Request, proto::AdoptVolumeRequest> && store.check_state().is_ok()) {
+      position = encode_payload(store.get_position());
+    }
     Result<Message<Response>> response =
-        co_await rpc_client.call<Response>(endpoint, request, options);
+        co_await rpc_client.call<Response>(endpoint, request, options, position);
     // An idle connection to a machine that has since rebooted fails at its first use.
     if (response.get_status().get_code() == ErrorCode::kUnavailable) {
-      response = co_await rpc_client.call<Response>(endpoint, request, options);
+      response = co_await rpc_client.call<Response>(endpoint, request, options, position);
     }
     CO_RETURN_IF_ERROR(response);
     co_return std::move(response->body);
@@ -59,6 +65,7 @@ struct ManagerContext {
   RpcClient rpc_client;
   MetadataCache cache;
   RecordStore records;
+  ReplicaQuorum replicas{*this};
   // When lease holders last missed a ping; see update_lease().
   std::map<Endpoint, TimePoint> holder_silence_times;
 };

@@ -17,4 +17,8 @@ constexpr std::uint64_t get_map_generation(std::uint64_t map_version) {
   return map_version >> kGenerationShift;
 }
 
+constexpr std::uint64_t get_revision_generation(std::int64_t revision) {
+  return static_cast<std::uint64_t>(revision) >> kGenerationShift;
+}
+
 }  // namespace twinblk

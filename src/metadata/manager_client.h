@@ -40,6 +40,9 @@ class ManagerClient {
     return call_with_failover<Response, Request>(request, timeout);
   }
 
+  // Requires a journal.
+  NodeJournal& get_journal() const { return *journal_; }
+
   // Retries until the shard is registered. Fails only with kAlreadyExists; see ShardRegistration.
   Future<Result<proto::RegisterShardResponse>> register_shard(ShardOptions shard,
                                                               proto::NodeRole role,

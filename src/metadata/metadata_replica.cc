@@ -3,15 +3,18 @@
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
+#include <ranges>
 #include <span>
 #include <tuple>
 
 #include "base/checksum.h"
+#include "base/types.h"
 
 namespace twinblk {
 namespace {
 
 constexpr std::size_t kMaxDeletionCount = 16384;
+constexpr std::size_t kPageBytes = kMiB;
 constexpr std::uint32_t kFrameMagic = 0x444d4254;  // "TBMD"
 constexpr std::uint32_t kFrameVersion = 1;
 
@@ -54,7 +57,7 @@ void MetadataReplica::apply_snapshot(const proto::MetadataSnapshot& snapshot) {
 std::size_t MetadataReplica::count_keys_after(const proto::MetadataSnapshot& snapshot) const {
   std::size_t key_count = snapshot.is_complete() ? 0 : entries_.size();
   std::set<std::string_view> counted_keys;
-  for (const proto::MetadataEntry& entry : snapshot.entries()) {
+  for (const proto::MetadataEntry& entry : std::views::reverse(snapshot.entries())) {
     if (counted_keys.insert(entry.key()).second) {
       key_count += entry.has_value() ? 1 : 0;
       key_count -= !snapshot.is_complete() && entries_.contains(entry.key()) ? 1 : 0;
@@ -77,16 +80,18 @@ std::vector<KeyValue> MetadataReplica::list_entries(const std::string& prefix) c
   return entries;
 }
 
-std::vector<KeyValue> MetadataReplica::list_changes(std::string_view prefix,
-                                                    Revision revision) const {
+std::vector<KeyValue> MetadataReplica::list_changes(std::string_view prefix, Revision revision,
+                                                    Revision last_revision) const {
   const ChangeKey first{revision + 1, ""};
   std::vector<KeyValue> changes;
-  for (auto change = deletions_.lower_bound(first); change != deletions_.end(); ++change) {
+  for (auto change = deletions_.lower_bound(first);
+       change != deletions_.end() && change->first <= last_revision; ++change) {
     if (change->second.starts_with(prefix) && !entries_.contains(change->second)) {
       changes.push_back({change->second, std::nullopt, change->first});
     }
   }
-  for (auto change = writes_.lower_bound(first); change != writes_.end(); ++change) {
+  for (auto change = writes_.lower_bound(first);
+       change != writes_.end() && change->first <= last_revision; ++change) {
     if (change->second.starts_with(prefix)) {
       changes.push_back(entries_.at(change->second));
     }
@@ -97,16 +102,45 @@ std::vector<KeyValue> MetadataReplica::list_changes(std::string_view prefix,
 }
 
 proto::MetadataSnapshot MetadataReplica::make_snapshot(const proto::MetadataPosition& position,
-                                                       Revision revision) const {
+                                                       Revision revision,
+                                                       Revision last_revision) const {
   proto::MetadataSnapshot snapshot;
   *snapshot.mutable_position() = position;
   snapshot.set_is_complete(revision == 0);
-  for (KeyValue& change : list_changes("", revision)) {
+  snapshot.set_start_revision(revision);
+  snapshot.set_next_revision(last_revision == kMaxRevision ? 0 : last_revision);
+  for (KeyValue& change : list_changes("", revision, last_revision)) {
     if (change.value || revision != 0) {
       *snapshot.add_entries() = encode_entry(std::move(change));
     }
   }
   return snapshot;
+}
+
+proto::MetadataSnapshot MetadataReplica::make_page(const proto::MetadataPosition& position,
+                                                   Revision revision) const {
+  std::size_t size_bytes = 0;
+  Revision last_revision = revision;
+  for (auto change = writes_.lower_bound({revision + 1, ""}); change != writes_.end(); ++change) {
+    if (size_bytes >= kPageBytes && change->first > last_revision) {
+      return make_snapshot(position, revision, last_revision);
+    }
+    last_revision = change->first;
+    size_bytes += change->second.size() + entries_.at(change->second).value.value_or("").size();
+  }
+  return make_snapshot(position, revision);
+}
+
+bool append_page(proto::MetadataSnapshot& pages, const proto::MetadataSnapshot& page) {
+  // An earlier page omits the keys that changed again before its position.
+  if (pages.next_revision() == 0 || page.start_revision() != pages.next_revision() ||
+      page.position().revision() < pages.position().revision()) {
+    return false;
+  }
+  pages.mutable_entries()->MergeFrom(page.entries());
+  *pages.mutable_position() = page.position();
+  pages.set_next_revision(page.next_revision());
+  return true;
 }
 
 proto::MetadataEntry encode_entry(KeyValue entry) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <set>
 #include <string>
@@ -30,14 +31,19 @@ class MetadataReplica {
   std::size_t count_keys_after(const proto::MetadataSnapshot& snapshot) const;
 
   // Returns the latest state of each key that changed after `revision`, in revision order. It lacks
-  // the deletions through get_dropped_revision().
-  std::vector<KeyValue> list_changes(std::string_view prefix, Revision revision) const;
+  // the deletions through get_dropped_revision(), and the keys that changed after `last_revision`.
+  std::vector<KeyValue> list_changes(std::string_view prefix, Revision revision,
+                                     Revision last_revision = kMaxRevision) const;
   Revision get_dropped_revision() const { return dropped_revision_; }
   // A `revision` of zero gives a complete snapshot.
-  proto::MetadataSnapshot make_snapshot(const proto::MetadataPosition& position,
-                                        Revision revision) const;
+  proto::MetadataSnapshot make_snapshot(const proto::MetadataPosition& position, Revision revision,
+                                        Revision last_revision = kMaxRevision) const;
+  // The start of that snapshot: whole revisions, until they exceed 1 MiB.
+  proto::MetadataSnapshot make_page(const proto::MetadataPosition& position,
+                                    Revision revision) const;
 
  private:
+  static constexpr Revision kMaxRevision = std::numeric_limits<Revision>::max();
   using ChangeKey = std::pair<Revision, std::string>;
 
   std::map<std::string, KeyValue> entries_;
@@ -45,6 +51,10 @@ class MetadataReplica {
   std::set<ChangeKey> deletions_;
   Revision dropped_revision_ = 0;
 };
+
+// Returns false, and changes nothing, unless `page` follows the last one in `pages`. A key that
+// changed between two pages then has two entries, of which the later one counts.
+bool append_page(proto::MetadataSnapshot& pages, const proto::MetadataSnapshot& page);
 
 proto::MetadataEntry encode_entry(KeyValue entry);
 KeyValue decode_entry(const proto::MetadataEntry& entry);

@@ -6,8 +6,8 @@
 #include <chrono>
 
 #include "base/probe.h"
+#include "metadata/generation.h"
 #include "metadata/record_keys.h"
-#include "proto/control.pb.h"
 #include "proto/placement.pb.h"
 
 namespace twinblk {
@@ -15,12 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSyncInterval = 1s;
 // A shard without a replica syncs only if no other response has come for this long.
 constexpr Duration kMaxSilence = 1500ms;
-constexpr CallOptions kSyncCall{.timeout = 1s};
-// A complete replica has tens of megabytes.
-constexpr CallOptions kTransferCall{.timeout = 20s, .channel = Channel::kBulk};
 constexpr Duration kMaxWriteWait = 1s;
 constexpr std::size_t kMaxRecentEntryCount = 1024;
 constexpr std::size_t kMinReplacedFileBytes = 256 * kKiB;
@@ -77,9 +73,11 @@ NodeJournal::NodeJournal(EventLoop& loop, RpcClient& rpc_client, const ShardOpti
       rpc_client_(rpc_client),
       managers_(shard.managers),
       shard_index_(shard.shard_index),
+      incarnation_(shard.incarnation),
       file_(shard.journal_file),
       binding_(shard.cluster_binding),
       options_(std::move(options)),
+      replica_sync_time_(loop.get_time()),
       next_sync_time_(loop.get_time() + kSyncInterval),
       reports_(managers_.size()) {
   if (file_ != nullptr && !managers_.empty()) {
@@ -161,6 +159,7 @@ Future<> NodeJournal::write_continuously() {
       co_await updated_.wait();
     }
     const std::uint64_t update_count = update_count_;
+    const Revision replica_revision = replica_position_.revision();
     std::string frames = std::exchange(unwritten_frames_, {});
     file_bytes += frames.size();
     Future<Status> write;
@@ -177,6 +176,9 @@ Future<> NodeJournal::write_continuously() {
     needs_replacement_ = needs_replacement_ || !status.is_ok();
     if (!std::exchange(has_failed, !status.is_ok()) && has_failed) {
       spdlog::error("cannot write the metadata journal: {}", status);
+    }
+    if (status.is_ok()) {
+      durable_replica_revision_ = replica_revision;
     }
     attempted_update_count_ = update_count;
     written_.notify_all();
@@ -267,8 +269,36 @@ Future<Status> NodeJournal::accept_response(Endpoint manager,
     bind_device();
   }
   proto::JournalUpdate update = list_response_entries(body, position.latest_revision());
+  const bool has_deletion =
+      !std::ranges::all_of(update.recent_entries(), &proto::MetadataEntry::has_value);
+  record_new_entries(std::move(update));
+  // A volume whose data was released must not return with a restore.
+  if (has_deletion) {
+    co_await wait_until_written();
+  }
+  co_return Status();
+}
+
+// A manager begins a term before it uses an etcd that may have been rolled back.
+bool NodeJournal::accept_pushed_view(const proto::VolumeView& view, const BufferList& payload) {
+  if (file_ == nullptr) {
+    return true;
+  }
+  proto::MetadataPosition position;
+  if (payload.empty() || !decode_payload(payload, position) ||
+      position.term_id() != position_.term_id() ||
+      position.latest_revision() < position_.revision() ||
+      get_revision_generation(view.volume().revision()) != position.generation() ||
+      !accept_position(position).is_ok()) {
+    COUNT_PROBE("metadata.pushed_view_rejected");
+    return false;
+  }
+  record_new_entries(list_response_entries(view, position.latest_revision()));
+  return true;
+}
+
+void NodeJournal::record_new_entries(proto::JournalUpdate update) {
   auto& entries = *update.mutable_recent_entries();
-  const bool has_deletion = !std::ranges::all_of(entries, &proto::MetadataEntry::has_value);
   const auto is_known = [this](const proto::MetadataEntry& entry) {
     const auto known = recent_entries_.find(entry.key());
     return known != recent_entries_.end() &&
@@ -277,111 +307,6 @@ Future<Status> NodeJournal::accept_response(Endpoint manager,
   entries.erase(std::remove_if(entries.begin(), entries.end(), is_known), entries.end());
   if (!entries.empty()) {
     record_update(std::move(update));
-  }
-  // A volume whose data was released must not return with a restore.
-  if (has_deletion) {
-    co_await wait_until_written();
-  }
-  co_return Status();
-}
-
-Future<> NodeJournal::sync_continuously() {
-  std::size_t index = loop_.generate_random() % managers_.size();
-  std::string logged_message;
-  while (true) {
-    while (loop_.get_time() < next_sync_time_) {
-      co_await loop_.sleep_until(next_sync_time_);
-    }
-    next_sync_time_ = loop_.get_time() + kSyncInterval;
-    const Status status = co_await sync_with_manager(managers_[index]);
-    if (!status.is_ok()) {
-      index = (index + 1) % managers_.size();
-    }
-    if (status.get_code() == ErrorCode::kRefused && logged_message != status.get_message()) {
-      logged_message = status.get_message();
-      spdlog::error("{}", status);
-    }
-  }
-}
-
-Future<Status> NodeJournal::sync_with_manager(Endpoint manager) {
-  proto::SyncMetadataRequest request;
-  *request.mutable_position() = make_request_position();
-  CallOptions options = kSyncCall;
-  if (options_.keeps_replica) {
-    request.set_replica_revision(needs_complete_replica_ ? 0 : replica_position_.revision());
-    const bool is_outdated = replica_position_.generation() != position_.generation();
-    if (is_outdated || request.replica_revision() == 0) {
-      request.set_replica_revision(0);
-      options = kTransferCall;
-    }
-  }
-  const auto response =
-      co_await rpc_client_.call<proto::SyncMetadataResponse>(manager, request, options);
-  CO_RETURN_IF_ERROR(response);
-  if (response->body.is_restoring()) {
-    co_await join_restore(response->body.position().restore_id());
-    co_return make_error(ErrorCode::kUnavailable, "the metadata is being restored");
-  }
-  CO_RETURN_IF_ERROR(accept_position(response->body.position()));
-  if (response->payload.empty()) {
-    co_return Status();
-  }
-  proto::JournalUpdate update;
-  if (!decode_payload(response->payload, *update.mutable_replica_changes())) {
-    co_return make_error(ErrorCode::kCorruption, "manager={} sent an invalid replica",
-                         manager.name);
-  }
-  const proto::MetadataSnapshot& changes = update.replica_changes();
-  if (changes.position().revision() <= replica_position_.revision()) {
-    co_return Status();
-  }
-  needs_complete_replica_ = replica_.count_keys_after(changes) != response->body.key_count();
-  if (needs_complete_replica_) {
-    COUNT_PROBE("metadata.replica_missed_deletion");
-  } else {
-    record_update(std::move(update));
-  }
-  co_return Status();
-}
-
-Future<> NodeJournal::join_restore(std::uint64_t restore_id) {
-  if (position_.restore_id() != restore_id) {
-    spdlog::warn("reporting to restore_id={:x} of the metadata", restore_id);
-    proto::JournalUpdate update;
-    *update.mutable_position() = position_;
-    update.mutable_position()->set_restore_id(restore_id);
-    record_update(std::move(update));
-  }
-  co_await wait_until_written();
-  for (std::size_t index = 0; index < managers_.size(); ++index) {
-    if (!reports_[index].is_pending()) {
-      reports_[index] = send_report(managers_[index]);
-    }
-  }
-}
-
-Future<> NodeJournal::send_report(Endpoint manager) {
-  proto::RestoreReportRequest report;
-  report.set_shard_index(shard_index_);
-  *report.mutable_position() = position_;
-  if (replica_position_.revision() != 0) {
-    *report.mutable_replica_position() = replica_position_;
-  }
-  for (const auto& [key, entry] : recent_entries_) {
-    *report.add_recent_entries() = entry;
-  }
-  report.set_dropped_revision(dropped_revision_);
-  if (options_.list_log_epochs) {
-    const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
-    report.mutable_log_epochs()->insert(epochs.begin(), epochs.end());
-  }
-  auto response =
-      co_await rpc_client_.call<proto::RestoreReportResponse>(manager, report, kSyncCall);
-  if (response.is_ok() && response->body.needs_replica()) {
-    BufferList replica = encode_payload(replica_.make_snapshot(replica_position_, 0));
-    response = co_await rpc_client_.call<proto::RestoreReportResponse>(
-        manager, report, kTransferCall, std::move(replica));
   }
 }
 

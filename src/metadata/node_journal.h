@@ -12,9 +12,12 @@
 #include "metadata/journal_file.h"
 #include "metadata/metadata_replica.h"
 #include "metadata/shard_options.h"
+#include "proto/control.pb.h"
 #include "rpc/rpc_client.h"
 
 namespace twinblk {
+
+class RpcServer;
 
 struct NodeJournalOptions {
   bool keeps_replica = false;
@@ -41,40 +44,66 @@ class NodeJournal {
   // response. `body` outlives the result.
   Future<Status> accept_response(Endpoint manager, const google::protobuf::MessageLite& body,
                                  BufferList payload);
+  // The same for a manager's request. Returns false unless the position in `payload` shows that the
+  // manager's etcd has every revision that this shard has seen.
+  bool accept_pushed_view(const proto::VolumeView& view, const BufferList& payload);
+
+  // `server` must be destroyed before this object.
+  void register_methods(RpcServer& server);
+  // Completes when a restore finds that its records lack this shard's registration. The caller must
+  // stop using the registration before it suspends again, and then register again.
+  Future<> wait_for_lost_registration();
 
  private:
+  static constexpr Duration kSyncInterval = std::chrono::seconds(1);
+
   void load_file();
   proto::MetadataPosition make_request_position() const;
   void bind_device();
   Status accept_position(const proto::MetadataPosition& position);
+  void record_new_entries(proto::JournalUpdate update);
   void apply_update(const proto::JournalUpdate& update);
   void record_update(proto::JournalUpdate update);
   proto::JournalUpdate make_complete_update() const;
   Future<> write_continuously();
   Future<> wait_until_written();
 
+  // node_journal_sync.cc
   Future<> sync_continuously();
   Future<Status> sync_with_manager(Endpoint manager);
+  void accept_replica_page(proto::MetadataSnapshot page, std::uint64_t key_count);
+  Future<Result<Message<proto::UpdateReplicaResponse>>> update_replica(
+      const PeerIdentity& peer, Message<proto::UpdateReplicaRequest> request);
+  Future<> fetch_revision(std::string manager_name, Revision revision);
   Future<> join_restore(std::uint64_t restore_id);
+  proto::RestoreReportRequest make_report() const;
   Future<> send_report(Endpoint manager);
 
   EventLoop& loop_;
   RpcClient& rpc_client_;
   std::vector<Endpoint> managers_;
   std::uint32_t shard_index_;
+  std::uint64_t incarnation_;
   JournalFile* file_;
   ClusterBinding* binding_;  // Null without a label.
   NodeJournalOptions options_;
   bool is_registered_ = false;
   bool is_device_bound_ = false;
+  bool has_lost_registration_ = false;
+  Condition registration_lost_;
 
   proto::MetadataPosition position_;
   std::map<std::string, proto::MetadataEntry> recent_entries_;
   Revision dropped_revision_ = 0;
   MetadataReplica replica_;
   proto::MetadataPosition replica_position_;
-  bool needs_complete_replica_ = false;
+  proto::MetadataSnapshot replica_pages_;  // Of a transfer in progress.
+  // Changes would give a current position to whatever the file held, so each start replaces it.
+  bool needs_complete_replica_ = true;
+  Revision durable_replica_revision_ = 0;
+  TimePoint replica_sync_time_;  // When the replica was last current and the file was writable.
   TimePoint next_sync_time_;
+  Duration sync_timeout_ = kSyncInterval;
 
   std::string unwritten_frames_;
   bool needs_replacement_ = true;  // The file may end with a torn frame, or frames were dropped.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <limits>
+#include <tuple>
 #include <utility>
 
 #include "base/probe.h"
@@ -15,6 +17,7 @@ constexpr Duration kPollInterval = std::chrono::seconds(2);
 }  // namespace
 
 void ShardRegistration::register_methods(RpcServer& server) const {
+  manager_.get_journal().register_methods(server);
   using Reply = Result<Message<proto::GetIncarnationResponse>>;
   server.register_method<proto::GetIncarnationRequest, proto::GetIncarnationResponse>(
       {"manager"}, [this](const PeerIdentity& /*peer*/, const auto& /*request*/) {
@@ -27,6 +30,10 @@ void ShardRegistration::register_methods(RpcServer& server) const {
 Future<Result<std::uint64_t>> ShardRegistration::register_shard(proto::NodeRole role,
                                                                 std::uint64_t format_id,
                                                                 std::uint64_t high_water_mark) {
+  role_ = role;
+  format_id_ = format_id;
+  // No record supersedes a process that is not registered.
+  incarnation_count_ = std::numeric_limits<std::uint64_t>::max();
   const Result<proto::RegisterShardResponse> response =
       co_await manager_.register_shard(shard_, role, format_id, high_water_mark);
   if (!response.is_ok()) {
@@ -54,7 +61,15 @@ void ShardRegistration::observe_node(const proto::NodeRecord& node) {
   }
 }
 
+Future<> ShardRegistration::register_after_restores() {
+  while (true) {
+    co_await manager_.get_journal().wait_for_lost_registration();
+    std::ignore = co_await register_shard(role_, format_id_, required_mark_);
+  }
+}
+
 Future<> ShardRegistration::poll_node_record(std::function<bool()> may_be_superseded) {
+  const Future<> registration = register_after_restores();
   proto::GetNodeRequest request;
   request.set_name(shard_.node_name);
   while (true) {

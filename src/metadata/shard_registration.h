@@ -18,7 +18,8 @@ class ShardRegistration {
   ShardRegistration(EventLoop& loop, ManagerClient& manager, const ShardOptions& shard)
       : loop_(loop), manager_(manager), shard_(shard) {}
 
-  // Answers the managers' probes, which keep another process from taking the node's name.
+  // Answers the managers' probes, which keep another process from taking the node's name, and their
+  // requests to the journal.
   void register_methods(RpcServer& server) const;
 
   // Returns the device generation. It retries until the shard is registered or rejected.
@@ -32,7 +33,8 @@ class ShardRegistration {
   // These require a registered shard. `node` may be any node's record, of any age.
   void observe_node(const proto::NodeRecord& node);
   // For a shard that does not receive its node's record otherwise. It fetches the record
-  // periodically while `may_be_superseded` returns true, and runs until it is cancelled.
+  // periodically while `may_be_superseded` returns true, and registers again after a restore
+  // that lacks the registration. It runs until it is cancelled.
   Future<> poll_node_record(std::function<bool()> may_be_superseded);
 
   // Completes with kAlreadyExists or kFenced when another process has the node's name. That is
@@ -40,11 +42,14 @@ class ShardRegistration {
   Future<Status> wait_for_rejection();
 
  private:
+  Future<> register_after_restores();
   void record_rejection(Status rejection);
 
   EventLoop& loop_;
   ManagerClient& manager_;
   const ShardOptions& shard_;
+  proto::NodeRole role_ = proto::NODE_ROLE_UNSPECIFIED;
+  std::uint64_t format_id_ = 0;
   std::uint64_t incarnation_count_ = 0;  // Of the node, when this process registered.
   std::uint64_t required_mark_ = 0;
   std::uint64_t machine_generation_ = 0;

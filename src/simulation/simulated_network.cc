@@ -91,7 +91,12 @@ void SimulatedFabric::set_isolated(const std::string& node, bool is_isolated) {
   retransmit_stalled_packets();
 }
 
+void SimulatedFabric::set_refusing_connections(const std::string& node, bool is_refusing) {
+  set_membership(refusing_nodes_, node, is_refusing);
+}
+
 void SimulatedFabric::heal_partitions() {
+  refusing_nodes_.clear();
   blocked_links_.clear();
   isolated_nodes_.clear();
   retransmit_stalled_packets();
@@ -250,7 +255,8 @@ Future<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(Endpoint endpo
   co_await wait_for_packet(machine_, destination);
   co_await wait_for_packet(destination, machine_);
   const auto entry = fabric_.listeners_.find(endpoint.address);
-  if (entry == fabric_.listeners_.end()) {
+  if (entry == fabric_.listeners_.end() ||
+      (destination != machine_ && fabric_.refusing_nodes_.contains(destination))) {
     co_return make_error(ErrorCode::kUnavailable, "connection to address={} was refused",
                          endpoint.address);
   }

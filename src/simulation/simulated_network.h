@@ -69,6 +69,8 @@ class SimulatedFabric {
   void set_partitioned(const std::string& first, const std::string& second, bool is_partitioned);
   // A two-way partition between `node` and every other node.
   void set_isolated(const std::string& node, bool is_isolated);
+  // A closed firewall port: `node` can connect to others, but they cannot connect to it.
+  void set_refusing_connections(const std::string& node, bool is_refusing);
   // Ends all partitions.
   void heal_partitions();
 
@@ -111,6 +113,7 @@ class SimulatedFabric {
   NetworkCounters counters_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> isolated_nodes_;
+  std::set<std::string> refusing_nodes_;
   std::set<std::string> unpowered_nodes_;
   std::map<std::string, Duration> extra_latencies_;
   std::map<std::string, SimulatedListener*> listeners_;  // By address.

@@ -2,12 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
-
 #include "manager/store/records.h"
 #include "metadata/metadata_replica.h"
 #include "simulation/image_operator.h"
-#include "simulation/scenario_fixture.h"
+#include "simulation/restore_fixture.h"
 #include "simulation/simulated_migration.h"
 
 namespace twinblk {
@@ -17,91 +15,6 @@ namespace api = admin::v1;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-// A cluster whose etcd is replaced.
-class RestoreScenario : public Scenario {
- public:
-  RestoreScenario(std::uint64_t seed, const ScenarioOptions& options) : Scenario(seed, options) {}
-
-  template <typename Request, typename Response>
-  Result<Response> call_manager(SimulatedCluster::AdminMethod<Request, Response> method,
-                                const Request& request, Duration timeout = kProgressTimeout) {
-    return simulator.run_until_ready(cluster.call_manager_with_retries(method, request, timeout));
-  }
-
-  void take_backups() {
-    backup = call_manager(&Manager::back_up_metadata, api::BackupMetadataRequest())->contents();
-    etcd_snapshot = cluster.get_metadata_server().read_prefix("");
-  }
-
-  Result<api::RestoreMetadataResponse> restore_backup(std::vector<std::string> lost_nodes = {}) {
-    api::RestoreMetadataRequest request;
-    request.set_contents(backup);
-    request.mutable_lost_nodes()->Add(lost_nodes.begin(), lost_nodes.end());
-    return call_manager(&Manager::restore_metadata, request);
-  }
-
-  Result<api::Volume> show_volume(const std::string& name) {
-    api::ShowVolumeRequest request;
-    request.set_name(name);
-    return call_manager(&Manager::show_volume, request);
-  }
-
-  Status delete_volume(const std::string& name) {
-    api::DeleteVolumeRequest request;
-    request.set_name(name);
-    return call_manager(&Manager::delete_volume, request).get_status();
-  }
-
-  Status change_attachment(std::size_t index, const std::string& host) {
-    return run_step("attach", get_volumes()[index]->change_attachment(host, kProgressTimeout));
-  }
-
-  void crash_nodes(NodeType type) {
-    for (SimulatedNode* node : cluster.list_nodes(type)) {
-      cluster.crash_node(*node, CrashMode::kPowerLoss);
-    }
-  }
-
-  void start_nodes(NodeType type) {
-    for (SimulatedNode* node : cluster.list_nodes(type)) {
-      cluster.start_node(*node);
-    }
-  }
-
-  // etcd stops, the nodes of `crashed_types` lose power, and then everything returns.
-  void replace_etcd(const KeyValueList& contents, std::initializer_list<NodeType> crashed_types) {
-    cluster.get_metadata_server().set_available(false);
-    // A volume may be refused if its host loses power before the journal has its latest record.
-    simulator.run_for(20ms);
-    std::ranges::for_each(crashed_types, std::bind_front(&RestoreScenario::crash_nodes, this));
-    simulator.run_for(8s);
-    cluster.get_metadata_server().replace_contents(contents);
-    cluster.get_metadata_server().set_available(true);
-    std::ranges::for_each(crashed_types, std::bind_front(&RestoreScenario::start_nodes, this));
-  }
-
-  Status verify_data() {
-    Status progress = verify_recovery();
-    RETURN_IF_ERROR(check_histories());
-    return progress;
-  }
-
-  Simulator& simulator = get_simulator();
-  SimulatedCluster& cluster = get_cluster();
-  std::string backup;
-  KeyValueList etcd_snapshot;
-};
-
-KeyValueList make_empty_etcd() { return {.revision = 1}; }
-
-constexpr std::initializer_list<NodeType> kAllTypes{NodeType::kManager, NodeType::kStorage,
-                                                    NodeType::kHost};
-
-void configure_log() {
-  spdlog::set_level(spdlog::level::off);
-  spdlog::cfg::load_env_levels();
-}
 
 // One change that a backup does not know. The last one often follows the nodes' latest sync.
 Status make_random_change(RestoreScenario& scenario) {
@@ -184,69 +97,9 @@ Status run_random_restore(std::uint64_t seed) {
   return scenario.verify_data();
 }
 
-std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return text != nullptr ? std::stoull(text) : default_value;
-}
-
 TEST(RandomRestoreTest, OldBackupUnderLoadLosesNoAcknowledgedWrite) {
-  configure_log();
-  const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 30);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const Status status = run_random_restore(seed);
-    EXPECT_TRUE(status.is_ok()) << "seed=" << seed << ": " << status.get_message();
-  }
+  expect_seeds_pass(run_random_restore);
 }
-
-// Volumes 0 and 1 are attached to host0 and host1 when the backups are taken.
-class RestoreTest : public testing::Test, public RestoreScenario {
- protected:
-  RestoreTest() : RestoreScenario(1, make_options()) {
-    CHECK(start_volumes().is_ok());
-    simulator.run_for(1s);
-    take_backups();
-  }
-
-  static ScenarioOptions make_options() {
-    configure_log();
-    return {.volumes{2, {.max_think_time = 200ms}}};
-  }
-
-  std::uint64_t create_spare_volume(const std::string& name) {
-    api::CreateVolumeRequest request;
-    request.set_name(name);
-    request.set_size_bytes(kMiB);
-    request.set_paid_iops(100);
-    return call_manager(&Manager::create_volume, request)->id();
-  }
-
-  // The storage nodes' replicas miss what happens from now on.
-  void freeze_replicas(bool is_frozen) {
-    for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
-      cluster.set_paused(*node, is_frozen);
-    }
-  }
-
-  // Loses an attachment of volume0 to host2. The hosts and storage nodes stay down.
-  void roll_back_etcd_and_overtake_lost_revisions() {
-    ASSERT_OK(change_attachment(0, "host2"));
-    simulator.run_for(3s);
-    const Revision lost_revision = cluster.get_metadata_server().get_revision();
-    crash_nodes(NodeType::kHost);
-    crash_nodes(NodeType::kStorage);
-    replace_etcd(etcd_snapshot, {NodeType::kManager});
-    for (int index = 0; cluster.get_metadata_server().get_revision() <= lost_revision; ++index) {
-      create_spare_volume(fmt::format("spare{}", index));
-    }
-  }
-
-  void expect_rollback_reported() {
-    const Status status = show_volume("volume0").get_status();
-    EXPECT_EQ(status.get_code(), ErrorCode::kRefused);
-    EXPECT_THAT(std::string(status.get_message()), HasSubstr("twinblk metadata restore"));
-  }
-};
 
 TEST_F(RestoreTest, RollbackIsDetectedAfterPowerLossAlthoughEtcdHasOvertakenTheLostRevisions) {
   ASSERT_NO_FATAL_FAILURE(roll_back_etcd_and_overtake_lost_revisions());

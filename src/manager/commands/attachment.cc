@@ -304,6 +304,10 @@ Future<Result<admin::v1::Volume>> try_destage_volume(
   const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();
+  if (is_unproven(record)) {
+    co_return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),
+                         record.refusal());
+  }
   if (record.fragments().empty()) {
     co_return describe_volume(volume->name, record);
   }

@@ -190,6 +190,9 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   const Status store_status =
       co_await limit_duration(context.loop, kStoreTimeout, context.cache.synchronize());
   Future<std::vector<std::string>> certificate_check = list_expiring_certificates(context);
+  Future<std::vector<std::string>> replica_check =
+      store_status.is_ok() ? context.replicas.list_lagging_replicas()
+                           : Future<std::vector<std::string>>::make_ready();
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
   const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
   const RedundancyReport backend = co_await backend_check;
@@ -197,6 +200,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
       co_await verify_visibility(context, list_critical_shards(cache, survey, backend));
   const std::vector<Status> member_errors = co_await member_check;
   const std::vector<std::string> expiring_certificates = co_await certificate_check;
+  const std::vector<std::string> lagging_replicas = co_await replica_check;
 
   admin::v1::ClusterStatus status;
   std::vector<Problem> problems;
@@ -210,9 +214,12 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
                                                    store_status)});
   }
   for (const Status& error : member_errors) {
-    problems.push_back({.description = fmt::format("an etcd member does not vote: {}", error)});
+    problems.push_back({.description = std::string(error.get_message())});
   }
   for (const std::string& description : expiring_certificates) {
+    problems.push_back({.description = description});
+  }
+  for (const std::string& description : lagging_replicas) {
     problems.push_back({.description = description});
   }
   for (const auto& [key, cause] : cache.get_unreadable_keys()) {

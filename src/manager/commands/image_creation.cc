@@ -80,7 +80,7 @@ class ImageCreation {
 
   // Fails with kConflict if this build can never complete.
   Future<Status> finish_build() {
-    Future<BuildResult> build = source_.lease().host().empty() ? copy_here() : poll_holder();
+    Future<BuildResult> build = run_build();
     Future<Status> obsolescence = wait_until_obsolete();
     co_await wait_for_any(build, obsolescence);
     if (!build.is_ready()) {
@@ -138,6 +138,13 @@ class ImageCreation {
         co_return make_lease_change_error(source_);
       }
     }
+  }
+
+  Future<BuildResult> run_build() {
+    const Status status = co_await operation_.confirm_allocation();
+    CO_RETURN_IF_ERROR(status);
+    Future<BuildResult> build = source_.lease().host().empty() ? copy_here() : poll_holder();
+    co_return co_await build;
   }
 
   Future<BuildResult> poll_holder() {

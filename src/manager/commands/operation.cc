@@ -61,6 +61,11 @@ Future<Status> Operation::wait_before_retry(Status error) {
   co_return Status();
 }
 
+Future<Status> Operation::confirm_allocation() {
+  pending_step = "fewer than half of the storage nodes that replicate the metadata have answered";
+  return context.replicas.confirm_history();
+}
+
 Status Operation::make_timeout_error(Duration timeout) const {
   return make_error(ErrorCode::kTimeout,
                     "not complete after {:.1f} s: {}. Check `twinblk status`, then repeat the "

@@ -51,6 +51,8 @@ class Operation {
   // kTimeout (something is still in progress) are retried. So is kUnavailable, which stands for
   // this manager's access to etcd, but only briefly so that the client can use another manager.
   Future<Status> wait_before_retry(Status error);
+  // Call it before a write to the backend under a new id; see ReplicaQuorum::confirm_history().
+  Future<Status> confirm_allocation();
   Status make_timeout_error(Duration timeout) const;
 
   AdminServices& services;
@@ -79,6 +81,13 @@ class Operation {
   std::optional<TimePoint> first_outage_time_;
 };
 
+// True for a request that changes no record.
+template <typename Request>
+inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandRequest> ||
+                                 std::is_same_v<Request, admin::v1::ShowVolumeRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListVolumesRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListImagesRequest>;
+
 template <typename Request, typename Response>
 using Attempt = Future<Result<Response>> (*)(Operation&, const Request&);
 
@@ -94,10 +103,14 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
     }
     if (status.is_ok()) {
       Result<Response> response = co_await attempt(operation, request);
-      if (response.is_ok()) {
+      status = response.get_status();
+      if (status.is_ok() && !kIsQuery<Request>) {
+        operation.pending_step = "the storage nodes have not replicated the change";
+        status = co_await operation.context.replicas.replicate_revisions();
+      }
+      if (status.is_ok()) {
         co_return std::move(response);
       }
-      status = response.get_status();
     }
     status = co_await operation.wait_before_retry(status);
     CO_RETURN_IF_ERROR(status);

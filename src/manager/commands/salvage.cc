@@ -146,6 +146,8 @@ class SalvageCopier {
   Future<Status> copy_volume() {
     Status status = co_await advance_epoch();
     CO_RETURN_IF_ERROR(status);
+    status = co_await operation_.confirm_allocation();
+    CO_RETURN_IF_ERROR(status);
     co_await open_volumes();
 
     // An earlier attempt may have written the recorded batch to only some replicas (I15).

@@ -232,7 +232,8 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   describe_copies(record, volume);
   const proto::VolumeReport& report = health.holder_report;
   volume.set_problem(health.problem);
-  volume.set_has_statistics(health.has_holder_report || record.fragments().empty());
+  volume.set_has_statistics(health.has_holder_report ||
+                            (record.fragments().empty() && !is_unproven(record)));
   volume.set_dirty_bytes(report.dirty_bytes());
   volume.set_single_copy_bytes(report.single_copy_bytes());
   volume.set_read_hit_bytes(report.read_hit_bytes());

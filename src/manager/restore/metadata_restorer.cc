@@ -1,12 +1,12 @@
 #include "manager/restore/metadata_restorer.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <chrono>
 
 #include "base/probe.h"
+#include "manager/restore/plan_writer.h"
 
 namespace twinblk {
 namespace {
@@ -15,11 +15,11 @@ using namespace std::chrono_literals;
 using Generation = proto::GenerationRecord;
 
 // Nodes that the newest snapshot does not list can only be found by waiting for their reports.
+// A manager that has written nothing for this long is no longer waited for.
 constexpr Duration kMinCollectionTime = 3s;
 constexpr Duration kAttemptInterval = 250ms;
 // Storage nodes send their replicas one at a time.
 constexpr Duration kTransferInterval = 2s;
-constexpr std::size_t kMaxTransactionBytes = kMiB;
 
 Result<proto::MetadataSnapshot> parse_backup(std::string_view contents) {
   proto::MetadataSnapshot snapshot;
@@ -38,10 +38,21 @@ Result<proto::MetadataSnapshot> parse_backup(std::string_view contents) {
   return snapshot;
 }
 
-// Earlier versions declared a rollback for one node from another cluster, although etcd was intact.
-bool has_foreign_witness(const Generation& generation, const MetadataReplica& replica) {
+// Earlier versions declared a rollback for such a witness, although etcd was intact.
+bool has_foreign_witness(const Generation& generation) {
   return generation.witness().cluster_id() != generation.cluster_id() &&
-         generation.witness_name() != kManagerWitnessName && has_placement_map(replica);
+         (generation.witness_name() != kManagerWitnessName ||
+          generation.witness().is_provisional());
+}
+
+Status validate_backup_cluster(std::uint64_t backup_cluster_id, std::uint64_t cluster_id) {
+  if (backup_cluster_id != 0 && backup_cluster_id != cluster_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the backup has cluster_id={:x}, but this cluster has {:x}; use one of "
+                      "its own backups, or none",
+                      backup_cluster_id, cluster_id);
+  }
+  return {};
 }
 
 }  // namespace
@@ -68,6 +79,15 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
     CO_RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
     response.body.set_is_restoring(true);
     *response.body.mutable_position() = store_.get_position();
+    // A node that joined a completed restore would look like the witness of a rollback.
+    const std::uint64_t restore_id = response.body.position().restore_id();
+    if (request.body.position().restore_id() != restore_id) {
+      const Status status = co_await restore_confirmation_.request_read();
+      CO_RETURN_IF_ERROR(status);
+      if (confirmed_restore_id_ != restore_id) {
+        co_return make_error(ErrorCode::kUnavailable, "restore_id={:x} has ended", restore_id);
+      }
+    }
     co_return response;
   }
   const Status status = co_await store_.verify_position(peer.name, request.body.position());
@@ -75,13 +95,31 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   CO_RETURN_IF_ERROR(store_.check_state());
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   *response.body.mutable_position() = store_.get_position();
-  if (request.body.has_replica_revision() && context_.cache.is_replica_keeper(peer.name) &&
+  if (request.body.has_replica_revision() &&
+      context_.cache.get_replica_keepers().contains(peer.name) &&
       request.body.replica_revision() < store_.get_history().revision) {
-    response.body.set_key_count(store_.get_replica().get_key_count());
-    response.payload = encode_payload(
-        store_.get_replica().make_snapshot(store_.get_position(), request.body.replica_revision()));
+    const MetadataReplica& replica = store_.get_replica();
+    const proto::MetadataPosition& position = response.body.position();
+    Revision revision = request.body.replica_revision();
+    if (get_revision_generation(revision) != position.generation()) {
+      revision = 0;
+    }
+    response.body.set_key_count(replica.get_key_count());
+    response.payload =
+        encode_payload(request.body.accepts_pages() ? replica.make_page(position, revision)
+                                                    : replica.make_snapshot(position, revision));
   }
   co_return response;
+}
+
+Future<Status> MetadataRestorer::confirm_restore_id() {
+  const Result<KeyValue> entry = co_await store_.get_raw_store().read_key(kGenerationKey);
+  CO_RETURN_IF_ERROR(entry);
+  const Result<Generation> generation = parse_record<Generation>(*entry);
+  CO_RETURN_IF_ERROR(generation);
+  confirmed_restore_id_ =
+      generation->state() == Generation::STATE_RESTORING ? generation->restore_id() : 0;
+  co_return Status();
 }
 
 Future<Result<admin::v1::BackupMetadataResponse>> MetadataRestorer::back_up_metadata() {
@@ -98,15 +136,9 @@ Future<Result<admin::v1::BackupMetadataResponse>> MetadataRestorer::back_up_meta
   co_return std::move(response);
 }
 
-bool MetadataRestorer::has_unexamined_replica(const RestoreReports::value_type& report) const {
-  return report.second.replica_position().revision() >
-             session_->input.snapshot.position().revision() &&
-         !session_->examined_shards.contains(report.first);
-}
-
 Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
     const PeerIdentity& peer, Message<proto::RestoreReportRequest> request) {
-  if (!session_ || request.body.position().restore_id() != session_->input.restore_id) {
+  if (!session_ || request.body.position().restore_id() != session_->generation.restore_id()) {
     return make_error(ErrorCode::kUnavailable, "this manager is not running restore_id={:x}",
                       request.body.position().restore_id());
   }
@@ -115,214 +147,184 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
     request.body.clear_replica_position();
     request.payload.clear();
   }
-  consider_witness(peer.name, request.body.position());
-  const auto report = session_->input.reports
-                          .insert_or_assign({peer.name, request.body.shard_index()}, request.body)
-                          .first;
+  const ReportingShard shard{peer.name, request.body.shard_index()};
   const TimePoint now = context_.loop.get_time();
   Message<proto::RestoreReportResponse> response;
+  response.body.set_needs_registration(session_->unregistered_shards.contains(shard));
+  session_->sources.add_report(shard, std::move(request.body));
   if (!request.payload.empty()) {
-    session_->examined_shards.insert(report->first);
-    session_->next_transfer_time = now;
-    if (proto::MetadataSnapshot snapshot; decode_payload(request.payload, snapshot)) {
-      consider_snapshot(std::move(snapshot));
+    proto::MetadataSnapshot page;
+    if (!decode_payload(request.payload, page)) {
+      page.Clear();
     }
-  } else if (has_unexamined_replica(*report) && now >= session_->next_transfer_time) {
+    session_->next_transfer_time = page.next_revision() == 0 ? now : now + kTransferInterval;
+    session_->needed_replicas.clear();
+    RETURN_IF_ERROR(session_->sources.add_replica_page(shard, std::move(page)));
+  } else if (session_->needed_replicas.contains(shard) && now >= session_->next_transfer_time) {
     session_->next_transfer_time = now + kTransferInterval;
     response.body.set_needs_replica(true);
   }
   return response;
 }
 
-void MetadataRestorer::consider_witness(const std::string& node_name,
-                                        const proto::MetadataPosition& position) {
-  const std::optional<MetadataHistory>& history = session_->unchallenged_history;
-  if (!history || position.cluster_id() != history->generation.cluster_id() ||
-      history->is_compatible_with(position)) {
-    return;
-  }
-  COUNT_PROBE("manager.rollback_detected_during_restore");
-  *session_->generation.mutable_witness() = position;
-  session_->generation.set_witness_name(node_name);
-  session_->unchallenged_history.reset();
-  session_->input.snapshot.Clear();
-  session_->examined_shards.clear();
-  consider_snapshot(session_->backup);
-}
-
-// What etcd has committed since a rollback can have higher revisions than what it lost.
-void MetadataRestorer::consider_snapshot(proto::MetadataSnapshot snapshot) {
-  const Result<MetadataHistory> history = MetadataHistory::parse_snapshot(snapshot);
-  const Generation& generation = session_->generation;
-  if (history.is_ok() && history->revision > session_->input.snapshot.position().revision() &&
-      generation.cluster_id() == history->generation.cluster_id() &&
-      history->is_compatible_with(generation.witness())) {
-    session_->input.snapshot = std::move(snapshot);
-  }
-}
-
-Future<Status> MetadataRestorer::begin_session(const proto::MetadataSnapshot& backup) {
-  Result<MetadataHistory> history = co_await store_.read_history();
-  CO_RETURN_IF_ERROR(history);
-  if (store_.get_history().revision == 0) {
-    co_return make_error(ErrorCode::kTimeout, "the manager has not read etcd yet");
-  }
-  Generation generation = history->generation;
-  proto::MetadataSnapshot current;
+// Its commit stops every command, so etcd's contents are read only afterwards.
+Future<Status> MetadataRestorer::begin_restore(Generation generation,
+                                               std::uint64_t backup_cluster_id) {
+  const Result<KeyValue> map_version =
+      co_await store_.get_raw_store().read_key("placement/version");
+  CO_RETURN_IF_ERROR(map_version);
+  const bool has_map = map_version->value.has_value();
+  generation.set_contents_revision(0);
   if (generation.state() == Generation::STATE_ROLLED_BACK) {
-    if (has_foreign_witness(generation, store_.get_replica())) {
+    generation.set_contents_revision(get_contents_revision(generation));
+    if (has_map && has_foreign_witness(generation)) {
       generation.clear_witness();
       generation.clear_witness_name();
-    } else {
+    } else if (generation.cluster_id() != generation.witness().cluster_id()) {
       generation.set_cluster_id(generation.witness().cluster_id());
+      generation.clear_contents_revision();
     }
-  } else if (generation.state() == Generation::STATE_ACTIVE) {
-    const Status status = co_await context_.cache.synchronize();
-    CO_RETURN_IF_ERROR(status);
-    if (has_placement_map(store_.get_replica())) {
-      current = store_.get_replica().make_snapshot(store_.get_position(), 0);
-    } else {
-      generation.clear_cluster_id();  // A new etcd, which no node has contacted yet.
-    }
+  } else if (!has_map) {
+    generation.set_cluster_id(backup_cluster_id);  // A new etcd, which no node has contacted yet.
+    generation.clear_contents_revision();
   }
-  const std::uint64_t backup_cluster_id = backup.position().cluster_id();
-  if (generation.cluster_id() == 0) {
-    generation.set_cluster_id(backup_cluster_id);
-  } else if (backup_cluster_id != 0 && backup_cluster_id != generation.cluster_id()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the backup has cluster_id={:x}, but this cluster has {:x}; use one of "
-                         "its own backups, or none",
-                         backup_cluster_id, generation.cluster_id());
-  }
+  CO_RETURN_IF_ERROR(validate_backup_cluster(backup_cluster_id, generation.cluster_id()));
   // Without an id, the replica of a node from another cluster could be restored.
   if (generation.cluster_id() == 0) {
     co_return make_error(ErrorCode::kTimeout,
                          "too few nodes have named the cluster that this etcd lacks; start them, "
                          "or pass a backup");
   }
-  if (generation.state() != Generation::STATE_RESTORING) {
-    generation.set_state(Generation::STATE_RESTORING);
-    generation.set_restore_id(context_.loop.generate_random() | 1);
-  } else if (session_ && session_->input.restore_id == generation.restore_id() &&
-             session_->generation.has_witness()) {
-    *generation.mutable_witness() = session_->generation.witness();
-  }
-  // This write also ends the session of any other manager.
+  generation.set_state(Generation::STATE_RESTORING);
+  generation.set_restore_id(context_.loop.generate_random() | 1);
   Transaction transaction;
   add_conditional_write(transaction, kGenerationKey, generation);
-  const Result<Revision> revision = co_await store_.get_raw_store().commit(std::move(transaction));
-  CO_RETURN_IF_ERROR(revision);
-  generation.set_revision(*revision);
-  if (!session_ || session_->input.restore_id != generation.restore_id()) {
-    session_.emplace();
-    session_->input.restore_id = generation.restore_id();
-  }
-  session_->input.used_generation =
-      std::max(generation.generation(), backup.position().generation());
-  session_->generation = std::move(generation);
-  session_->backup = backup;
-  if (current.is_complete()) {
-    session_->unchallenged_history = *std::move(history);
-  }
-  consider_snapshot(backup);
-  consider_snapshot(std::move(current));
-  co_return Status();
-}
-
-Future<Status> MetadataRestorer::commit_in_session(Transaction transaction) {
-  transaction.comparisons.push_back({kGenerationKey, session_->generation.revision()});
   const Result<Revision> revision = co_await store_.get_raw_store().commit(std::move(transaction));
   co_return revision.get_status();
 }
 
-Future<Status> MetadataRestorer::write_plan(const RestorePlan& plan) {
-  const Result<KeyValueList> stored = co_await store_.get_raw_store().read_prefix("");
-  CO_RETURN_IF_ERROR(stored);
-  std::map<std::string, std::optional<std::string>> mutations(plan.values.begin(),
-                                                              plan.values.end());
-  for (const KeyValue& entry : stored->entries) {
-    if (!entry.key.starts_with(kHistoryKeyPrefix) && mutations[entry.key] == entry.value) {
-      mutations.erase(entry.key);
-    }
+Future<Status> MetadataRestorer::begin_session() {
+  Result<KeyValueList> contents = co_await store_.get_raw_store().read_prefix("");
+  CO_RETURN_IF_ERROR(contents);
+  const Result<Generation> generation = find_generation_record(*contents);
+  CO_RETURN_IF_ERROR(generation);
+  if (generation->state() != Generation::STATE_RESTORING) {
+    co_return make_error(ErrorCode::kConflict, "another manager has changed the restore");
   }
-  while (!mutations.empty()) {
-    Transaction transaction;
-    std::size_t size_bytes = 0;
-    while (!mutations.empty() && transaction.mutations.size() < kMaxTransactionKeyCount &&
-           size_bytes < kMaxTransactionBytes) {
-      auto mutation = mutations.extract(mutations.begin());
-      size_bytes += mutation.mapped().value_or("").size();
-      transaction.mutations.push_back({std::move(mutation.key()), std::move(mutation.mapped())});
-    }
-    const Status status = co_await commit_in_session(std::move(transaction));
-    CO_RETURN_IF_ERROR(status);
-  }
-  Transaction transaction;
-  add_conditional_write(transaction, kGenerationKey, plan.history.generation);
-  add_conditional_write(transaction, kTermsKey, plan.history.terms);
-  transaction.comparisons.clear();
-  co_return co_await commit_in_session(std::move(transaction));
+  session_.emplace(*generation, RestoreSources(*generation));
+  session_->sources.add_etcd_contents(*generation, *std::move(contents));
+  co_return Status();
 }
 
-Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::finish_session() {
-  const RestoreInput& input = session_->input;
-  if (input.snapshot.position().revision() == 0 ||
-      std::ranges::any_of(input.reports,
-                          std::bind_front(&MetadataRestorer::has_unexamined_replica, this))) {
+Future<Status> MetadataRestorer::finish_restore(const Command& command, Generation generation) {
+  const RestoreSource* source = session_->sources.select_source();
+  if (source == nullptr || !session_->needed_replicas.empty()) {
     co_return make_error(ErrorCode::kTimeout,
                          "no storage node has sent the newest replica of the metadata");
   }
-  const Result<RestorePlan> plan = plan_restore(input);
+  const Result<RestorePlan> plan = plan_restore(
+      {.source = *source,
+       .reports = session_->sources.get_reports(),
+       .lost_nodes = command.lost_nodes,
+       .witness = generation.witness(),
+       .used_generation = std::max(generation.generation(), command.backup.position().generation()),
+       .restore_id = generation.restore_id()});
   CO_RETURN_IF_ERROR(plan);
-  const Status status = co_await write_plan(*plan);
+  session_->unregistered_shards = plan->unregistered_shards;
+  for (const auto& [node_name, shard_index] : plan->unregistered_shards) {
+    if (!command.lost_nodes.contains(node_name)) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "node {} has not reported the end of its registration. Start it, or "
+                           "pass --lost-node if it is lost for good",
+                           node_name);
+    }
+  }
+  if (!source->is_etcd) {
+    generation.clear_contents_revision();
+  }
+  const Status status =
+      co_await write_restore_plan(store_.get_raw_store(), std::move(generation), *plan);
   if (!status.is_ok()) {
-    // A transaction may still commit, unless the session begins again.
     COUNT_PROBE("manager.restore_write_failed");
     co_return make_error(ErrorCode::kUnavailable, "cannot write to etcd: {}", status);
   }
-  admin::v1::RestoreMetadataResponse response;
-  response.set_generation(plan->history.generation.generation());
-  response.set_volume_count(plan->volume_count);
-  response.mutable_refused_volumes()->Add(plan->unproven_volumes.begin(),
-                                          plan->unproven_volumes.end());
   spdlog::warn("restored the metadata: generation={} volume_count={} refused_volume_count={}",
-               response.generation(), response.volume_count(), response.refused_volumes_size());
+               plan->history.generation.generation(), plan->volume_count,
+               plan->unproven_volume_count);
+  co_return Status();
+}
+
+// It also waits until this manager serves the new generation.
+Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::describe_result(
+    std::uint64_t generation) {
+  const Status status = co_await context_.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  admin::v1::RestoreMetadataResponse response;
+  response.set_generation(generation);
+  response.set_volume_count(context_.cache.get_volumes().size());
+  for (const auto& [volume_id, volume] : context_.cache.get_volumes()) {
+    if (is_unproven(volume)) {
+      response.add_refused_volumes(volume.name());
+    }
+  }
+  std::sort(response.mutable_refused_volumes()->begin(), response.mutable_refused_volumes()->end());
   co_return std::move(response);
+}
+
+Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore(Command& command) {
+  const Semaphore::Permit permit = co_await attempt_limit_.acquire();
+  while (true) {
+    const Result<MetadataHistory> history = co_await store_.read_history();
+    CO_RETURN_IF_ERROR(history);
+    const Generation& generation = history->generation;
+    if (store_.get_history().revision == 0) {
+      co_return make_error(ErrorCode::kTimeout, "the manager has not read etcd yet");
+    }
+    const std::uint64_t backup_cluster_id = command.backup.position().cluster_id();
+    Future<Status> step;
+    if (generation.state() != Generation::STATE_RESTORING) {
+      session_.reset();
+      if (generation.state() == Generation::STATE_ACTIVE && command.restore_id != 0 &&
+          command.restore_id == generation.restore_id()) {
+        co_return co_await describe_result(generation.generation());
+      }
+      step = begin_restore(generation, backup_cluster_id);
+    } else if (!session_ || session_->generation.restore_id() != generation.restore_id()) {
+      step = begin_session();
+    } else {
+      CO_RETURN_IF_ERROR(validate_backup_cluster(backup_cluster_id, generation.cluster_id()));
+      if (std::exchange(command.restore_id, generation.restore_id()) != generation.restore_id()) {
+        session_->sources.add_snapshot(command.backup);
+      }
+      session_->needed_replicas = session_->sources.list_needed_replicas();
+      const TimePoint now = context_.loop.get_time();
+      if (std::exchange(session_->etcd_revision, history->revision) != history->revision) {
+        session_->etcd_change_time = now;
+      }
+      if (now < session_->etcd_change_time + kMinCollectionTime) {
+        co_return make_error(ErrorCode::kTimeout, "the nodes are reporting");
+      }
+      step = finish_restore(command, generation);
+    }
+    const Status status = co_await step;
+    CO_RETURN_IF_ERROR(status);
+  }
 }
 
 Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_metadata(
     admin::v1::RestoreMetadataRequest request, Duration timeout) {
   EventLoop& loop = context_.loop;
-  const Result<proto::MetadataSnapshot> backup = parse_backup(request.contents());
+  Result<proto::MetadataSnapshot> backup = parse_backup(request.contents());
   CO_RETURN_IF_ERROR(backup);
-  if (std::exchange(is_running_, true)) {
-    co_return make_error(ErrorCode::kUnavailable, "this manager is already running a restore");
-  }
-  const absl::Cleanup leave = [this] { is_running_ = false; };
+  Command command{*std::move(backup), {request.lost_nodes().begin(), request.lost_nodes().end()}};
   const TimePoint deadline = loop.get_time() + timeout;
-  std::optional<TimePoint> collection_end_time;
   Status status(ErrorCode::kTimeout, "the nodes are reporting");
   while (loop.get_time() + kAttemptInterval < deadline) {
-    if (!collection_end_time) {
-      const Status begun = co_await begin_session(*backup);
-      if (begun.get_code() == ErrorCode::kFailedPrecondition) {
-        co_return begun;
-      }
-      if (begun.is_ok()) {
-        session_->input.lost_nodes = {request.lost_nodes().begin(), request.lost_nodes().end()};
-        collection_end_time = loop.get_time() + kMinCollectionTime;
-      } else {
-        status = begun;
-      }
-    } else if (loop.get_time() >= *collection_end_time) {
-      Result<admin::v1::RestoreMetadataResponse> response = co_await finish_session();
-      status = response.get_status();
-      if (status.get_code() == ErrorCode::kUnavailable) {
-        collection_end_time.reset();
-      } else if (status.get_code() != ErrorCode::kTimeout) {
-        session_.reset();
-        co_return std::move(response);
-      }
+    Result<admin::v1::RestoreMetadataResponse> response = co_await try_restore(command);
+    status = response.get_status();
+    if (status.is_ok() || status.get_code() == ErrorCode::kFailedPrecondition ||
+        status.get_code() == ErrorCode::kCorruption) {
+      co_return std::move(response);
     }
     co_await loop.sleep_for(kAttemptInterval);
   }

@@ -22,6 +22,7 @@ class MetadataRestorer {
 
   Future<Result<admin::v1::BackupMetadataResponse>> back_up_metadata();
   // A call that is interrupted leaves the metadata refused, and any manager can repeat it.
+  // Concurrent calls, on any managers, complete one restore together.
   Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
       admin::v1::RestoreMetadataRequest request, Duration timeout);
 
@@ -29,35 +30,43 @@ class MetadataRestorer {
   template <typename Response>
   using Reply = Future<Result<Message<Response>>>;
 
-  // The state of a restore that this manager is running.
+  // What this manager has collected for the restore that etcd's generation record names.
   struct Session {
-    RestoreInput input;
-    proto::GenerationRecord generation;  // As stored in etcd, with its raw revision.
-    // The reports whose replica has been received.
-    std::set<RestoreReports::key_type> examined_shards;
+    proto::GenerationRecord generation;  // As it was when the session began.
+    RestoreSources sources;
+    std::set<ReportingShard> needed_replicas;
+    std::set<ReportingShard> unregistered_shards;
     TimePoint next_transfer_time;
+    // etcd's revision, and when it was first seen. It rises only while a manager writes a plan.
+    Revision etcd_revision = 0;
+    TimePoint etcd_change_time;
+  };
+
+  // One call of restore_metadata().
+  struct Command {
     proto::MetadataSnapshot backup;
-    // etcd's history, if the restore began before any node had shown a rollback.
-    std::optional<MetadataHistory> unchallenged_history;
+    std::set<std::string> lost_nodes;
+    std::uint64_t restore_id = 0;  // Of the restore that it takes part in.
   };
 
   Reply<proto::SyncMetadataResponse> sync_metadata(const PeerIdentity& peer,
                                                    Message<proto::SyncMetadataRequest> request);
   Result<Message<proto::RestoreReportResponse>> accept_report(
       const PeerIdentity& peer, Message<proto::RestoreReportRequest> request);
-  void consider_witness(const std::string& node_name, const proto::MetadataPosition& position);
-  void consider_snapshot(proto::MetadataSnapshot snapshot);
-  bool has_unexamined_replica(const RestoreReports::value_type& report) const;
+  Future<Status> confirm_restore_id();
 
-  Future<Status> begin_session(const proto::MetadataSnapshot& backup);
-  Future<Result<admin::v1::RestoreMetadataResponse>> finish_session();
-  Future<Status> write_plan(const RestorePlan& plan);
-  Future<Status> commit_in_session(Transaction transaction);
+  Future<Result<admin::v1::RestoreMetadataResponse>> try_restore(Command& command);
+  Future<Status> begin_restore(proto::GenerationRecord generation, std::uint64_t backup_cluster_id);
+  Future<Status> begin_session();
+  Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);
+  Future<Result<admin::v1::RestoreMetadataResponse>> describe_result(std::uint64_t generation);
 
   ManagerContext& context_;
   GuardedStore& store_;
-  bool is_running_ = false;
+  Semaphore attempt_limit_{1};
   std::optional<Session> session_;
+  std::uint64_t confirmed_restore_id_ = 0;  // Zero if no restore was running.
+  CoalescedRead restore_confirmation_{[this] { return confirm_restore_id(); }};
 };
 
 }  // namespace twinblk

@@ -9,7 +9,9 @@
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
+#include "metadata/incarnation.h"
 #include "metadata/metadata_replica.h"
+#include "placement/placement_map.h"
 #include "proto/image.pb.h"
 #include "proto/placement.pb.h"
 
@@ -22,11 +24,12 @@ constexpr std::size_t kMaxListedNodeCount = 10;
 
 class RestorePlanner {
  public:
-  RestorePlanner(const RestoreInput& input, MetadataHistory history) : input_(input) {
-    plan_.history = std::move(history);
-    for (const proto::MetadataEntry& entry : input.snapshot.entries()) {
+  explicit RestorePlanner(const RestoreInput& input) : input_(input) {
+    plan_.history = input.source.history;
+    for (const proto::MetadataEntry& entry : input.source.snapshot.entries()) {
       if (entry.has_value() && !entry.key().starts_with(kHistoryKeyPrefix)) {
         plan_.values[entry.key()] = entry.value();
+        revisions_[entry.key()] = entry.revision();
       }
     }
   }
@@ -38,6 +41,7 @@ class RestorePlanner {
       return make_error(ErrorCode::kFailedPrecondition, "generation={} exceeds the limit {}",
                         generation_, kMaxGeneration);
     }
+    find_unregistered_shards();
     compare_log_epochs();
     restore_images();
     advance_volumes();
@@ -96,16 +100,14 @@ class RestorePlanner {
     for (const auto& [shard, report] : input_.reports) {
       const proto::MetadataPosition& position = report.position();
       generation_ = std::max(generation_, position.generation() + 1);
-      const bool is_compatible = history.is_compatible_with(position);
-      for (const proto::MetadataEntry& entry : report.recent_entries()) {
-        if (is_compatible && entry.revision() > history.revision) {
-          entries.push_back(&entry);
-        } else if (!is_compatible && entry.revision() >= position.term_revision()) {
-          causes_[entry.key()] = fmt::format("{} changed it after the rollback", shard.first);
-        }
-      }
-      if (!is_compatible) {
+      if (!history.is_compatible_with(position)) {
+        refuse_diverged_entries(shard.first, report);
         continue;
+      }
+      for (const proto::MetadataEntry& entry : report.recent_entries()) {
+        if (entry.revision() > history.revision) {
+          entries.push_back(&entry);
+        }
       }
       latest_revision_ = std::max(latest_revision_, position.latest_revision());
       if (position.term_revision() > history.revision) {
@@ -119,6 +121,51 @@ class RestorePlanner {
     std::ranges::sort(entries, {}, &proto::MetadataEntry::revision);
     for (const proto::MetadataEntry* entry : entries) {
       merge_entry(*entry);
+    }
+  }
+
+  // The node has acted on a branch of the history that the restore discards.
+  void refuse_diverged_entries(const std::string& node_name,
+                               const proto::RestoreReportRequest& report) {
+    if (report.position().cluster_id() != plan_.history.generation.cluster_id()) {
+      return;
+    }
+    const Revision branch_revision = plan_.history.find_branch_revision(report.position());
+    for (const proto::MetadataEntry& entry : report.recent_entries()) {
+      if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {
+        causes_[entry.key()] = fmt::format("{} changed it after the rollback", node_name);
+      }
+    }
+    if (report.dropped_revision() >= branch_revision) {
+      general_cause_ = fmt::format("{} has seen changes that no node has kept", node_name);
+    }
+  }
+
+  // The managers would go on using such an etcd, so a restore needs no replica to confirm it.
+  bool is_etcd_intact() const {
+    const auto is_contained = [this](const auto& report) {
+      return report.second.position().is_provisional() ||
+             input_.source.contains_position(report.second.position());
+    };
+    return input_.source.is_etcd && input_.source.contains_position(input_.witness) &&
+           std::ranges::all_of(input_.reports, is_contained);
+  }
+
+  // A compatible report includes the shard's registration, so another incarnation in a proven
+  // record is its successor (I25).
+  void find_unregistered_shards() {
+    for (const auto& [shard, report] : input_.reports) {
+      if (report.incarnation() == 0) {
+        continue;
+      }
+      const auto node = find_record<proto::NodeRecord>(make_node_key(shard.first));
+      const bool is_proven =
+          general_cause_.empty() && plan_.history.is_compatible_with(report.position());
+      if (!is_proven && (!node || std::cmp_greater_equal(shard.second, node->shards_size()) ||
+                         !is_registered_process(*node, node->shards(static_cast<int>(shard.second)),
+                                                report.incarnation()))) {
+        plan_.unregistered_shards.insert(shard);
+      }
     }
   }
 
@@ -162,8 +209,7 @@ class RestorePlanner {
     const auto nodes = list_records<proto::NodeRecord>(kNodeKeyPrefix);
     const std::set<std::string> keepers = select_replica_keepers(nodes);
     for (const proto::NodeRecord& node : nodes) {
-      if (node.is_removed() || node.role() == proto::NODE_ROLE_MANAGER ||
-          input_.lost_nodes.contains(node.name())) {
+      if (node.is_removed() || node.role() == proto::NODE_ROLE_MANAGER) {
         continue;
       }
       bool has_reported = true;
@@ -174,9 +220,10 @@ class RestorePlanner {
         has_replica = has_replica || (has_reported && report->second.has_replica_position() &&
                                       plan_.history.is_compatible_with(report->second.position()));
       }
-      if (!has_reported) {
+      if (!has_reported && !input_.lost_nodes.contains(node.name())) {
         missing_names.push_back(node.name());
       }
+      // A lost keeper counts too: the survivors may have been down while it followed etcd.
       if (keepers.contains(node.name())) {
         ++storage_count;
         replica_count += has_replica ? 1 : 0;
@@ -189,7 +236,7 @@ class RestorePlanner {
                         "--lost-node for each one that is lost for good",
                         missing_count, fmt::join(missing_names, ", "));
     }
-    if (2 * replica_count <= storage_count) {
+    if (2 * replica_count <= storage_count && !is_etcd_intact()) {
       general_cause_ = fmt::format("only {} of {} storage nodes have a replica of the metadata",
                                    replica_count, storage_count);
     }
@@ -242,7 +289,7 @@ class RestorePlanner {
         refuse_volume(volume, cause != causes_.end() ? cause->second : general_cause_);
       }
       if (is_unproven(volume)) {
-        plan_.unproven_volumes.push_back(volume.name());
+        ++plan_.unproven_volume_count;
       } else {
         volume.set_epoch(get_generation_base(generation_));
       }
@@ -250,7 +297,6 @@ class RestorePlanner {
       store_record(key, std::move(volume));
     }
     plan_.volume_count = volume_ids_.size();
-    std::ranges::sort(plan_.unproven_volumes);
   }
 
   // With epoch zero, the record shows no log record to be obsolete, so the hosts keep them all.
@@ -307,6 +353,9 @@ class RestorePlanner {
     if (!map.ParseFromString(entry->second)) {
       return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
     }
+    if (!general_cause_.empty()) {
+      placement::mark_map_unproven(map);
+    }
     map.set_version(get_generation_base(generation_));
     for (proto::PlacementShard& shard : *map.mutable_shards()) {
       shard.set_version(map.version());
@@ -321,6 +370,7 @@ class RestorePlanner {
 
   const RestoreInput& input_;
   RestorePlan plan_;
+  std::map<std::string_view, Revision> revisions_;  // In the source, by key.
   std::uint64_t generation_ = 0;
   Revision latest_revision_ = 0;
   // The terms after the snapshot, by first revision. The nodes' positions stay in the history.
@@ -335,9 +385,7 @@ class RestorePlanner {
 }  // namespace
 
 Result<RestorePlan> plan_restore(const RestoreInput& input) {
-  Result<MetadataHistory> history = MetadataHistory::parse_snapshot(input.snapshot);
-  RETURN_IF_ERROR(history);
-  return RestorePlanner(input, *std::move(history)).make_plan();
+  return RestorePlanner(input).make_plan();
 }
 
 }  // namespace twinblk

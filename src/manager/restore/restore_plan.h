@@ -6,20 +6,16 @@
 #include <map>
 #include <set>
 #include <string>
-#include <utility>
-#include <vector>
 
-#include "manager/store/metadata_history.h"
+#include "manager/restore/restore_sources.h"
 
 namespace twinblk {
 
-// By node name and shard index.
-using RestoreReports = std::map<std::pair<std::string, std::uint32_t>, proto::RestoreReportRequest>;
-
 struct RestoreInput {
-  proto::MetadataSnapshot snapshot;  // The newest complete one.
-  RestoreReports reports;
+  const RestoreSource& source;
+  const RestoreReports& reports;
   std::set<std::string> lost_nodes;
+  proto::MetadataPosition witness;    // That showed a rollback, if any did.
   std::uint64_t used_generation = 0;  // The highest one that etcd or the backup shows.
   std::uint64_t restore_id = 0;
 };
@@ -28,7 +24,9 @@ struct RestorePlan {
   std::map<std::string, std::string> values;  // Every key, except those of `history`.
   MetadataHistory history;
   std::uint64_t volume_count = 0;
-  std::vector<std::string> unproven_volumes;  // Sorted names.
+  std::uint64_t unproven_volume_count = 0;
+  // They act under a registration that `values` lacks, and must stop before the plan is written.
+  std::set<ReportingShard> unregistered_shards;
 };
 
 // Fails with kTimeout, naming the nodes, while a shard that may know a later record has not

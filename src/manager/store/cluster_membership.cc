@@ -35,9 +35,11 @@ bool has_placement_map(const MetadataReplica& replica) {
 }
 
 Status ClusterMembership::record_refusal(const std::string& node_name, Status error,
-                                         std::uint64_t journal_cluster_id, TimePoint now) {
+                                         const proto::MetadataPosition& journal_position,
+                                         TimePoint now) {
   std::erase_if(refusals_, [now](const auto& entry) { return entry.second.expiry <= now; });
-  const Refusal refusal{error, journal_cluster_id, now + kRefusalLifetime,
+  const Refusal refusal{error, journal_position.cluster_id(), journal_position.is_provisional(),
+                        now + kRefusalLifetime,
                         replica_.find_entry(make_node_key(node_name)).revision};
   if (refusals_.insert_or_assign(node_name, refusal).second) {
     spdlog::warn("{}", error);
@@ -62,7 +64,7 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
         "{:x}; give it its own state directory or an empty one, and restart it{}",
         node_name, position.cluster_id(), generation.cluster_id(),
         may_be_emptied ? ". If etcd was emptied instead, start the other nodes" : "");
-    return record_refusal(node_name, error, position.cluster_id(), now);
+    return record_refusal(node_name, error, position, now);
   }
   if (is_foreign(position.device().cluster_id())) {
     COUNT_PROBE("manager.foreign_device_refused");
@@ -70,7 +72,7 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
         ErrorCode::kRefused,
         "node {} is refused: its device belongs to cluster_id={:x}, but this cluster has {:x}; {}",
         node_name, position.device().cluster_id(), generation.cluster_id(), kDeviceAdvice);
-    return record_refusal(node_name, error, 0, now);
+    return record_refusal(node_name, error, {}, now);
   }
   return {};
 }
@@ -122,22 +124,27 @@ Status ClusterMembership::check_device_contents(std::uint64_t cluster_id,
       make_error(ErrorCode::kRefused,
                  "node {} is refused: its device holds {}, which belongs to another cluster; {}",
                  node_name, contents, kDeviceAdvice);
-  return record_refusal(node_name, error, 0, now);
+  return record_refusal(node_name, error, {}, now);
 }
 
 bool ClusterMembership::is_etcd_emptied(std::uint64_t cluster_id, TimePoint now) const {
   if (cluster_id == 0 || has_placement_map(replica_)) {
     return false;
   }
-  const auto witness_count = std::ranges::count_if(refusals_, [&](const auto& entry) {
-    return entry.second.journal_cluster_id == cluster_id && entry.second.expiry > now;
-  });
+  std::ptrdiff_t witness_count = 0;
+  bool had_placement_map = false;
+  for (const auto& [node_name, refusal] : refusals_) {
+    if (refusal.journal_cluster_id == cluster_id && refusal.expiry > now) {
+      ++witness_count;
+      had_placement_map = had_placement_map || !refusal.is_provisional;
+    }
+  }
   const auto member_count = std::ranges::count_if(
       replica_.list_entries(std::string(kNodeKeyPrefix)), [](const KeyValue& entry) {
         const auto node = parse_record<proto::NodeRecord>(entry);
         return node.is_ok() && node->role() != proto::NODE_ROLE_MANAGER;
       });
-  return witness_count >= kMinWitnessCount && witness_count > member_count;
+  return had_placement_map && witness_count >= kMinWitnessCount && witness_count > member_count;
 }
 
 std::vector<std::string> ClusterMembership::list_recent_refusals(TimePoint now) const {

@@ -26,7 +26,8 @@ class ClusterMembership {
                                const proto::DeviceOrigin& device, TimePoint now);
 
   // True if the recently refused nodes of `cluster_id` show that etcd was emptied: it has no
-  // placement map, and they are at least two and outnumber the nodes that it lists.
+  // placement map, and they are at least two, not all provisional, and outnumber the nodes that it
+  // lists.
   bool is_etcd_emptied(std::uint64_t cluster_id, TimePoint now) const;
   std::vector<std::string> list_recent_refusals(TimePoint now) const;
 
@@ -34,12 +35,13 @@ class ClusterMembership {
   struct Refusal {
     Status error;
     std::uint64_t journal_cluster_id = 0;  // Zero if only the device is foreign.
+    bool is_provisional = false;
     TimePoint expiry;
     Revision node_revision = 0;  // A registration changes it, and so ends the refusal.
   };
 
   Status record_refusal(const std::string& node_name, Status error,
-                        std::uint64_t journal_cluster_id, TimePoint now);
+                        const proto::MetadataPosition& journal_position, TimePoint now);
   std::uint64_t find_map_id(std::uint64_t cluster_id);
   bool has_foreign_log(const std::string& node_name, const proto::DeviceOrigin& device) const;
 

@@ -83,9 +83,9 @@ proto::MetadataPosition GuardedStore::get_position() const {
 }
 
 // Replacing etcd's data breaks the watch, so a failed watch suspends all access until
-// verify_store() has succeeded.
+// verify_store() has succeeded and get_position() includes the latest term.
 Future<Status> GuardedStore::wait_until_usable() {
-  while (!is_verified_ || needs_snapshot_) {
+  while (!is_verified_ || needs_snapshot_ || history_.revision < add_base(term_revision_)) {
     co_await progress_.wait();
     CO_RETURN_IF_ERROR(watch_error_);
   }
@@ -154,7 +154,8 @@ Future<Result<KeyValueList>> GuardedStore::wait_for_changes(std::string prefix, 
     status = co_await wait_until_usable();
     CO_RETURN_IF_ERROR(status);
   }
-  if (revision < std::max(loaded_revision_, replica_.get_dropped_revision())) {
+  if (std::exchange(has_replaced_history_, false) ||
+      revision < std::max(loaded_revision_, replica_.get_dropped_revision())) {
     co_return make_error(ErrorCode::kNotFound, "the changes after revision={} are gone", revision);
   }
   KeyValueList changes;
@@ -290,13 +291,20 @@ Future<Status> GuardedStore::verify_store() {
   Result<MetadataHistory> history = co_await read_history();
   CO_RETURN_IF_ERROR(history);
   Status status = describe_state(history->generation);
-  if (history_.revision != 0 && check_state().is_ok()) {
+  term_revision_ = history->terms.revision();
+  // A provisional cluster has no guest data, and may stem from an etcd that lacked its disk.
+  const bool is_witness =
+      !position.is_provisional() || position.cluster_id() == history->generation.cluster_id();
+  if (history_.revision != 0 && is_witness && check_state().is_ok()) {
     status = co_await compare_position(*history, kManagerWitnessName, position);
     if (status.get_code() != ErrorCode::kRefused) {
       CO_RETURN_IF_ERROR(status);
     }
   }
-  needs_snapshot_ = needs_snapshot_ || !status.is_ok() || !check_state().is_ok() ||
+  const bool is_replaced = !history->contains_position(position);
+  has_replaced_history_ = has_replaced_history_ || is_replaced;
+  needs_term_ = needs_term_ || is_replaced;
+  needs_snapshot_ = needs_snapshot_ || is_replaced || !status.is_ok() || !check_state().is_ok() ||
                     history->generation.restore_id() != position.restore_id();
   if (needs_term_ && status.is_ok()) {
     Transaction transaction;
@@ -310,6 +318,7 @@ Future<Status> GuardedStore::verify_store() {
     add_conditional_write(transaction, kTermsKey, history->terms);
     const Result<Revision> revision = co_await raw_store_.commit(std::move(transaction));
     CO_RETURN_IF_ERROR(revision);
+    term_revision_ = *revision;
   }
   needs_term_ = false;
   co_return Status();
@@ -318,9 +327,7 @@ Future<Status> GuardedStore::verify_store() {
 Future<Status> GuardedStore::load_snapshot() {
   Result<KeyValueList> list = co_await raw_store_.read_prefix("");
   CO_RETURN_IF_ERROR(list);
-  const auto entry = std::ranges::find(list->entries, kGenerationKey, &KeyValue::key);
-  Result<Generation> generation =
-      parse_record<Generation>(entry == list->entries.end() ? KeyValue() : *entry);
+  Result<Generation> generation = find_generation_record(*list);
   CO_RETURN_IF_ERROR(generation);
   replica_ = {};
   history_ = {};

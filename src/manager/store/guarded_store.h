@@ -81,6 +81,9 @@ class GuardedStore final : public MetadataStore {
   MetadataHistory history_;
   Revision loaded_revision_ = 0;
   Revision latest_revision_ = 0;
+  Revision term_revision_ = 0;  // etcd's own revision of the terms, after verify_store().
+  // The history that wait_for_changes() has returned so far is not a part of etcd's.
+  bool has_replaced_history_ = false;
   bool is_verified_ = false;
   bool needs_snapshot_ = true;
   bool needs_term_ = true;

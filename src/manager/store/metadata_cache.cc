@@ -236,11 +236,11 @@ std::vector<proto::NodeRecord> MetadataCache::list_storage_nodes() const {
   return nodes;
 }
 
-bool MetadataCache::is_replica_keeper(const std::string& name) {
+const std::set<std::string>& MetadataCache::get_replica_keepers() {
   if (!records_.replica_keepers) {
     records_.replica_keepers = select_replica_keepers(list_storage_nodes());
   }
-  return records_.replica_keepers->contains(name);
+  return *records_.replica_keepers;
 }
 
 bool MetadataCache::is_volume_deleted(std::uint64_t volume_id) const {

@@ -64,7 +64,7 @@ class MetadataCache {
 
   std::vector<proto::NodeRecord> list_storage_nodes() const;
   // See select_replica_keepers().
-  bool is_replica_keeper(const std::string& name);
+  const std::set<std::string>& get_replica_keepers();
   // True only if this cluster allocated the id and the volume or image was deleted since.
   bool is_volume_deleted(std::uint64_t volume_id) const;
 

@@ -73,6 +73,15 @@ bool MetadataHistory::has_matching_term(const proto::MetadataPosition& position)
   return term == list.rbegin() || position.revision() < std::prev(term)->first_revision();
 }
 
+Revision MetadataHistory::find_branch_revision(const proto::MetadataPosition& position) const {
+  for (int index = 0; index + 1 < terms.terms_size(); ++index) {
+    if (terms.terms(index).id() == position.term_id()) {
+      return terms.terms(index + 1).first_revision();
+    }
+  }
+  return position.term_revision();
+}
+
 void MetadataHistory::append_term(std::uint64_t term_id, Revision first_revision) {
   if (terms.terms_size() >= kMaxTermCount) {
     terms.mutable_terms()->erase(terms.terms().begin());
@@ -81,6 +90,12 @@ void MetadataHistory::append_term(std::uint64_t term_id, Revision first_revision
   proto::TermList::Term& term = *terms.add_terms();
   term.set_id(term_id);
   term.set_first_revision(first_revision);
+}
+
+Result<proto::GenerationRecord> find_generation_record(const KeyValueList& contents) {
+  const auto entry = std::ranges::find(contents.entries, kGenerationKey, &KeyValue::key);
+  return parse_record<proto::GenerationRecord>(entry == contents.entries.end() ? KeyValue()
+                                                                               : *entry);
 }
 
 }  // namespace twinblk

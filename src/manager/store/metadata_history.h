@@ -31,6 +31,8 @@ struct MetadataHistory {
   bool has_matching_term(const proto::MetadataPosition& position) const;
   // The same, but also true for an earlier generation, whose reports a restore has already judged.
   bool is_compatible_with(const proto::MetadataPosition& position) const;
+  // For a position that is not compatible: a revision from which on the two histories differ.
+  Revision find_branch_revision(const proto::MetadataPosition& position) const;
   // A `first_revision` of zero stands for the revision that stores the list.
   void append_term(std::uint64_t term_id, Revision first_revision);
 
@@ -38,5 +40,14 @@ struct MetadataHistory {
   proto::TermList terms;
   Revision revision = 0;
 };
+
+// `contents` has etcd's own revisions. A missing key gives an empty record.
+Result<proto::GenerationRecord> find_generation_record(const KeyValueList& contents);
+
+// Resolves GenerationRecord.contents_revision. `generation` has etcd's own revision.
+inline Revision get_contents_revision(const proto::GenerationRecord& generation) {
+  return generation.contents_revision() != 0 ? generation.contents_revision()
+                                             : generation.revision() - 1;
+}
 
 }  // namespace twinblk

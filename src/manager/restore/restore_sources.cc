@@ -1,0 +1,111 @@
+#include "manager/restore/restore_sources.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "metadata/metadata_replica.h"
+
+namespace twinblk {
+
+void RestoreSources::add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd) {
+  Result<MetadataHistory> history = MetadataHistory::parse_snapshot(snapshot);
+  if (history.is_ok() && history->generation.cluster_id() == cluster_id_) {
+    sources_.push_back({std::move(snapshot), *std::move(history), is_etcd});
+  }
+}
+
+void RestoreSources::add_etcd_contents(const proto::GenerationRecord& generation,
+                                       KeyValueList contents) {
+  if (!generation.has_contents_revision()) {
+    return;
+  }
+  const auto base = static_cast<Revision>(get_generation_base(generation.generation()));
+  proto::MetadataSnapshot snapshot;
+  snapshot.mutable_position()->set_revision(base + get_contents_revision(generation));
+  for (KeyValue& entry : contents.entries) {
+    entry.revision += base;
+    *snapshot.add_entries() = encode_entry(std::move(entry));
+  }
+  add_snapshot(std::move(snapshot), /*is_etcd=*/true);
+}
+
+void RestoreSources::add_report(const ReportingShard& shard, proto::RestoreReportRequest report) {
+  if (report.replica_position().cluster_id() != cluster_id_) {
+    report.clear_replica_position();
+  }
+  reports_.insert_or_assign(shard, std::move(report));
+}
+
+Status RestoreSources::add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page) {
+  proto::MetadataSnapshot& pages = partial_replicas_[shard];
+  if (page.start_revision() == 0) {
+    pages = std::move(page);
+  } else if (!append_page(pages, page)) {
+    return make_error(ErrorCode::kConflict, "the page has start_revision={}, expected {}",
+                      page.start_revision(), pages.next_revision());
+  }
+  if (pages.next_revision() == 0) {
+    add_snapshot(std::move(pages));
+    partial_replicas_.erase(shard);
+    examined_shards_.insert(shard);
+  }
+  return {};
+}
+
+RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source) const {
+  Votes votes;
+  for (const auto& [shard, report] : reports_) {
+    if (report.position().cluster_id() != cluster_id_) {
+      continue;
+    }
+    const bool is_compatible = source.history.is_compatible_with(report.position());
+    ++(is_compatible ? votes.supporting_count : votes.opposing_count);
+    if (report.has_replica_position()) {
+      votes.replica_balance += is_compatible ? 1 : -1;
+      votes.has_later_replica |=
+          is_compatible && report.replica_position().revision() > source.history.revision;
+    }
+  }
+  return votes;
+}
+
+// A rollback makes the history branch, and the discarded branch can have the higher revisions. The
+// replicas select the branch, because a majority of them has every confirmed command. The witness
+// only breaks ties: it may be a manager that appended a term to an old copy of etcd.
+const RestoreSource* RestoreSources::select_source() const {
+  const RestoreSource* selected = nullptr;
+  std::tuple<bool, bool, std::size_t, bool, Revision, bool> selected_rank;
+  for (const RestoreSource& source : sources_) {
+    const Votes votes = count_votes(source);
+    const std::tuple rank(votes.replica_balance >= 0, !votes.has_later_replica,
+                          votes.supporting_count, source.history.is_compatible_with(witness_),
+                          source.history.revision, source.is_etcd);
+    if ((votes.supporting_count > 0 || votes.opposing_count == 0) &&
+        (selected == nullptr || rank > selected_rank)) {
+      selected = &source;
+      selected_rank = rank;
+    }
+  }
+  return selected;
+}
+
+std::set<ReportingShard> RestoreSources::list_needed_replicas() const {
+  const RestoreSource* selected = select_source();
+  const bool is_unopposed = selected != nullptr && count_votes(*selected).opposing_count == 0 &&
+                            selected->history.is_compatible_with(witness_);
+  std::set<ReportingShard> shards;
+  for (const auto& [shard, report] : reports_) {
+    const proto::MetadataPosition& position = report.replica_position();
+    const auto is_at_position = [&position](const RestoreSource& source) {
+      return source.history.revision == position.revision() && source.contains_position(position);
+    };
+    if (report.has_replica_position() && !examined_shards_.contains(shard) &&
+        !(is_unopposed && selected->contains_position(position)) &&
+        std::ranges::none_of(sources_, is_at_position)) {
+      shards.insert(shard);
+    }
+  }
+  return shards;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,69 @@
+#pragma once
+
+// Collects what a restore can begin from, and selects one (I22). It performs no I/O.
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "manager/store/metadata_history.h"
+
+namespace twinblk {
+
+using ReportingShard = std::pair<std::string, std::uint32_t>;  // Node name and shard index.
+using RestoreReports = std::map<ReportingShard, proto::RestoreReportRequest>;
+
+// Every key at one revision: etcd's own contents, a backup or a storage node's replica.
+struct RestoreSource {
+  // True if the source reflects the position's revision.
+  bool contains_position(const proto::MetadataPosition& position) const {
+    return position.revision() <= history.revision && history.is_compatible_with(position);
+  }
+
+  proto::MetadataSnapshot snapshot;
+  MetadataHistory history;
+  bool is_etcd = false;
+};
+
+class RestoreSources {
+ public:
+  // `generation` is the record of the running restore.
+  explicit RestoreSources(const proto::GenerationRecord& generation)
+      : cluster_id_(generation.cluster_id()), witness_(generation.witness()) {}
+
+  // These ignore what is invalid or belongs to another cluster.
+  void add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd = false);
+  // Both arguments stem from one read, and have etcd's own revisions.
+  void add_etcd_contents(const proto::GenerationRecord& generation, KeyValueList contents);
+  void add_report(const ReportingShard& shard, proto::RestoreReportRequest report);
+  // Fails if the page does not follow the shard's previous one.
+  Status add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page);
+
+  const RestoreReports& get_reports() const { return reports_; }
+  // Returns null if the reports contradict every source. The result lives as long as this object.
+  const RestoreSource* select_source() const;
+  // The shards whose replica may be a better source than the selected one.
+  std::set<ReportingShard> list_needed_replicas() const;
+
+ private:
+  struct Votes {
+    std::size_t supporting_count = 0;
+    std::size_t opposing_count = 0;
+    int replica_balance = 0;  // Of the shards with a replica: supporting minus opposing ones.
+    bool has_later_replica = false;
+  };
+
+  Votes count_votes(const RestoreSource& source) const;
+
+  std::uint64_t cluster_id_;
+  proto::MetadataPosition witness_;
+  std::deque<RestoreSource> sources_;
+  RestoreReports reports_;
+  std::map<ReportingShard, proto::MetadataSnapshot> partial_replicas_;
+  std::set<ReportingShard> examined_shards_;  // Their replica has been received.
+};
+
+}  // namespace twinblk

@@ -1,0 +1,362 @@
+// I21 and I22 with commands, further losses of etcd and further restores around a restore.
+
+#include "manager/store/metadata_history.h"
+#include "manager/store/records.h"
+#include "simulation/image_operator.h"
+#include "simulation/restore_fixture.h"
+#include "simulation/simulated_migration.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(RandomRestoreTest, ReplacedEtcdAndDisturbedRestoresUndoNoConfirmedCommand) {
+  expect_seeds_pass([](std::uint64_t seed) {
+    ScenarioOptions options{.volumes{2, {.size_bytes = 128 * kKiB, .max_think_time = 1s}}};
+    options.cluster.max_shard_count = 2;
+    options.cluster.destage_delay = seed % 2 == 0 ? 200ms : 20s;
+    RestoreScenario scenario(seed, options);
+    RETURN_IF_ERROR(scenario.start_volumes());
+    RETURN_IF_ERROR(inject_restore_faults(scenario));
+    return scenario.verify_data();
+  });
+}
+
+class RestoreFaultTest : public RestoreTest {
+ protected:
+  template <typename Record>
+  Record read_record(const std::string& key) {
+    return *parse_record<Record>(server.read_key(key));
+  }
+
+  void expect_complete_restore() {
+    const Result<api::RestoreMetadataResponse> response = restore_backup();
+    ASSERT_OK(get_status(response));
+    ASSERT_THAT(response->refused_volumes(), IsEmpty());
+  }
+
+  Future<Result<api::RestoreMetadataResponse>> start_restore_on(const std::string& manager_name) {
+    return cluster.get_manager(cluster.get_node(manager_name)).restore_metadata({}, 20s);
+  }
+
+  // The hosts and storage nodes lose power and stay down, and the managers start on `contents`.
+  void start_control_plane_alone(const KeyValueList& contents) {
+    simulator.run_for(2s);
+    crash_nodes(NodeType::kHost);
+    crash_nodes(NodeType::kStorage);
+    intact_etcd = server.read_prefix("");
+    replace_etcd(contents, {NodeType::kManager});
+    simulator.run_for(2s);
+  }
+
+  void start_data_plane() {
+    simulator.run_for(2s);
+    start_nodes(NodeType::kStorage);
+    start_nodes(NodeType::kHost);
+    simulator.run_for(3s);
+  }
+
+  // The nodes start with empty disks, and register with an empty etcd before any witness runs.
+  void reinstall_with_etcd(const std::vector<std::string>& names, int start_count) {
+    start_control_plane_alone(make_empty_etcd());
+    for (const std::string& name : names) {
+      cluster.wipe_node(cluster.get_node(name));
+      for (int start = 0; start < start_count; ++start) {
+        cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+        cluster.start_node(cluster.get_node(name));
+        simulator.run_for(3s);
+      }
+    }
+    start_data_plane();
+  }
+
+  // Adds keys that a restore copies unchanged.
+  void add_filler_keys(int key_count, std::size_t value_bytes) {
+    for (int index = 0; index < key_count; ++index) {
+      Transaction transaction;
+      transaction.mutations.push_back(
+          {fmt::format("filler/{}", index), std::string(value_bytes, 'x')});
+      ASSERT_OK(get_status(server.commit(transaction)));
+      simulator.run_for(100ms);
+    }
+    simulator.run_for(2s);
+  }
+
+  SimulatedMetadataServer& server = cluster.get_metadata_server();
+  KeyValueList intact_etcd;
+};
+
+TEST_F(RestoreFaultTest, UpdateThatOnlyTheAttachedHostHasSeenSurvives) {
+  simulator.run_for(2s);
+  freeze_replicas(true);
+  ASSERT_OK(change_paid_iops(0, 1234));
+  close_manager_ports(true);
+  ASSERT_OK(change_paid_iops(0, 4321));
+  replace_etcd(make_empty_etcd(), kAllTypes);
+  close_manager_ports(false);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
+}
+
+TEST_F(RestoreFaultTest, AbortThatOnlyTheHostsHaveSeenSurvives) {
+  const std::string key = make_volume_key(show_volume("volume0")->id());
+  SimulatedMigration migration(*get_volumes()[0], show_volume("volume0")->mirror_host());
+  ASSERT_OK(run_step("prepare", migration.prepare_destination(kProgressTimeout)));
+  simulator.run_for(2s);
+  freeze_replicas(true);
+  ASSERT_OK(run_step("abort", migration.settle_migration(kProgressTimeout)));
+  const auto expected_phase = read_record<proto::VolumeRecord>(key).migration().phase();
+  ASSERT_NE(expected_phase, proto::Migration::PREPARED);
+  replace_etcd(make_empty_etcd(), kAllTypes);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  EXPECT_EQ(read_record<proto::VolumeRecord>(key).migration().phase(), expected_phase);
+}
+
+TEST_F(RestoreFaultTest, CommandsThatWereConfirmedDirectlyBeforeTheLossSurvive) {
+  create_spare_volume("deleted");
+  simulator.run_for(2s);
+  ASSERT_OK(create_image("golden", "volume0", kProgressTimeout));
+  ASSERT_OK(delete_volume("deleted"));
+  create_spare_volume("created");
+  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
+  replace_etcd(make_empty_etcd(), kAllTypes);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  EXPECT_TRUE(show_volume("created").is_ok());
+  EXPECT_EQ(show_volume("deleted").get_status().get_code(), ErrorCode::kNotFound);
+  EXPECT_EQ(call_manager(&Manager::list_images, api::ListImagesRequest())->images_size(), 1);
+}
+
+TEST_F(RestoreFaultTest, HostIgnoresARecordThatIsPushedFromARolledBackEtcd) {
+  const std::string mirror_name = show_volume("volume0")->mirror_host();
+  cluster.crash_node(cluster.get_node(mirror_name), CrashMode::kProcessKill);
+  simulator.run_for(2s);
+  cluster.start_node(cluster.get_node(mirror_name));
+  simulator.run_for(5s);
+  // Nothing is destaged, and no storage node can show the rollback.
+  WorkloadOptions& workload = get_volumes()[0]->get_options();
+  workload.write_fraction = 1;
+  workload.unaligned_fraction = 0;
+  simulator.run_for(1s);
+  freeze_replicas(true);
+  close_manager_ports(true);
+  simulator.run_for(1s);
+  get_volumes()[0]->set_enabled(false);
+  const Revision lost_revision = server.get_revision();
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  for (int index = 0; server.get_revision() <= lost_revision; ++index) {
+    create_spare_volume(fmt::format("spare{}", index));
+  }
+  api::DetachVolumeRequest detach;
+  detach.set_name("volume0");
+  EXPECT_FALSE(call_manager(&Manager::detach_volume, detach, 3s).is_ok());
+  EXPECT_NE(get_volumes()[0]->find_attached_guest(), nullptr);
+  close_manager_ports(false);
+  freeze_replicas(false);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  workload = {};
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, ImageFromARolledBackEtcdIsNotWrittenIntoALaterVolume) {
+  ImageOperator images(*this);
+  const std::string name = simulator.run_until_ready(images.create_image(*get_volumes()[0], 20s));
+  ASSERT_OK(change_attachment(1, ""));
+  simulator.run_for(3s);
+  take_backups();
+  // The image gets the id of this clone, which writes nothing and so fences no chunk.
+  VolumeWorkload* clone = simulator.run_until_ready(images.create_clone(name, {}));
+  ASSERT_NE(clone, nullptr);
+  simulator.run_for(2s);
+  close_manager_ports(true);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  EXPECT_EQ(create_image("nightly", "volume1", 10s).get_code(), ErrorCode::kRefused);
+  close_manager_ports(false);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, TermOfAManagerOnAnOldEtcdDoesNotOutvoteTheReplicas) {
+  // The replicas pass the revisions of the terms that the managers append to the copy.
+  add_filler_keys(8, 1);
+  create_spare_volume("later");
+  start_control_plane_alone(etcd_snapshot);
+  replace_etcd(make_empty_etcd(), {});
+  start_data_plane();
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  ASSERT_OK(get_status(show_volume("later")));
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, IntactEtcdIsUsedAfterTheManagersHaveSeenAnEmptyOne) {
+  start_control_plane_alone(make_empty_etcd());
+  replace_etcd(intact_etcd, {});
+  start_data_plane();
+
+  ASSERT_OK(get_status(show_volume("volume0")));
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, InterruptedRepetitionUsesEtcdWhileTheReplicasAreAGenerationBehind) {
+  {
+    auto first = start_restore_on("manager0");
+    simulator.run_for(2800ms);
+    freeze_replicas(true);
+    ASSERT_OK(get_status(simulator.run_until_ready(first)));
+    simulator.run_for(2s);
+    const auto second = start_restore_on("manager0");
+    simulator.run_for(1s);
+  }
+  crash_nodes(NodeType::kManager);
+  start_nodes(NodeType::kManager);
+  freeze_replicas(false);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, RestoreOfAHealthyClusterKeepsEveryCommitBeforeItsStart) {
+  auto restore = start_restore_on("manager0");
+  int commit_count = 0;
+  while (read_record<proto::GenerationRecord>(kGenerationKey).restore_id() == 0) {
+    Transaction transaction;
+    transaction.mutations.push_back({"counter", std::to_string(++commit_count)});
+    ASSERT_OK(get_status(server.commit(transaction)));
+    simulator.run_for(100us);
+  }
+
+  ASSERT_OK(get_status(simulator.run_until_ready(restore)));
+  EXPECT_EQ(server.read_key("counter").value, std::to_string(commit_count));
+}
+
+TEST_F(RestoreFaultTest, ConcurrentCommandsCompleteOneRestore) {
+  std::vector<Future<Result<api::RestoreMetadataResponse>>> restores;
+  for (const char* manager_name : {"manager0", "manager1", "manager0"}) {
+    restores.push_back(start_restore_on(manager_name));
+    simulator.run_for(1s);
+  }
+  for (auto& restore : restores) {
+    const Result<api::RestoreMetadataResponse> response = simulator.run_until_ready(restore);
+    ASSERT_OK(get_status(response));
+    EXPECT_EQ(response->generation(), 1);
+    EXPECT_EQ(response->volume_count(), 2);
+  }
+}
+
+TEST_F(RestoreFaultTest, ManagerThatLostEtcdDuringARestoreCausesNoLaterRollback) {
+  for (int round = 0; round < 4; ++round) {
+    auto restore = start_restore_on("manager0");
+    simulator.run_for(2s);
+    cluster.set_metadata_reachable(cluster.get_node("manager1"), false);
+    ASSERT_OK(get_status(simulator.run_until_ready(restore)));
+    simulator.run_for(6s);
+    ASSERT_EQ(read_record<proto::GenerationRecord>(kGenerationKey).witness_name(), "");
+  }
+}
+
+TEST_F(RestoreFaultTest, NodesThatRegisteredWithTheEmptyEtcdRegisterAgain) {
+  ASSERT_OK(change_attachment(0, ""));
+  ASSERT_OK(change_attachment(1, ""));
+  reinstall_with_etcd({"host0", "storage0"}, 1);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  simulator.run_for(10s);
+  EXPECT_FALSE(cluster.get_node("host0").is_rejected);
+  EXPECT_FALSE(cluster.get_node("storage0").is_rejected);
+  ASSERT_OK(change_attachment(0, "host0"));
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, EmptyDevicesThatRegisteredWithTheEmptyEtcdAreNotTheLostCopies) {
+  const std::string mirror_name = show_volume("volume0")->mirror_host();
+  reinstall_with_etcd({"host0", mirror_name}, 2);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  simulator.run_for(3s);
+  EXPECT_EQ(change_attachment(0, mirror_name == "host2" ? "host1" : "host2").get_code(),
+            ErrorCode::kRefused);
+  ASSERT_OK(check_histories());
+}
+
+TEST_F(RestoreFaultTest, MapAndItsVersionAreWrittenInOneTransaction) {
+  // The map would be the last key of the first transaction.
+  const auto preceding_count =
+      std::ranges::count_if(server.read_prefix("").entries, [](const KeyValue& entry) {
+        return entry.key <= "placement/map" && !entry.key.starts_with(kHistoryKeyPrefix);
+      });
+  add_filler_keys(static_cast<int>(kMaxTransactionKeyCount) - static_cast<int>(preceding_count), 1);
+  replace_etcd(make_empty_etcd(), {});
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  EXPECT_EQ(server.read_key("placement/map").revision,
+            server.read_key("placement/version").revision);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, MetadataAboveTheSizeOfAFrameIsRestoredTwice) {
+  constexpr int kKeyCount = 66;
+  add_filler_keys(kKeyCount, kMiB);
+  for (int round = 0; round < 2; ++round) {
+    replace_etcd(make_empty_etcd(), {});
+    ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+    simulator.run_for(5s);
+  }
+  EXPECT_EQ(server.read_prefix("filler/").entries.size(), kKeyCount);
+}
+
+TEST_F(RestoreFaultTest, ReplicasFollowARestoreWhoseChangesTakeSecondsToSend) {
+  add_filler_keys(24, 256 * kKiB);
+  cluster.get_fabric().get_options().link_bytes_per_second = 4 * kMiB;
+  for (int round = 0; round < 2; ++round) {
+    replace_etcd(make_empty_etcd(), {});
+    ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+    simulator.run_for(20s);
+  }
+}
+
+TEST_F(RestoreFaultTest, ReplicaThatLagsDegradesTheHealth) {
+  close_manager_ports(true);
+  create_spare_volume("later");
+  simulator.run_for(11s);
+  const Result<api::ClusterStatus> status = simulator.run_until_ready(cluster.get_status());
+  EXPECT_THAT(status->problems(), Contains(HasSubstr("replica of the metadata on storage0")));
+  close_manager_ports(false);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, MinorityOfTheReplicasProvesNothingWhenTheOthersAreDeclaredLost) {
+  cluster.crash_node(cluster.get_node("storage3"), CrashMode::kPowerLoss);
+  simulator.run_for(10s);
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(make_empty_etcd(), {});
+  cluster.start_node(cluster.get_node("storage3"));
+
+  const auto response = restore_backup({"storage0", "storage1", "storage2"});
+  ASSERT_OK(get_status(response));
+  EXPECT_EQ(response->refused_volumes_size(), 2);
+}
+
+TEST_F(RestoreFaultTest, UnprovenVolumeIsNeverReportedAsDestaged) {
+  crash_nodes(NodeType::kStorage);
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    node->journals = {""};
+  }
+  replace_etcd(make_empty_etcd(), {NodeType::kStorage});
+  ASSERT_THAT(restore_backup()->refused_volumes(), Contains("volume0"));
+
+  EXPECT_EQ(simulator.run_until_ready(get_volumes()[0]->destage_volume(10s)).get_code(),
+            ErrorCode::kRefused);
+  EXPECT_FALSE(show_volume("volume0")->has_statistics());
+}
+
+}  // namespace
+}  // namespace twinblk
