@@ -5,10 +5,8 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "etcd/completion_dispatcher.h"
-#include "etcd/etcd_requests.h"
-#include "grpc_support/grpc_support.h"
-#include "proto/etcd.grpc.pb.h"
+#include "etcd/etcd_maintenance.h"
+#include "etcd/unary_call.h"
 
 namespace twinblk {
 namespace {
@@ -65,20 +63,6 @@ struct Connection {
   std::shared_ptr<grpc::Channel> channel;
 };
 
-struct CallCanceller {
-  void operator()(grpc::ClientContext* context) const { context->TryCancel(); }
-};
-// Cancels a call when its owner is destroyed.
-using CallGuard = std::unique_ptr<grpc::ClientContext, CallCanceller>;
-
-template <typename Response>
-struct UnaryCall {
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> reader;
-  Response response;
-  grpc::Status status;
-};
-
 struct WatchCall {
   grpc::ClientContext context;
   std::unique_ptr<grpc::ClientAsyncReaderWriter<api::WatchRequest, api::WatchResponse>> stream;
@@ -96,13 +80,14 @@ struct Watch {
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(UringEventLoop& loop, std::vector<Endpoint> members, GrpcCredentials credentials)
+  EtcdStore(UringEventLoop& loop, const EtcdStoreOptions& options, GrpcCredentials credentials)
       : loop_(loop),
-        members_(std::move(members)),
+        members_(options.members),
         credentials_(std::move(credentials)),
         channels_(members_.size()),
         current_index_(loop.generate_random() % members_.size()),
-        dispatcher_(loop) {}
+        dispatcher_(loop),
+        maintenance_(loop, dispatcher_, members_, credentials_, options.max_used_bytes) {}
 
   Future<Result<KeyValue>> read_key(std::string key) override {
     api::RangeRequest request;
@@ -177,24 +162,7 @@ class EtcdStore final : public MetadataStore {
     co_return std::move(changes);
   }
 
-  // A learner refuses linearizable reads.
-  Future<std::vector<Status>> list_member_errors() override {
-    const api::RangeRequest request = make_quorum_probe();
-    std::vector<Future<Result<api::RangeResponse>>> probes;
-    probes.reserve(members_.size());
-    for (std::size_t index = 0; index < members_.size(); ++index) {
-      probes.push_back(call_member(get_connection(index), &api::KV::Stub::AsyncRange, request,
-                                   2 * kReadTimeout));
-    }
-    std::vector<Status> errors;
-    for (Future<Result<api::RangeResponse>>& probe : probes) {
-      const Result<api::RangeResponse> response = co_await probe;
-      if (!response.is_ok()) {
-        errors.push_back(response.get_status());
-      }
-    }
-    co_return std::move(errors);
-  }
+  Future<std::vector<Status>> list_member_errors() override { return maintenance_.list_errors(); }
 
   // An existing connection would show the certificate from before a rotation.
   Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
@@ -227,8 +195,7 @@ class EtcdStore final : public MetadataStore {
   }
 
   template <typename Request, typename Response>
-  using UnaryMethod = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (api::KV::Stub::*)(
-      grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+  using KvMethod = UnaryMethod<api::KV::Stub, Request, Response>;
 
   Connection get_connection(std::size_t member_index) {
     std::shared_ptr<grpc::Channel>& channel = channels_[member_index];
@@ -252,27 +219,20 @@ class EtcdStore final : public MetadataStore {
   }
 
   template <typename Request, typename Response>
-  Future<Result<Response>> call_member(Connection connection, UnaryMethod<Request, Response> method,
+  Future<Result<Response>> call_member(Connection connection, KvMethod<Request, Response> method,
                                        const Request& request, Duration timeout) {
-    const auto call = std::make_shared<UnaryCall<Response>>();
-    require_leader(call->context);
-    set_grpc_timeout(call->context, timeout);
-    api::KV::Stub stub(connection.channel);
-    call->reader = (stub.*method)(&call->context, request, dispatcher_.get_queue());
-    Future<bool> completion;
-    call->reader->Finish(&call->response, &call->status, dispatcher_.create_tag(call, completion));
-    const CallGuard guard(&call->context);
-    co_await completion;
-    const Status status = convert_transport_status(call->status, members_[connection.member_index]);
-    if (!status.is_ok()) {
-      record_failure(connection, status);
-      co_return status;
+    Result<Response> response =
+        co_await call_unary_method(dispatcher_, members_[connection.member_index],
+                                   connection.channel, method, request, timeout);
+    if (!response.is_ok()) {
+      record_failure(connection, response.get_status());
+      co_return response.get_status();
     }
     if (!is_current_member_verified_) {
       current_index_ = connection.member_index;
       is_current_member_verified_ = true;
     }
-    co_return std::move(call->response);
+    co_return std::move(response);
   }
 
   Future<Result<api::RangeResponse>> read_range(api::RangeRequest request) {
@@ -281,7 +241,7 @@ class EtcdStore final : public MetadataStore {
 
   // `request` is idempotent.
   template <typename Request, typename Response>
-  Future<Result<Response>> call_any_member(UnaryMethod<Request, Response> method, Request request) {
+  Future<Result<Response>> call_any_member(KvMethod<Request, Response> method, Request request) {
     const std::size_t first_index = current_index_;
     for (std::size_t attempt = 0;; ++attempt) {
       const Duration timeout = attempt < members_.size() ? kReadTimeout : 2 * kReadTimeout;
@@ -381,6 +341,7 @@ class EtcdStore final : public MetadataStore {
   std::size_t current_index_;
   bool is_current_member_verified_ = false;  // It has answered since it became the current one.
   CompletionDispatcher dispatcher_;
+  EtcdMaintenance maintenance_;
   std::map<std::string, std::unique_ptr<Watch>> idle_watches_;  // By prefix.
 };
 
@@ -393,7 +354,7 @@ Result<std::unique_ptr<MetadataStore>> create_etcd_store(UringEventLoop& loop,
   }
   Result<GrpcCredentials> credentials = load_grpc_credentials(options.tls);
   RETURN_IF_ERROR(credentials);
-  return std::make_unique<EtcdStore>(loop, options.members, *std::move(credentials));
+  return std::make_unique<EtcdStore>(loop, options, *std::move(credentials));
 }
 
 }  // namespace twinblk

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/types.h"
 #include "io/network.h"
 #include "io/tls_network.h"
 #include "io/uring_event_loop.h"
@@ -15,6 +16,9 @@ struct EtcdStoreOptions {
   // The client addresses. A member's certificate must have its name as a DNS alternative name.
   std::vector<Endpoint> members;
   TlsOptions tls;
+  // Above it, old revisions are compacted. It is an eighth of etcd's quota, and several times the
+  // records of the largest fleet.
+  std::uint64_t max_used_bytes = 512 * kMiB;
 };
 
 // Returns a MetadataStore for use on the thread of `loop`, which outlives it. It connects on demand

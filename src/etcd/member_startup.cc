@@ -24,6 +24,8 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kElectionTimeout = std::chrono::seconds(8);
 constexpr Duration kOtherJoinTimeout = std::chrono::seconds(10);
+// A learner that catches up is as silent as one that hangs.
+constexpr Duration kSilentJoinTimeout = 2 * kOtherJoinTimeout;
 constexpr Duration kLogInterval = std::chrono::seconds(5);
 // The operator creates this file in the data directory to start without the absent members.
 constexpr const char* kOverrideFileName = "accept-rollback-risk";
@@ -79,6 +81,20 @@ class PositionExchange final : public etcd::v1::Startup::Service {
   std::mutex mutex_;
   std::map<std::string, RaftLogPosition> positions_;
 };
+
+// A machine that this one has replaced at another address would still count towards the quorum.
+Status remove_replaced_members(MemberClient& client, const MemberList& membership,
+                               const EtcdMemberOptions& options) {
+  const etcdserverpb::Member* own_member =
+      find_member(membership, make_member_url(find_own_address(options)->peer_address));
+  for (const etcdserverpb::Member& member : membership) {
+    if (member.name() == options.name && &member != own_member) {
+      RETURN_IF_ERROR(client.remove_member(member.id()));
+      spdlog::warn("{} has removed its former member_id={:x}", options.name, member.id());
+    }
+  }
+  return {};
+}
 
 class MemberStartup {
  public:
@@ -238,11 +254,17 @@ class MemberStartup {
     });
     const bool has_learner = learner != round.membership.end();
     const bool is_blocked = has_learner || round.is_preceding_member_waiting;
-    const bool is_overdue = other_join_timer_.update(is_blocked) > kOtherJoinTimeout;
+    // Each learner gets the whole timeout.
+    if (has_learner && std::exchange(learner_id_, learner->id()) != learner->id()) {
+      other_join_timer_.update(false);
+    }
+    const Duration wait_duration = other_join_timer_.update(is_blocked);
+    const bool is_overdue = wait_duration > kOtherJoinTimeout;
     if (!is_blocked || (is_overdue && !has_learner)) {
       return {};
     }
-    if (is_overdue && round.stopped_peer_urls.contains(learner->peer_urls(0))) {
+    if (wait_duration > kSilentJoinTimeout ||
+        (is_overdue && round.stopped_peer_urls.contains(learner->peer_urls(0)))) {
       return round.quorum_member->remove_member(learner->id());
     }
     return make_error(ErrorCode::kUnavailable, "another member is joining");
@@ -257,6 +279,7 @@ class MemberStartup {
     if (const etcdserverpb::Member* own_member = find_member(round.membership, peer_url_)) {
       RETURN_IF_ERROR(round.quorum_member->remove_member(own_member->id()));
     }
+    RETURN_IF_ERROR(remove_replaced_members(*round.quorum_member, round.membership, options_));
     const Result<MemberList> membership = round.quorum_member->add_learner(peer_url_);
     RETURN_IF_ERROR(membership);
     spdlog::info("{} rejoins as a learner", options_.name);
@@ -280,6 +303,7 @@ class MemberStartup {
   std::set<std::string> running_members_;
   ConditionTimer census_timer_;
   ConditionTimer other_join_timer_;
+  std::uint64_t learner_id_ = 0;  // That other_join_timer_ measures.
 };
 
 }  // namespace
@@ -327,7 +351,8 @@ Status promote_own_member(const EtcdMemberOptions& options) {
         membership.is_ok() ? find_member(*membership, peer_url) : nullptr;
     // A member has no name until its process has started and reached the leader.
     if (own_member != nullptr && !own_member->name().empty() &&
-        (!own_member->is_learner() || client.promote_member(own_member->id()).is_ok())) {
+        (!own_member->is_learner() || client.promote_member(own_member->id()).is_ok()) &&
+        remove_replaced_members(client, *membership, options).is_ok()) {
       return {};
     }
   }

@@ -75,9 +75,13 @@ class EtcdClusterTest : public LoopTest {
     return *create_etcd_store(*loop, options);
   }
 
-  void start_member(int index) {
+  // A `peer_port` replaces the member's own in its configuration.
+  void start_member(int index, std::optional<int> peer_port = std::nullopt) {
     std::vector<std::string> arguments{TEST_MEMBER_PATH, directory.get_path(), ip_address_,
                                        std::to_string(member_count_), std::to_string(index)};
+    if (peer_port) {
+      arguments.push_back(fmt::format("{}:{}", ip_address_, *peer_port));
+    }
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(),
                            [](std::string& text) { return text.data(); });

@@ -63,7 +63,7 @@ class MetadataStore {
   // Returns the changes after `revision` in commit order, waiting a bounded time for the first;
   // the list may be empty. Returns kNotFound if that history is gone: call read_prefix again.
   virtual Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) = 0;
-  // Returns an error that names the member for each one that is unreachable or does not vote.
+  // Describes each member that is unreachable, does not vote or is not configured, and each alarm.
   virtual Future<std::vector<Status>> list_member_errors() { co_return std::vector<Status>(); }
   // Returns the time until the certificate of each reachable member expires.
   virtual Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() {

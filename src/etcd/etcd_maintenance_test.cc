@@ -1,0 +1,121 @@
+#include "etcd/etcd_maintenance.h"
+
+#include <gmock/gmock.h>
+
+#include "etcd/etcd_process.h"
+#include "etcd/test_cluster.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = etcdserverpb;
+using testing::HasSubstr;
+
+class EtcdMaintenanceTest : public EtcdClusterTest {
+ protected:
+  GrpcCredentials load_credentials() { return *load_grpc_credentials(get_tls_options("manager0")); }
+  MemberClient create_client(int index) { return {load_credentials(), get_endpoint(index)}; }
+  std::shared_ptr<grpc::Channel> create_channel() {
+    return create_grpc_channel(load_credentials(), get_endpoint(0));
+  }
+
+  std::string describe_errors() {
+    std::string description;
+    for (const Status& error : wait_for(store->list_member_errors())) {
+      description += error.get_message();
+    }
+    return description;
+  }
+};
+
+TEST_F(EtcdMaintenanceTest, SpaceAlarmIsReportedAndCleared) {
+  start_cluster(1);
+  store.reset();
+  api::AlarmRequest request;
+  request.set_action(api::AlarmRequest::ACTIVATE);
+  request.set_alarm(api::NOSPACE);
+  request.set_member_id(1);
+  grpc::ClientContext context;
+  api::AlarmResponse response;
+  ASSERT_TRUE(api::Maintenance::Stub(create_channel()).Alarm(&context, request, &response).ok());
+
+  store = create_store("manager0");
+  EXPECT_TRUE(wait_until([&] { return testing::Value(describe_errors(), HasSubstr("NOSPACE")); }));
+  write_key("key", "value");
+  EXPECT_TRUE(wait_until([&] { return describe_errors().empty(); }));
+}
+
+TEST_F(EtcdMaintenanceTest, LargeRevisionsAreCompactedLongBeforeTheQuota) {
+  start_cluster(1);
+  store = *create_etcd_store(*loop, {.members = {get_endpoint(0)},
+                                     .tls = get_tls_options("manager0"),
+                                     .max_used_bytes = 4 * kMiB});
+  const Revision first_revision = write_key("key", "value");
+  for (int index = 0; index < 8; ++index) {
+    write_key("key", std::string(kMiB, 'x'));
+  }
+  EXPECT_TRUE(wait_until([&] {
+    const Status status = wait_for(store->wait_for_changes("", first_revision)).get_status();
+    return status.get_code() == ErrorCode::kNotFound;
+  }));
+}
+
+TEST_F(EtcdMaintenanceTest, MemberThatIsNotConfiguredIsReported) {
+  start_cluster(1);
+  const std::string peer_url = make_member_url(get_endpoint(0).address);
+  EXPECT_TRUE(wait_until([&] {
+    std::ignore = create_client(0).add_learner(peer_url);
+    return testing::Value(describe_errors(), HasSubstr("etcd has 2 members"));
+  }));
+}
+
+TEST_F(EtcdMaintenanceTest, ReplacementAtAnotherAddressRemovesItsPredecessor) {
+  start_cluster(3);
+  write_key("key", "value");
+  kill_member(2);
+  std::filesystem::remove_all(get_options(2).data_directory);
+  start_member(2, 12500);
+  ASSERT_TRUE(wait_until_all_vote());
+  kill_member(0);
+  EXPECT_EQ(read_key("key"), "value");
+}
+
+TEST_F(EtcdMaintenanceTest, SilentLearnerDoesNotKeepARestartedMemberOut) {
+  start_cluster(5);
+  signal_member(4, SIGSTOP);
+  const std::string peer_url = make_member_url(get_options(4).members[4].peer_address);
+  ASSERT_TRUE(wait_until([&] {
+    MemberClient client = create_client(1);
+    const Result<MemberList> members = client.list_members();
+    const api::Member* member = members.is_ok() ? find_member(*members, peer_url) : nullptr;
+    if (member == nullptr) {
+      std::ignore = client.add_learner(peer_url);
+    } else if (!member->is_learner()) {
+      std::ignore = client.remove_member(member->id());
+    }
+    return member != nullptr && member->is_learner();
+  }));
+
+  kill_member(0);
+  start_member(0);
+  ASSERT_TRUE(wait_until_logged(0, "rejoins as a learner"));
+  EXPECT_TRUE(wait_until([&] { return create_client(0).list_members().is_ok(); }));
+}
+
+TEST_F(EtcdMaintenanceTest, OperatorRestoresTheQuorumAfterOneDeathAndOneRestart) {
+  start_cluster(3);
+  kill_member(2);
+  write_key("key", "value");
+  kill_member(1);
+  start_member(1);
+  ASSERT_TRUE(wait_until_logged(1, "accept-rollback-risk"));
+  const std::ofstream file(get_options(1).data_directory / "accept-rollback-risk");
+  EXPECT_EQ(read_key("key"), "value");
+
+  std::filesystem::remove_all(get_options(2).data_directory);
+  start_member(2);
+  EXPECT_TRUE(wait_until_all_vote());
+}
+
+}  // namespace
+}  // namespace twinblk
