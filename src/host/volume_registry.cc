@@ -168,7 +168,7 @@ void VolumeRegistry::remove_unused_controllers() {
 }
 
 void VolumeRegistry::fill_metrics(HostMetrics& metrics) const {
-  metrics.is_device_failed = !copy_service_.get_device_status().is_ok();
+  metrics.is_device_failed = !copy_service_.get_health_status().is_ok();
   metrics.recovery_durations = context_.recovery_durations;
   metrics.totals = removed_statistics_;
   for (const auto& [volume_id, controller] : controllers_) {
@@ -242,7 +242,7 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
   Message<proto::HostReport> response;
   proto::HostReport& report = response.body;
   report.set_incarnation(context_.identity.incarnation());
-  if (const Status status = copy_service_.get_device_status(); !status.is_ok()) {
+  if (const Status status = copy_service_.get_health_status(); !status.is_ok()) {
     report.set_device_error(std::string(status.get_message()));
   }
   report.set_device_size_bytes(device_.get_size_bytes());
