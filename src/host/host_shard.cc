@@ -189,8 +189,6 @@ class RunningHostShard final : public HostShard {
             .device_generation = device_generation,
             .shard_index = shard.shard_index,
             .shard_count = shard.shard_count,
-            .shard_index = shard.shard_index,
-            .shard_count = shard.shard_count,
             .pool_bytes = static_cast<std::uint64_t>(size_bytes * options_.dirty_fraction),
             .total_limit_bytes = device_->get_dirty_limit_bytes(),
             .reserve_space = [this](std::uint64_t bytes) { return device_->reserve_space(bytes); },
