@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint64_t kMinMeanHoleBlockCount = 16;
 constexpr std::uint32_t kSkipCountAfterWastedFetch = 256;
 constexpr std::size_t kRemovalsPerSlice = 32;
+// The backend reports a chunk as allocated if its replicas do not answer, which takes longer.
+constexpr Duration kMapLifetime = std::chrono::seconds(1);
 
 bool ends_with_zeroes(const Result<std::vector<Extent>>& extents) {
   return extents.is_ok() && !extents->empty() && extents->back().is_zero();
@@ -72,7 +74,8 @@ Future<> HoleCache::fetch_holes(std::uint64_t block) {
 }
 
 Future<Result<std::vector<BlockRange>>> HoleCache::find_allocated_ranges(BlockRange range) {
-  if (last_map_.range.first <= range.first && range.get_end() <= last_map_.range.get_end()) {
+  if (loop_.get_time() < last_map_expiry_ && last_map_.range.first <= range.first &&
+      range.get_end() <= last_map_.range.get_end()) {
     co_return clip_ranges(last_map_.allocated, range);
   }
   if (range.count > kRegionBlockCount) {
@@ -80,11 +83,13 @@ Future<Result<std::vector<BlockRange>>> HoleCache::find_allocated_ranges(BlockRa
   }
   const BlockRange extended{
       range.first, std::min(kRegionBlockCount, kMaxVolumeSizeBytes / kBlockSize - range.first)};
+  const TimePoint request_time = loop_.get_time();
   const std::uint64_t initial_write_count = write_count_;
   const auto allocated = co_await backend_->find_allocated_ranges(extended);
   CO_RETURN_IF_ERROR(allocated);
   if (write_count_ == initial_write_count) {
     last_map_ = {extended, *allocated};
+    last_map_expiry_ = request_time + kMapLifetime;
   }
   co_return clip_ranges(*allocated, range);
 }

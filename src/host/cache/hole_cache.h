@@ -61,6 +61,7 @@ class HoleCache final : public BackendVolume {
   // Reads of zeroes to ignore before the next fetch, because the last one gained nothing.
   std::uint32_t skip_count_ = 0;
   AllocationMap last_map_;  // Empty if a write has completed since it was requested.
+  TimePoint last_map_expiry_;
   std::uint64_t write_count_ = 0;
   Future<> fetch_;
 };

@@ -136,6 +136,14 @@ TEST_F(HoleCacheTest, AllocationQueriesShareOneMapUntilNextWrite) {
   EXPECT_EQ(find_allocated_ranges({2, 4}), std::vector<BlockRange>({{2, 1}, {4, 1}}));
 }
 
+TEST_F(HoleCacheTest, ConservativeAllocationMapIsNotKept) {
+  backend->data_blocks = {1};
+  EXPECT_EQ(find_allocated_ranges({0, 4}), std::vector<BlockRange>({{1, 1}}));
+  backend->data_blocks = {};
+  simulator.run_for(std::chrono::seconds(2));
+  EXPECT_EQ(find_allocated_ranges({0, 4}), std::vector<BlockRange>());
+}
+
 TEST_F(HoleCacheTest, FragmentedRegionIsNotFetchedForEveryRead) {
   for (std::uint64_t block = 1; block < 2 * HoleCache::kRegionBlockCount; block += 2) {
     backend->data_blocks.insert(block);

@@ -1,11 +1,15 @@
 #include "host/cache/image_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "backend/extents.h"
+#include "base/backoff.h"
 #include "base/probe.h"
 #include "base/synchronization.h"
+#include "base/task_set.h"
 #include "image/clone_volume.h"
 #include "image/image_layout.h"
 #include "image/read_only_volume.h"
@@ -18,12 +22,15 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kMaxRequestBlockCount = 256;
 // The other shard may be waiting for the rate controller, and a local read would repeat its work.
-constexpr Duration kCallTimeout = 10s;
+constexpr CallOptions kCallOptions{
+    .timeout = 10s, .channel = Channel::kBulk, .waits_while_peer_answers = true};
 // Opening needs a manager. Without one, the caller uses the image that it has open.
 constexpr Duration kOpenTimeout = 1s;
 constexpr Duration kAvoidanceDuration = 5s;
 // A clone's rate counts towards the image's for this long after its last read.
 constexpr Duration kRateLifetime = 1s;
+// An image without reads gives up its share of the cache after this long.
+constexpr Duration kIdleTimeout = 10s;
 constexpr std::size_t kMaxUnusedImageCount = 64;
 
 BlockRange get_image_range(const proto::ImageReference& image) {
@@ -62,6 +69,23 @@ class ImageCache::OpenImage {
     }
   }
 
+  // The timeout counts from the start of the opening, so an outage does not delay every call.
+  Future<> wait_until_open_or_deadline() {
+    return wait_at_most(cache_.loop_, open_deadline_ - cache_.loop_.get_time(), wait_until_open());
+  }
+
+  // A clone's later reads then need no manager.
+  void open_on_other_shards() {
+    if (!other_openings_.is_empty()) {
+      return;
+    }
+    for (std::uint32_t index = 0; index < cache_.shard_.shard_count; ++index) {
+      if (index != cache_.shard_.shard_index) {
+        other_openings_.add_task(open_on_shard(index));
+      }
+    }
+  }
+
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) {
     co_await wait_until_open();
     co_return co_await backend_->find_allocated_ranges(range);
@@ -72,6 +96,11 @@ class ImageCache::OpenImage {
     co_await wait_until_open();
     ImagePartitionCache& partition = find_or_create_partition(request.partition_index());
     record_rate(request);
+    ++read_count_;
+    const absl::Cleanup end_read = [this] { --read_count_; };
+    if (!rate_expiry_.is_pending()) {
+      rate_expiry_ = clear_rate_when_idle();
+    }
     const BlockRange range{request.first_block(), request.block_count()};
     co_return co_await partition.read_blocks(range);
   }
@@ -92,6 +121,33 @@ class ImageCache::OpenImage {
     Future<std::unique_ptr<BackendVolume>> opening = open_image(cache_.backend_, image_);
     backend_ = co_await opening;
     opened_.notify_all();
+  }
+
+  // The other shard may still be starting. A read opens the image there if every attempt fails.
+  Future<> open_on_shard(std::uint32_t shard_index) {
+    proto::ReadImageRequest request;
+    *request.mutable_image() = image_;
+    request.set_partition_index(shard_index);
+    for (Backoff backoff(20ms, kIdleTimeout); backoff.get_delay() < kIdleTimeout;) {
+      const std::optional<Endpoint> endpoint =
+          cache_.directory_.find_endpoint(cache_.shard_.node_name, shard_index);
+      if (endpoint) {
+        const auto response = co_await cache_.rpc_client_.call<proto::ReadImageResponse>(
+            *endpoint, request, kCallOptions);
+        if (response.is_ok()) {
+          co_return;
+        }
+      }
+      co_await cache_.loop_.sleep_for(backoff.take_delay());
+    }
+  }
+
+  Future<> clear_rate_when_idle() {
+    while (read_count_ > 0 || cache_.loop_.get_time() < use_time_ + kIdleTimeout) {
+      co_await cache_.loop_.sleep_for(kRateLifetime);
+    }
+    clone_rates_.clear();
+    apply_rates();
   }
 
   ImagePartitionCache& find_or_create_partition(std::uint32_t index) {
@@ -119,6 +175,10 @@ class ImageCache::OpenImage {
     std::erase_if(clone_rates_, [this](const auto& entry) {
       return use_time_ - entry.second.read_time > kRateLifetime;
     });
+    apply_rates();
+  }
+
+  void apply_rates() {
     VolumeRate total;
     for (const auto& [volume_id, clone] : clone_rates_) {
       total.paid_iops += clone.rate.paid_iops;
@@ -133,11 +193,15 @@ class ImageCache::OpenImage {
   proto::ImageReference image_;
   std::map<std::uint64_t, CloneRate> clone_rates_;  // By volume id.
   TimePoint use_time_ = cache_.loop_.get_time();
+  TimePoint open_deadline_ = use_time_ + kOpenTimeout;
   TimePoint rate_update_time_;
+  std::uint64_t read_count_ = 0;  // In progress.
   Condition opened_;
   std::shared_ptr<BackendVolume> backend_;
   std::map<std::uint32_t, std::unique_ptr<ImagePartitionCache>> partitions_;
   Future<> opening_;
+  Future<> rate_expiry_;
+  TaskSet other_openings_;
 };
 
 class ImageCache::View final : public ReadOnlyVolume {
@@ -148,6 +212,7 @@ class ImageCache::View final : public ReadOnlyVolume {
     *request_.mutable_image() = image;
     request_.mutable_image()->clear_name();
     request_.set_volume_id(to_integer(volume_id));
+    image_->open_on_other_shards();
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
@@ -266,9 +331,8 @@ Future<Result<PartitionRead>> ImageCache::read_partition(proto::ReadImageRequest
 
 Future<Result<PartitionRead>> ImageCache::read_from_other_shard(proto::ReadImageRequest request,
                                                                 Endpoint endpoint) {
-  const CallOptions options{.timeout = kCallTimeout, .channel = Channel::kBulk};
   const auto response =
-      co_await rpc_client_.call<proto::ReadImageResponse>(endpoint, request, options);
+      co_await rpc_client_.call<proto::ReadImageResponse>(endpoint, request, kCallOptions);
   CO_RETURN_IF_ERROR(response);
   const BlockRange range{request.first_block(), request.block_count()};
   const proto::ReadImageResponse& body = response->body;
@@ -288,7 +352,7 @@ Future<Result<Message<proto::ReadImageResponse>>> ImageCache::serve_read(
   }
   const ImagePartition partition{shard_.shard_index, shard_.shard_count};
   const std::uint64_t end_block = partition.select_range(get_image_range(request.image())).count;
-  if (request.partition_index() != partition.index || request.block_count() == 0 ||
+  if (request.partition_index() != partition.index ||
       request.block_count() > kMaxRequestBlockCount || request.first_block() > end_block ||
       request.block_count() > end_block - request.first_block()) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -296,8 +360,11 @@ Future<Result<Message<proto::ReadImageResponse>>> ImageCache::serve_read(
                          request.partition_index(), request.first_block(), request.block_count());
   }
   const std::shared_ptr<OpenImage> image = find_or_open_image(request.image());
+  if (request.block_count() == 0) {
+    co_return Message<proto::ReadImageResponse>();
+  }
   if (!image->is_open()) {
-    co_await wait_at_most(loop_, kOpenTimeout, image->wait_until_open());
+    co_await image->wait_until_open_or_deadline();
   }
   if (!image->is_open()) {
     co_return make_error(ErrorCode::kUnavailable, "image_id={} is not open yet",

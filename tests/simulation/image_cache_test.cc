@@ -1,0 +1,56 @@
+// A host's cache of images, as its clones and its other volumes see it.
+
+#include "simulation/load_scenario.h"
+#include "simulation/scenario_fixture.h"
+
+namespace twinblk {
+namespace {
+
+TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {
+  spdlog::set_level(spdlog::level::off);
+  LoadScenario scenario(get_test_seed(), {.max_shard_count = 8});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const SimulatedNode* host =
+      std::ranges::max(cluster.list_nodes(NodeType::kHost), {},
+                       [](const SimulatedNode* node) { return node->devices.size(); });
+  ASSERT_GT(host->devices.size(), 1);
+  scenario.create_image("base", scenario.add_volume("host0", 4 * kMiB, 1000));
+  LoadedVolume& clone = scenario.add_volume(host->name, 4 * kMiB, 1000, /*fill_bytes=*/0, "base");
+  scenario.run_for(3s);
+  for (SimulatedNode* manager : cluster.list_nodes(NodeType::kManager)) {
+    cluster.crash_node(*manager, CrashMode::kProcessKill);
+  }
+  clone.load = {.write_fraction = 0, .queue_depth = 1, .requests_per_second = 100};
+  scenario.run_for(15s);
+  ASSERT_GT(clone.completions.size(), 1400);
+  EXPECT_LT(std::ranges::max(clone.completions, {}, &LoadedVolume::Completion::latency).latency,
+            50ms);
+}
+
+TEST(ImageCacheTest, IdleImageDoesNotCancelReservationOfVolume) {
+  spdlog::set_level(spdlog::level::off);
+  LoadScenario scenario(get_test_seed(),
+                        {.cache_size_bytes = 64 * kMiB,
+                         .storage_size_bytes = 512 * kMiB,
+                         .storage_device = {.min_latency = 2ms, .max_latency = 2ms}});
+  scenario.create_image("base", scenario.add_volume("host1", kMiB, 1000));
+  LoadedVolume& clone = scenario.add_volume("host0", kMiB, 160'000, /*fill_bytes=*/0, "base");
+  clone.load = {.write_fraction = 0, .queue_depth = 1, .requests_per_second = 100};
+  scenario.run_for(100ms);
+  clone.load = {};
+  scenario.attach_volume(clone, "host1");
+  LoadedVolume* small = &scenario.add_volume("host0", 12 * kMiB, 5000);
+  LoadedVolume* large = &scenario.add_volume("host0", 72 * kMiB, 5000);
+  // The log also returns the space that the initial writes took from the cache.
+  scenario.run_for(45s);
+  for (LoadedVolume* volume : {small, large}) {
+    volume->load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 20'000};
+    scenario.run_for(volume == small ? 2s : 8s);
+    volume->load = {};
+  }
+  small->load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 1000};
+  EXPECT_LT(find_median_latency({&small, 1}, scenario.run_for(300ms)) / 1us, 1000);
+}
+
+}  // namespace
+}  // namespace twinblk
