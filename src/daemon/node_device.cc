@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "io/file_descriptor.h"
+#include "io/startup_device.h"
 
 namespace twinblk {
 namespace {
@@ -87,8 +88,44 @@ std::optional<std::uint64_t> compute_lock_id(const std::string& path) {
 Result<DeviceLayout> read_layout(UringEventLoop& loop, const Result<DeviceFile>& file,
                                  const DeviceLabelRequest& request) {
   RETURN_IF_ERROR(file);
-  const std::unique_ptr<Device> device = file->create_device(loop, 0, file->get_size_bytes());
-  return loop.run_until_ready(open_device_layout(*device, request));
+  if (file->get_size_bytes() == 0) {
+    return make_error(ErrorCode::kIoError, "it has size_bytes=0");
+  }
+  const std::unique_ptr<Device> whole_device = file->create_device(loop, 0, file->get_size_bytes());
+  StartupDevice device(loop, *whole_device);
+  // Recovery treats what it reads as durable, which a killed process's last writes may not be.
+  RETURN_IF_ERROR(loop.run_until_ready(device.sync()));
+  Result<DeviceLayout> layout = loop.run_until_ready(open_device_layout(device, request));
+  RETURN_IF_ERROR(device.get_failure());
+  return layout;
+}
+
+// The other errors mean that the configuration names a device that belongs to someone else.
+bool is_device_failure(ErrorCode code) {
+  return code == ErrorCode::kIoError || code == ErrorCode::kCorruption ||
+         code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace;
+}
+
+// The managers accept only the label's shard count, so a start without the label needs a copy.
+std::filesystem::path get_shard_count_path(const ShardedNodeConfig& config) {
+  return config.state_directory / "cache-shard-count";
+}
+
+std::optional<std::uint32_t> load_shard_count(const ShardedNodeConfig& config) {
+  std::uint32_t shard_count = 0;
+  std::ifstream(get_shard_count_path(config)) >> shard_count;
+  return shard_count > 0 && shard_count <= kMaxShardCount ? std::optional(shard_count)
+                                                          : std::nullopt;
+}
+
+void save_shard_count(const ShardedNodeConfig& config, std::size_t shard_count) {
+  std::error_code ignored_error;
+  std::filesystem::create_directories(config.state_directory, ignored_error);
+  if (load_shard_count(config) != shard_count &&
+      !(std::ofstream(get_shard_count_path(config)) << shard_count << '\n'
+                                                    << std::flush)) {
+    spdlog::warn("{}", make_file_error("write", get_shard_count_path(config).native()));
+  }
 }
 
 }  // namespace
@@ -102,10 +139,10 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
   if (!layout.is_ok()) {
     const ErrorCode code = layout.get_status().get_code();
     const std::string message = fmt::format("cannot use device {}: {}", path, layout.get_status());
-    if (role == DeviceRole::kCache &&
-        (code == ErrorCode::kIoError || code == ErrorCode::kCorruption)) {
+    if (role == DeviceRole::kCache && is_device_failure(code)) {
+      const std::uint32_t shard_count = load_shard_count(config).value_or(config.shard_count);
       return NodeDevice(Status(ErrorCode::kIoError, message),
-                        {std::vector<ShardExtent>(config.shard_count)}, std::nullopt);
+                        {std::vector<ShardExtent>(shard_count)}, std::nullopt);
     }
     return Status(ErrorCode::kFailedPrecondition, message);
   }
@@ -113,6 +150,9 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
                layout->shards.size());
   if (layout->shards.size() != config.shard_count) {
     spdlog::warn("shards={} has no effect on a labelled device", config.shard_count);
+  }
+  if (role == DeviceRole::kCache) {
+    save_shard_count(config, layout->shards.size());
   }
   if (file->is_memory_backed()) {
     spdlog::warn("the device is in memory and does not survive a power loss");

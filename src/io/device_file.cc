@@ -9,6 +9,8 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "io/atomic_file.h"
@@ -112,6 +114,28 @@ Status create_if_missing(const DeviceFileOptions& options) {
   });
 }
 
+// True if the file has a lock that no running process took.
+bool has_lock_of_ended_process(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat file_status{};
+  if (fstat(file.get(), &file_status) != 0 || flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
+    return false;
+  }
+  // A line is "1: FLOCK ADVISORY WRITE PID MAJOR:MINOR:INODE 0 EOF".
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    std::string field;
+    std::string pid;
+    std::istringstream(line) >> field >> field >> field >> field >> pid >> field;
+    // A zombie has no executable.
+    if (field.ends_with(fmt::format(":{}", file_status.st_ino)) &&
+        (access(fmt::format("/proc/{}/exe", pid).c_str(), F_OK) == 0 || errno != ENOENT)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
   const TimePoint deadline = read_boot_clock() + options.lock_timeout;
   // O_EXCL refuses a mounted block device.
@@ -126,6 +150,11 @@ Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
       return make_file_error("open", options.path.native());
     }
     if (read_boot_clock() >= deadline) {
+      if (has_lock_of_ended_process(options.path)) {
+        return make_error(ErrorCode::kIoError,
+                          "{} is in use by unfinished operations of a process that has ended",
+                          options.path.native());
+      }
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} is in use: another process has locked or mounted it",
                         options.path.native());
@@ -180,16 +209,13 @@ Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
   if (size_bytes < 0) {
     return make_file_error("determine the size of", state->path);
   }
-  // Recovery treats what it reads as durable, which a killed process's last writes may not be.
-  if (fdatasync(file->get()) != 0) {
-    return make_file_error("sync", state->path);
-  }
   state->descriptor = *std::move(file);
   state->size_bytes = static_cast<std::uint64_t>(size_bytes) / kBlockSize * kBlockSize;
   state->is_memory_backed = *is_memory_backed;
   std::error_code ignored_error;
-  state->is_sparse = options.allocation == FileAllocation::kSparse &&
-                     std::filesystem::is_regular_file(options.path, ignored_error);
+  const bool is_regular_file = std::filesystem::is_regular_file(options.path, ignored_error);
+  state->is_sparse = is_regular_file && options.allocation == FileAllocation::kSparse;
+  state->has_blocking_file_system = is_regular_file && !state->is_memory_backed;
   state->is_inline = state->is_memory_backed && !(options.should_map_tmpfs && is_uring_forced());
   if (state->is_inline && options.should_map_tmpfs && state->size_bytes > 0) {
     RETURN_IF_ERROR(map_file(*state));

@@ -22,6 +22,7 @@ using namespace file_device_internal;
 constexpr std::uint64_t kMappedLogSliceBytes = 288 * kKiB;
 // BackingSpace's margin is an eighth of the file system, up to this size.
 constexpr std::uint64_t kMaxSpaceMarginBytes = 256 * kMiB;
+constexpr std::chrono::seconds kCloseTimeout(5);
 
 void align_buffers(BufferList& buffers) {
   if (!std::ranges::all_of(buffers, &Buffer::is_block_aligned)) {
@@ -43,16 +44,16 @@ class FileDevice final : public Device {
         size_bytes_(size_bytes) {}
 
   ~FileDevice() override {
-    while (discard_count_ > 0) {
-      reactor_->wait_for_completion();
+    while (file_->is_inline && submitted_count_ > 0) {
+      reactor_->run_small_tasks();
+      reactor_->run_blocking_slice();
+      reactor_->run_background_slice();
     }
-    while (submitted_count_ > 0) {
-      if (file_->is_inline) {
-        reactor_->run_small_tasks();
-        reactor_->run_blocking_slice();
-        reactor_->run_background_slice();
-      } else {
-        reactor_->wait_for_completion();
+    while (submitted_count_ + discard_count_ > 0) {
+      if (!reactor_->wait_for_completion(kCloseTimeout)) {
+        spdlog::warn("abandoning operation_count={} on device={}, which completes none",
+                     submitted_count_ + discard_count_, file_->path);
+        return;
       }
     }
   }
@@ -152,8 +153,11 @@ class FileDevice final : public Device {
       if (device.file_->is_inline) {
         device.reactor_->schedule_task(*this);
       } else {
-        transfer.prepare_submission(device.reactor_->allocate_submission(*this),
-                                    device.file_->descriptor.get());
+        io_uring_sqe* entry = device.reactor_->allocate_submission(*this);
+        transfer.prepare_submission(entry, device.file_->descriptor.get());
+        // The kernel otherwise starts the operation on this thread, where a file system may wait
+        // for its journal.
+        io_uring_sqe_set_flags(entry, device.file_->has_blocking_file_system ? IOSQE_ASYNC : 0);
       }
     }
 
@@ -222,7 +226,14 @@ class FileDevice final : public Device {
     if (durability == Durability::kSynced) {
       finish_mapped_stores();
     }
-    return finish_write(access.has_faulted() ? EIO : 0);
+    return finish_write(access.has_faulted() ? EIO : 0, durability);
+  }
+
+  // A truncation has destroyed earlier writes, and a store beyond it does not always fault.
+  bool is_mapping_truncated() const {
+    struct stat file_status{};
+    return mapping_ != nullptr && (fstat(file_->descriptor.get(), &file_status) != 0 ||
+                                   file_status.st_size < static_cast<off_t>(file_->size_bytes));
   }
 
   template <typename T>
@@ -273,7 +284,7 @@ class FileDevice final : public Device {
           (transfer.get_errno() == ENOSPC || transfer.get_errno() == EDQUOT)) {
         return make_system_error(ErrorCode::kNoSpace, "write", file_->path, transfer.get_errno());
       }
-      return finish_write(transfer.get_errno());
+      return finish_write(transfer.get_errno(), transfer.get_durability());
     } else if (transfer.get_errno() != 0) {
       return make_system_error(ErrorCode::kIoError, "read", file_->path, transfer.get_errno());
     } else {
@@ -281,7 +292,10 @@ class FileDevice final : public Device {
     }
   }
 
-  Status finish_write(int error_number) {
+  Status finish_write(int error_number, Durability durability) {
+    if (error_number == 0 && durability == Durability::kSynced && is_mapping_truncated()) {
+      error_number = EIO;
+    }
     int no_failure = 0;
     if (error_number != 0 &&
         file_->failure_errno.compare_exchange_strong(no_failure, error_number)) {

@@ -33,7 +33,8 @@ struct DeviceFileOptions {
 class DeviceFile {
  public:
   // Blocks, for as long as writing a new file takes. A crash leaves either no file or a complete
-  // one. Returns kFailedPrecondition if the file is already open, in this process or another.
+  // one. Returns kFailedPrecondition if the file is already open, in this process or another, and
+  // kIoError if only the operations of an ended process keep it open. It does not sync the file.
   static Result<DeviceFile> open(const DeviceFileOptions& options);
 
   // Rounded down to whole blocks.
@@ -42,7 +43,8 @@ class DeviceFile {
   bool is_memory_backed() const;
 
   // Returns a Device for a block-aligned range, for use on the thread of `loop`. A failed write or
-  // sync on one range fails all ranges. Its destructor waits for the operations in the kernel.
+  // sync on one range fails all ranges. Its destructor waits for the operations in the kernel. If
+  // they hang, it abandons them, and no other device of `loop` completes an operation afterwards.
   std::unique_ptr<Device> create_device(UringEventLoop& loop, std::uint64_t offset,
                                         std::uint64_t size_bytes) const;
 

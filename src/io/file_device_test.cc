@@ -103,6 +103,42 @@ TEST_F(LoopTest, SyncedWriteToTruncatedMappingFailsTheDevice) {
   }
 }
 
+// A store does not fault below the new end, or in a huge page that the kernel could not split.
+TEST_F(LoopTest, TruncationFailsDurableWritesWhoseStoresDoNotFault) {
+  const TemporaryDirectory parent("/dev/shm");
+  for (const std::uint64_t size_bytes : {std::uint64_t{0}, kBlockSize, 512 * kKiB}) {
+    const DeviceFileOptions options{.path = parent.get_path() / std::to_string(size_bytes),
+                                    .size_bytes = kFileSize,
+                                    .should_map_tmpfs = true};
+    const std::unique_ptr<Device> device =
+        DeviceFile::open(options)->create_device(*loop, 0, kFileSize);
+    std::filesystem::resize_file(options.path, kMiB);
+    const Status status =
+        wait_for(size_bytes == 0
+                     ? device->sync()
+                     : device->write(0, {make_random_buffer(size_bytes, 1)}, Durability::kSynced));
+    EXPECT_EQ(status.get_code(), ErrorCode::kIoError) << "size_bytes=" << size_bytes;
+  }
+}
+
+// A file system may block the thread that starts an operation.
+TEST_P(FileDeviceTest, LoopThreadStartsNoDiskOperation) {
+  const std::unique_ptr<Device> device = open_device();
+  const auto count_thread_sectors = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_inblock + usage.ru_oublock;
+  };
+  const Buffer data = make_random_buffer(64 * kKiB, 1);
+  const auto old_sector_count = count_thread_sectors();
+  for (std::uint64_t offset = 0; offset < kFileSize; offset += data.get_size()) {
+    ASSERT_TRUE(wait_for(device->write(offset, {data}, Durability::kVolatile)).is_ok());
+    ASSERT_TRUE(has_contents(*device, offset, data));
+  }
+  // Page faults of the program also count.
+  EXPECT_LT((count_thread_sectors() - old_sector_count) * 512, kFileSize);
+}
+
 TEST_P(FileDeviceTest, ExistingFileKeepsItsSizeAndContents) {
   const Buffer data = make_random_buffer(kMiB, 1);
   ASSERT_TRUE(wait_for(open_device()->write(kMiB, {data}, Durability::kSynced)).is_ok());

@@ -47,6 +47,10 @@ class Transfer {
   const BufferList& get_buffers() const { return buffers_; }
   std::size_t get_size_bytes() const { return size_bytes_; }
   int get_errno() const { return error_number_; }
+  Durability get_durability() const {
+    return kind_ == OperationKind::kSync || flags_ == RWF_DSYNC ? Durability::kSynced
+                                                                : Durability::kVolatile;
+  }
 
   // A synced write is a batch of the log, which later small writes wait for (I2).
   Reactor::Priority get_priority() const {
@@ -106,8 +110,9 @@ class Transfer {
 
   // Accounts for the result of one system call. Returns true if the operation has ended.
   bool advance(ssize_t result) {
-    // These mean that nothing was attempted, not that the device failed.
-    if (result == -EAGAIN || result == -EINTR) {
+    // These mean that nothing was attempted, not that the device failed. io_uring cancels an
+    // operation for which it cannot create a worker.
+    if (result == -EAGAIN || result == -EINTR || result == -ECANCELED) {
       return false;
     }
     if (result < 0 || (result == 0 && first_vector_ < vectors_.size())) {

@@ -130,16 +130,22 @@ bool Reactor::reap_completions() {
     auto* handler = static_cast<CompletionHandler*>(io_uring_cqe_get_data(entry));
     const int result = entry->res;
     io_uring_cqe_seen(&ring_, entry);
-    handler->handle_completion(result);
+    if (!are_submissions_abandoned_) {
+      handler->handle_completion(result);
+    }
     has_completion = true;
   }
   return has_completion;
 }
 
-void Reactor::wait_for_completion() {
-  while (!reap_completions()) {
-    io_uring_submit_and_wait(&ring_, 1);
+bool Reactor::wait_for_completion(std::chrono::seconds timeout) {
+  submit_entries();
+  while (!are_submissions_abandoned_ && !reap_completions()) {
+    __kernel_timespec timeout_spec{.tv_sec = timeout.count()};
+    io_uring_cqe* entry = nullptr;
+    are_submissions_abandoned_ = io_uring_wait_cqe_timeout(&ring_, &entry, &timeout_spec) == -ETIME;
   }
+  return !are_submissions_abandoned_;
 }
 
 bool Reactor::poll(Duration timeout) {

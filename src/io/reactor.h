@@ -89,8 +89,9 @@ class Reactor {
 
   // Returns an entry that is submitted before the next poll.
   io_uring_sqe* allocate_submission(CompletionHandler& handler);
-  // Blocks until at least one submission has completed.
-  void wait_for_completion();
+  // Blocks until at least one submission has completed. After `timeout` it returns false and
+  // abandons all submissions: no CompletionHandler is called again.
+  bool wait_for_completion(std::chrono::seconds timeout);
 
   // Waits at most `timeout` and calls the handlers. Returns true if any was called.
   bool poll(Duration timeout);
@@ -114,6 +115,7 @@ class Reactor {
 
   io_uring ring_{};
   bool has_ring_ = false;
+  bool are_submissions_abandoned_ = false;
   bool has_small_slices_ = false;
   bool has_large_slices_ = false;
   FileDescriptor epoll_;

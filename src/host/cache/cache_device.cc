@@ -38,24 +38,31 @@ std::uint64_t get_min_limit(std::uint64_t size_bytes) {
 
 Future<std::unique_ptr<CacheDevice>> CacheDevice::open_device(EventLoop& loop, Device& device) {
   const WriteLogOptions options{.initial_limit_bytes = get_min_limit(device.get_size_bytes())};
-  Result<std::unique_ptr<WriteLog>> log = co_await open_write_log(loop, device, options);
+  auto startup_device = std::make_unique<StartupDevice>(loop, device);
+  Result<std::unique_ptr<WriteLog>> log = co_await open_write_log(loop, *startup_device, options);
+  if (!startup_device->get_failure().is_ok()) {
+    log = startup_device->get_failure();
+  }
   if (!log.is_ok()) {
     spdlog::error("running without the cache device: {}", log.get_status());
   }
-  auto cache_device = std::make_unique<CacheDevice>(loop, device, std::move(log));
+  auto cache_device =
+      std::make_unique<CacheDevice>(loop, std::move(startup_device), std::move(log));
   if (cache_device->log_.is_ok()) {
     co_await cache_device->load_read_cache();
     cache_device->task_ = cache_device->move_boundary_continuously();
   }
+  cache_device->device_->finish_startup();
   co_return std::move(cache_device);
 }
 
-CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr<WriteLog>> log)
+CacheDevice::CacheDevice(EventLoop& loop, std::unique_ptr<StartupDevice> device,
+                         Result<std::unique_ptr<WriteLog>> log)
     : loop_(loop),
-      device_(device),
-      size_bytes_(device.get_size_bytes()),
+      device_(std::move(device)),
+      size_bytes_(device_->get_size_bytes()),
       log_(std::move(log)),
-      read_cache_device_(loop, device),
+      read_cache_device_(loop, *device_),
       read_cache_(create_read_cache(loop, read_cache_device_, get_min_limit(size_bytes_))) {
   if (log_.is_ok()) {
     set_limit(std::max(get_min_limit(size_bytes_), (*log_)->get_used_end()));
@@ -64,7 +71,7 @@ CacheDevice::CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr
 }
 
 Future<> CacheDevice::load_read_cache() {
-  const Status status = co_await read_cache_->load_index(device_, (*log_)->get_format_id());
+  const Status status = co_await read_cache_->load_index(*device_, (*log_)->get_format_id());
   if (!status.is_ok()) {
     spdlog::warn("the saved read cache is not fully loaded: {}", status);
   }
@@ -73,7 +80,7 @@ Future<> CacheDevice::load_read_cache() {
 Future<> CacheDevice::save_read_cache() {
   task_ = {};
   if (log_.is_ok()) {
-    Future<Status> save = read_cache_->save_index(device_, (*log_)->get_format_id());
+    Future<Status> save = read_cache_->save_index(*device_, (*log_)->get_format_id());
     const Status status = co_await limit_duration(loop_, kSaveTimeout, std::move(save));
     if (!status.is_ok()) {
       spdlog::warn("the next start will have an empty read cache: {}", status);

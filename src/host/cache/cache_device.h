@@ -8,6 +8,7 @@
 #include "host/cache/read_timeout_device.h"
 #include "io/device.h"
 #include "io/event_loop.h"
+#include "io/startup_device.h"
 #include "log/write_log.h"
 
 namespace twinblk {
@@ -16,10 +17,12 @@ namespace twinblk {
 // The boundary follows the amount of dirty data, so clean data uses what the log does not need.
 class CacheDevice {
  public:
-  // A device that cannot be read gives an object whose log is an error and whose cache is empty.
+  // A device that hangs or cannot be read gives an object whose log is an error and whose cache is
+  // empty.
   static Future<std::unique_ptr<CacheDevice>> open_device(EventLoop& loop, Device& device);
 
-  CacheDevice(EventLoop& loop, Device& device, Result<std::unique_ptr<WriteLog>> log);
+  CacheDevice(EventLoop& loop, std::unique_ptr<StartupDevice> device,
+              Result<std::unique_ptr<WriteLog>> log);
 
   Result<WriteLog*> get_log() const;
   ReadCache& get_read_cache() { return *read_cache_; }
@@ -42,7 +45,7 @@ class CacheDevice {
   Future<> move_boundary_continuously();
 
   EventLoop& loop_;
-  Device& device_;
+  std::unique_ptr<StartupDevice> device_;
   std::uint64_t size_bytes_;
   Result<std::unique_ptr<WriteLog>> log_;
   ReadTimeoutDevice read_cache_device_;

@@ -43,5 +43,19 @@ TEST_F(CacheBoundaryTest, RepeatedBurstsKeepTheLimit) {
   }
 }
 
+TEST(CacheDeviceTest, HungDeviceOpensWithoutLogAndSlowDeviceWithIt) {
+  for (const bool is_hung : {true, false}) {
+    Simulator simulator;
+    SimulatedEventLoop loop{simulator};
+    SimulatedDevice device{loop, 64 * kMiB};
+    const Duration latency = seconds(is_hung ? 100'000 : 20);
+    device.get_options() = {.min_latency = latency, .max_latency = latency};
+    auto cache = CacheDevice::open_device(loop, device);
+    simulator.run_for(seconds(is_hung ? 35 : 1000));
+    ASSERT_TRUE(cache.is_ready());
+    EXPECT_EQ(cache.get_value()->get_log().is_ok(), !is_hung);
+  }
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -1,0 +1,74 @@
+"""A host starts and stops whatever the state of its cache device."""
+
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from faulty_disk import FaultyDisks
+from local_cluster import KIB, MIB, LocalCluster, wait_until
+from nbd_client import verify_bytes, write_bytes
+from test_cache_device import get_device_path, overwrite_start, wait_until_reported_failed
+
+
+@pytest.mark.parametrize(
+    "fault", ["size_zero", "absent", "no_space", "lock_of_dead_process", "changed_shards"])
+def test_host_serves_without_an_unusable_device(
+    unstarted_cluster: LocalCluster, fault: str
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--host-shards", 2, "--destage-delay", "1h")
+    data = os.urandom(MIB)
+    volume = cluster.create_volume(4 * MIB).attach()
+    write_bytes(volume.nbd_uri, data)
+    path = get_device_path(cluster, "host0")
+    config_path = Path(cluster.get_nodes()["host0"]["config_file"])
+    config = config_path.read_text()
+    cluster.kill_nodes(["host0"])
+    with path.open("rb") as device:
+        if fault == "size_zero":
+            os.truncate(path, 0)
+        elif fault == "lock_of_dead_process":
+            # The open file keeps the lock, as the kernel does for the operations of a hung device.
+            subprocess.run(["flock", "0"], stdin=device, check=True)
+        elif fault == "changed_shards":
+            config = config.replace("shards = 2", "shards = 1")
+            overwrite_start(path, 64 * KIB)
+        else:
+            path = Path("/dev/shm") / f"twinblk-{volume.name}"
+            size = 'size = "1000TiB"' if fault == "no_space" else ""
+            config = re.sub("^size = .*$", f'path = "{path}"\n{size}', config, flags=re.MULTILINE)
+            config = config.replace("data_directory", "state_directory")
+        config_path.write_text(config)
+
+        cluster.start_node("host0")
+        wait_until_reported_failed(cluster, "host0", path)
+    write_bytes(volume.nbd_uri, data, len(data))
+    verify_bytes(volume.nbd_uri, data + data)
+
+
+def test_stop_abandons_the_operations_of_a_hung_device(
+    unstarted_cluster: LocalCluster, faulty_disks: FaultyDisks
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start()
+    faulty_disks.move_nodes(["host0"])
+    volume = cluster.create_volume(4 * MIB).attach()
+    data = os.urandom(4 * KIB)
+    write_bytes(volume.nbd_uri, data)
+    volume.destage()
+    disk = faulty_disks["host0"]
+    disk.hold_operations(["read"])
+
+    def has_held_read() -> bool:
+        verify_bytes(volume.nbd_uri, data)
+        return disk.get_fault_count() > 0
+
+    wait_until(has_held_read, "a read of the cache hangs")
+    # The link disappears when the process exits, even while a kernel thread of it still waits.
+    executable = Path(f"/proc/{cluster.get_pids()['host0']}/exe")
+    cluster.signal_nodes(["host0"], signal.SIGTERM)
+    wait_until(lambda: not executable.exists(), "host0 exits")
