@@ -79,8 +79,9 @@ void MessageScript::edit_field(google::protobuf::Message& message) {
     }
   } else if (field.cpp_type() != FieldDescriptor::CPPTYPE_MESSAGE) {
     set_scalar(message, field, index);
+  } else if (!field.is_repeated()) {
+    edit_field(*reflection.MutableMessage(&message, &field));
   } else {
-    CHECK(field.is_repeated(), "field={} is a singular message", field.full_name());
     // A copy of a valid element gets further than an empty one.
     if (index == size) {
       google::protobuf::Message& element = *reflection.AddMessage(&message, &field);
