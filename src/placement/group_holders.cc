@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "placement/placement_map.h"
+#include "placement/shard_devices.h"
 
 namespace twinblk::placement {
 namespace {
@@ -17,7 +18,8 @@ void adopt_complete_holders(proto::PlacementGroup& group, std::uint64_t map_vers
   auto& replicas = *group.mutable_replicas();
   for (const std::uint32_t shard_id : list_holder_ids(group)) {
     auto replica = std::ranges::find(replicas, shard_id, &Replica::shard_id);
-    if (!is_complete(shard_id) || (replica != replicas.end() && is_in_sync(*replica))) {
+    if (!is_complete(shard_id) ||
+        (replica != replicas.end() && is_in_sync(*replica) && !has_absent_device(*replica))) {
       continue;
     }
     if (replica == replicas.end() && replicas.size() == kMaxReplicaCount) {

@@ -108,6 +108,11 @@ bool is_outdated_device(const proto::PlacementShard& shard, std::uint64_t format
     }
     is_listed_format |= device.format_id() == format_id;
   }
+  // A restored map may be older than the device. Its replicas stay bound to their devices.
+  if (shard.needs_inventory() &&
+      (!is_listed_format || sequence >> kHistoryNumberShift > shard.max_history_number())) {
+    return false;
+  }
   return is_listed_format || (!is_newly_formatted && get_recorded_device(shard).format_id != 0);
 }
 

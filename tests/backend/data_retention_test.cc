@@ -134,5 +134,18 @@ TEST_F(DataRetentionTest, GroupsThatMovedAfterRestoredMapAreFound) {
   EXPECT_EQ(allocated_bytes, 3 * kChunkCount * kChunkBlockCount * kBlockSize);
 }
 
+TEST_F(DataRetentionTest, DevicesThatWereReplacedAfterRestoredMapStillCount) {
+  start_and_fill(3, 8);
+  const proto::PlacementMap old_map = cluster_->get_map();
+  for (std::size_t index = 0; index < 3; ++index) {
+    restart_with_contents(index, {});
+    ASSERT_TRUE(cluster_->wait_until_healthy());
+  }
+  restore_map(old_map);
+  restart_all_nodes();
+  ASSERT_TRUE(cluster_->wait_until_healthy());
+  EXPECT_EQ(count_intact_chunks(), kChunkCount);
+}
+
 }  // namespace
 }  // namespace twinblk::testing
