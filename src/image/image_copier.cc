@@ -77,6 +77,19 @@ Future<> ImageCopier::preserve_ranges(std::vector<BlockRange> ranges) {
   return requests_.emplace_back(Request{std::move(ranges)}).completion.get_future();
 }
 
+// A copy that is stuck holds storage space and delays destage, so it must end before writes do.
+Status ImageCopier::check_progress() const {
+  constexpr std::chrono::seconds kStallTimeout{15};
+  if (loop_.get_time() - progress_time_ <= kStallTimeout) {
+    return {};
+  }
+  COUNT_PROBE("image.build_stalled");
+  return make_error(ErrorCode::kRefused,
+                    "the copy made no progress for timeout_s={}; check `twinblk status` for "
+                    "full or failed nodes, then repeat the command",
+                    kStallTimeout.count());
+}
+
 Future<Status> ImageCopier::copy_blocks() {
   std::uint64_t batch_block_count = kMinBatchBlockCount;
   for (std::uint64_t first = 0; first < image_range_.count; first += kStripeRegionBlockCount) {

@@ -29,8 +29,8 @@ class ImageCopier {
   Future<> preserve_ranges(std::vector<BlockRange> ranges);
 
   std::uint64_t get_data_bytes() const { return data_bytes_; }
-  // When the source or the image last answered.
-  TimePoint get_progress_time() const { return progress_time_; }
+  // Fails with kRefused if neither the source nor the image has answered for too long.
+  Status check_progress() const;
 
  private:
   struct Request {

@@ -99,22 +99,40 @@ TEST_F(ImageTest, I18ManagerDiscardsItsCopyIfTheVolumeWasWrittenMeanwhile) {
   cluster->get_metadata_server().get_options() = {};
 }
 
-TEST_F(ImageTest, CopyThatDoesNotFitFailsAndLeavesTheVolumeWorking) {
-  options.cluster.storage_count = 3;
-  options.cluster.storage_size_bytes = 8 * kMiB;
-  options.volumes[0].size_bytes = 3 * kMiB;
-  start_with_images();
-  simulator->run_for(5s);
-  const std::uint64_t stall_count = get_probe_counter("image.build_stalled");
-  admin::v1::CreateImageRequest request;
-  request.set_volume_name(volume->get_name());
-  Status status;
-  for (int index = 0; index < 3 && status.is_ok(); ++index) {
-    request.set_name(fmt::format("full{}", index));
-    status = call_manager(&Manager::create_image, request);
+class FullStorageImageTest : public ImageTest {
+ protected:
+  void start_with_small_storage() {
+    options.cluster.storage_count = 3;
+    options.cluster.storage_size_bytes = 8 * kMiB;
+    options.volumes[0].size_bytes = 3 * kMiB;
+    start_with_images();
+    simulator->run_for(5s);
   }
-  EXPECT_THAT(status.get_message(), testing::HasSubstr("no progress"));
-  EXPECT_EQ(get_probe_counter("image.build_stalled"), stall_count + 1);
+
+  void create_images_until_one_stalls() {
+    const std::uint64_t stall_count = get_probe_counter("image.build_stalled");
+    admin::v1::CreateImageRequest request;
+    request.set_volume_name(volume->get_name());
+    Status status;
+    for (int index = 0; index < 3 && status.is_ok(); ++index) {
+      request.set_name(fmt::format("full{}", index));
+      status = call_manager(&Manager::create_image, request);
+    }
+    EXPECT_THAT(status.get_message(), testing::HasSubstr("no progress"));
+    EXPECT_EQ(get_probe_counter("image.build_stalled"), stall_count + 1);
+  }
+};
+
+TEST_F(FullStorageImageTest, CopyOfDetachedVolumeThatDoesNotFitFails) {
+  start_with_small_storage();
+  ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
+  create_images_until_one_stalls();
+  is_recovery_expected = false;
+}
+
+TEST_F(FullStorageImageTest, CopyThatDoesNotFitFailsAndLeavesTheVolumeWorking) {
+  start_with_small_storage();
+  create_images_until_one_stalls();
   ASSERT_OK(scenario->run_step("destage", volume->destage_volume(30s)));
   for (const char* name : {"full0", "full1", "full2"}) {
     admin::v1::DeleteImageRequest deletion;

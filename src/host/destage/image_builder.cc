@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 
 // Longer than the command takes to move to another manager.
 constexpr Duration kPollTimeout = 10s;
-// Destage waits for the copy, so one that is stuck must end before the guest's writes do.
-constexpr Duration kStallTimeout = 15s;
 constexpr Duration kSupervisionInterval = 500ms;
 constexpr std::size_t kMaxResultCount = 16;
 
@@ -35,9 +33,7 @@ class ImageBuilder::Build {
   ~Build() { builder_.backend_.set_gate(nullptr); }
 
   Future<Status>& get_result() { return result_; }
-  bool is_stalled(TimePoint now) const {
-    return copier_ && now - copier_->get_progress_time() > kStallTimeout;
-  }
+  Status check_progress() const { return copier_ ? copier_->check_progress() : Status(); }
 
   proto::BuildImageResponse create_response() const {
     proto::BuildImageResponse response = response_;
@@ -135,12 +131,8 @@ Future<> ImageBuilder::supervise_build() {
       COUNT_PROBE("image.build_abandoned");
       outcome = make_error(ErrorCode::kConflict, "no manager asked for the image for timeout_s={}",
                            kPollTimeout / 1s);
-    } else if (build_->is_stalled(loop.get_time())) {
-      COUNT_PROBE("image.build_stalled");
-      outcome = make_error(ErrorCode::kRefused,
-                           "the copy made no progress for timeout_s={}; check `twinblk status` for "
-                           "full or failed nodes, then repeat the command",
-                           kStallTimeout / 1s);
+    } else if (Status progress = build_->check_progress(); !progress.is_ok()) {
+      outcome = std::move(progress);
     }
   }
   if (results_.size() == kMaxResultCount) {

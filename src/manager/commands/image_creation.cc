@@ -195,6 +195,7 @@ class ImageCreation {
     ImageCopier copier(context_.loop, *stored, std::move(image), block_count);
     Future<Status> copy = copier.copy_blocks();
     while (!copy.is_ready()) {
+      CO_RETURN_IF_ERROR(copier.check_progress());
       report_progress(copier.get_data_bytes());
       Future<> timer = context_.loop.sleep_for(kMaxPollInterval);
       co_await wait_for_any(copy, timer);
