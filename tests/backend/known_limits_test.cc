@@ -1,0 +1,110 @@
+// Open bugs of the backend, as expected failures.
+
+#include "backend_fixture.h"
+#include "targets/target_check.h"
+
+namespace twinblk::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class KnownLimitsTest : public BackendFixture {
+ protected:
+  // Returns a block that ends in the CRC32C of its other bytes, as release 0.1.0 checksummed it.
+  static Extent make_self_checksummed_extent(std::byte value) {
+    Buffer block = Buffer::allocate(kBlockSize);
+    const std::span<std::byte> body = block.get_mutable_bytes().first(kBlockSize - 4);
+    std::ranges::fill(body, value);
+    const std::uint32_t checksum = compute_crc32c(body);
+    std::memcpy(body.data() + body.size(), &checksum, sizeof(checksum));
+    return {{0, 1}, BlockData::from_bytes(block, BlockChecksumType::kCrc32c)};
+  }
+
+  // Restarts the node with `new_block` wherever its device has `old_block`.
+  void replace_stored_block(std::size_t node_index, const Buffer& old_block,
+                            const Buffer& new_block) {
+    SimulatedDevice::Snapshot contents = get_device(node_index).take_snapshot();
+    int replaced_count = 0;
+    for (auto& [index, block] : contents) {
+      if (std::ranges::equal(block.get_bytes(), old_block.get_bytes())) {
+        block = new_block;
+        ++replaced_count;
+      }
+    }
+    ASSERT_EQ(replaced_count, 1);
+    restart_with_contents(node_index, contents);
+  }
+};
+
+// journal/bug-torn-block-on-every-replica.md
+TEST_F(KnownLimitsTest, PowerLossDuringOverwriteLeavesEveryBlockReadable) {
+  constexpr BlockRange kRange{0, 8 * kChunkBlockCount};
+  start_three_nodes();
+  write_blocks(kRange, 7);
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).get_options().sync_latency = 200ms;
+  }
+  Future<Status> write = start_write(kRange, 8);
+  ASSERT_FALSE(completes_within(write, 100ms));
+  write = {};  // Both logs are lost.
+  for (TestStorageNode& node : cluster_->get_nodes()) {
+    cluster_->stop_node(node, CrashMode::kPowerLoss);
+    node.devices.front()->get_options() = {};
+    cluster_->start_node(node);
+  }
+  const bool is_readable = get_simulator().run_until_ready(volume_->read(kRange)).is_ok();
+  expect_at_most("failed_read_count", is_readable ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+// journal/bug-stale-block-with-old-checksum.md
+TEST_F(KnownLimitsTest, LostWriteOfFirstReleaseIsDetected) {
+  start_three_nodes();
+  const Extent old_extent = make_self_checksummed_extent(std::byte{7});
+  const Extent new_extent = make_self_checksummed_extent(std::byte{8});
+  ASSERT_TRUE(get_simulator().run_until_ready(volume_->write({new_extent})).is_ok());
+  replace_stored_block(0, new_extent.data.bytes, old_extent.data.bytes);
+  ASSERT_TRUE(cluster_->wait_until_healthy());
+  const Result<Buffer> block = cluster_->read_replica(get_endpoint(get_node(0)), kVolumeId, {0, 1});
+  const bool is_stale = block.is_ok() && block->get_bytes().front() == std::byte{7};
+  expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
+}
+
+// journal/bug-eviction-delay-widens-rollback-window.md
+TEST_F(KnownLimitsTest, JointRollbackWithinOnePollIsDetected) {
+  start_three_nodes();
+  std::vector<SimulatedDevice::Snapshot> old_images;
+  for (const TestStorageNode& node : cluster_->get_nodes()) {
+    old_images.push_back(node.devices.front()->take_snapshot());
+  }
+  write_blocks({0, 1}, 7);
+  for (std::size_t index = 0; index < 3; ++index) {
+    restart_with_contents(index, old_images[index]);
+  }
+  const auto extents = get_simulator().run_until_ready(volume_->read({0, 1}));
+  const bool is_stale = extents.is_ok() && decode_stamps(*extents) != Stamps{7};
+  expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
+}
+
+// journal/bug-k13-slow-disk-during-rebuild.md
+TEST_F(KnownLimitsTest, SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction) {
+  constexpr BlockRange kRange{0, 512 * kChunkBlockCount};
+  start_cluster({.device_size_bytes = 64 * kMiB});
+  write_blocks(kRange, 7);
+  get_device(3).get_options().service_time = 10ms;
+  cluster_->stop_node(get_node(0));
+  get_node(0).record.set_is_draining(true);
+  get_simulator().run_for(1s);
+  get_device(1).get_options() = {.min_latency = 20s, .max_latency = 20s};
+  std::vector<Extent> extents(16);
+  for (std::uint64_t chunk = 0; chunk < extents.size(); ++chunk) {
+    extents[chunk] = make_extent({chunk * kChunkBlockCount, 1}, 8);
+  }
+  const Duration start_time = get_simulator().get_elapsed_time();
+  ASSERT_TRUE(get_simulator().run_until_ready(volume_->write(std::move(extents))).is_ok());
+  const std::chrono::duration<double> delay = get_simulator().get_elapsed_time() - start_time;
+  expect_at_most("write_delay_s", delay.count(), 4, ExpectedFailure{.regression_limit = 40});
+}
+
+}  // namespace
+}  // namespace twinblk::testing
