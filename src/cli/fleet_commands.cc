@@ -191,7 +191,7 @@ void add_fleet_commands(Command root) {
                           change_node<RemoveNodeRequest>);
   remove.add_flag_callback(
       "--accept-rollback-risk",
-      "Remove a lost host although volumes depend on it. If the other copy's disk was rolled back, "
+      "Remove a lost node although data depends on it. If the other copy's disk was rolled back, "
       "acknowledged writes are lost",
       std::bind_front(&RemoveNodeRequest::set_accept_rollback_risk, request, true));
   add_abandon_command(group);

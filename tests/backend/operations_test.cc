@@ -115,6 +115,7 @@ TEST_F(OperationsTest, RemovingSilentNodeLetsLastReplicaServe) {
   auto read = volume_->read({0, 1});
   EXPECT_FALSE(completes_within(read, 20s));
 
+  // test_storage_recovery.py shows that `node remove --accept-rollback-risk` reaches this state.
   get_node(1).record.set_is_removed(true);
   EXPECT_THAT(decode_stamps(*get_simulator().run_until_ready(read)), ElementsAre(7));
   Future<Status> write = start_write({0, 1}, 8);

@@ -94,6 +94,12 @@ def test_unusable_file_is_rejected(tmp_path: Path, command: str, contents: bytes
     assert str(path) in run_twinblk(command, "--config", path, expected_exit_code=2).stderr
 
 
+def test_zero_eviction_delay_is_rejected(config_path: Path) -> None:
+    config_path.write_text(HOST_CONFIG + '[placement]\neviction_delay = "0s"\n')
+    result = run_twinblk("manager", "--config", config_path, "--check", expected_exit_code=2)
+    assert "placement.eviction_delay: expected at least 100ms" in result.stderr
+
+
 def test_device_with_foreign_data_is_not_overwritten(config_path: Path) -> None:
     device = config_path.with_name("device")
     contents = b"foreign!" * (8 << 20)

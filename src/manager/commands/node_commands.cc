@@ -191,6 +191,11 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
   Status status = co_await start_drain(operation, *node);
   CO_RETURN_IF_ERROR(status);
   if (node->role() == proto::NODE_ROLE_STORAGE) {
+    // A group whose last replica has restarted leaves a silent node only once that is removed.
+    if (request.accept_rollback_risk()) {
+      status = co_await write_node_flags(operation, *node, true, true);
+      CO_RETURN_IF_ERROR(status);
+    }
     const auto progress = co_await measure_drain(operation.services, *node);
     CO_RETURN_IF_ERROR(progress);
     CO_RETURN_IF_ERROR(validate_drain_complete(node->name(), *progress));
