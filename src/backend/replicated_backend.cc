@@ -119,7 +119,7 @@ class ReplicatedBackend final : public Backend {
 
   Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
     Future<> capability = capability_fetcher_ != nullptr
-                              ? capability_fetcher_->fetch_capability(to_integer(volume_id), epoch)
+                              ? capability_fetcher_->fetch_capability(to_integer(volume_id))
                               : Future<>::make_ready();
     // I16: an older map may name a replica that missed the previous holder's writes.
     co_await placement_.read_current_map();

@@ -194,6 +194,8 @@ class RunningHostShard final : public HostShard {
             .reserve_space = [this](std::uint64_t bytes) { return device_->reserve_space(bytes); },
             .release_lease =
                 [this](VolumeId volume_id, Epoch epoch) {
+                  server_->get_access_table().raise_version(to_integer(volume_id),
+                                                            to_integer(epoch));
                   registry_->release_lease_below(volume_id, epoch);
                 }});
     proto::Copy identity;

@@ -100,6 +100,8 @@ class Network {
   }
   // The time until this node's certificate or its issuer's expires, if it has one.
   virtual std::optional<std::chrono::seconds> get_certificate_lifetime() { return std::nullopt; }
+  // Increases when changed certificates are loaded. Zero if they cannot change.
+  virtual std::uint64_t get_credentials_version() { return 0; }
 };
 
 }  // namespace twinblk

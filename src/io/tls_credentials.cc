@@ -21,15 +21,31 @@ const unsigned char* get_bytes(std::string_view text) {
 }
 
 // Returns null unless a trusted authority issued the certificate. It ignores expiry.
-VerificationPointer verify_issuer(const TlsContext& context, X509* certificate) {
+VerificationPointer verify_issuer(const TlsContext& context, X509* certificate,
+                                  STACK_OF(X509) * intermediates) {
   VerificationPointer verification(X509_STORE_CTX_new());
   if (!verification ||
       X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context.get()), certificate,
-                          nullptr) != 1) {
+                          intermediates) != 1) {
     return nullptr;
   }
   X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
   return X509_verify_cert(verification.get()) == 1 ? std::move(verification) : nullptr;
+}
+
+STACK_OF(X509) * get_own_intermediates(const TlsContext& context) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&intermediates));
+  return intermediates;
+}
+
+void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
+
+void append_certificate(std::string& output, const X509* certificate) {
+  const std::size_t offset = output.size();
+  output.resize(offset + static_cast<std::size_t>(i2d_X509(certificate, nullptr)));
+  auto* bytes = reinterpret_cast<unsigned char*>(&output[offset]);
+  i2d_X509(certificate, &bytes);
 }
 
 PeerIdentity get_own_identity(const TlsContext& context) {
@@ -44,7 +60,8 @@ Status validate_replacement(const TlsContext& current, const TlsContext& replace
                       "the certificate has name={} role={}, expected name={} role={}", actual.name,
                       actual.role, expected.name, expected.role);
   }
-  if (!verify_issuer(replacement, SSL_CTX_get0_certificate(replacement.get()))) {
+  if (!verify_issuer(replacement, SSL_CTX_get0_certificate(replacement.get()),
+                     get_own_intermediates(replacement))) {
     ERR_clear_error();
     return make_error(ErrorCode::kInvalidArgument,
                       "ca_certificate does not contain the issuer of the certificate");
@@ -89,6 +106,8 @@ const TlsContext& TlsCredentials::get_context() {
   if (status.is_ok()) {
     context_ = *std::move(replacement);
     signers_.clear();
+    encoded_chain_.clear();
+    ++version_;
     spdlog::info("loaded the changed TLS files of certificate={}",
                  options_.certificate_path.native());
   } else {
@@ -97,18 +116,31 @@ const TlsContext& TlsCredentials::get_context() {
   return context_;
 }
 
-// The signature is the signer's certificate in DER, followed by the signature of its key.
+std::uint64_t TlsCredentials::get_credentials_version() {
+  get_context();
+  return version_;
+}
+
+// The signature is the signer's certificate and the intermediate authorities that it needs, in DER,
+// followed by the signature of its key.
 Result<std::string> TlsCredentials::sign_message(std::string_view message) {
-  SSL_CTX* context = get_context().get();
-  EVP_PKEY* key = SSL_CTX_get0_privatekey(context);
-  const X509* certificate = SSL_CTX_get0_certificate(context);
-  const auto certificate_bytes = static_cast<std::size_t>(i2d_X509(certificate, nullptr));
+  const TlsContext& context = get_context();
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(context.get());
+  if (encoded_chain_.empty()) {
+    X509* certificate = SSL_CTX_get0_certificate(context.get());
+    append_certificate(encoded_chain_, certificate);
+    const auto* intermediates =
+        verify_issuer(context, certificate, nullptr) ? nullptr : get_own_intermediates(context);
+    for (int index = 0; index < sk_X509_num(intermediates); ++index) {
+      append_certificate(encoded_chain_, sk_X509_value(intermediates, index));
+    }
+  }
+  const std::size_t certificate_bytes = encoded_chain_.size();
   auto signature_bytes = static_cast<std::size_t>(EVP_PKEY_get_size(key));
-  std::string result(certificate_bytes + signature_bytes, '\0');
-  auto* output = reinterpret_cast<unsigned char*>(result.data());
+  std::string result = encoded_chain_ + std::string(signature_bytes, '\0');
+  auto* output = reinterpret_cast<unsigned char*>(&result[certificate_bytes]);
   const DigestPointer digest(EVP_MD_CTX_new());
-  if (!digest || i2d_X509(certificate, &output) <= 0 ||
-      EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
+  if (!digest || EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
       EVP_DigestSign(digest.get(), output, &signature_bytes, get_bytes(message), message.size()) !=
           1) {
     return make_openssl_error(ErrorCode::kInternal, "sign with",
@@ -127,8 +159,14 @@ X509* TlsCredentials::take_signer(std::string_view& signature) {
     }
   }
   const unsigned char* input = get_bytes(signature);
-  CertificatePointer certificate(d2i_X509(nullptr, &input, static_cast<long>(signature.size())));
-  if (!certificate || !verify_issuer(context, certificate.get())) {
+  const unsigned char* end = input + signature.size();
+  const OpensslPointer<STACK_OF(X509), free_chain> chain(sk_X509_new_null());
+  while (X509* element = d2i_X509(nullptr, &input, end - input)) {
+    sk_X509_push(chain.get(), element);
+  }
+  ERR_clear_error();  // The key's signature is not a certificate.
+  CertificatePointer certificate(sk_X509_shift(chain.get()));
+  if (!certificate || !verify_issuer(context, certificate.get(), chain.get())) {
     return nullptr;
   }
   if (signers_.size() == kMaxSignerCount) {
@@ -150,6 +188,7 @@ Result<PeerIdentity> TlsCredentials::verify_signature(std::string_view message,
       EVP_DigestVerify(digest.get(), get_bytes(signature), signature.size(), get_bytes(message),
                        message.size()) != 1) {
     ERR_clear_error();
+    signers_.clear();  // An entry may be only a prefix of this signer's chain.
     return make_error(ErrorCode::kPermissionDenied,
                       "the signature is invalid, or its certificate has no trusted issuer");
   }
@@ -160,7 +199,8 @@ std::chrono::seconds TlsCredentials::get_certificate_lifetime() {
   const TlsContext& context = get_context();
   X509* certificate = SSL_CTX_get0_certificate(context.get());
   std::chrono::seconds lifetime = get_remaining_lifetime(*certificate);
-  if (const VerificationPointer verification = verify_issuer(context, certificate)) {
+  if (const VerificationPointer verification =
+          verify_issuer(context, certificate, get_own_intermediates(context))) {
     const auto* chain = X509_STORE_CTX_get0_chain(verification.get());
     for (int index = 0; index < sk_X509_num(chain); ++index) {
       lifetime = std::min(lifetime, get_remaining_lifetime(*sk_X509_value(chain, index)));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -24,14 +25,17 @@ class TlsCredentials {
   Result<std::string> sign_message(std::string_view message);
   Result<PeerIdentity> verify_signature(std::string_view message, std::string_view signature);
   std::chrono::seconds get_certificate_lifetime();
+  std::uint64_t get_credentials_version();
 
  private:
   Result<std::string> read_files() const;
-  // Removes a certificate from the front of `signature`. Returns null unless it is trusted.
+  // Removes a certificate chain from the front of `signature`. Returns null unless it is trusted.
   X509* take_signer(std::string_view& signature);
 
   TlsOptions options_;
   TlsContext context_;
+  std::uint64_t version_ = 1;
+  std::string encoded_chain_;      // The start of each signature; empty before the first one.
   std::string examined_contents_;  // Of the files, at the latest attempt to load them.
   std::chrono::steady_clock::time_point next_check_time_;
   // Trusted by context_, by their encoding. Decoding and checking one costs five signatures.

@@ -65,6 +65,10 @@ class TlsNetwork final : public Network {
     return credentials_->get_certificate_lifetime();
   }
 
+  std::uint64_t get_credentials_version() override {
+    return credentials_->get_credentials_version();
+  }
+
  private:
   UringEventLoop& loop_;
   std::shared_ptr<TlsCredentials> credentials_;

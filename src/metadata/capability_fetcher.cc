@@ -1,5 +1,7 @@
 #include "metadata/capability_fetcher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 #include <tuple>
@@ -12,7 +14,7 @@ namespace {
 // A silent manager delays an attach by the first timeout.
 constexpr Duration kFirstCallTimeout = std::chrono::milliseconds(500);
 constexpr Duration kMaxCallTimeout = std::chrono::seconds(4);
-constexpr Duration kHandoverTime = std::chrono::seconds(1);
+constexpr Duration kCredentialsCheckInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -20,7 +22,10 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 CapabilityFetcher::CapabilityFetcher(EventLoop& loop, RpcClient& rpc_client,
                                      ManagerClient& manager_client)
     : loop_(loop), store_(rpc_client.get_capabilities()), manager_client_(manager_client) {
-  store_.on_denial = std::bind_front(&CapabilityFetcher::start_replacement, this, Duration::zero());
+  store_.on_denial = std::bind_front(&CapabilityFetcher::start_replacement, this);
+  if (Network& network = rpc_client.get_network(); network.get_credentials_version() != 0) {
+    renewal_task_ = renew_after_rotations(network);
+  }
 }
 
 Future<Status> CapabilityFetcher::request_capability(std::uint64_t object_id, Duration timeout) {
@@ -32,7 +37,7 @@ Future<Status> CapabilityFetcher::request_capability(std::uint64_t object_id, Du
   co_return Status();
 }
 
-Future<> CapabilityFetcher::fetch_capability(std::uint64_t object_id, Epoch lease_epoch) {
+Future<> CapabilityFetcher::fetch_capability(std::uint64_t object_id) {
   for (Duration timeout = kFirstCallTimeout;;
        timeout = std::min(timeout + kFirstCallTimeout, kMaxCallTimeout)) {
     const Status status = co_await request_capability(object_id, timeout);
@@ -41,22 +46,34 @@ Future<> CapabilityFetcher::fetch_capability(std::uint64_t object_id, Epoch leas
     }
     co_await loop_.sleep_for(kRetryInterval);
   }
-  const CapabilityStore::Entry* entry = store_.find_entry(object_id);
-  if (entry != nullptr && entry->version != 0 && Epoch{entry->version} < lease_epoch) {
-    start_replacement(kHandoverTime, object_id);
+}
+
+Future<> CapabilityFetcher::renew_after_rotations(Network& network) {
+  std::uint64_t known_version = network.get_credentials_version();
+  while (true) {
+    co_await loop_.sleep_for(kCredentialsCheckInterval);
+    const std::uint64_t version = network.get_credentials_version();
+    if (std::exchange(known_version, version) == version) {
+      continue;
+    }
+    const std::vector<std::uint64_t> object_ids = store_.list_object_ids();
+    spdlog::info("renewing the capabilities of object_count={}", object_ids.size());
+    for (const std::uint64_t object_id : object_ids) {
+      co_await fetch_capability(object_id);
+    }
+    spdlog::info("renewed the capabilities");
   }
 }
 
-void CapabilityFetcher::start_replacement(Duration delay, std::uint64_t object_id) {
+void CapabilityFetcher::start_replacement(std::uint64_t object_id) {
   std::erase_if(replacements_, [](const auto& entry) { return entry.second.is_ready(); });
   if (!replacements_.contains(object_id)) {
-    replacements_[object_id] = replace_capability(delay, object_id);
+    replacements_[object_id] = replace_capability(object_id);
   }
 }
 
 // The caller that was refused repeats its request, which starts the next attempt.
-Future<> CapabilityFetcher::replace_capability(Duration delay, std::uint64_t object_id) {
-  co_await loop_.sleep_for(delay);
+Future<> CapabilityFetcher::replace_capability(std::uint64_t object_id) {
   COUNT_PROBE("metadata.capability_replaced");
   std::ignore = co_await request_capability(object_id, kMaxCallTimeout);
   co_await loop_.sleep_for(kRetryInterval);

@@ -8,7 +8,7 @@
 namespace twinblk {
 
 // Gets the capabilities of an RpcClient from the managers. It replaces one that a server has
-// refused, as happens after a change of the certificate authority.
+// refused, and all of them when the TLS files change, since their signer may lose its trust.
 class CapabilityFetcher {
  public:
   CapabilityFetcher(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client);
@@ -16,19 +16,20 @@ class CapabilityFetcher {
   CapabilityFetcher& operator=(const CapabilityFetcher&) = delete;
   ~CapabilityFetcher() { store_.on_denial = nullptr; }
 
-  // Completes when a manager has issued or refused the capability. A migration's destination calls
-  // it before it has `lease_epoch`, so one with a lower version is replaced shortly afterwards.
-  Future<> fetch_capability(std::uint64_t object_id, Epoch lease_epoch);
+  // Completes when a manager has issued or refused the capability.
+  Future<> fetch_capability(std::uint64_t object_id);
 
  private:
   Future<Status> request_capability(std::uint64_t object_id, Duration timeout);
-  void start_replacement(Duration delay, std::uint64_t object_id);
-  Future<> replace_capability(Duration delay, std::uint64_t object_id);
+  void start_replacement(std::uint64_t object_id);
+  Future<> replace_capability(std::uint64_t object_id);
+  Future<> renew_after_rotations(Network& network);
 
   EventLoop& loop_;
   CapabilityStore& store_;
   ManagerClient& manager_client_;
   std::map<std::uint64_t, Future<>> replacements_;  // By object id.
+  Future<> renewal_task_;
 };
 
 }  // namespace twinblk

@@ -121,7 +121,6 @@ Status CopyService::validate_open_fragment(VolumeId volume_id, Epoch epoch,
 
 Status CopyService::validate_append(const RecordKey& key, const AppendAuthority& authority) const {
   RETURN_IF_ERROR(get_device_status());
-  // A request for that id needs no capability.
   if (key.volume_id == VolumeId{0}) {
     return make_error(ErrorCode::kInvalidArgument, "a record cannot have volume_id=0");
   }

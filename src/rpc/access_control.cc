@@ -62,10 +62,8 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
                       "the capability was signed by name={} with role={}, not by a manager",
                       signer->name, signer->role);
   }
+  raise_version(capability.object_id(), capability.version());
   Grants& grants = objects_[capability.object_id()];
-  if (std::exchange(grants.version, capability.version()) < capability.version()) {
-    grants.by_host.clear();
-  }
   auto* grant = std::ranges::lower_bound(grants.by_host, peer.name, {}, &Grant::host);
   if (grant == grants.by_host.end() || grant->host != peer.name) {
     grant = grants.by_host.insert(grant, {peer.name});
@@ -74,20 +72,30 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
   return {};
 }
 
+void AccessTable::raise_version(std::uint64_t object_id, std::uint64_t version) {
+  if (Grants& grants = objects_[object_id]; grants.version < version) {
+    grants = {version};
+  }
+}
+
 Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request) const {
-  if (request.object_id == 0) {
+  if (!request.needs_capability || peer.role != "host") {
     return {};
   }
+  const auto object = objects_.find(request.object_id);
+  const std::uint64_t version = object != objects_.end() ? object->second.version : 0;
   const Grant* grant = find_grant(request.object_id, peer.name);
-  if ((grant != nullptr && (request.is_read_only || !grant->is_read_only)) || peer.role != "host") {
+  // An image is written with epoch 1, under version 0.
+  if (grant != nullptr && (request.is_read_only || !grant->is_read_only) &&
+      request.lease_epoch <= std::max<std::uint64_t>(version, 1)) {
     return {};
   }
   COUNT_PROBE("rpc.access_denied");
-  const auto object = objects_.find(request.object_id);
-  const std::uint64_t version = object != objects_.end() ? object->second.version : 0;
-  return make_error(version != 0 ? ErrorCode::kFenced : ErrorCode::kPermissionDenied,
-                    "host={} has no capability to {} volume_id={} at lease_epoch={}", peer.name,
-                    request.is_read_only ? "read" : "use", request.object_id, version);
+  return make_error(
+      request.lease_epoch < version ? ErrorCode::kFenced : ErrorCode::kPermissionDenied,
+      "host={} has no capability to {} volume_id={} at lease_epoch={}", peer.name,
+      request.is_read_only ? "read" : "use", request.object_id,
+      std::max(version, request.lease_epoch));
 }
 
 void CapabilityStore::store_capability(const proto::SignedCapability& capability) {
@@ -99,6 +107,15 @@ void CapabilityStore::store_capability(const proto::SignedCapability& capability
   if (contents.version() >= entry.version) {
     entry = {capability, contents.version(), ++last_serial_number_};
   }
+}
+
+std::vector<std::uint64_t> CapabilityStore::list_object_ids() const {
+  std::vector<std::uint64_t> object_ids;
+  object_ids.reserve(entries_.size());
+  for (const auto& [object_id, entry] : entries_) {
+    object_ids.push_back(object_id);
+  }
+  return object_ids;
 }
 
 const CapabilityStore::Entry* CapabilityStore::find_entry(std::uint64_t object_id) const {

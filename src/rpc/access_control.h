@@ -9,6 +9,7 @@
 #include <functional>
 #include <string>
 #include <type_traits>
+#include <vector>
 
 #include "base/status.h"
 #include "io/network.h"
@@ -20,12 +21,15 @@ class FindAllocatedRequest;
 class InspectCopyRequest;
 class ReadBlocksRequest;
 class ReadImageRequest;
+class WriteBlocksRequest;
 }  // namespace proto
 
-// What a host's request needs. An object_id of zero names no object, and needs nothing.
+// What a host's request needs.
 struct AccessRequest {
   std::uint64_t object_id = 0;
   bool is_read_only = false;
+  std::uint64_t lease_epoch = 0;  // That the request acts under, if it names one.
+  bool needs_capability = true;
 };
 
 // Every request with a volume_id needs full access, unless it is listed here. A host serves a
@@ -34,13 +38,20 @@ template <typename Request>
 AccessRequest get_required_access(const Request& request) {
   if constexpr (std::is_same_v<Request, proto::InspectCopyRequest>) {
     // Without a lease it only asks whether the receiver has room for a mirror.
-    return {request.lease_epoch() == 0 ? 0 : request.volume_id()};
-  } else if constexpr (requires { request.volume_id(); } &&
-                       !std::is_same_v<Request, proto::ReadImageRequest>) {
+    if (request.lease_epoch() == 0) {
+      return {.needs_capability = false};
+    }
+  }
+  if constexpr (std::is_same_v<Request, proto::ReadImageRequest> ||
+                !requires { request.volume_id(); }) {
+    return {.needs_capability = false};
+  } else if constexpr (std::is_same_v<Request, proto::WriteBlocksRequest>) {
+    return {.object_id = request.volume_id(), .lease_epoch = request.epoch()};
+  } else if constexpr (requires { request.lease_epoch(); }) {
+    return {.object_id = request.volume_id(), .lease_epoch = request.lease_epoch()};
+  } else {
     return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
                                      std::is_same_v<Request, proto::FindAllocatedRequest>};
-  } else {
-    return {};
   }
 }
 
@@ -53,7 +64,9 @@ class AccessTable {
   explicit AccessTable(Network& network) : network_(network) {}
 
   Status add_capability(const PeerIdentity& peer, const proto::SignedCapability& presented);
-  // Fails with kFenced if only another host has presented the latest version, and otherwise with
+  // Ends the object's capabilities below `version`, including those that are presented later.
+  void raise_version(std::uint64_t object_id, std::uint64_t version);
+  // Fails with kFenced if the peer's lease may have ended, and otherwise with
   // kPermissionDenied. It restricts only the role "host", and does not allocate if it succeeds.
   Status check_access(const PeerIdentity& peer, AccessRequest request) const;
 
@@ -86,6 +99,7 @@ class CapabilityStore {
   void store_capability(const proto::SignedCapability& capability);
   // Returns null if there is none.
   const Entry* find_entry(std::uint64_t object_id) const;
+  std::vector<std::uint64_t> list_object_ids() const;
 
   // Called when a server refuses a request about the object.
   std::function<void(std::uint64_t object_id)> on_denial;

@@ -70,6 +70,7 @@ class RpcClient {
   std::shared_ptr<rpc::ClientConnection> get_connection(const Endpoint& endpoint, Channel channel);
 
   CapabilityStore& get_capabilities() { return capabilities_; }
+  Network& get_network() { return network_; }
 
  private:
   static constexpr std::size_t kChannelCount = 4;

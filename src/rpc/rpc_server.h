@@ -74,6 +74,8 @@ class RpcServer {
 
   // Requires a capability for each request of a host that names a volume (I23).
   void require_capabilities(Network& network);
+  // Only after require_capabilities().
+  AccessTable& get_access_table() { return *access_table_; }
   // Answers a manager's GetCertificateLifetimeRequest.
   void report_certificate_lifetime(Network& network);
 

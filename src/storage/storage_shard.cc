@@ -10,6 +10,7 @@
 #include "metadata/generation.h"
 #include "metadata/shard_registration.h"
 #include "rpc/rpc_server.h"
+#include "storage/access_version_poller.h"
 #include "storage/host_requests.h"
 #include "storage/host_writes.h"
 #include "storage/maintenance.h"
@@ -107,6 +108,7 @@ class RunningShard final : public StorageShard {
   std::unique_ptr<ChunkStore> store_;     // Null until the device has a geometry.
   std::unique_ptr<ReplicaSet> replicas_;  // Null until the shard has read a map that lists it.
   std::optional<storage::HostWrites> host_writes_;  // Exists with replicas_.
+  std::optional<storage::AccessVersionPoller> access_versions_;
   TaskSet tasks_;
   std::optional<RpcServer> rpc_server_;
   Future<> rejection_;
@@ -211,6 +213,7 @@ Future<> RunningShard::stop_after_rejection() {
   std::ignore = co_await registration_.wait_for_rejection();
   rpc_server_.reset();
   tasks_.cancel_all();
+  access_versions_.reset();
   host_writes_.reset();
   replicas_.reset();
 }
@@ -333,6 +336,10 @@ Future<> RunningShard::join_cluster() {
   // The managers poll only the registered process.
   tasks_.add_task(
       registration_.poll_node_record([this] { return !std::exchange(was_polled_, false); }));
+  if (options_.requires_capabilities) {
+    access_versions_.emplace(loop_, manager_client_, rpc_server_->get_access_table());
+    co_await access_versions_->start_polling();
+  }
   co_await placement_.read_current_map();
   while (find_own_entry() == nullptr) {
     co_await placement_.wait_for_change();

@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +13,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from isolated_cluster import IsolatedCluster
 from local_cluster import BINARY, MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 
@@ -66,6 +68,20 @@ def test_duplicate_of_running_node_exits(
         assert process.wait(timeout=60) == CONFIGURATION_EXIT_CODE
     assert f"node {name} is already running" in (duplicate_directory / "node.log").read_text()
     cluster.wait_until_healthy()
+    assert cluster.get_pids() == pids
+
+
+def test_duplicate_exits_although_no_manager_can_connect_to_the_running_host(
+    isolated_cluster: IsolatedCluster, duplicate_directory: Path
+) -> None:
+    cluster = isolated_cluster
+    cluster.start("--managers", 2, *OPTIONS)
+    pids = cluster.get_pids()
+    config = tomllib.loads((cluster.directory / "host0/node.toml").read_text())
+    port = config["listen_address"].split(":")[1]
+    cluster.cut_links(["host0"], cluster.get_nodes("manager"), f"tcp dport {port} drop")
+    with run_duplicate(cluster, "host0", duplicate_directory) as process:
+        assert process.wait(timeout=60) == CONFIGURATION_EXIT_CODE
     assert cluster.get_pids() == pids
 
 

@@ -5,14 +5,17 @@ import shutil
 import socket
 import ssl
 import threading
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_cluster import CACHE_SIZE_BYTES, KIB, MIB, LocalCluster, wait_until
+from local_cluster import CACHE_SIZE_BYTES, KIB, MIB, LocalCluster, run_program, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
+
+CREDENTIALS_CHECK_SECONDS = 1
 
 
 def replace_file(path: Path, contents: bytes) -> None:
@@ -33,6 +36,13 @@ def get_problems(cluster: LocalCluster) -> list[str]:
     result = cluster.run("status", "--timeout", "10s", expected_exit_code=None)
     lines = (result.stdout + result.stderr).splitlines()
     return [line for line in lines if line.startswith("  - ") or result.returncode != 0]
+
+
+def replace_authorities(cluster: LocalCluster, certificates: bytes) -> None:
+    replace_file(cluster.directory / "ca.crt", certificates)
+    cluster.kill_nodes(["etcd0"])  # etcd reads its authorities only when it starts.
+    cluster.start_node("etcd0")
+    wait_until(lambda: not get_problems(cluster), "the cluster has no problem")
 
 
 def connect_to_etcd(cluster: LocalCluster, node_name: str) -> None:
@@ -82,18 +92,13 @@ def test_authority_and_certificates_rotate_under_load(
                 contents[:4 * KIB] = os.urandom(4 * KIB)
                 handle.pwrite(bytes(contents[:4 * KIB]), 0)
 
-    def replace_authorities(certificates: bytes) -> None:
-        replace_file(cluster.directory / "ca.crt", certificates)
-        cluster.kill_nodes(["etcd0"])  # etcd reads its authorities only when it starts.
-        cluster.start_node("etcd0")
-        wait_until(lambda: not get_problems(cluster), "the cluster has no problem")
-
     with ThreadPoolExecutor() as executor:
         writer = executor.submit(write_until_stopped)
         try:
             cluster.run("certificate", "create-ca", "--directory", scratch_directory)
             new_authority = (scratch_directory / "ca.crt").read_bytes()
-            replace_authorities((cluster.directory / "ca.crt").read_bytes() + new_authority)
+            replace_authorities(cluster,
+                                (cluster.directory / "ca.crt").read_bytes() + new_authority)
             for days, problem_count in ((10, len(nodes)), (365, 0)):
                 for name, node in nodes.items():
                     install_certificate(cluster, name, node["role"], scratch_directory, days)
@@ -103,7 +108,7 @@ def test_authority_and_certificates_rotate_under_load(
             old_client = shutil.copytree(cluster.directory, scratch_directory / "old", ignore=(
                 shutil.ignore_patterns(*nodes)))
             install_certificate(cluster, "admin", "admin", scratch_directory, 365)
-            replace_authorities(new_authority)
+            replace_authorities(cluster, new_authority)
             wait_until(lambda: cluster.run("status", "--config", old_client, "--timeout", "1s",
                                            expected_exit_code=None).returncode == 1,
                        "the old authority is refused")
@@ -119,6 +124,58 @@ def test_authority_and_certificates_rotate_under_load(
     verify_bytes(volume.attach("host1", "--force").nbd_uri, contents)
     unchanged = set(nodes) - {"etcd0", "storage0"}
     assert all(cluster.get_pids()[name] == nodes[name]["pid"] for name in unchanged)
+
+
+def test_volume_needs_no_manager_after_the_authority_is_replaced(
+    cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    volume = cluster.create_volume(8 * MIB).attach()
+    contents = os.urandom(MIB)
+    write_bytes(volume.nbd_uri, contents)
+    volume.destage()
+    volume.detach()
+    volume.attach("host1")  # No storage node has seen the capability of this lease.
+    cluster.run("certificate", "create-ca", "--directory", scratch_directory)
+    new_authority = (scratch_directory / "ca.crt").read_bytes()
+    replace_authorities(cluster, (cluster.directory / "ca.crt").read_bytes() + new_authority)
+    for name, node in {**cluster.get_nodes(), "admin": {"role": "admin"}}.items():
+        install_certificate(cluster, name, node["role"], scratch_directory, 365)
+    replace_authorities(cluster, new_authority)
+
+    def has_renewed_capabilities() -> bool:
+        log = (cluster.directory / "host1/node.log").read_text()
+        return log.count("renewing the capabilities") == log.count("renewed the capabilities")
+
+    time.sleep(5 * CREDENTIALS_CHECK_SECONDS)
+    wait_until(has_renewed_capabilities, "host1 renews its capabilities")
+    cluster.kill_nodes(["etcd0"])
+    run_program("timeout", 60, "nbdcopy", volume.nbd_uri, "null:")
+    verify_bytes(volume.nbd_uri, contents)
+
+
+def test_manager_certificate_may_come_from_an_intermediate_authority(cluster: LocalCluster) -> None:
+    cluster.stop()
+    key_options = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", 300]
+    run_program("openssl", "req", "-x509", *key_options, "-subj", "/CN=root",
+                "-keyout", "root.key", "-out", "root.crt", cwd=cluster.directory)
+    for stem, issuer, subject, extensions in (
+        ("intermediate", "root", "/CN=intermediate", ["basicConstraints=critical,CA:TRUE"]),
+        ("manager0/node", "intermediate", "/OU=manager/CN=manager0",
+         ["basicConstraints=CA:FALSE", "subjectAltName=DNS:manager0,DNS:etcd-access.twinblk"]),
+    ):
+        run_program("openssl", "req", "-x509", *key_options, "-subj", subject,
+                    "-keyout", f"{stem}.key", "-out", f"{stem}.crt",
+                    "-CA", f"{issuer}.crt", "-CAkey", f"{issuer}.key",
+                    *(word for extension in extensions for word in ("-addext", extension)),
+                    cwd=cluster.directory)
+    for source, target in (("intermediate.crt", "manager0/node.crt"), ("root.crt", "ca.crt")):
+        with (cluster.directory / target).open("a") as file:
+            file.write((cluster.directory / source).read_text())
+    cluster.start()
+    volume = cluster.create_volume(MIB).attach()
+    write_bytes(volume.nbd_uri, b"data")
+    volume.destage()
+    verify_bytes(volume.attach("host1", "--force").nbd_uri, b"data")
 
 
 def test_recycled_space_never_shows_a_deleted_volume(unstarted_cluster: LocalCluster) -> None:

@@ -10,6 +10,7 @@
 #include "proto/storage.pb.h"
 #include "rpc/rpc_client.h"
 #include "simulation/scenario_fixture.h"
+#include "simulation/simulated_migration.h"
 
 namespace twinblk {
 namespace {
@@ -147,6 +148,61 @@ TEST_F(AccessControlTest, PreviousOwnerLosesAccessWhenTheVolumeMoves) {
   simulator->run_for(5s);
   EXPECT_EQ(count_accepting_storage_nodes(peer), 0);
   EXPECT_EQ(peer.fetch_capability(volume_id).get_code(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccessControlTest, DestinationOfAnAbortedMigrationHasNoAccess) {
+  TestPeer peer(*cluster, {find_spare_host().name, "host"});
+  SimulatedMigration migration(*volume, find_spare_host().name);
+  ASSERT_OK(scenario->run_step("prepare", migration.prepare_destination(10s)));
+  std::ignore = peer.fetch_capability(volume_id);
+  ASSERT_OK(scenario->run_step("abort", migration.settle_migration(10s)));
+  EXPECT_EQ(count_accepting_storage_nodes(peer), 0);
+  EXPECT_PRED1(is_denied, send_request<proto::ReadRecordRequest>(peer, mirror->name));
+}
+
+TEST_F(AccessControlTest, VolumeIdZeroNeedsACapabilityThatNoManagerIssues) {
+  TestPeer peer(*cluster, {find_spare_host().name, "host"});
+  volume_id = 0;
+  EXPECT_EQ(peer.fetch_capability(volume_id).get_code(), ErrorCode::kPermissionDenied);
+  expect_all_requests_denied(peer);
+}
+
+TEST_F(AccessControlTest, HolderCannotUseTheEpochOfALaterLease) {
+  TestPeer peer(*cluster, {owner->name, "host"});
+  ASSERT_OK(peer.fetch_capability(volume_id));
+  const std::uint64_t later_epoch = show_volume().epoch() + 1;
+  proto::WriteBlocksRequest write;
+  write.set_epoch(later_epoch);
+  EXPECT_PRED1(is_denied, send_request(peer, "storage0", write));
+  const auto expect_denial = [&](auto request) {
+    request.set_lease_epoch(later_epoch);
+    EXPECT_PRED1(is_denied, send_request(peer, mirror->name, request)) << request.GetTypeName();
+  };
+  expect_denial(proto::TrimLogRequest());
+  expect_denial(proto::RepairRecordRequest());
+  expect_denial(proto::InspectCopyRequest());
+}
+
+TEST_F(AccessControlTest, FormerHolderOfADetachedVolumeLosesAccessAcrossRestarts) {
+  TestPeer peer(*cluster, {owner->name, "host"});
+  ASSERT_OK(peer.fetch_capability(volume_id));
+  ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
+  simulator->run_for(10s);
+  EXPECT_EQ(count_accepting_storage_nodes(peer), 0);
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+    cluster->start_node(*node);
+  }
+  simulator->run_for(500ms);
+  EXPECT_EQ(count_accepting_storage_nodes(peer), 0);
+  ASSERT_OK(scenario->run_step("attach", volume->change_attachment(owner->name, 10s)));
+}
+
+TEST_F(AccessControlTest, FormerHolderCannotReadTheLogOfTheHostThatFencedIt) {
+  TestPeer peer(*cluster, {owner->name, "host"});
+  ASSERT_OK(peer.fetch_capability(volume_id));
+  ASSERT_OK(scenario->run_step("attach", volume->change_attachment(mirror->name, 10s)));
+  EXPECT_PRED1(is_denied, send_request<proto::ReadRecordRequest>(peer, mirror->name));
 }
 
 TEST_F(AccessControlTest, StorageNodeReadsOnlyItsOwnGroupsAndNoWriteLog) {

@@ -1,6 +1,7 @@
 #include "manager/control/capability_issuer.h"
 
 #include <algorithm>
+#include <chrono>
 #include <optional>
 
 #include "base/probe.h"
@@ -10,6 +11,9 @@
 
 namespace twinblk {
 namespace {
+
+// Below the first timeout of the host's call.
+constexpr Duration kMaxHandoverWait = std::chrono::milliseconds(400);
 
 // A mirror only answers requests, until it takes the lease.
 bool may_use_volume(const proto::VolumeRecord& volume, const std::string& host) {
@@ -59,14 +63,40 @@ Future<Result<std::optional<AccessRequest>>> find_image_access(ManagerContext& c
   co_return access;
 }
 
+// A migration's destination asks for its capability while its request for the lease is in flight.
+Future<Result<proto::VolumeRecord>> read_after_handover(ManagerContext& context, std::string host,
+                                                        std::uint64_t volume_id) {
+  const std::string key = make_volume_key(volume_id);
+  Result<proto::VolumeRecord> volume =
+      co_await context.records.read_record<proto::VolumeRecord>(key);
+  CO_RETURN_IF_ERROR(volume);
+  const TimePoint deadline = context.loop.get_time() + kMaxHandoverWait;
+  while (volume.is_ok() && volume->migration().phase() == proto::Migration::PREPARED &&
+         volume->migration().destination() == host && volume->lease().host() != host) {
+    if (const KeyValue entry = context.store.get_replica().find_entry(key);
+        entry.revision > volume->revision()) {
+      volume = parse_record<proto::VolumeRecord>(entry);
+      continue;
+    }
+    Future<> timer = context.loop.sleep_until(deadline);
+    Future<Result<KeyValueList>> watch =
+        context.store.wait_for_changes(key, context.store.get_position().revision());
+    co_await wait_for_any(watch, timer);
+    if (!watch.is_ready() || !watch.get_value().is_ok()) {
+      co_return make_error(ErrorCode::kUnavailable, "volume_id={} has not moved to host={} yet",
+                           volume_id, host);
+    }
+  }
+  co_return std::move(volume);
+}
+
 }  // namespace
 
 Future<Result<proto::SignedCapability>> issue_capability(ManagerContext& context, std::string host,
                                                          std::uint64_t object_id) {
-  const Result<proto::VolumeRecord> volume =
-      co_await context.records.read_record<proto::VolumeRecord>(make_volume_key(object_id));
+  const Result<proto::VolumeRecord> volume = co_await read_after_handover(context, host, object_id);
   CO_RETURN_IF_ERROR(volume);
-  if (may_use_volume(*volume, host)) {
+  if (volume->lease().host() == host) {
     co_return sign_access(context, host, {object_id}, volume->lease().epoch());
   }
   if (volume->revision() == 0 && object_id != 0) {
@@ -75,19 +105,17 @@ Future<Result<proto::SignedCapability>> issue_capability(ManagerContext& context
     CO_RETURN_IF_ERROR(access);
     // A reader's version supersedes that of the host that built the image.
     if (const std::optional<AccessRequest>& image = *access) {
-      co_return sign_access(context, host, *image, image->is_read_only ? 1 : 0);
+      co_return sign_access(context, host, *image, image->is_read_only ? kCompleteImageVersion : 0);
     }
   }
   COUNT_PROBE("manager.capability_refused");
   co_return make_error(ErrorCode::kPermissionDenied,
-                       "host={} is not attached to volume_id={}, is not its migration destination "
-                       "and does not hold its lease",
-                       host, object_id);
+                       "host={} does not hold the lease of volume_id={}", host, object_id);
 }
 
 Status add_capability(ManagerContext& context, const std::string& host, proto::VolumeView& view) {
   const proto::VolumeRecord& volume = view.volume();
-  if (may_use_volume(volume, host)) {
+  if (volume.lease().host() == host) {
     Result<proto::SignedCapability> capability =
         sign_access(context, host, {volume.id()}, volume.lease().epoch());
     RETURN_IF_ERROR(capability);

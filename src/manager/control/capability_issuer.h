@@ -7,11 +7,13 @@
 
 namespace twinblk {
 
-// Signs a capability if the current records let `host` access the volume or image (I23).
+inline constexpr std::uint64_t kCompleteImageVersion = 1;
+
+// Signs a capability if `host` holds the volume's lease, or builds or needs the image (I23).
 Future<Result<proto::SignedCapability>> issue_capability(ManagerContext& context, std::string host,
                                                          std::uint64_t object_id);
 
-// Adds one to a current view, if `host` may access the volume.
+// Adds one to a current view, if `host` holds the lease.
 Status add_capability(ManagerContext& context, const std::string& host, proto::VolumeView& view);
 
 }  // namespace twinblk

@@ -121,6 +121,8 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host"}, &ControlService::get_volume);
   add_method({"host"}, &ControlService::update_volume_lease);
   add_method({"host"}, &ControlService::get_capability);
+  add_method({"storage"}, &ControlService::list_access_versions);
+  registry_.get_process_detector().register_method(server);
 }
 
 Future<Result<proto::RegisterShardResponse>> ControlService::register_shard(
@@ -156,6 +158,7 @@ Future<Result<proto::NodeRecord>> ControlService::get_node(const PeerIdentity& p
 Future<Result<proto::SyncHostResponse>> ControlService::sync_host(const PeerIdentity& peer,
                                                                   proto::SyncHostRequest request) {
   CO_RETURN_IF_ERROR(validate_caller(peer, request.name()));
+  registry_.get_process_detector().record_request(peer.name, request.incarnation());
   if (request.is_stopping()) {
     const Status status =
         co_await register_planned_stop(context_, request.name(), request.incarnation());
@@ -199,6 +202,12 @@ Future<Result<proto::VolumeView>> ControlService::update_volume_lease(
     CO_RETURN_IF_ERROR(add_capability(context_, peer.name, *view));
   }
   co_return std::move(view);
+}
+
+Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
+    const PeerIdentity& /*peer*/, proto::ListAccessVersionsRequest request) {
+  CO_RETURN_IF_ERROR(context_.cache.check_freshness());
+  co_return access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
 }
 
 Future<Result<proto::SignedCapability>> ControlService::get_capability(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/context.h"
+#include "manager/control/access_version_index.h"
 #include "manager/control/node_registry.h"
 #include "proto/control.pb.h"
 #include "rpc/rpc_server.h"
@@ -31,9 +32,12 @@ class ControlService {
                                                         proto::UpdateLeaseRequest request);
   Future<Result<proto::SignedCapability>> get_capability(const PeerIdentity& peer,
                                                          proto::GetCapabilityRequest request);
+  Future<Result<proto::AccessVersionList>> list_access_versions(
+      const PeerIdentity& peer, proto::ListAccessVersionsRequest request);
 
   ManagerContext& context_;
   NodeRegistry& registry_;
+  AccessVersionIndex access_versions_;
 };
 
 }  // namespace twinblk

@@ -103,8 +103,8 @@ Future<Result<Message<proto::GetIncarnationResponse>>> probe_shard(RpcClient& rp
 }
 
 // I25. After an ordinary restart the new process answers at the address, so nothing waits.
-Future<Status> validate_succession(RpcClient& rpc_client, const proto::NodeRecord& node,
-                                   const Request& request) {
+Future<Status> validate_succession(RpcClient& rpc_client, ProcessDetector& detector,
+                                   const proto::NodeRecord& node, const Request& request) {
   const std::uint64_t incarnation = request.shard().incarnation();
   const proto::ShardRecord* registered = find_shard(node, get_registered_incarnation(node));
   if (registered == nullptr || node.role() == proto::NODE_ROLE_MANAGER) {
@@ -124,12 +124,24 @@ Future<Status> validate_succession(RpcClient& rpc_client, const proto::NodeRecor
                          node.name());
   }
   const Endpoint endpoint{node.name(), registered->address()};
+  proto::DetectProcessRequest process;
+  process.set_node_name(endpoint.name);
+  process.set_address(endpoint.address);
+  process.set_incarnation(registered->incarnation());
+  // The holder of the same device lock has ended.
+  Future<bool> detection = has_same_device_lock(incarnation, registered->incarnation())
+                               ? Future<bool>::make_ready(false)
+                               : detector.detect_process(std::move(process));
   auto response = co_await probe_shard(rpc_client, endpoint);
   // An idle connection that broke fails at its first use.
   if (response.get_status().get_code() == ErrorCode::kUnavailable) {
     response = co_await probe_shard(rpc_client, endpoint);
   }
-  if (response.is_ok() && response->body.incarnation() == registered->incarnation()) {
+  bool is_running = response.is_ok() && response->body.incarnation() == registered->incarnation();
+  if (!response.is_ok()) {
+    is_running = co_await detection;
+  }
+  if (is_running) {
     COUNT_PROBE("manager.duplicate_process_refused");
     co_return make_error(ErrorCode::kAlreadyExists,
                          "node {} is already running at address={}; stop that process first, or "
@@ -225,7 +237,8 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
   if (node.incarnation() != incarnation) {
     // A request either probes or commits, so a process that was rejected never registers.
     if (request.replaced_incarnation() != get_registered_incarnation(*stored)) {
-      const Status status = co_await validate_succession(context_.rpc_client, *stored, request);
+      const Status status =
+          co_await validate_succession(context_.rpc_client, process_detector_, *stored, request);
       CO_RETURN_IF_ERROR(status);
       proto::RegisterShardResponse response;
       response.set_replaced_incarnation(get_registered_incarnation(*stored));

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "manager/context.h"
+#include "manager/control/process_detector.h"
 #include "proto/control.pb.h"
 
 namespace twinblk {
@@ -20,6 +21,8 @@ class NodeRegistry {
   // Stores the mark with the next batch, unless another incarnation has registered by then.
   void record_high_water_mark(const proto::SyncHostRequest& request);
 
+  ProcessDetector& get_process_detector() { return process_detector_; }
+
  private:
   struct PendingMark {
     std::uint64_t incarnation = 0;
@@ -32,6 +35,7 @@ class NodeRegistry {
   Future<> flush_marks();
 
   ManagerContext& context_;
+  ProcessDetector process_detector_{context_};
   std::map<std::string, PendingMark> pending_marks_;  // By key.
   Future<> flush_task_;
 };

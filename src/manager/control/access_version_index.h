@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "metadata/metadata_replica.h"
+#include "proto/security.pb.h"
+
+namespace twinblk {
+
+// The current capability version of each volume and complete image, by the revision that set it.
+// A request then costs only as much as the leases that changed, and not the trims (I23).
+class AccessVersionIndex {
+ public:
+  proto::AccessVersionList list_changes(const MetadataReplica& replica, Revision known_revision);
+
+ private:
+  struct Entry {
+    std::uint64_t object_id = 0;
+    std::uint64_t version = 0;
+    Revision revision = 0;  // Not below that of the change.
+  };
+
+  static Entry decode_record(const KeyValue& record);
+  void apply_record(const KeyValue& record);
+
+  Revision revision_ = 0;
+  std::map<std::string, Entry> entries_;  // By key.
+  std::set<std::pair<Revision, std::string>> changes_;
+};
+
+}  // namespace twinblk
