@@ -19,6 +19,8 @@ host also reads the record from a manager before it rejects a request, its guest
 `ManagerTest.UpdateDuringMigrationReachesTheDestination`, and `RequestBeyondOutdatedSizeIsServed` for each
 protocol.
 
+`MigrationTest.HostThatMissedGrowthRejectsNoRequestForTheNewRange` loses the message.
+
 ## Costs and alternatives
 
 During a migration, an invalid request takes 10 ms and waits while no manager answers, and so do the requests

@@ -180,6 +180,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   const proto::MachineIdentity machine = read_machine_identity(config.socket_directory);
   options.shard.machine_id = machine.machine_id();
   options.shard.boot_id = machine.boot_id();
+  options.shard.earlier_boot_ids = record_boot_id(config.node.state_directory, machine.boot_id());
   options.shard.max_paid_iops = config.max_paid_iops;
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
   const std::unique_ptr<Backend> backend =

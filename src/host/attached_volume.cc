@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "base/probe.h"
+#include "metadata/migration_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -51,6 +52,18 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
                   .read_blocks = [this](BlockRange range) { return read_blocks(range); }}),
       rate_updates_(follow_rate()) {}
+
+void AttachedVolume::set_guest_size_bytes(std::uint64_t size_bytes) {
+  if (export_id_ == metadata_.get_local_export_id()) {
+    metadata_.set_guest_size_bytes(size_bytes);
+  }
+}
+
+std::uint64_t AttachedVolume::get_incoming_guest_size_bytes() const {
+  const proto::Migration& migration = metadata_.get_record().migration();
+  const bool is_destination = is_migration_open(migration) && migration.id() == export_id_;
+  return is_destination ? metadata_.get_guest_size_bytes() : 0;
+}
 
 void AttachedVolume::cancel_queries() {
   while (!active_queries_.empty()) {

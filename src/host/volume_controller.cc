@@ -165,6 +165,10 @@ Future<> VolumeController::end_export() {
   co_await context_.loop.sleep_for(kExportDrainTime);
   EndedExport ended{std::move(attached_), export_.is_ok() ? *std::move(export_) : nullptr};
   export_ = std::unique_ptr<Export>();
+  if (ended.guest_export) {
+    ended.guest_export->notify_end();
+  }
+  metadata_.set_guest_size_bytes(0);
   ended_export_ = keep_ended_export(std::move(ended));
   metadata_.notify_changed();
 }
@@ -371,6 +375,9 @@ proto::VolumeReport VolumeController::create_report() const {
     const ExportName name = get_export_name();
     report.set_nbd_socket_path(context_.export_factory.get_nbd_socket_path(name));
     report.set_vhost_user_socket_path(context_.export_factory.get_vhost_user_socket_path(name));
+  }
+  if (export_.is_ok() && *export_ != nullptr) {
+    report.set_guest_problem((*export_)->describe_guest_problem());
   }
   return report;
 }

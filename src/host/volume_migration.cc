@@ -241,6 +241,7 @@ Result<Message<proto::PullChangesResponse>> VolumeMigration::pull_changes(
                       context_.identity.host(), metadata_.get_record().name());
   }
   Message<proto::PullChangesResponse> response;
+  response.body.set_guest_size_bytes(metadata_.get_guest_size_bytes());
   response.body.set_lease_epoch(to_integer(session->get_lease_epoch()));
   const bool is_complete = session->open_feed(request.stream_id()).fill_response(request, response);
   if (request.should_release() && is_complete) {

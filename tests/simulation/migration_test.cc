@@ -84,6 +84,25 @@ TEST_F(MigrationTest, ReadsOfDestinationSeeWritesOfSourceAndDoNotMoveLease) {
   EXPECT_EQ(volume.migration_destination(), destination->name);
 }
 
+TEST_F(MigrationTest, HostThatMissedGrowthRejectsNoRequestForTheNewRange) {
+  start_prepared();
+  set_managers_reachable(*owner, false);
+  admin::v1::UpdateVolumeRequest update;
+  update.set_size_bytes(2 * volume_size_bytes);
+  ASSERT_TRUE(run_command(&Manager::update_volume, update).is_ok());
+  BlockVolume& source_volume = get_guest(*owner).get_volume();
+  const Future<> refreshed = source_volume.refresh_size();
+  auto forwarded_read = get_guest(*destination).read_block(volume_size_bytes / kBlockSize);
+  simulator->run_for(3s);
+  ASSERT_EQ(source_volume.get_size_bytes(), volume_size_bytes);
+  EXPECT_FALSE(refreshed.is_ready());
+
+  set_managers_reachable(*owner, true);
+  ASSERT_TRUE(run_operation(std::move(forwarded_read)).is_ok());
+  ASSERT_TRUE(simulator->run_until([&] { return refreshed.is_ready(); }, kTimeout));
+  EXPECT_EQ(source_volume.get_size_bytes(), update.size_bytes());
+}
+
 TEST_F(MigrationTest, FirstWriteMovesVolumeInOneTransactionWhateverIsDirty) {
   options.cache_size_bytes = 512 * kMiB;
   start_prepared();

@@ -32,6 +32,7 @@ class ScriptedGuest final : public Export {
   // These fail with kInternal if the blocks hold more than one value.
   Future<Result<int>> read_blocks(BlockRange range);
   Future<Result<int>> read_block(std::uint64_t block) { return read_blocks({block, 1}); }
+  BlockVolume& get_volume() { return volume_; }
   void start_ring() { tasks_.add_task(run_ring_start()); }
 
  private:

@@ -16,6 +16,7 @@
 namespace twinblk {
 namespace {
 
+constexpr int kMaxGuestWarningCount = 100;
 constexpr Duration kStoreTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxListedProblemCount = 100;
 
@@ -128,6 +129,12 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     status.set_single_copy_bytes(status.single_copy_bytes() +
                                  health.holder_report.single_copy_bytes());
     status.set_refused_volume_count(status.refused_volume_count() + (health.is_refused ? 1 : 0));
+    // A tenant can cause it, so it must not change the health.
+    if (!health.holder_report.guest_problem().empty() &&
+        status.warnings_size() < kMaxGuestWarningCount) {
+      status.add_warnings(
+          fmt::format("volume {}: {}", volume.name(), health.holder_report.guest_problem()));
+    }
     if (health.level != RedundancyLevel::kOk) {
       problems.push_back(
           {health.level, fmt::format("volume {}{}: {}", volume.name(),

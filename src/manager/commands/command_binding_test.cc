@@ -133,6 +133,21 @@ TEST_F(CommandBindingTest, RepeatedCallSucceedsAndSupersededCallMayBeBoundAgain)
             3000U);
 }
 
+TEST_F(CommandBindingTest, LateAbandonDoesNotAcceptALaterLoss) {
+  create_volume("volume");
+  api::AbandonStorageRequest request;
+  request.set_accept_data_loss(true);
+  for (const char* name : {"storage0", "storage1", "storage2"}) {
+    request.add_node_names(name);
+  }
+  request = bind_request(request);
+  ASSERT_EQ(wait_for(get_manager().abandon_storage(request, kTestTimeout))->lost_group_count(), 0U);
+  storage_nodes.clear();
+  simulator.run_for(10s);
+  EXPECT_EQ(get_code(wait_for(get_manager().abandon_storage(request, kTestTimeout))),
+            ErrorCode::kFenced);
+}
+
 TEST_F(CommandBindingTest, TwoCallsOfOneImageCreationDoNotRestartEachOther) {
   create_volume("volume");
   TestManager other(simulator, fabric, server, "manager1");

@@ -231,7 +231,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   }
   describe_copies(record, volume);
   const proto::VolumeReport& report = health.holder_report;
-  volume.set_problem(health.problem);
+  volume.set_problem(health.problem.empty() ? report.guest_problem() : health.problem);
   volume.set_has_statistics(health.has_holder_report ||
                             (record.fragments().empty() && !is_unproven(record)));
   volume.set_dirty_bytes(report.dirty_bytes());

@@ -1,0 +1,27 @@
+# A host restart hangs the disk of a paused VM with QEMU 7.2 (open)
+
+Known from the documents and from earlier testing. The script is `k9_paused_vm_host_restart.py`. The guest's
+next read never completed, and health stayed `ok`.
+
+## Cause
+
+QEMU 7.2 skips its cleanup if the socket closes while the device is stopped. Its trace shows that it
+reconnects, sends nothing until `cont`, and then starts the rings without negotiating. With
+`CONFIGURE_MEM_SLOTS` it sends only changes of the memory table, so the new process has no guest memory and
+halts the queue.
+
+## Fix
+
+`status` and `volume show` report a halted queue, a waiting second VM, and a guest that has not returned 10 s
+after a restart. The last also covers a hot-plugged disk that libvirt 9.0 never reconnects.
+
+## Test
+
+`test_paused_guest_keeps_its_disk_across_host_restart`.
+
+## Costs and alternatives
+
+- Tried: closing the connection once the rings had started, so that QEMU would clean up then. It reconnected
+  and sent nothing, because it had also dropped its event handler.
+- Not offering `CONFIGURE_MEM_SLOTS` should make QEMU send the whole table at each start. It limits a VM to
+  eight regions, so a running VM with added memory would lose its disk in the upgrade.
