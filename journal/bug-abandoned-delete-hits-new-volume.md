@@ -32,6 +32,9 @@ simulator and repeats completed calls later. `LateCallsOfEveryMethodTakeEffectWi
 kind fails that check without a binding. The script's proxy now freezes the manager at `BindCommand`, which
 proves nothing, so `abandoned_delete_after_binding.py` freezes it at the command.
 
+The random test found a hole in the first version of the fix: a late `migrate --to` that had found its
+migration already prepared started a new one after `--abort`. The binding now says whether it was aborted.
+
 ## Costs and alternatives
 
 A command takes one more call and one more barrier in etcd. A deletion writes one more key. API clients that

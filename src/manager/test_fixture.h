@@ -158,21 +158,24 @@ class ManagerTest : public ::testing::Test {
                    ->device_generation();
   }
 
+  void start_storage_node(int index) {
+    const std::string name = fmt::format("storage{}", index);
+    TestStorageNode& node = *storage_nodes.emplace_back(
+        std::make_unique<TestStorageNode>(simulator, fabric, PeerIdentity{name, "storage"}));
+    const ShardOptions options{.node_name = name,
+                               .rack = fmt::format("rack{}", index % 3),
+                               .incarnation = node.loop.generate_random() | 1,
+                               .listen_address = name,
+                               .advertised_address = name,
+                               .managers = {{"manager0", "manager0"}}};
+    node.shard = *wait_for(start_storage_shard(node.loop, node.network, node.device,
+                                               {.shard = options, .requires_capabilities = false}));
+  }
+
   // Starts real storage nodes, and waits until the cluster is healthy.
   void start_storage_nodes(int count) {
     for (int index = 0; index < count; ++index) {
-      const std::string name = fmt::format("storage{}", index);
-      TestStorageNode& node = *storage_nodes.emplace_back(
-          std::make_unique<TestStorageNode>(simulator, fabric, PeerIdentity{name, "storage"}));
-      const ShardOptions options{.node_name = name,
-                                 .rack = fmt::format("rack{}", index % 3),
-                                 .incarnation = node.loop.generate_random() | 1,
-                                 .listen_address = name,
-                                 .advertised_address = name,
-                                 .managers = {{"manager0", "manager0"}}};
-      node.shard =
-          *wait_for(start_storage_shard(node.loop, node.network, node.device,
-                                        {.shard = options, .requires_capabilities = false}));
+      start_storage_node(index);
     }
     simulator.run_for(std::chrono::seconds(20));
     ASSERT_THAT(get_status().problems(), ::testing::IsEmpty());

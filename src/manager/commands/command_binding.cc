@@ -43,6 +43,7 @@ Future<Result<admin::v1::CommandBinding>> try_bind_command(
   if (const proto::VolumeRecord* volume = cache.find_volume(binding.volume_id())) {
     binding.set_attachment_generation(volume->attachment().generation());
     binding.set_migration_id(volume->migration().id());
+    binding.set_is_migration_aborted(volume->migration().phase() == proto::Migration::ABORTED);
     binding.set_update_command_id(volume->update_command_id());
   }
   const auto& images = cache.get_image_table().get_images();

@@ -143,9 +143,13 @@ TEST_F(CommandBindingTest, LateAbandonDoesNotAcceptALaterLoss) {
   request = bind_request(request);
   ASSERT_EQ(wait_for(get_manager().abandon_storage(request, kTestTimeout))->lost_group_count(), 0U);
   storage_nodes.clear();
+  start_storage_node(0);
   simulator.run_for(10s);
-  EXPECT_EQ(get_code(wait_for(get_manager().abandon_storage(request, kTestTimeout))),
-            ErrorCode::kFenced);
+  const Status status = wait_for(get_manager().abandon_storage(request, kTestTimeout)).get_status();
+  EXPECT_EQ(status.get_code(), ErrorCode::kFenced) << status.get_message();
+  EXPECT_GT(wait_for(get_manager().abandon_storage(bind_request(request), kTestTimeout))
+                ->lost_group_count(),
+            0U);
 }
 
 TEST_F(CommandBindingTest, TwoCallsOfOneImageCreationDoNotRestartEachOther) {
@@ -168,6 +172,21 @@ TEST_F(CommandBindingTest, TwoCallsOfOneImageCreationDoNotRestartEachOther) {
   EXPECT_TRUE(repeated_call.is_pending());
   ASSERT_TRUE(abandoned_call.is_ready());
   EXPECT_EQ(get_code(abandoned_call.get_value()), ErrorCode::kUnavailable);
+}
+
+TEST_F(ManagerTest, ConcurrentDrainsThroughTwoManagersLeaveThreeRacks) {
+  start_storage_nodes(4);
+  TestManager other(simulator, fabric, server, "manager1");
+  simulator.run_for(1s);
+  server.get_options().min_latency = server.get_options().max_latency = 50ms;
+  // These two are the only nodes of rack0.
+  auto request = make_named_request<api::DrainNodeRequest>("storage0");
+  request.set_mode(api::DrainNodeRequest::START);
+  auto first = get_manager().drain_node(request, kTestTimeout);
+  request.set_name("storage3");
+  const bool is_second_accepted =
+      wait_for(other.manager->drain_node(request, kTestTimeout)).is_ok();
+  EXPECT_NE(wait_for(std::move(first)).is_ok(), is_second_accepted);
 }
 
 TEST_F(ManagerTest, UpdateDuringMigrationReachesTheDestination) {

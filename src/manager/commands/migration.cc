@@ -56,6 +56,11 @@ Status validate_new_migration(const proto::VolumeRecord& record, const std::stri
 Future<Status> authorize_destination(Operation& operation, NamedVolume& volume, std::string host) {
   CO_RETURN_IF_ERROR(validate_new_migration(volume.get_record(), host));
   CO_RETURN_IF_ERROR(check_bound_migration(operation, volume.get_record()));
+  if (operation.binding && !operation.binding->is_migration_aborted() &&
+      volume.get_record().migration().phase() == Migration::ABORTED) {
+    co_return operation.make_superseded_error("aborted the migration of volume " +
+                                              volume.get_record().name());
+  }
   // While the bound migration lasts, only its own steps change the attachment.
   if (operation.binding && !volume.get_record().has_migration()) {
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, volume.get_record()));

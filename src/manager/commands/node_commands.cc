@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kReplicaRackCount = 3;
 constexpr std::size_t kCopyRackCount = 2;
 constexpr std::size_t kMaxListedVolumeCount = 5;
+constexpr const char* kFlagVersionKey = "node-flag-version";
 
 // Afterward the cache reflects everything that was committed before the call.
 Future<Result<proto::NodeRecord>> read_current_node(ManagerContext& context, std::string name) {
@@ -48,10 +49,15 @@ Future<Status> write_node_flags(Operation& operation, proto::NodeRecord& node, b
     node.set_command_id(operation.get_command_id());
     node.set_is_draining(is_draining);
     node.set_is_removed(is_removed);
-    const Result<proto::NodeRecord> stored =
-        co_await operation.context.records.write_record(make_node_key(node.name()), node);
-    CO_RETURN_IF_ERROR(stored);
-    node = *stored;
+    // The caller has checked the other nodes' flags in the cache, without suspending since.
+    Transaction transaction{
+        {{kFlagVersionKey, operation.context.cache.get_entry_revision(kFlagVersionKey)}},
+        {{kFlagVersionKey, "1"}}};
+    add_conditional_write(transaction, make_node_key(node.name()), node);
+    const Result<Revision> revision =
+        co_await operation.context.records.commit(std::move(transaction));
+    CO_RETURN_IF_ERROR(revision);
+    node.set_revision(*revision);
   }
   co_return Status();
 }
