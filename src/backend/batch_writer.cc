@@ -451,7 +451,8 @@ Future<Status> write_batch(ClientContext context, WritePacing& pacing, BatchId b
       }
       const BlockRange range = geometry.clip_to_chunk(rest, max_block_count);
       const std::uint32_t chunk_index = geometry.get_chunk_index(range.first);
-      pieces.push_back({&extent, range, geometry.get_group_index(batch_id.volume_id, chunk_index)});
+      pieces.push_back({&extent, range, geometry.get_group_index(batch_id.volume_id, chunk_index),
+                        range.count == geometry.chunk_block_count});
       rest = {range.get_end(), rest.count - range.count};
     }
   }

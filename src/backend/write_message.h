@@ -7,12 +7,13 @@
 
 #include "backend/backend.h"
 #include "base/paid_io.h"
+#include "placement/discard_cost.h"
 #include "placement/placement_map.h"
 #include "proto/storage.pb.h"
 
 namespace twinblk::backend {
 
-// In paid I/Os. Zeroing only adds to a journal entry that many extents share.
+// In paid I/Os. Zeroing a whole chunk only adds to a journal entry that many extents share.
 inline constexpr double kZeroPieceCost = 1.0 / 16;
 // A bit of Piece::pending_mask that no replica clears.
 inline constexpr std::uint32_t kTooFewReplicasBit = 1U << placement::kMaxReplicaCount;
@@ -22,13 +23,17 @@ struct Piece {
   const Extent* extent;
   BlockRange range;
   std::uint32_t group_index;
+  bool is_whole_chunk;
   std::uint64_t group_version = 0;                  // The version under which it was last sent.
   std::uint32_t pending_mask = kTooFewReplicasBit;  // By position in the group.
   TimePoint send_time;
 
   double compute_cost() const {
-    return extent->is_zero() ? kZeroPieceCost
-                             : static_cast<double>(count_paid_ios(range.get_size_bytes()));
+    if (!extent->is_zero()) {
+      return static_cast<double>(count_paid_ios(range.get_size_bytes()));
+    }
+    return is_whole_chunk ? kZeroPieceCost
+                          : static_cast<double>(placement::count_partial_discard_ios(range.count));
   }
 };
 

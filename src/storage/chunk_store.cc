@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "placement/discard_cost.h"
 #include "storage/commit_round.h"
 #include "storage/write_pipeline.h"
 
@@ -29,7 +30,9 @@ std::uint64_t compute_cost(const std::vector<ChunkUpdate>& updates) {
   std::uint64_t cost = 0;
   for (const ChunkUpdate& update : updates) {
     for (const BlockRun& run : update.contents.runs) {
-      cost += run.kind == BlockRun::Kind::kZero ? 0 : count_paid_ios(run.block_count * kBlockSize);
+      cost += run.kind == BlockRun::Kind::kZero
+                  ? placement::count_partial_discard_ios(run.block_count)
+                  : count_paid_ios(run.block_count * kBlockSize);
     }
   }
   return cost;

@@ -105,8 +105,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateWhileANeighbourDiscardsPartsOfChunks) {
   trimmer.load = {
       .request_bytes = 3 * kMiB, .write_fraction = 1, .queue_depth = 1, .is_discard = true};
   trimmer.choose_offset = make_scan(4 * kMiB, 500 * kGiB);
-  expect_at_least("fstrim_starves_neighbours", measure_worst_window(writer, 15s), kWindowTarget,
-                  kKnownBug);
+  expect_at_least("fstrim_starves_neighbours", measure_worst_window(writer, 15s), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, ReaderKeepsItsRateWhenANeighbourStartsLargeReads) {
