@@ -345,6 +345,25 @@ TEST_F(RestoreFaultTest, MinorityOfTheReplicasProvesNothingWhenTheOthersAreDecla
   EXPECT_EQ(response->refused_volumes_size(), 2);
 }
 
+TEST_F(RestoreFaultTest, DrainedNodesTakeNoReplicaWithThem) {
+  std::vector<std::string> drained_names;
+  for (const SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    drained_names.push_back(node->name);
+    cluster.add_node(NodeType::kStorage, node->rack);
+  }
+  for (const std::string& name : drained_names) {
+    api::DrainNodeRequest request;
+    request.set_name(name);
+    ASSERT_OK(get_status(call_manager(&Manager::drain_node, request)));
+    cluster.crash_node(cluster.get_node(name), CrashMode::kPowerLoss);
+  }
+  replace_etcd(make_empty_etcd(), {});
+
+  const auto response = restore_backup(drained_names);
+  ASSERT_OK(get_status(response));
+  EXPECT_THAT(response->refused_volumes(), IsEmpty());
+}
+
 TEST_F(RestoreFaultTest, UnprovenVolumeIsNeverReportedAsDestaged) {
   crash_nodes(NodeType::kStorage);
   for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
