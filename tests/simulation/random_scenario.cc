@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "host/host_options.h"
 #include "simulation/fault_injector.h"
+#include "simulation/restore_operator.h"
 #include "simulation/scenario.h"
 
 namespace twinblk {
@@ -94,6 +95,12 @@ Status run_phases(Scenario& scenario) {
     scenario.read_surviving_data();
     return {};
   }
+  RETURN_IF_ERROR(scenario.verify_recovery());
+  if (!random.generate_bool(0.1)) {
+    return {};
+  }
+  // The nodes' journals and records now have the history of the other faults.
+  RETURN_IF_ERROR(inject_restore_faults(scenario));
   return scenario.verify_recovery();
 }
 
