@@ -102,7 +102,25 @@ void NodeJournal::load_file() {
   }
 }
 
+proto::RestoreReportRequest NodeJournal::describe_contents() const {
+  proto::RestoreReportRequest report;
+  *report.mutable_position() = position_;
+  if (replica_position_.revision() != 0) {
+    *report.mutable_replica_position() = replica_position_;
+  }
+  for (const auto& [key, entry] : recent_entries_) {
+    *report.add_recent_entries() = entry;
+  }
+  report.set_dropped_revision(dropped_revision_);
+  return report;
+}
+
 void NodeJournal::apply_update(const proto::JournalUpdate& update) {
+  if (update.has_former_report() || !update.position().is_unproven()) {
+    former_report_ = update.former_report();
+  } else if (!position_.is_unproven()) {
+    former_report_ = describe_contents();
+  }
   if (update.position().generation() != position_.generation()) {
     recent_entries_.clear();
     dropped_revision_ = 0;
@@ -141,6 +159,9 @@ proto::JournalUpdate NodeJournal::make_complete_update() const {
   proto::JournalUpdate update;
   *update.mutable_position() = position_;
   update.set_dropped_revision(dropped_revision_);
+  if (position_.is_unproven()) {
+    *update.mutable_former_report() = former_report_;
+  }
   if (replica_position_.revision() != 0) {
     *update.mutable_replica_changes() = replica_.make_snapshot(replica_position_, 0);
   }

@@ -65,6 +65,7 @@ class NodeJournal {
   void apply_update(const proto::JournalUpdate& update);
   void record_update(proto::JournalUpdate update);
   proto::JournalUpdate make_complete_update() const;
+  proto::RestoreReportRequest describe_contents() const;
   Future<> write_continuously();
   Future<> wait_until_written();
 
@@ -95,6 +96,7 @@ class NodeJournal {
   proto::MetadataPosition position_;
   std::map<std::string, proto::MetadataEntry> recent_entries_;
   Revision dropped_revision_ = 0;
+  proto::RestoreReportRequest former_report_;  // Empty unless position_ is unproven.
   MetadataReplica replica_;
   proto::MetadataPosition replica_position_;
   proto::MetadataSnapshot replica_pages_;  // Of a transfer in progress.

@@ -171,17 +171,10 @@ Future<> NodeJournal::join_restore(std::uint64_t restore_id) {
 }
 
 proto::RestoreReportRequest NodeJournal::make_report() const {
-  proto::RestoreReportRequest report;
+  proto::RestoreReportRequest report = describe_contents();
   report.set_shard_index(shard_index_);
   report.set_incarnation(is_registered_ ? incarnation_ : 0);
-  *report.mutable_position() = position_;
-  if (replica_position_.revision() != 0) {
-    *report.mutable_replica_position() = replica_position_;
-  }
-  for (const auto& [key, entry] : recent_entries_) {
-    *report.add_recent_entries() = entry;
-  }
-  report.set_dropped_revision(dropped_revision_);
+  *report.mutable_former_report() = former_report_;
   if (options_.list_log_epochs) {
     const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
     report.mutable_log_epochs()->insert(epochs.begin(), epochs.end());

@@ -364,18 +364,5 @@ TEST_F(RestoreFaultTest, DrainedNodesTakeNoReplicaWithThem) {
   EXPECT_THAT(response->refused_volumes(), IsEmpty());
 }
 
-TEST_F(RestoreFaultTest, UnprovenVolumeIsNeverReportedAsDestaged) {
-  crash_nodes(NodeType::kStorage);
-  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
-    node->journals = {""};
-  }
-  replace_etcd(make_empty_etcd(), {NodeType::kStorage});
-  ASSERT_THAT(restore_backup()->refused_volumes(), Contains("volume0"));
-
-  EXPECT_EQ(simulator.run_until_ready(get_volumes()[0]->destage_volume(10s)).get_code(),
-            ErrorCode::kRefused);
-  EXPECT_FALSE(show_volume("volume0")->has_statistics());
-}
-
 }  // namespace
 }  // namespace twinblk

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -79,11 +80,38 @@ void add_reasons(DrainProgress& progress, std::vector<std::string> reasons) {
   }
 }
 
+// Such a record names no host, so whatever an otherwise empty host has in its log may belong to it.
+Future<DrainProgress> measure_unproven_logs(ManagerContext& context, std::string host) {
+  std::set<ShardId> shards;
+  const proto::NodeRecord* node = context.cache.find_node(host);
+  if (node != nullptr &&
+      std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unproven)) {
+    for (std::uint32_t index = 0; std::cmp_less(index, node->shards_size()); ++index) {
+      shards.insert({host, index});
+    }
+  }
+  const FleetSurvey survey = co_await survey_shards(context, std::move(shards), 0);
+  DrainProgress progress;
+  for (const auto& [shard, report] : survey) {
+    progress.set_remaining_bytes(progress.remaining_bytes() +
+                                 (report.is_ok() ? report->log_cost_bytes() : 0));
+  }
+  if (progress.remaining_bytes() > 0) {
+    progress.add_wait_reasons(
+        "its log may have the only writes of volumes that a restore has refused; it keeps them "
+        "until those volumes are deleted");
+  }
+  co_return std::move(progress);
+}
+
 Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::string host) {
   // A transaction that adds the host to a volume compares its record, so none follows this read.
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
   const MetadataCache& cache = context.cache;
+  if (cache.get_host_volume_ids(host).empty()) {
+    co_return co_await measure_unproven_logs(context, std::move(host));
+  }
   std::vector<proto::VolumeRecord> volumes;
   std::set<ShardId> shards;
   for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {

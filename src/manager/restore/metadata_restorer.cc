@@ -145,6 +145,7 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
   RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
   if (peer.role != "storage") {
     request.body.clear_replica_position();
+    request.body.mutable_former_report()->clear_replica_position();
     request.payload.clear();
   }
   const ReportingShard shard{peer.name, request.body.shard_index()};
@@ -216,19 +217,42 @@ Future<Status> MetadataRestorer::begin_session() {
   co_return Status();
 }
 
-Future<Status> MetadataRestorer::finish_restore(const Command& command, Generation generation) {
-  const RestoreSource* source = session_->sources.select_source();
+Result<RestorePlan> MetadataRestorer::make_plan(const Command& command) const {
+  const RestoreSources& sources = session_->sources;
+  const Generation& generation = session_->generation;
+  const RestoreSource* source = sources.select_source(Evidence::kCurrent);
   if (source == nullptr || !session_->needed_replicas.empty()) {
-    co_return make_error(ErrorCode::kTimeout,
-                         "no storage node has sent the newest replica of the metadata");
+    return make_error(ErrorCode::kTimeout,
+                      "no storage node has sent the newest replica of the metadata");
   }
-  const Result<RestorePlan> plan = plan_restore(
+  Result<RestorePlan> plan = plan_restore(
       {.source = *source,
-       .reports = session_->sources.get_reports(),
+       .reports = sources.get_reports(Evidence::kCurrent),
        .lost_nodes = command.lost_nodes,
        .witness = generation.witness(),
        .used_generation = std::max(generation.generation(), command.backup.position().generation()),
        .restore_id = generation.restore_id()});
+  const RestoreSource* former_source = sources.select_source(Evidence::kFormer);
+  if (!plan.is_ok() || !plan->is_source_proven || !source->history.generation.is_unproven() ||
+      former_source == nullptr || !sources.list_needed_replicas(Evidence::kFormer).empty()) {
+    return plan;
+  }
+  Result<RestorePlan> lifting_plan =
+      plan_restore({.source = *former_source,
+                    .reports = sources.get_reports(Evidence::kFormer),
+                    .lost_nodes = command.lost_nodes,
+                    .used_generation = plan->history.generation.generation() - 1,
+                    .restore_id = generation.restore_id(),
+                    .refusing_plan = &*plan});
+  // Only the former source may list a node that has not reported.
+  const bool is_better = lifting_plan.is_ok()
+                             ? lifting_plan->is_source_proven
+                             : lifting_plan.get_status().get_code() == ErrorCode::kTimeout;
+  return std::move(is_better ? lifting_plan : plan);
+}
+
+Future<Status> MetadataRestorer::finish_restore(const Command& command, Generation generation) {
+  const Result<RestorePlan> plan = make_plan(command);
   CO_RETURN_IF_ERROR(plan);
   session_->unregistered_shards = plan->unregistered_shards;
   for (const auto& [node_name, shard_index] : plan->unregistered_shards) {
@@ -239,7 +263,7 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
                            node_name);
     }
   }
-  if (!source->is_etcd) {
+  if (!session_->sources.select_source(Evidence::kCurrent)->is_etcd) {
     generation.clear_contents_revision();
   }
   const Status status =
@@ -296,7 +320,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
       if (std::exchange(command.restore_id, generation.restore_id()) != generation.restore_id()) {
         session_->sources.add_snapshot(command.backup);
       }
-      session_->needed_replicas = session_->sources.list_needed_replicas();
+      session_->needed_replicas = session_->sources.list_replicas_to_request();
       const TimePoint now = context_.loop.get_time();
       if (std::exchange(session_->etcd_revision, history->revision) != history->revision) {
         session_->etcd_change_time = now;

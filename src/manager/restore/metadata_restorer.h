@@ -58,6 +58,7 @@ class MetadataRestorer {
   Future<Result<admin::v1::RestoreMetadataResponse>> try_restore(Command& command);
   Future<Status> begin_restore(proto::GenerationRecord generation, std::uint64_t backup_cluster_id);
   Future<Status> begin_session();
+  Result<RestorePlan> make_plan(const Command& command) const;
   Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);
   Future<Result<admin::v1::RestoreMetadataResponse>> describe_result(std::uint64_t generation);
 

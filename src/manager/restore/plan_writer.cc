@@ -30,7 +30,7 @@ std::vector<Transaction::Mutation> list_mutations(const KeyValueList& contents,
 }
 
 // The last transaction begins the new generation. It also holds the map and its version, which must
-// have the same revision.
+// have the same revision, and the id counter, which makes an unwritten volume look deleted.
 std::vector<Transaction> make_transactions(const KeyValueList& contents, const RestorePlan& plan) {
   Transaction last_transaction;
   add_conditional_write(last_transaction, kGenerationKey, plan.history.generation);
@@ -38,7 +38,7 @@ std::vector<Transaction> make_transactions(const KeyValueList& contents, const R
   std::vector<Transaction> transactions;
   std::size_t size_bytes = 0;
   for (Transaction::Mutation& mutation : list_mutations(contents, plan)) {
-    if (mutation.key.starts_with("placement/")) {
+    if (mutation.key.starts_with("placement/") || mutation.key == kClusterKey) {
       last_transaction.mutations.push_back(std::move(mutation));
       continue;
     }

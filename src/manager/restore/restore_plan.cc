@@ -22,6 +22,13 @@ namespace {
 constexpr int kIdGenerationShift = 30;
 constexpr std::size_t kMaxListedNodeCount = 10;
 
+void end_exports(proto::VolumeRecord& volume) {
+  const std::uint64_t generation = volume.attachment().generation();
+  volume.clear_attachment();
+  volume.clear_migration();
+  volume.mutable_attachment()->set_generation(generation + 1);
+}
+
 class RestorePlanner {
  public:
   explicit RestorePlanner(const RestoreInput& input) : input_(input) {
@@ -44,12 +51,19 @@ class RestorePlanner {
     find_unregistered_shards();
     compare_log_epochs();
     restore_images();
+    if (input_.refusing_plan != nullptr) {
+      RETURN_IF_ERROR(keep_later_changes(input_.refusing_plan->values));
+    }
     advance_volumes();
     advance_volume_ids();
     RETURN_IF_ERROR(advance_placement_map());
     proto::GenerationRecord& record = plan_.history.generation;
     const std::uint64_t cluster_id = record.cluster_id();
+    plan_.is_source_proven = general_cause_.empty();
+    const bool is_unproven = (!plan_.is_source_proven || record.is_unproven()) &&
+                             plan_.unproven_volume_count == plan_.volume_count;
     record.Clear();
+    record.set_is_unproven(is_unproven);
     record.set_cluster_id(cluster_id);
     record.set_generation(generation_);
     record.set_restore_id(input_.restore_id);
@@ -61,34 +75,11 @@ class RestorePlanner {
   }
 
  private:
-  // An unreadable record stays as it is, and `twinblk status` reports it.
-  template <typename Record>
-  std::optional<Record> find_record(const std::string& key) const {
-    const auto entry = plan_.values.find(key);
-    if (entry == plan_.values.end()) {
-      return std::nullopt;
-    }
-    Result<Record> record = parse_record<Record>({key, entry->second});
-    return record.is_ok() ? std::optional(*std::move(record)) : std::nullopt;
-  }
-
   template <typename Record>
   void store_record(const std::string& key, Record record) {
     record.clear_revision();
     record.set_format_version(kRecordFormatVersion);
     plan_.values[key] = record.SerializeAsString();
-  }
-
-  template <typename Record>
-  std::vector<Record> list_records(std::string_view prefix) const {
-    std::vector<Record> records;
-    for (auto entry = plan_.values.lower_bound(std::string(prefix));
-         entry != plan_.values.end() && entry->first.starts_with(prefix); ++entry) {
-      if (std::optional<Record> record = find_record<Record>(entry->first)) {
-        records.push_back(*std::move(record));
-      }
-    }
-    return records;
   }
 
   // A replica trails etcd by about a second. What a node did with a later record is in its journal.
@@ -151,6 +142,10 @@ class RestorePlanner {
            std::ranges::all_of(input_.reports, is_contained);
   }
 
+  bool is_source_current() const {
+    return general_cause_.empty() && input_.refusing_plan == nullptr;
+  }
+
   // A compatible report includes the shard's registration, so another incarnation in a proven
   // record is its successor (I25).
   void find_unregistered_shards() {
@@ -158,9 +153,9 @@ class RestorePlanner {
       if (report.incarnation() == 0) {
         continue;
       }
-      const auto node = find_record<proto::NodeRecord>(make_node_key(shard.first));
+      const auto node = find_record<proto::NodeRecord>(plan_.values, make_node_key(shard.first));
       const bool is_proven =
-          general_cause_.empty() && plan_.history.is_compatible_with(report.position());
+          is_source_current() && plan_.history.is_compatible_with(report.position());
       if (!is_proven && (!node || std::cmp_greater_equal(shard.second, node->shards_size()) ||
                          !is_registered_process(*node, node->shards(static_cast<int>(shard.second)),
                                                 report.incarnation()))) {
@@ -182,7 +177,7 @@ class RestorePlanner {
       COUNT_PROBE("manager.restore_used_recent_entry");
       const std::string name_key = make_name_key(volume.name());
       proto::NameRecord name =
-          find_record<proto::NameRecord>(name_key).value_or(proto::NameRecord());
+          find_record<proto::NameRecord>(plan_.values, name_key).value_or(proto::NameRecord());
       if (name.volume_id() != volume.id()) {
         // A name is free only after its volume was deleted.
         delete_object(make_volume_key(name.volume_id()));
@@ -196,7 +191,7 @@ class RestorePlanner {
 
   void delete_object(const std::string& volume_key) {
     deleted_keys_.insert(volume_key);
-    if (const auto volume = find_record<proto::VolumeRecord>(volume_key)) {
+    if (const auto volume = find_record<proto::VolumeRecord>(plan_.values, volume_key)) {
       plan_.values.erase(make_name_key(volume->name()));
       plan_.values.erase(volume_key);
     }
@@ -206,7 +201,7 @@ class RestorePlanner {
     std::vector<std::string> missing_names;
     std::size_t storage_count = 0;
     std::size_t replica_count = 0;
-    const auto nodes = list_records<proto::NodeRecord>(kNodeKeyPrefix);
+    const auto nodes = list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix);
     const std::set<std::string> keepers = select_replica_keepers(nodes);
     for (const proto::NodeRecord& node : nodes) {
       if (node.is_removed() || node.role() == proto::NODE_ROLE_MANAGER) {
@@ -247,7 +242,7 @@ class RestorePlanner {
     for (const auto& [shard, report] : input_.reports) {
       for (const auto& [volume_id, epoch] : report.log_epochs()) {
         const std::string key = make_volume_key(volume_id);
-        const auto volume = find_record<proto::VolumeRecord>(key);
+        const auto volume = find_record<proto::VolumeRecord>(plan_.values, key);
         if (volume && epoch > volume->epoch()) {
           causes_[key] =
               fmt::format("{} has writes of epoch {}, but the newest record has epoch {}",
@@ -259,16 +254,19 @@ class RestorePlanner {
 
   // The journals hold no image record, but they show a deletion, and a clone proves a completion.
   void restore_images() {
-    for (const proto::VolumeRecord& volume : list_records<proto::VolumeRecord>(kVolumeKeyPrefix)) {
+    for (const proto::VolumeRecord& volume :
+         list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
       const std::string key = make_image_key(volume.image().name());
-      auto record = find_record<proto::ImageRecord>(key).value_or(proto::ImageRecord());
+      auto record =
+          find_record<proto::ImageRecord>(plan_.values, key).value_or(proto::ImageRecord());
       if (volume.has_image() && volume.image().id() >= record.image().id()) {
         *record.mutable_image() = volume.image();
         record.set_is_complete(true);
         store_record(key, std::move(record));
       }
     }
-    for (proto::ImageRecord& record : list_records<proto::ImageRecord>(kImageKeyPrefix)) {
+    for (proto::ImageRecord& record :
+         list_records<proto::ImageRecord>(plan_.values, kImageKeyPrefix)) {
       const std::string key = make_image_key(record.image().name());
       if (deleted_keys_.contains(make_volume_key(record.image().id()))) {
         plan_.values.erase(key);
@@ -281,8 +279,39 @@ class RestorePlanner {
     }
   }
 
+  // `later_values` are from after a restore that refused, and so detached, every volume it knew.
+  Status keep_later_changes(const PlanValues& later_values) {
+    const auto cluster = find_record<proto::ClusterRecord>(later_values, std::string(kClusterKey))
+                             .value_or(proto::ClusterRecord());
+    const std::map<std::uint64_t, std::string> later_keys = list_object_keys(later_values);
+    const auto created =
+        later_keys.lower_bound(cluster.first_volume_id() +
+                               ((plan_.history.generation.generation() + 1) << kIdGenerationShift));
+    // It depends on node records and a placement map that this plan discards.
+    if (created != later_keys.end()) {
+      return make_error(ErrorCode::kConflict, "key={} was created since", created->second);
+    }
+    for (const auto& [id, key] : list_object_keys(plan_.values)) {
+      if (!later_keys.contains(id) && is_volume_id_allocated(cluster, id)) {
+        delete_object(make_volume_key(id));
+        plan_.values.erase(key);
+      }
+    }
+    for (const auto& refused : list_records<proto::VolumeRecord>(later_values, kVolumeKeyPrefix)) {
+      const std::string key = make_volume_key(refused.id());
+      if (auto volume = find_record<proto::VolumeRecord>(plan_.values, key)) {
+        COUNT_PROBE("manager.restore_lifted_refusal");
+        end_exports(*volume);
+        volume->set_size_bytes(std::max(volume->size_bytes(), refused.size_bytes()));
+        store_record(key, *std::move(volume));
+      }
+    }
+    return {};
+  }
+
   void advance_volumes() {
-    for (proto::VolumeRecord& volume : list_records<proto::VolumeRecord>(kVolumeKeyPrefix)) {
+    for (proto::VolumeRecord& volume :
+         list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
       const std::string key = make_volume_key(volume.id());
       const auto cause = causes_.find(key);
       if (!is_unproven(volume) && (cause != causes_.end() || !general_cause_.empty())) {
@@ -306,9 +335,7 @@ class RestorePlanner {
     refused.set_epoch(0);
     refused.clear_fragments();
     refused.clear_lease();
-    refused.clear_attachment();
-    refused.clear_migration();
-    refused.mutable_attachment()->set_generation(volume.attachment().generation() + 1);
+    end_exports(refused);
     refused.set_refusal(fmt::format(
         "the restore of the metadata cannot prove that the record of volume {0} is current: {1}. "
         "`twinblk volume salvage {0}` copies what the backend holds into a new volume",
@@ -319,7 +346,8 @@ class RestorePlanner {
   // Ids that the lost history may have allocated are skipped: never reused, and never deleted.
   void advance_volume_ids() {
     const std::string key(kClusterKey);
-    std::optional<proto::ClusterRecord> cluster = find_record<proto::ClusterRecord>(key);
+    std::optional<proto::ClusterRecord> cluster =
+        find_record<proto::ClusterRecord>(plan_.values, key);
     if (!cluster && (volume_ids_.empty() || plan_.values.contains(key))) {
       return;
     }
@@ -353,7 +381,7 @@ class RestorePlanner {
     if (!map.ParseFromString(entry->second)) {
       return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
     }
-    if (!general_cause_.empty()) {
+    if (!is_source_current()) {
       placement::mark_map_unproven(map);
     }
     map.set_version(get_generation_base(generation_));

@@ -3,13 +3,15 @@
 // Computes the metadata of a new generation from what the nodes report (I22). It performs no I/O.
 
 #include <cstdint>
-#include <map>
 #include <set>
 #include <string>
 
+#include "manager/restore/plan_values.h"
 #include "manager/restore/restore_sources.h"
 
 namespace twinblk {
+
+struct RestorePlan;
 
 struct RestoreInput {
   const RestoreSource& source;
@@ -18,11 +20,15 @@ struct RestoreInput {
   proto::MetadataPosition witness;    // That showed a rollback, if any did.
   std::uint64_t used_generation = 0;  // The highest one that etcd or the backup shows.
   std::uint64_t restore_id = 0;
+  // Set if `source` and `reports` precede a restore that refused every volume: the plan that would
+  // keep those refusals. Its deletions remain, and a creation fails with kConflict.
+  const RestorePlan* refusing_plan = nullptr;
 };
 
 struct RestorePlan {
-  std::map<std::string, std::string> values;  // Every key, except those of `history`.
+  PlanValues values;  // Every key, except those of `history`.
   MetadataHistory history;
+  bool is_source_proven = false;
   std::uint64_t volume_count = 0;
   std::uint64_t unproven_volume_count = 0;
   // They act under a registration that `values` lacks, and must stop before the plan is written.

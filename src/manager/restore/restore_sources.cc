@@ -30,10 +30,15 @@ void RestoreSources::add_etcd_contents(const proto::GenerationRecord& generation
 }
 
 void RestoreSources::add_report(const ReportingShard& shard, proto::RestoreReportRequest report) {
-  if (report.replica_position().cluster_id() != cluster_id_) {
-    report.clear_replica_position();
+  proto::RestoreReportRequest& former = former_reports_[shard];
+  former = report.position().is_unproven() ? report.former_report() : report;
+  former.set_incarnation(report.incarnation());
+  *former.mutable_log_epochs() = report.log_epochs();
+  for (proto::RestoreReportRequest* stored : {&former, &(reports_[shard] = std::move(report))}) {
+    if (stored->replica_position().cluster_id() != cluster_id_) {
+      stored->clear_replica_position();
+    }
   }
-  reports_.insert_or_assign(shard, std::move(report));
 }
 
 Status RestoreSources::add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page) {
@@ -47,14 +52,15 @@ Status RestoreSources::add_replica_page(const ReportingShard& shard, proto::Meta
   if (pages.next_revision() == 0) {
     add_snapshot(std::move(pages));
     partial_replicas_.erase(shard);
-    examined_shards_.insert(shard);
+    received_replicas_.emplace(shard, reports_[shard].replica_position().revision());
   }
   return {};
 }
 
-RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source) const {
+RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source,
+                                                  Evidence evidence) const {
   Votes votes;
-  for (const auto& [shard, report] : reports_) {
+  for (const auto& [shard, report] : get_reports(evidence)) {
     if (report.position().cluster_id() != cluster_id_) {
       continue;
     }
@@ -72,14 +78,18 @@ RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source) c
 // A rollback makes the history branch, and the discarded branch can have the higher revisions. The
 // replicas select the branch, because a majority of them has every confirmed command. The witness
 // only breaks ties: it may be a manager that appended a term to an old copy of etcd.
-const RestoreSource* RestoreSources::select_source() const {
+const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   const RestoreSource* selected = nullptr;
   std::tuple<bool, bool, std::size_t, bool, Revision, bool> selected_rank;
   for (const RestoreSource& source : sources_) {
-    const Votes votes = count_votes(source);
-    const std::tuple rank(votes.replica_balance >= 0, !votes.has_later_replica,
-                          votes.supporting_count, source.history.is_compatible_with(witness_),
-                          source.history.revision, source.is_etcd);
+    if (evidence == Evidence::kFormer && source.history.generation.is_unproven()) {
+      continue;
+    }
+    const Votes votes = count_votes(source, evidence);
+    const std::tuple rank(
+        votes.replica_balance >= 0, !votes.has_later_replica, votes.supporting_count,
+        evidence == Evidence::kFormer || source.history.is_compatible_with(witness_),
+        source.history.revision, source.is_etcd);
     if ((votes.supporting_count > 0 || votes.opposing_count == 0) &&
         (selected == nullptr || rank > selected_rank)) {
       selected = &source;
@@ -89,22 +99,33 @@ const RestoreSource* RestoreSources::select_source() const {
   return selected;
 }
 
-std::set<ReportingShard> RestoreSources::list_needed_replicas() const {
-  const RestoreSource* selected = select_source();
-  const bool is_unopposed = selected != nullptr && count_votes(*selected).opposing_count == 0 &&
+std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence) const {
+  const RestoreSource* selected = select_source(evidence);
+  const bool is_unopposed = selected != nullptr &&
+                            count_votes(*selected, evidence).opposing_count == 0 &&
                             selected->history.is_compatible_with(witness_);
   std::set<ReportingShard> shards;
-  for (const auto& [shard, report] : reports_) {
+  for (const auto& [shard, report] : get_reports(evidence)) {
     const proto::MetadataPosition& position = report.replica_position();
     const auto is_at_position = [&position](const RestoreSource& source) {
       return source.history.revision == position.revision() && source.contains_position(position);
     };
-    if (report.has_replica_position() && !examined_shards_.contains(shard) &&
+    if (report.has_replica_position() &&
+        !received_replicas_.contains({shard, position.revision()}) &&
         !(is_unopposed && selected->contains_position(position)) &&
         std::ranges::none_of(sources_, is_at_position)) {
       shards.insert(shard);
     }
   }
+  return shards;
+}
+
+std::set<ReportingShard> RestoreSources::list_replicas_to_request() const {
+  std::set<ReportingShard> shards = list_needed_replicas(Evidence::kFormer);
+  std::erase_if(shards, [this](const ReportingShard& shard) {
+    return reports_.at(shard).position().is_unproven();
+  });
+  shards.merge(list_needed_replicas(Evidence::kCurrent));
   return shards;
 }
 

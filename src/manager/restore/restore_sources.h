@@ -28,6 +28,9 @@ struct RestoreSource {
   bool is_etcd = false;
 };
 
+// kFormer is what the nodes knew before a restore that refused every volume.
+enum class Evidence : std::uint8_t { kCurrent, kFormer };
+
 class RestoreSources {
  public:
   // `generation` is the record of the running restore.
@@ -42,11 +45,15 @@ class RestoreSources {
   // Fails if the page does not follow the shard's previous one.
   Status add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page);
 
-  const RestoreReports& get_reports() const { return reports_; }
+  const RestoreReports& get_reports(Evidence evidence) const {
+    return evidence == Evidence::kCurrent ? reports_ : former_reports_;
+  }
   // Returns null if the reports contradict every source. The result lives as long as this object.
-  const RestoreSource* select_source() const;
+  const RestoreSource* select_source(Evidence evidence) const;
   // The shards whose replica may be a better source than the selected one.
-  std::set<ReportingShard> list_needed_replicas() const;
+  std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
+  // Those of both kinds that the shards still have.
+  std::set<ReportingShard> list_replicas_to_request() const;
 
  private:
   struct Votes {
@@ -56,14 +63,15 @@ class RestoreSources {
     bool has_later_replica = false;
   };
 
-  Votes count_votes(const RestoreSource& source) const;
+  Votes count_votes(const RestoreSource& source, Evidence evidence) const;
 
   std::uint64_t cluster_id_;
   proto::MetadataPosition witness_;
   std::deque<RestoreSource> sources_;
   RestoreReports reports_;
+  RestoreReports former_reports_;
   std::map<ReportingShard, proto::MetadataSnapshot> partial_replicas_;
-  std::set<ReportingShard> examined_shards_;  // Their replica has been received.
+  std::set<std::pair<ReportingShard, Revision>> received_replicas_;
 };
 
 }  // namespace twinblk

@@ -42,6 +42,11 @@ bool is_position_accepted(const MetadataHistory& history, const proto::MetadataP
       position.restore_id() == generation.restore_id()) {
     return true;  // The node reported to the restore.
   }
+  // Its next response would replace a journal that may lift the refusals.
+  if (generation.is_unproven() && position.generation() < generation.generation() &&
+      position.cluster_id() != 0) {
+    return false;
+  }
   return history.contains_position(position) && (position.generation() < generation.generation() ||
                                                  position.restore_id() == generation.restore_id());
 }
@@ -240,10 +245,14 @@ Future<Status> GuardedStore::compare_position(MetadataHistory history, std::stri
     co_return Status();
   }
   if (position.generation() < generation.generation()) {
-    co_return make_error(ErrorCode::kRefused,
-                         "{} did not report to the restore of generation={} and has seen metadata "
-                         "that it lacks; empty the node's device and state directory",
-                         node_name, generation.generation());
+    co_return make_error(
+        ErrorCode::kRefused,
+        "{} did not report to the restore of generation={} and may have seen metadata "
+        "that it lacks; {}",
+        node_name, generation.generation(),
+        generation.is_unproven()
+            ? "start the other absent nodes, and repeat `twinblk metadata restore`"
+            : "empty the node's device and state directory");
   }
   generation.set_state(Generation::STATE_ROLLED_BACK);
   *generation.mutable_witness() = std::move(position);

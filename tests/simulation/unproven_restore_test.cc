@@ -1,0 +1,133 @@
+// I22: a restore that refuses every volume keeps the evidence for a later one.
+
+#include "metadata/metadata_replica.h"
+#include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The storage nodes' state directories are not mounted during a restore from an old backup.
+class UnprovenRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(change_attachment(0, "host2"));
+    create_spare_volume("later");
+    simulator.run_for(2s);
+    crash_nodes(NodeType::kStorage);
+    exchange_storage_journals();
+    simulator.run_for(1s);
+    intact_etcd = cluster.get_metadata_server().read_prefix("");
+    replace_etcd(make_empty_etcd(), {NodeType::kStorage});
+    // The refusals end the exports.
+    for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+      ASSERT_FALSE(simulator.run_until_ready(volume->change_attachment("", 1s)).is_ok());
+    }
+    ASSERT_THAT(restore_backup()->refused_volumes(), ElementsAre("volume0", "volume1"));
+    simulator.run_for(5s);
+  }
+
+  void exchange_storage_journals() {
+    for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+      std::swap(node->journals[0], absent_journals[node->name]);
+    }
+  }
+
+  void mount_state_directories() {
+    crash_nodes(NodeType::kStorage);
+    exchange_storage_journals();
+    start_nodes(NodeType::kStorage);
+    simulator.run_for(5s);
+  }
+
+  void expect_refusals_lifted() {
+    const Result<api::RestoreMetadataResponse> response = restore_backup();
+    ASSERT_OK(get_status(response));
+    ASSERT_THAT(response->refused_volumes(), IsEmpty());
+    ASSERT_OK(get_status(show_volume("later")));
+    EXPECT_EQ(show_volume("volume0")->attached_host(), "");
+  }
+
+  std::map<std::string, std::string> absent_journals;
+  KeyValueList intact_etcd;
+};
+
+TEST_F(UnprovenRestoreTest, ReturningReplicasLiftTheRefusals) {
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(UnprovenRestoreTest, EvidenceOutlastsAnotherRefusingRestoreAndRestarts) {
+  EXPECT_EQ(restore_backup()->refused_volumes_size(), 2);
+  for (int restart = 0; restart < 2; ++restart) {
+    crash_nodes(NodeType::kHost);
+    start_nodes(NodeType::kHost);
+    simulator.run_for(3s);
+  }
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusals) {
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(UnprovenRestoreTest, VolumeThatWasDeletedMeanwhileStaysDeleted) {
+  ASSERT_OK(delete_volume("volume1"));
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  EXPECT_EQ(show_volume("volume1").get_status().get_code(), ErrorCode::kNotFound);
+}
+
+TEST_F(UnprovenRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted) {
+  create_spare_volume("created");
+  mount_state_directories();
+  const Result<api::RestoreMetadataResponse> response = restore_backup();
+  ASSERT_OK(get_status(response));
+  EXPECT_EQ(show_volume("created")->problem(), "");
+  expect_at_most("refused_volume_count", response->refused_volumes_size(), 0,
+                 ExpectedFailure{.regression_limit = 2});
+}
+
+TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {
+  EXPECT_EQ(simulator.run_until_ready(get_volumes()[0]->destage_volume(10s)).get_code(),
+            ErrorCode::kRefused);
+  EXPECT_FALSE(show_volume("volume0")->has_statistics());
+}
+
+TEST_F(UnprovenRestoreTest, HostWithTheLogOfAnUnprovenVolumeIsNotDrained) {
+  api::DrainNodeRequest request;
+  request.set_name("host2");
+  const Status status = get_status(call_manager(&Manager::drain_node, request, 10s));
+  EXPECT_THAT(std::string(status.get_message()), HasSubstr("a restore has refused"));
+}
+
+TEST_F(RestoreTest, OneHostWithAnInventedRevisionDoesNotStopCommands) {
+  SimulatedNode& host = cluster.get_node("host3");
+  cluster.crash_node(host, CrashMode::kProcessKill);
+  std::string_view contents = host.journals[0];
+  proto::JournalUpdate update;
+  ASSERT_OK(take_file_frame(contents, update));
+  update.mutable_position()->set_latest_revision(1'000'000);
+  host.journals[0].clear();
+  append_file_frame(host.journals[0], update);
+  cluster.start_node(host);
+  simulator.run_for(3s);
+
+  expect_at_most("failed_command_count", show_volume("volume0").is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  ASSERT_OK(verify_data());
+}
+
+}  // namespace
+}  // namespace twinblk
