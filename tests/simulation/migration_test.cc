@@ -103,6 +103,24 @@ TEST_F(MigrationTest, HostThatMissedGrowthRejectsNoRequestForTheNewRange) {
   EXPECT_EQ(source_volume.get_size_bytes(), update.size_bytes());
 }
 
+TEST_F(MigrationTest, LargeDiscardsDoNotLengthenThePause) {
+  options.cache_size_bytes = 512 * kMiB;
+  options.host_cpu = CpuModel{.event_time = 5us};
+  volume_size_bytes = 500 * kGiB;
+  start_with_one_block();
+  cache_blocks(*owner, {64, 64}, 2);
+  ASSERT_OK(prepare_migration(*destination));
+  constexpr std::uint64_t kBlockCount = kGiB / kBlockSize;
+  for (std::uint64_t index = 0; index < 2000; ++index) {
+    const BlockRange range{(1 + index % 499) * kBlockCount, kBlockCount};
+    ASSERT_OK(run_operation(get_guest(*owner).discard_blocks(range)));
+  }
+  const Duration start_time = simulator->get_elapsed_time();
+  ASSERT_OK(write_block(*destination, 1, 3));
+  EXPECT_LT(simulator->get_elapsed_time() - start_time, 20ms);
+  expect_blocks(*destination, {64, 64}, 2);
+}
+
 TEST_F(MigrationTest, FirstWriteMovesVolumeInOneTransactionWhateverIsDirty) {
   options.cache_size_bytes = 512 * kMiB;
   start_prepared();

@@ -30,6 +30,9 @@ constexpr Duration kProbeInterval = seconds(2);
 constexpr Duration kProbeRetryInterval = milliseconds(100);
 constexpr Duration kProbeGracePeriod = milliseconds(20);
 constexpr int kRecordsPerSlice = 256;
+constexpr std::uint64_t kRegionBlockCount = kMiB / kBlockSize;
+// The most regions that discards remove during the pause. Beyond it, the hot set is dropped.
+constexpr std::uint64_t kMaxPausedRegionCount = 1024;
 
 }  // namespace
 
@@ -59,6 +62,11 @@ void MigrationReplica::reset_state(Sequence applied_sequence) {
   stream_id_ = context_.loop.generate_random();
   is_current_ = false;
   index_ = DirtyIndex(applied_sequence);
+  reset_hot_set();
+}
+
+void MigrationReplica::reset_hot_set() {
+  hot_regions_.clear();
   size_bytes_ = metadata_.get_record().size_bytes();
   cache_view_ = context_.read_cache.wrap_volume(nullptr, size_bytes_, statistics_);
 }
@@ -132,13 +140,12 @@ Future<Status> MigrationReplica::apply_headers(const proto::PullChangesResponse&
   if (first != index_.get_committed_sequence() + 1) {
     reset_state(first - 1);
   }
-  HotSet hot_set = cache_view_->get_hot_set();
   for (int position = 0; position < count; ++position) {
     const RecordHeader header{{response.first_blocks(position), response.block_counts(position)},
                               response.zero_flags(position)};
     CO_RETURN_IF_ERROR(validate_record_header(header));
     // I20. The blocks go first, since this may be cancelled in between.
-    co_await hot_set.remove_blocks(header.range);
+    co_await remove_hot_blocks(header.range);
     index_.add_record(header);
     if ((position + 1) % kRecordsPerSlice == 0) {
       co_await context_.loop.yield();
@@ -156,6 +163,27 @@ Future<Status> MigrationReplica::apply_headers(const proto::PullChangesResponse&
   co_return Status();
 }
 
+// A search of the cache takes time in proportion to the range, so it skips the regions without a
+// hot block.
+Future<> MigrationReplica::remove_hot_blocks(BlockRange range) {
+  for (std::uint64_t first = range.first; first < range.get_end();) {
+    const auto entry = hot_regions_.lower_bound(first / kRegionBlockCount);
+    if (entry == hot_regions_.end() || *entry * kRegionBlockCount >= range.get_end()) {
+      break;
+    }
+    const std::uint64_t region_index = *entry;
+    const BlockRange part = range.intersect({region_index * kRegionBlockCount, kRegionBlockCount});
+    co_await cache_view_->get_hot_set().remove_blocks(part);
+    first = part.get_end();
+    if (part.count == kRegionBlockCount) {
+      hot_regions_.erase(region_index);
+      if (paused_region_count_ && ++*paused_region_count_ > kMaxPausedRegionCount) {
+        reset_hot_set();
+      }
+    }
+  }
+}
+
 Future<Status> MigrationReplica::import_hot_blocks(
     const Message<proto::PullChangesResponse>& response) {
   const proto::PullChangesResponse& body = response.body;
@@ -166,6 +194,7 @@ Future<Status> MigrationReplica::import_hot_blocks(
   std::vector<HotBlock> blocks;
   blocks.reserve(static_cast<std::size_t>(body.hot_blocks_size()));
   for (int index = 0; index < body.hot_blocks_size(); ++index) {
+    hot_regions_.insert(body.hot_blocks(index) / kRegionBlockCount);
     blocks.push_back({body.hot_blocks(index), body.frequent_flags(index)});
   }
   Result<BlockData> data = decode_block_data(body.hot_checksums(), response.payload, blocks.size());
@@ -234,6 +263,7 @@ Future<> MigrationReplica::open_connections() {
 
 Future<std::optional<Handover>> MigrationReplica::request_handover() {
   pulls_ = {};
+  paused_region_count_ = 0;
   for (int attempt = 0; attempt < kMaxReleaseAttemptCount; ++attempt) {
     const auto response = co_await pull_changes(/*should_release=*/true);
     if (!response.is_ok()) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -43,6 +45,8 @@ class MigrationReplica {
   Future<Status> apply_headers(const proto::PullChangesResponse& response);
   Future<Status> import_hot_blocks(const Message<proto::PullChangesResponse>& response);
   void reset_state(Sequence applied_sequence);
+  void reset_hot_set();
+  Future<> remove_hot_blocks(BlockRange range);
   Future<> probe_continuously();
   std::vector<proto::Copy> choose_first_copies(const CopyReports& reports,
                                                Sequence destaged_sequence) const;
@@ -60,6 +64,8 @@ class MigrationReplica {
   DirtyIndex index_;
   std::uint64_t size_bytes_ = 0;  // Of the view.
   std::unique_ptr<CacheView> cache_view_;
+  absl::btree_set<std::uint64_t> hot_regions_;  // The MiBs of the volume that may be in the view.
+  std::optional<std::uint64_t> paused_region_count_;  // Removed since the handover began.
   bool is_current_ = false;
   bool is_hot_set_complete_ = false;
   TimePoint claim_end_time_;
