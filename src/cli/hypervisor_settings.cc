@@ -111,7 +111,7 @@ QEMU arguments for vhost-user (set size to the guest's memory size):
 
 QEMU arguments for NBD:
 {}
-libvirt XML for vhost-user:
+libvirt XML for vhost-user (for further disks of a VM, change vda to vdb, vdc and so on):
 <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
 {})",
                                   summary, vhost_user_socket, nbd_uri, format_arguments(vhost_user),

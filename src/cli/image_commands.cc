@@ -16,6 +16,7 @@ Json convert_to_json(const Image& image) {
   };
   return {{"name", image.name()},
           {"id", image.id()},
+          {"id_string", std::to_string(image.id())},
           {"state", image.state()},
           {"size_bytes", make_size(image.size_bytes())},
           {"data_bytes", make_size(image.data_bytes())},

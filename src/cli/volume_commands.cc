@@ -44,6 +44,7 @@ Json convert_to_json(const Volume& volume) {
   };
   Json result{{"name", volume.name()},
               {"id", volume.id()},
+              {"id_string", std::to_string(volume.id())},
               {"size_bytes", volume.size_bytes()},
               {"paid_iops", volume.paid_iops()},
               {"weight", volume.weight()},
@@ -217,6 +218,7 @@ Status show_volume(const Invocation& invocation, const ShowVolumeRequest& reques
   const Json value = convert_to_json(*volume);
   Json fields = value;
   fields.erase("unreadable_ranges");
+  fields.erase("id_string");
   return print_result(invocation, value, format_fields(fields) + format_unreadable_ranges(*volume));
 }
 

@@ -96,7 +96,11 @@ const TlsContext& TlsCredentials::get_context() {
   }
   next_check_time_ = now + kCheckInterval;
   Result<std::string> contents = read_files();
-  if (!contents.is_ok() || *contents == examined_contents_) {
+  if (!contents.is_ok()) {
+    // The error stands for the contents, so that it is logged once.
+    contents = std::string(contents.get_status().get_message());
+  }
+  if (*contents == examined_contents_) {
     return context_;
   }
   examined_contents_ = *std::move(contents);

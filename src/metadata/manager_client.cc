@@ -133,6 +133,12 @@ Future<Result<proto::RegisterShardResponse>> ManagerClient::register_shard(
         co_await call<proto::RegisterShardResponse>(request, timeout);
     if (response.is_ok()) {
       if (!response->has_replaced_incarnation()) {
+        if (response->node().is_removed()) {
+          spdlog::error(
+              "node={0} was removed, so it is unlisted and gets no data; run `twinblk node undrain "
+              "{0}`",
+              shard.node_name);
+        }
         co_return response;
       }
       request.set_replaced_incarnation(response->replaced_incarnation());

@@ -39,6 +39,8 @@ def test_backup_replaces_only_a_backup(shared_cluster: LocalCluster, tmp_path: P
 def test_drain_advice_keeps_a_migrated_guest_that_has_not_written(cluster: LocalCluster) -> None:
     volume = cluster.create_volume(MIB).attach("host0")
     export = cluster.run_json("volume", "migrate", volume.name, "--to", "host1")
+    refusal = cluster.run("volume", "migrate", volume.name, "--to", "host2", expected_exit_code=1)
+    assert "--commit` if its VM runs on host1" in refusal.stderr
     cluster.run("volume", "migrate", volume.name, "--commit")
     with connect_nbd(export["nbd_uri"]) as guest:
         message = cluster.run("node", "drain", "host0", expected_exit_code=1).stderr

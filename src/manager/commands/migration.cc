@@ -46,9 +46,9 @@ Status validate_new_migration(const proto::VolumeRecord& record, const std::stri
   }
   if (migration.phase() == Migration::PREPARED) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {0} is migrating to {1}; run `twinblk volume migrate {0} --abort` "
-                      "first",
-                      record.name(), migration.destination());
+                      "volume {0} is migrating to {1}; first run `twinblk volume migrate {0} "
+                      "--commit` if its VM runs on {1}, or `--abort` if the VM stays on {2}",
+                      record.name(), migration.destination(), migration.source());
   }
   return {};
 }
