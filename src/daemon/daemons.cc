@@ -20,6 +20,7 @@
 #include "daemon/socket_export_factory.h"
 #include "daemon/threaded_network.h"
 #include "etcd/etcd_store.h"
+#include "frontend/export_socket.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
 #include "manager/manager.h"
@@ -293,11 +294,8 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
 Status run_host_daemon(const HostConfig& config) {
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
   RETURN_IF_ERROR(node);
-  RETURN_IF_ERROR(create_private_directory(config.socket_directory));
+  RETURN_IF_ERROR(create_socket_directory(config.socket_directory, config.socket_group));
   remove_stale_export_sockets(config.socket_directory);
-  if (config.socket_group) {
-    RETURN_IF_ERROR(share_with_group(config.socket_directory, *config.socket_group));
-  }
   std::vector<HostShard*> shards(node->get_shard_count());  // Each is used by its own thread.
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   ShardThreadOptions options = config.node.threads;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,10 +9,10 @@
 #include <tuple>
 
 #include "daemon/value_parsers.h"
+#include "frontend/export_socket.h"
 #include "frontend/nbd/nbd_server.h"
 #include "frontend/vhost_user/frontend_record.h"
 #include "frontend/vhost_user/vhost_user_server.h"
-#include "io/file_descriptor.h"
 #include "io/unix_socket.h"
 
 namespace twinblk {
@@ -71,26 +70,14 @@ void remove_stale_export_sockets(const std::filesystem::path& directory) {
   }
 }
 
-Status share_with_group(const std::filesystem::path& path, gid_t group) {
-  if (::chown(path.c_str(), static_cast<uid_t>(-1), group) != 0 ||
-      ::chmod(path.c_str(), std::filesystem::is_directory(path) ? 0750 : 0660) != 0) {
-    return make_file_error(fmt::format("give socket_group={} access to", group), path.native());
-  }
-  return {};
-}
-
 Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportName& name,
                                                                    BlockVolume& volume) {
-  auto listener = listen_on_unix_socket(loop_, get_nbd_socket_path(name));
+  auto listener = listen_on_export_socket(loop_, get_nbd_socket_path(name), group_);
   RETURN_IF_ERROR(listener);
   const auto connections = std::make_shared<ConnectionGroup>();
   auto vhost_user = create_vhost_user_server(loop_, get_vhost_user_socket_path(name),
-                                             name.volume_name, volume, connections);
+                                             name.volume_name, volume, connections, group_);
   RETURN_IF_ERROR(vhost_user);
-  if (group_) {
-    RETURN_IF_ERROR(share_with_group(get_nbd_socket_path(name), *group_));
-    RETURN_IF_ERROR(share_with_group(get_vhost_user_socket_path(name), *group_));
-  }
   auto result = std::make_unique<CombinedExport>();
   result->nbd =
       create_nbd_server(loop_, *std::move(listener), name.volume_name, volume, connections);

@@ -33,9 +33,6 @@ std::string make_socket_path(const std::filesystem::path& directory, const Expor
 // export is created.
 void remove_stale_export_sockets(const std::filesystem::path& directory);
 
-// Lets the members of `group` use a socket, or list and enter a directory.
-Status share_with_group(const std::filesystem::path& path, gid_t group);
-
 // Serves each volume over NBD and vhost-user, on a Unix socket for each, on the thread of `loop`.
 class SocketExportFactory final : public ExportFactory {
  public:

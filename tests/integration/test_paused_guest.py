@@ -1,9 +1,12 @@
 """vhost-user guests that are paused while their volume grows or their host restarts."""
 
+import os
+from contextlib import nullcontext
+
 import pytest
 
 from known_bugs import expect_known_bug
-from local_cluster import GIB, MIB, LocalCluster, wait_until
+from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 
 
@@ -22,24 +25,35 @@ def test_paused_guest_sees_growth_after_migration(
                    "the guest sees the new size")
 
 
+@pytest.mark.parametrize("may_trace_qemu", [True, False])
 def test_paused_guest_keeps_its_disk_across_host_restart(
-    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory, may_trace_qemu: bool
 ) -> None:
+    if not may_trace_qemu and os.geteuid() != 0:
+        pytest.skip("only root can give the host fewer privileges than QEMU")
     volume = cluster.create_volume(64 * MIB).attach()
     monitor_path = tmp_path_factory.mktemp("m") / "qmp"
     guest = MonitoredGuest(volume.qemu_vhost_user_arguments, monitor_path, is_incoming=False)
     with guest:
+        guest.run_command("echo finished | dd of=/dev/vda conv=sync oflag=direct status=none")
         guest.execute_qmp("stop")
         cluster.kill_nodes(["host0"])
-        cluster.start_node("host0")
+
+        def is_disconnected() -> bool:
+            return "disconnected:" in str(guest.execute_qmp("query-chardev"))
+
+        wait_until(is_disconnected, "QEMU has noticed the host's end")
+        prefix = [] if may_trace_qemu else ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
+        run_program(*prefix, BINARY, "cluster", "start", cluster.directory, "host0")
+        wait_until(lambda: not is_disconnected(), "QEMU has reconnected")
         guest.execute_qmp("cont")
-        guest.run_command("(dd if=/dev/vda of=/dev/null count=1 iflag=direct status=none && "
-                          "touch /tmp/finished) & true")
+        guest.run_command("touch /tmp/read; "
+                          "dd if=/dev/vda of=/tmp/read count=1 iflag=direct status=none & true")
 
         def has_read() -> bool:
-            return "finished" in guest.run_command("ls /tmp")
+            return "finished" in guest.run_command("cat /tmp/read")
 
         wait_until(lambda: has_read() or "vhost-user guest" in str(cluster.run_json("status")),
                    "the read completes, or the status reports the guest")
-        with expect_known_bug("k9_paused_vm_host_restart"):
+        with nullcontext() if may_trace_qemu else expect_known_bug("k9_paused_vm_host_restart"):
             assert has_read()

@@ -39,7 +39,14 @@ void FrontendArbiter::remove_record() { unlink(record_path_.c_str()); }
 void FrontendArbiter::store_record() {
   FrontendRecord record = last_served_->record;
   record.has_started_rings = served_ring_count_ > 0;
+  // A running device negotiates again, and the record does not follow its memory table.
+  if (record.has_started_rings) {
+    record.regions.clear();
+  }
   store_status_ = store_frontend_record(record_path_, record);
+  if (!store_status_.is_ok()) {
+    remove_record();
+  }
 }
 
 bool FrontendArbiter::acquire_ring(const Frontend& frontend) {
@@ -69,7 +76,7 @@ void FrontendArbiter::release_ring() {
   }
 }
 
-void FrontendArbiter::record_ring_stop() {
+void FrontendArbiter::record_stopped_frontend() {
   if (served_ring_count_ == 0 && last_served_ != nullptr) {
     store_record();
   }

@@ -36,8 +36,13 @@ class FrontendArbiter {
   bool acquire_ring(const Frontend& frontend);
   void release_ring();
   Future<> wait_for_release() { return released_.wait(); }
-  // Call it after a release that the frontend requested.
-  void record_ring_stop();
+  // Call it after a frontend has stopped a ring or changed its memory table.
+  void record_stopped_frontend();
+
+  // What the host's previous process recorded for this frontend's process, or null.
+  const FrontendRecord* find_earlier_record(const Frontend& frontend) const {
+    return absent_ && absent_->has_same_process(frontend.record) ? &*absent_ : nullptr;
+  }
 
   // See Export::describe_guest_problem().
   std::string describe_problem() const;

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <fstream>
 #include <string>
@@ -37,6 +39,35 @@ std::optional<std::uint64_t> read_start_ticks(int pid) {
 
 bool FrontendRecord::is_process_running() const { return read_start_ticks(pid) == start_ticks; }
 
+Result<GuestMemory> FrontendRecord::map_regions(
+    const std::shared_ptr<MappingBudget>& budget) const {
+  GuestMemory memory;
+  std::vector<FileRegion> remaining = regions;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end;
+       entry != end && !remaining.empty(); entry.increment(error)) {
+    // O_PATH keeps the process from substituting another file after the comparison.
+    const FileDescriptor path(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
+    struct statx file_status{};
+    statx(path.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &file_status);
+    const auto matches = std::ranges::partition(remaining, [&](const FileRegion& region) {
+      return region.inode != file_status.stx_ino ||
+             region.device != makedev(file_status.stx_dev_major, file_status.stx_dev_minor);
+    });
+    for (const FileRegion& match : matches) {
+      const FileDescriptor file(
+          open(fmt::format("/proc/self/fd/{}", path.get()).c_str(), O_RDWR | O_CLOEXEC));
+      RETURN_IF_ERROR(memory.add_region(match.region, file.get(), budget));
+    }
+    remaining.erase(matches.begin(), matches.end());
+  }
+  if (!remaining.empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "/proc/{}/fd does not give this process the guest's memory", pid);
+  }
+  return memory;
+}
+
 FrontendRecord identify_frontend(int socket) {
   ucred credentials{};
   socklen_t size_bytes = sizeof(credentials);
@@ -49,21 +80,33 @@ std::optional<FrontendRecord> load_frontend_record(const std::filesystem::path& 
   FrontendRecord record;
   std::ifstream file(path);
   file >> record.pid >> record.start_ticks >> record.inflight_inode >> record.has_started_rings;
+  std::size_t region_count = 0;
+  file >> region_count;
+  record.regions.resize(std::min<std::size_t>(region_count, kMaxRegionCount));
+  for (auto& [region, device, inode] : record.regions) {
+    file >> region.guest_address >> region.size_bytes >> region.frontend_address >>
+        region.file_offset >> device >> inode;
+  }
   if (!file || (record.pid != 0 && !record.is_process_running())) {
     return std::nullopt;
   }
   return record;
 }
 
-// One write of a constant length replaces the contents, so a killed host leaves a whole record.
+// It is one write without a truncation, so that a killed host leaves a record.
 Status store_frontend_record(const std::filesystem::path& path, const FrontendRecord& record) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file.is_valid()) {
     return make_file_error("create", path.native());
   }
-  return write_contents(file.get(), path,
-                        fmt::format("{:10} {:20} {:20} {:d}\n", record.pid, record.start_ticks,
-                                    record.inflight_inode, record.has_started_rings));
+  std::string text =
+      fmt::format("{} {} {} {:d} {}\n", record.pid, record.start_ticks, record.inflight_inode,
+                  record.has_started_rings, record.regions.size());
+  for (const auto& [region, device, inode] : record.regions) {
+    text += fmt::format("{} {} {} {} {} {}\n", region.guest_address, region.size_bytes,
+                        region.frontend_address, region.file_offset, device, inode);
+  }
+  return write_contents(file.get(), path, text);
 }
 
 }  // namespace twinblk::vhost_user

@@ -4,8 +4,10 @@
 #include <filesystem>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
+#include "frontend/vhost_user/guest_memory.h"
 
 namespace twinblk::vhost_user {
 
@@ -19,11 +21,14 @@ struct FrontendRecord {
     return pid != 0 && pid == other.pid && start_ticks == other.start_ticks;
   }
   bool is_process_running() const;
+  // Maps `regions` through the process's own descriptors, which needs the permission to trace it.
+  Result<GuestMemory> map_regions(const std::shared_ptr<MappingBudget>& budget) const;
 
   int pid = 0;  // Zero if the host cannot see the process.
   std::uint64_t start_ticks = 0;
   std::uint64_t inflight_inode = 0;  // Zero without an inflight region.
   bool has_started_rings = false;
+  std::vector<FileRegion> regions;
 };
 
 // Sets only the process.

@@ -92,7 +92,10 @@ Status GuestMemory::add_region(const MemoryRegion& region, int descriptor,
   const auto mapping =
       SharedMapping::map_file(descriptor, {region.size_bytes, region.file_offset}, budget);
   RETURN_IF_ERROR(mapping);
-  regions_.push_back({region, (*mapping)->get_bytes().data(), *mapping});
+  struct stat file_status{};
+  fstat(descriptor, &file_status);
+  regions_.push_back(
+      {{region, file_status.st_dev, file_status.st_ino}, (*mapping)->get_bytes().data(), *mapping});
   // Most addresses are in the largest regions, which a search then finds first.
   std::ranges::sort(regions_, std::greater(),
                     [](const MappedRegion& mapped) { return mapped.region.size_bytes; });

@@ -54,6 +54,13 @@ class SharedMapping {
   std::shared_ptr<MappingBudget> budget_;
 };
 
+// A region, and the identity of its file.
+struct FileRegion {
+  MemoryRegion region;
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+};
+
 // The frontend's memory table. Copies share the mappings, so a request that holds the table of its
 // start keeps its buffers mapped while the frontend replaces regions.
 class GuestMemory {
@@ -61,6 +68,7 @@ class GuestMemory {
   Status add_region(const MemoryRegion& region, int descriptor,
                     const std::shared_ptr<MappingBudget>& budget = nullptr);
   Status remove_region(const MemoryRegion& region);
+  std::vector<FileRegion> list_regions() const { return {regions_.begin(), regions_.end()}; }
 
   // These return the bytes from `address` to the end of its region; none if it has no region.
   std::span<std::byte> find_guest_bytes(std::uint64_t address) const {
@@ -71,9 +79,8 @@ class GuestMemory {
   }
 
  private:
-  struct MappedRegion {
-    MemoryRegion region;
-    std::byte* data;
+  struct MappedRegion : FileRegion {
+    std::byte* data = nullptr;
     std::shared_ptr<SharedMapping> mapping;
   };
 

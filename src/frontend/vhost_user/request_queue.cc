@@ -151,7 +151,7 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   set_halted(false);
   has_refreshed_size_ = false;
   release_export();
-  shared_.arbiter.record_ring_stop();
+  shared_.arbiter.record_stopped_frontend();
   is_stopping_ = false;
   co_return options_.base;
 }

@@ -65,6 +65,7 @@ class Session {
 
  private:
   Future<Status> receive_messages();
+  void resume_earlier_connection();
   Future<> announce_growth();
   void set_reported_size(std::uint64_t size_bytes);
   Status handle_message(Message& message);
@@ -111,7 +112,10 @@ Future<Status> Session::receive_messages() {
     }
     Message message = reader.take_message();
     has_replied_ = false;
-    device_.frontend.has_sent_message = true;
+    if (!std::exchange(device_.frontend.has_sent_message, true) &&
+        message.header.type == MessageType::kSetFeatures) {
+      resume_earlier_connection();
+    }
     Status status;
     if (message.header.type == MessageType::kGetRingBase) {
       status = co_await stop_ring(message);
@@ -125,6 +129,21 @@ Future<Status> Session::receive_messages() {
                            to_integer(message.header.type), status);
     }
     co_await device_.shared.loop.yield();
+  }
+}
+
+// QEMU before 9.1 ignores a disconnect while the device is stopped. It later starts the device on
+// the new connection without negotiating, and sends only the changes of its memory table.
+void Session::resume_earlier_connection() {
+  protocol_features_ = kProtocolReplyAck;
+  ExportState& shared = device_.shared;
+  if (const FrontendRecord* record = shared.arbiter.find_earlier_record(device_.frontend)) {
+    Result<GuestMemory> memory = record->map_regions(shared.mapping_budget);
+    if (memory.is_ok()) {
+      install_memory(*std::move(memory));
+    } else {
+      shared.log_error("cannot resume a stopped device", memory.get_status());
+    }
   }
 }
 
@@ -285,6 +304,8 @@ Status Session::change_region(const Message& message) {
 }
 
 void Session::install_memory(GuestMemory memory) {
+  device_.frontend.record.regions = memory.list_regions();
+  device_.shared.arbiter.record_stopped_frontend();
   device_.memory = std::make_shared<GuestMemory>(std::move(memory));
   for (auto& [index, queue] : queues_) {
     queue.update_mapping();

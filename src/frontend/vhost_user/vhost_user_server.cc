@@ -1,7 +1,7 @@
 #include "frontend/vhost_user/vhost_user_server.h"
 
+#include "frontend/export_socket.h"
 #include "frontend/vhost_user/session.h"
-#include "io/unix_socket.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -27,9 +27,10 @@ class Server final : public Export {
   std::string describe_guest_problem() const override { return shared_.arbiter.describe_problem(); }
   void notify_end() override { has_ended_ = true; }
 
-  Status start_listening(const std::filesystem::path& socket_path) {
-    auto listener =
-        listen_on_unix_socket(shared_.loop, socket_path, [this](std::unique_ptr<Socket> socket) {
+  Status start_listening(const std::filesystem::path& socket_path,
+                         std::optional<gid_t> socket_group) {
+    auto listener = listen_on_export_socket(
+        shared_.loop, socket_path, socket_group, [this](std::unique_ptr<Socket> socket) {
           connections_.add_task(serve_connection(std::move(socket)));
         });
     RETURN_IF_ERROR(listener);
@@ -70,12 +71,13 @@ Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
                                                          const std::filesystem::path& socket_path,
                                                          std::string volume_name,
                                                          BlockVolume& volume,
-                                                         std::shared_ptr<ConnectionGroup> group) {
+                                                         std::shared_ptr<ConnectionGroup> group,
+                                                         std::optional<gid_t> socket_group) {
   RETURN_IF_ERROR(vhost_user::start_unmapping_thread());
   install_mapped_copy_handler();
   auto server = std::make_unique<vhost_user::Server>(loop, socket_path, std::move(volume_name),
                                                      volume, std::move(group));
-  RETURN_IF_ERROR(server->start_listening(socket_path));
+  RETURN_IF_ERROR(server->start_listening(socket_path, socket_group));
   return server;
 }
 

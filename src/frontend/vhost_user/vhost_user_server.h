@@ -1,7 +1,10 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "frontend/block_volume.h"
@@ -16,6 +19,7 @@ namespace twinblk {
 Result<std::unique_ptr<Export>> create_vhost_user_server(
     UringEventLoop& loop, const std::filesystem::path& socket_path, std::string volume_name,
     BlockVolume& volume,
-    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>());
+    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>(),
+    std::optional<gid_t> socket_group = std::nullopt);
 
 }  // namespace twinblk
