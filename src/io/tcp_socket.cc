@@ -1,30 +1,24 @@
 #include "io/tcp_socket.h"
 
 #include <absl/strings/numbers.h>
-#include <fcntl.h>
 #include <netdb.h>
-#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <array>
-#include <atomic>
-#include <cstring>
-#include <future>
-#include <thread>
-#include <vector>
+
+#include "base/backoff.h"
+#include "base/synchronization.h"
+#include "base/task_set.h"
+#include "io/name_lookup.h"
 
 namespace twinblk {
 namespace {
 
-using AddressList = std::vector<SocketAddress>;
+using namespace std::chrono_literals;
 
-// An abandoned lookup keeps its thread until the name server replies or times out.
-constexpr int kMaxResolverThreadCount = 256;
-std::atomic<int> resolver_thread_count = 0;
-
-struct HostAndPort {
-  std::string host;
-  std::string port;
-};
+// After this long, a lookup is replaced by the previous one's result, and an attempt is joined by
+// one to the next address.
+constexpr Duration kFallbackDelay = 100ms;
 
 Result<HostAndPort> parse_address(const std::string& address) {
   const std::size_t separator = address.rfind(':');
@@ -41,49 +35,55 @@ Result<HostAndPort> parse_address(const std::string& address) {
   return HostAndPort{host, std::to_string(port)};
 }
 
-Result<AddressList> look_up_addresses(const HostAndPort& target, int flags) {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
-  addrinfo* entries = nullptr;
-  const int error = getaddrinfo(target.host.c_str(), target.port.c_str(), &hints, &entries);
-  if (error != 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", target.host,
-                      gai_strerror(error));
+// `duration` is below one second.
+Future<Status> sleep_on_reactor(std::shared_ptr<Reactor> reactor, Duration duration) {
+  FileDescriptor timer(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
+  const itimerspec expiry{.it_value = {.tv_nsec = duration.count()}};
+  if (!timer.is_valid() || timerfd_settime(timer.get(), 0, &expiry, nullptr) != 0) {
+    co_return make_system_error(ErrorCode::kUnavailable, "create", "a timer");
   }
-  AddressList addresses;
-  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    SocketAddress& address = addresses.emplace_back();
-    std::memcpy(&address.storage, entry->ai_addr, entry->ai_addrlen);
-    address.size_bytes = entry->ai_addrlen;
-  }
-  freeaddrinfo(entries);
-  return addresses;
+  const Result<std::unique_ptr<Socket>> socket =
+      Socket::create(std::move(reactor), std::move(timer));
+  CO_RETURN_IF_ERROR(socket);
+  co_await (*socket)->wait_for_event();
+  co_return Status();
 }
 
-// The thread shares nothing with the loop but the result and an eventfd, so it may outlive it.
 Future<Result<AddressList>> look_up_on_thread(std::shared_ptr<Reactor> reactor,
                                               HostAndPort target) {
-  FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  FileDescriptor duplicate(event.is_valid() ? fcntl(event.get(), F_DUPFD_CLOEXEC, 0) : -1);
-  if (!duplicate.is_valid()) {
-    co_return make_system_error(ErrorCode::kUnavailable, "resolve", target.host);
+  const NameLookup lookup = start_name_lookup(target);
+  const bool has_fallback = !lookup.previous_addresses.empty();
+  const TimePoint deadline = has_fallback ? read_boot_clock() + kFallbackDelay : TimePoint::max();
+  for (Backoff backoff(250us, 20ms); !lookup.is_complete() && read_boot_clock() < deadline;) {
+    const Status status = co_await sleep_on_reactor(reactor, backoff.take_delay());
+    CO_RETURN_IF_ERROR(status);
   }
-  Result<std::unique_ptr<Socket>> socket = Socket::create(std::move(reactor), std::move(event));
-  CO_RETURN_IF_ERROR(socket);
-  if (resolver_thread_count >= kMaxResolverThreadCount) {
-    co_return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {} lookups are in progress",
-                         target.host, kMaxResolverThreadCount);
+  if (has_fallback && (!lookup.is_complete() || !lookup.result.get().is_ok())) {
+    co_return lookup.previous_addresses;
   }
-  ++resolver_thread_count;
-  std::promise<Result<AddressList>> promise;
-  std::future<Result<AddressList>> result = promise.get_future();
-  std::thread([target, event = std::move(duplicate), promise = std::move(promise)]() mutable {
-    promise.set_value(look_up_addresses(target, 0));
-    --resolver_thread_count;
-    eventfd_write(event.get(), 1);
-  }).detach();
-  co_await (*socket)->wait_for_event();
-  co_return result.get();
+  co_return lookup.result.get();
 }
+
+// Concurrent attempts to connect to the addresses of one name.
+struct ConnectionAttempts {
+  Future<> run_attempt(Future<Result<std::unique_ptr<Socket>>> attempt) {
+    ++pending_count;
+    Result<std::unique_ptr<Socket>> socket = co_await attempt;
+    --pending_count;
+    if (!result.is_ok()) {
+      result = std::move(socket);
+    }
+    ended.notify_all();
+  }
+
+  bool is_undecided() const { return pending_count > 0 && !result.is_ok(); }
+
+  // The first connection, or else the latest error.
+  Result<std::unique_ptr<Socket>> result = Status(ErrorCode::kUnavailable, "no address");
+  std::size_t pending_count = 0;
+  Condition ended;
+  TaskSet tasks;
+};
 
 }  // namespace
 
@@ -97,16 +97,21 @@ Future<Result<std::unique_ptr<Socket>>> connect_tcp_socket(std::shared_ptr<React
     candidates = co_await lookup;
     CO_RETURN_IF_ERROR(candidates);
   }
-  Status status;
+  ConnectionAttempts attempts;
   for (const SocketAddress& candidate : *candidates) {
-    Future<Result<std::unique_ptr<Socket>>> attempt = Socket::connect(reactor, candidate, address);
-    Result<std::unique_ptr<Socket>> socket = co_await attempt;
-    if (socket.is_ok()) {
-      co_return socket;
+    if (attempts.is_undecided()) {
+      Future<> ended = attempts.ended.wait();
+      Future<Status> timer = sleep_on_reactor(reactor, kFallbackDelay);
+      co_await wait_for_any(ended, timer);
     }
-    status = socket.get_status();
+    if (!attempts.result.is_ok()) {
+      attempts.tasks.add_task(attempts.run_attempt(Socket::connect(reactor, candidate, address)));
+    }
   }
-  co_return status;
+  while (attempts.is_undecided()) {
+    co_await attempts.ended.wait();
+  }
+  co_return std::move(attempts.result);
 }
 
 Result<FileDescriptor> listen_on_tcp_socket(const std::string& address) {

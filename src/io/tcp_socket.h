@@ -7,7 +7,8 @@
 
 namespace twinblk {
 
-// Tries each address of HOST:PORT in turn. A host name is resolved on another thread.
+// Tries each address of HOST:PORT, without waiting long for a silent one. A host name is resolved
+// on another thread; if that is slow or fails, its previous addresses are used.
 Future<Result<std::unique_ptr<Socket>>> connect_tcp_socket(std::shared_ptr<Reactor> reactor,
                                                            std::string address);
 
