@@ -246,15 +246,31 @@ class RunningHostShard final : public HostShard {
   Future<> rejection_;
 };
 
+// The delay limits the rate of the peer's TLS handshakes.
+Future<> close_after_delay(EventLoop& loop, [[maybe_unused]] std::unique_ptr<Stream> stream) {
+  co_await loop.sleep_for(std::chrono::milliseconds(200));
+}
+
+// Shows other hosts that this one runs; see ClientConnection::is_peer_declining().
+Future<> decline_connections(EventLoop& loop, Listener& listener) {
+  TaskSet streams;
+  while (true) {
+    std::unique_ptr<Stream> stream = co_await listener.accept();
+    streams.add_task(close_after_delay(loop, std::move(stream)));
+  }
+}
+
 }  // namespace
 
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
                                                             Device& device, Backend& backend,
                                                             ExportFactory& export_factory,
                                                             HostOptions options) {
-  std::unique_ptr<CacheDevice> cache_device = co_await CacheDevice::open_device(loop, device);
   Result<std::unique_ptr<Listener>> listener = network.listen(options.shard.listen_address);
   CO_RETURN_IF_ERROR(listener);
+  Future<> declining = decline_connections(loop, **listener);
+  std::unique_ptr<CacheDevice> cache_device = co_await CacheDevice::open_device(loop, device);
+  declining = {};
   co_return std::make_unique<RunningHostShard>(loop, network, std::move(cache_device), backend,
                                                export_factory, std::move(options),
                                                std::move(*listener));

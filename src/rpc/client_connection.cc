@@ -22,6 +22,7 @@ constexpr Duration kPingDelay = 1s;
 constexpr Duration kPingTimeout = 2s;
 // Transmitting this much during kPingTimeout shows that the ping is only queued behind bulk data.
 constexpr std::uint64_t kMinProgressBytes = 256 * kKiB;
+constexpr Duration kDecliningDuration = 2s;
 // No call has this identifier, so the response to a ping or a capability is ignored.
 constexpr std::uint64_t kIgnoredCallId = 0;
 
@@ -246,6 +247,7 @@ Future<> ClientConnection::connect_while_needed() {
 
 // Closes the stream when it fails, is idle or is silent, and then completes.
 Future<> ClientConnection::monitor_stream() {
+  const TimePoint connect_time = loop_.get_time();
   while (!receive_task_.is_ready()) {
     const TimePoint now = loop_.get_time();
     if (calls_.empty() && now >= last_call_time_ + kIdleTimeout) {
@@ -268,6 +270,9 @@ Future<> ClientConnection::monitor_stream() {
     }
   }
   const Status cause = receive_task_.take_value();
+  if (reader_->get_received_bytes() == 0 || cause.get_code() == ErrorCode::kUnsupported) {
+    declining_expiry_ = connect_time + kDecliningDuration;
+  }
   if (is_protocol_error(cause)) {
     spdlog::error("closing the RPC connection to peer={} address={}: {}", endpoint_.name,
                   endpoint_.address, cause);

@@ -89,8 +89,13 @@ class ClientConnection {
   // The same without a coroutine or a timer, for an unfinished frame within the size limits.
   void start_call(Call& call, EncodedFrame request, const CallParameters& parameters);
 
-  // False if the object has no stream, no calls and no reconnect delay to enforce.
-  bool is_active() const { return connect_task_.is_pending(); }
+  // True if the peer has recently authenticated and then closed the stream without an answer. It
+  // runs, but has another protocol version or is replaying its log.
+  bool is_peer_declining() const { return loop_.get_time() < declining_expiry_; }
+
+  // False if the object has no stream, no calls, no reconnect delay to enforce and nothing to
+  // report.
+  bool is_active() const { return connect_task_.is_pending() || is_peer_declining(); }
 
  private:
   friend class Call;
@@ -121,6 +126,7 @@ class ClientConnection {
   std::uint64_t first_unsent_call_id_ = 1;
   TimePoint last_call_time_;
   TimePoint last_success_time_;
+  TimePoint declining_expiry_;
   // Set if a call was abandoned or late since the last probe started.
   bool needs_probe_ = false;
   Condition probe_needed_;

@@ -35,7 +35,10 @@ Future<Result<Message<proto::ForwardReadResponse>>> MigrationLink::forward_read(
   }
   if (response.is_ready()) {
     const ErrorCode code = response.get_value().get_status().get_code();
-    if (code == ErrorCode::kOk || code == ErrorCode::kRefused || code == ErrorCode::kCorruption) {
+    // The source can still take the volume back from a destination that cannot reach the copies.
+    const bool is_refused = code == ErrorCode::kRefused &&
+                            get_peer_host() == metadata_.get_record().migration().source();
+    if (code == ErrorCode::kOk || is_refused || code == ErrorCode::kCorruption) {
       COUNT_PROBE("migration.read_forwarded");
       co_return response.take_value();
     }

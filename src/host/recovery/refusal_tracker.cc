@@ -5,6 +5,8 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "metadata/lease_transitions.h"
+#include "rpc/client_connection.h"
 
 namespace twinblk {
 namespace {
@@ -12,6 +14,14 @@ namespace {
 constexpr Duration kGracePeriod = std::chrono::seconds(8);
 // A longer gap between inspections means that this process was paused, which proves nothing.
 constexpr Duration kMaxCountedInterval = std::chrono::seconds(2);
+
+bool has_declining_copy(const LeaseScope& scope) {
+  return std::ranges::any_of(
+      list_volume_hosts(scope.metadata.get_record()), [&](const std::string& host) {
+        const auto connection = scope.copies.get_connection(host, Channel::kControl);
+        return connection.is_ok() && (*connection)->is_peer_declining();
+      });
+}
 
 }  // namespace
 
@@ -26,7 +36,7 @@ Future<> RefusalTracker::record_availability(Status availability) {
     co_return;
   }
   const Status manager_status = co_await scope_.metadata.refresh_record();
-  if (!manager_status.is_ok()) {
+  if (!manager_status.is_ok() || has_declining_copy(scope_)) {
     missing_duration_ = {};
   } else if (was_missing) {
     missing_duration_ += std::min(interval, kMaxCountedInterval);

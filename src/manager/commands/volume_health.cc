@@ -9,6 +9,13 @@
 namespace twinblk {
 namespace {
 
+// The symptom of any cause that has no report of its own.
+bool has_stalled_request(const proto::VolumeReport& report) {
+  constexpr std::uint64_t kStalledRequestAgeMs = 10'000;
+  return report.activity().oldest_request_age_ms() >= kStalledRequestAgeMs &&
+         !report.activity().slow_stage().empty() && report.throttle_reasons().empty();
+}
+
 class VolumeAssessor {
  public:
   VolumeAssessor(const MetadataCache& cache, const FleetSurvey& survey,
@@ -141,6 +148,10 @@ class VolumeAssessor {
       problem = fmt::format("{} dirty bytes have one copy", report.single_copy_bytes());
     } else if (!attached_host.empty() && (attached_host != holder || !report.is_serving())) {
       problem = fmt::format("attached host {} does not serve I/O", attached_host);
+    } else if (has_stalled_request(report)) {
+      problem = fmt::format("a request has waited at stage={} for duration_s={}",
+                            report.activity().slow_stage(),
+                            report.activity().oldest_request_age_ms() / 1000);
     } else {
       return;
     }
