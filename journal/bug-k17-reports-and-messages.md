@@ -1,0 +1,18 @@
+# Small faults in reports and messages (K17, fixed in part)
+
+Known from the documents and from earlier testing. jq rounded ids above 2^53. An unreadable rotated key and a
+node that reused a removed name gave no message. The printed XML always said `vda`.
+
+## Fix
+
+JSON has `id_string` beside `id`, whose type programs rely on. Both silent cases are logged, and the XML's
+heading says to choose the device name.
+
+Still open: `--check` validates only the file, which lets it run on another machine, so it accepts absent
+devices and CPUs. `host_saturated` on a healthy host and the missing oversubscription with slow syncs were not
+examined.
+
+## Test
+
+`test_ids_survive_a_parser_with_only_doubles`, `test_unreadable_key_and_removed_name_are_logged`, and the
+expected failure `test_check_rejects_an_absent_cpu`.

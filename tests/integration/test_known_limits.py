@@ -1,0 +1,31 @@
+"""Expected failures of `--check` and of the exports that release 0.1.0 created."""
+
+from pathlib import Path
+
+from known_bugs import expect_known_bug
+from local_cluster import LocalCluster, Volume
+from nbd_client import get_socket_path
+from upgrade_fixture import RELEASES_DIRECTORY, extract_fixture
+
+
+def test_check_rejects_an_absent_cpu(shared_cluster: LocalCluster) -> None:
+    directory = shared_cluster.directory / "host0"
+    path = directory / "changed.toml"
+    path.write_text('cpus = "1023"\n' + (directory / "node.toml").read_text())
+
+    result = shared_cluster.run("host", "--config", path, "--check", expected_exit_code=None)
+
+    with expect_known_bug("k17_check_accepts_absent_hardware"):
+        assert result.returncode == 2
+
+
+def test_guest_fenced_by_first_release_reaches_no_export(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    extract_fixture(RELEASES_DIRECTORY / "0.1.0.tar.xz", cluster.directory)
+    cluster.run("cluster", "up", cluster.directory)
+    volume = Volume(cluster, "dirty").attach("host0")
+
+    # That release gave this path to every guest of the volume on the host.
+    fenced_path = Path(get_socket_path(volume.nbd_uri)).with_name("dirty.sock")
+    with expect_known_bug("k7_fenced_guest_regains_disk"):
+        assert not fenced_path.exists()
