@@ -83,6 +83,20 @@ TEST_F(ConnectionGroupTest, ClientThatClosesOnlyItsSendingSideLosesNoWrite) {
   EXPECT_EQ(read_first_byte(), 'N');
 }
 
+TEST_F(ConnectionGroupTest, NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply) {
+  const FileDescriptor socket = connect_nbd_client();
+  std::array<char, kBlockSize> handshake{};
+  ASSERT_GT(recv(socket.get(), handshake.data(), handshake.size(), MSG_DONTWAIT), 0);
+  server.volume.set_full(true);
+  send_write(socket, kBlockSize, 'N');
+  ASSERT_EQ(shutdown(socket.get(), SHUT_WR), 0);
+  const FileDescriptor other = connect_nbd_client();
+  // The new connection's timer of 2 s expires first.
+  wait_for(loop->sleep_for(std::chrono::milliseconds(2100)));
+  server.run_iterations();
+  EXPECT_FALSE(TestServer::is_readable(socket.get()));
+}
+
 TEST_F(ConnectionGroupTest, NbdRequestWaitsForSubmittedWriteOfClosedGuest) {
   const FileDescriptor socket = connect_nbd_client();
   server.volume.set_stalled(true);

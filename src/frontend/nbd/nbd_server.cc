@@ -29,10 +29,10 @@ constexpr std::uint64_t kMinRequestCostBytes = 16 * kKiB;
 // How long a new connection waits for closed ones to submit their remaining requests, and for the
 // volume to admit those.
 constexpr Duration kDrainTimeout = std::chrono::seconds(2);
-// The replies of a connection that has read nothing for this long leave the volume's budget.
+// The requests of a connection without progress for this long leave the volume's budget.
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
-// Beyond this many unsent bytes they stay in it, and the connection is closed after the timeout.
-constexpr std::uint64_t kMaxUnsentBytes = 8 * kConnectionBudgetBytes;
+// Beyond this many bytes they stay in it, and the connection is closed after the timeout.
+constexpr std::uint64_t kMaxHeldBytes = 8 * kConnectionBudgetBytes;
 constexpr Duration kStallTimeout = std::chrono::seconds(5);
 
 struct Connection final : ConnectionGroup::ClosingConnection {
@@ -56,16 +56,33 @@ struct Connection final : ConnectionGroup::ClosingConnection {
     return handler->is_modifying();
   }
 
-  // True if the client has left while requests from it may still be unread.
-  bool is_draining() const { return receiver.is_pending() && stream->is_peer_closed(); }
+  // A new connection waits for a client that has closed only its sending side until the timeout.
+  bool has_left(bool has_timed_out) const {
+    return has_timed_out ? stream->is_peer_disconnected()
+                         : !receiver.is_pending() || stream->is_peer_closed();
+  }
 
-  bool has_abandoned_modifications() const {
-    return handler && handler->is_modifying() &&
-           (!receiver.is_pending() || stream->is_peer_closed());
+  // The memory that only the client can free, by reading replies or completing a payload.
+  std::uint64_t get_held_bytes() const {
+    return stream->get_unsent_bytes() +
+           (incomplete_request != nullptr ? incomplete_request->header.length.value() : 0);
+  }
+
+  std::pair<std::uint64_t, std::uint64_t> get_progress() const {
+    return {stream->get_unsent_bytes(), reader.get_received_bytes()};
+  }
+
+  void release_volume_permits() {
+    handler->release_volume_permits();
+    if (incomplete_request != nullptr) {
+      incomplete_request->volume_permit = {};
+      has_released_payload = true;
+    }
   }
 
   void drop_unread_requests() {
     receiver = {};
+    incomplete_request = nullptr;
     dropped.set_value();
   }
 
@@ -75,7 +92,9 @@ struct Connection final : ConnectionGroup::ClosingConnection {
   Semaphore budget{kConnectionBudgetBytes};
   std::optional<RequestHandler> handler;
   bool is_waiting_for_volume_budget = false;
-  std::size_t checked_unsent_bytes = 0;
+  Request* incomplete_request = nullptr;  // A write that is not submitted yet.
+  bool has_released_payload = false;
+  std::pair<std::uint64_t, std::uint64_t> checked_progress;
   Duration stall_duration{};
   Promise<void> aborted;
   Promise<void> dropped;
@@ -103,7 +122,8 @@ class Server final : public Export {
   Future<> drain_earlier_connections(const Connection& connection, Future<>& timer);
   Future<> wait_for_abandoned_modifications(const Connection& connection, Future<>& timer);
   Future<> finish_requests(Connection& connection);
-  Future<> release_stalled_replies();
+  Future<Semaphore::Permit> acquire_volume_permit(Connection& connection, std::uint64_t cost_bytes);
+  Future<> release_stalled_requests();
   void log_error(std::string_view action, const Status& error);
 
   EventLoop& loop_;
@@ -183,6 +203,16 @@ Future<Status> Server::run_session(Connection& connection) {
   co_return co_await receive_requests(connection);
 }
 
+Future<Semaphore::Permit> Server::acquire_volume_permit(Connection& connection,
+                                                        std::uint64_t cost_bytes) {
+  Future<Semaphore::Permit> permit = budget_.acquire(cost_bytes);
+  connection.is_waiting_for_volume_budget = true;
+  if (!permit.is_ready() && !stall_check_.is_pending()) [[unlikely]] {
+    stall_check_ = release_stalled_requests();
+  }
+  return permit;
+}
+
 Future<Status> Server::receive_requests(Connection& connection) {
   bool was_small = false;
   while (true) {
@@ -208,12 +238,7 @@ Future<Status> Server::receive_requests(Connection& connection) {
     // While it waits, this coroutine would not notice that the client has left.
     group_->add_closing_connection(connection);
     request.connection_permit = co_await connection.budget.acquire(cost_bytes);
-    Future<Semaphore::Permit> volume_permit = budget_.acquire(cost_bytes);
-    connection.is_waiting_for_volume_budget = true;
-    if (!volume_permit.is_ready() && !stall_check_.is_pending()) [[unlikely]] {
-      stall_check_ = release_stalled_replies();
-    }
-    request.volume_permit = co_await volume_permit;
+    request.volume_permit = co_await acquire_volume_permit(connection, cost_bytes);
     connection.is_waiting_for_volume_budget = false;
     connection.unlink();
 
@@ -222,7 +247,13 @@ Future<Status> Server::receive_requests(Connection& connection) {
     connection.stream->set_mixed_traffic(std::exchange(was_small, is_small) || is_small);
 
     if (header.type == kCommandWrite && is_valid) {
+      connection.incomplete_request = &request;
       Result<Buffer> data = co_await connection.reader.read_copy(header.length);
+      if (std::exchange(connection.has_released_payload, false) && data.is_ok()) [[unlikely]] {
+        request.volume_permit = co_await acquire_volume_permit(connection, cost_bytes);
+        connection.is_waiting_for_volume_budget = connection.has_released_payload = false;
+      }
+      connection.incomplete_request = nullptr;
       CO_RETURN_IF_ERROR(data);
       request.data = *std::move(data);
     } else if (header.type == kCommandWrite) {
@@ -247,7 +278,8 @@ Future<Status> Server::receive_requests(Connection& connection) {
 Future<> Server::drain_earlier_connections(const Connection& connection, Future<>& timer) {
   while (true) {
     const auto earlier = std::ranges::find_if(connections_, [&](const Connection& candidate) {
-      return &candidate == &connection || candidate.is_draining();
+      return &candidate == &connection ||
+             (candidate.receiver.is_pending() && candidate.has_left(timer.is_ready()));
     });
     if (&*earlier == &connection) {
       co_return;
@@ -269,7 +301,8 @@ Future<> Server::drain_earlier_connections(const Connection& connection, Future<
 Future<> Server::wait_for_abandoned_modifications(const Connection& connection, Future<>& timer) {
   while (true) {
     const auto earlier = std::ranges::find_if(connections_, [&](const Connection& candidate) {
-      return &candidate == &connection || candidate.has_abandoned_modifications();
+      return &candidate == &connection || (candidate.handler && candidate.handler->is_modifying() &&
+                                           candidate.has_left(timer.is_ready()));
     });
     if (&*earlier == &connection) {
       co_return;
@@ -280,42 +313,39 @@ Future<> Server::wait_for_abandoned_modifications(const Connection& connection, 
       co_await wait_for_any(finished, timer);
       continue;
     }
-    if (earlier->is_draining()) {
-      earlier->drop_unread_requests();
-    }
-    earlier->handler->cancel_waiting_modifications();
+    earlier->abandon_if_closed();
     co_await finished;
   }
 }
 
 // A stopped client with several connections could otherwise hold the whole budget.
-Future<> Server::release_stalled_replies() {
+Future<> Server::release_stalled_requests() {
   while (std::ranges::any_of(connections_, &Connection::is_waiting_for_volume_budget)) {
     for (Connection& connection : connections_) {
-      connection.checked_unsent_bytes = connection.stream->get_unsent_bytes();
+      connection.checked_progress = connection.get_progress();
     }
     co_await loop_.sleep_for(kStallCheckInterval);
     std::uint64_t total_bytes = 0;
     for (const Connection& connection : connections_) {
-      total_bytes += connection.stream->get_unsent_bytes();
+      total_bytes += connection.get_held_bytes();
     }
     for (Connection& connection : connections_) {
-      const std::size_t unsent_bytes = connection.stream->get_unsent_bytes();
-      const bool is_stalled =
-          connection.handler && unsent_bytes > 0 && unsent_bytes == connection.checked_unsent_bytes;
-      if (is_stalled && total_bytes <= kMaxUnsentBytes) {
-        connection.handler->release_volume_permits();
+      const std::uint64_t held_bytes = connection.get_held_bytes();
+      const bool is_stalled = connection.handler && held_bytes > 0 &&
+                              connection.get_progress() == connection.checked_progress;
+      if (is_stalled && total_bytes <= kMaxHeldBytes) {
+        connection.release_volume_permits();
       }
-      if (!is_stalled || total_bytes <= kMaxUnsentBytes || connection.handler->is_modifying()) {
+      if (!is_stalled || total_bytes <= kMaxHeldBytes || connection.handler->is_modifying()) {
         connection.stall_duration = {};
         continue;
       }
       connection.stall_duration += kStallCheckInterval;
       if (connection.stall_duration >= kStallTimeout) {
         log_error("closing", make_error(ErrorCode::kNoSpace,
-                                        "it reads no reply, and unsent_bytes={} exceeds {}",
-                                        total_bytes, kMaxUnsentBytes));
-        total_bytes -= unsent_bytes;
+                                        "it makes no progress, and held_bytes={} exceeds {}",
+                                        total_bytes, kMaxHeldBytes));
+        total_bytes -= held_bytes;
         connection.drop_unread_requests();
         connection.aborted.set_value();
       }

@@ -245,6 +245,19 @@ TEST_F(NbdServerTest, StoppedClientWithSeveralConnectionsDoesNotBlockOthers) {
   }
 }
 
+TEST_F(NbdServerTest, ClientThatStopsInsidePayloadsDoesNotBlockOthers) {
+  const std::array stopped_clients{connect_client(), connect_client()};
+  for (const auto& stopped : stopped_clients) {
+    stopped->send_message(RequestHeader{.type = kCommandWrite, .length = kMaxRequestBytes});
+  }
+  const auto client = connect_client();
+  client->send_write(0, "a");
+  simulator_.run_for(30s);
+  ASSERT_EQ(volume_.get_request_count(), 1);
+  stopped_clients[0]->send_buffer(Buffer::allocate_zeroed(kMaxRequestBytes));
+  EXPECT_EQ(stopped_clients[0]->receive_error_number(), 0);
+}
+
 TEST_F(NbdServerTest, RequestBeyondOutdatedSizeIsServed) {
   volume_.set_refreshed_size(2 * kVolumeBytes);
   EXPECT_EQ(connect_client()->write_data(kVolumeBytes, "a"), 0);
