@@ -64,6 +64,15 @@ class BackendFixture : public ::testing::Test {
     return volume_->write({make_extent(range, stamp)});
   }
 
+  // Writes the first block of each chunk.
+  Future<Status> start_scattered_write(std::uint64_t chunk_count, std::uint64_t stamp) {
+    std::vector<Extent> extents(chunk_count);
+    for (std::uint64_t chunk = 0; chunk < chunk_count; ++chunk) {
+      extents[chunk] = make_extent({chunk * kChunkBlockCount, 1}, stamp);
+    }
+    return volume_->write(std::move(extents));
+  }
+
   void write_blocks(BlockRange range, std::uint64_t stamp) {
     const Status status = get_simulator().run_until_ready(start_write(range, stamp));
     ASSERT_TRUE(status.is_ok()) << status.get_message();

@@ -96,12 +96,8 @@ TEST_F(KnownLimitsTest, SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction)
   get_node(0).record.set_is_draining(true);
   get_simulator().run_for(1s);
   get_device(1).get_options() = {.min_latency = 20s, .max_latency = 20s};
-  std::vector<Extent> extents(16);
-  for (std::uint64_t chunk = 0; chunk < extents.size(); ++chunk) {
-    extents[chunk] = make_extent({chunk * kChunkBlockCount, 1}, 8);
-  }
   const Duration start_time = get_simulator().get_elapsed_time();
-  ASSERT_TRUE(get_simulator().run_until_ready(volume_->write(std::move(extents))).is_ok());
+  ASSERT_TRUE(get_simulator().run_until_ready(start_scattered_write(16, 8)).is_ok());
   const std::chrono::duration<double> delay = get_simulator().get_elapsed_time() - start_time;
   expect_at_most("write_delay_s", delay.count(), 4, ExpectedFailure{.regression_limit = 40});
 }

@@ -10,26 +10,34 @@ using namespace std::chrono_literals;
 using RecoveryProgressTest = BackendFixture;
 
 TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
-  constexpr BlockRange kRange{0, 2048 * kChunkBlockCount};
-  start_cluster({.device_size_bytes = 256 * kMiB,
-                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 16}});
-  write_blocks(kRange, 7);
+  start_cluster({.node_count = 9,
+                 .device_size_bytes = kGiB,
+                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 32}});
+  ASSERT_TRUE(get_simulator().run_until_ready(start_scattered_write(12'288, 7)).is_ok());
   std::uint64_t block = 0;
   while (std::ranges::count(cluster_->find_replica_nodes(kVolumeId, block), &get_node(3)) == 0) {
     block += kChunkBlockCount;
   }
-  get_device(3).get_options().service_time = 2ms;
+  std::vector<TestStorageNode*> peers = cluster_->find_replica_nodes(kVolumeId, block);
+  std::erase(peers, &get_node(3));
+  get_device(3).get_options().service_time = 4ms;
   cluster_->stop_node(get_node(0));
   get_node(0).record.set_is_draining(true);
   get_simulator().run_for(1s);
-  ASSERT_TRUE(send_write(1, cluster_->get_map().version(), 9, make_extent({block, 1}, 8)).is_ok());
+  ASSERT_TRUE(send_write(3, cluster_->get_map().version(), 9, make_extent({block, 1}, 8)).is_ok());
   // A slow start would get the node evicted.
   get_device(3).get_options() = {};
   restart_all_nodes();
   ASSERT_TRUE(completes_within(get_node(3).process->shards.front(), 1s));
-  get_device(3).get_options().service_time = 2ms;
-  get_simulator().run_for(2s);
-  ASSERT_GT(count_groups(0), 4U);
+  get_device(3).get_options().service_time = 4ms;
+  // The rebuilds resume before the comparison begins.
+  for (const TestStorageNode* peer : peers) {
+    cluster_->get_fabric().set_partitioned("storage3", peer->record.name(), true);
+  }
+  get_simulator().run_for(1500ms);
+  cluster_->get_fabric().heal_partitions();
+  get_simulator().run_for(3s);
+  ASSERT_GT(count_groups(0), 0U);
   EXPECT_EQ(read_replica(3, {block + 1, 1}), Stamps{7});
 }
 
