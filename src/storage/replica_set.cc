@@ -126,6 +126,13 @@ bool ReplicaSet::has_current_history(std::uint32_t group_index) const {
          context_.placement.get_group(group_index).loss_version();
 }
 
+bool ReplicaSet::has_only_abandoned_data(std::uint32_t group_index) const {
+  const Replica* replica = find_replica(group_index);
+  return (replica == nullptr || replica->state == proto::REPLICA_STATE_EVICTED) &&
+         get_stored_loss_version(context_.store.get_index(), group_index) <
+             context_.placement.get_group(group_index).loss_version();
+}
+
 Status ReplicaSet::validate_history(std::uint32_t group_index, std::uint64_t loss_version) const {
   if (has_current_history(group_index) &&
       context_.placement.get_group(group_index).loss_version() == loss_version) {
@@ -352,12 +359,15 @@ Future<Result<Message<proto::ListChunksResponse>>> ReplicaSet::list_chunks(
   if (session_id != session_id_) {
     co_return make_error(ErrorCode::kUnavailable, "the shard has found damaged metadata");
   }
+  Message<proto::ListChunksResponse> response;
+  response.body.set_session_id(session_id_);
+  if (has_only_abandoned_data(group_index)) {
+    co_return response;
+  }
   CO_RETURN_IF_ERROR(
       validate_history(group_index, context_.placement.get_group(group_index).loss_version()));
 
   const ChunkIndex& index = context_.store.get_index();
-  Message<proto::ListChunksResponse> response;
-  response.body.set_session_id(session_id_);
   response.body.set_is_complete(is_complete(group_index));
   if (const Replica* replica = find_replica(group_index)) {
     const bool has_all_blocks = replica->missing_blocks.is_empty();
@@ -393,6 +403,11 @@ Future<Result<Message<proto::CopyChunkResponse>>> ReplicaSet::copy_chunk(
       context_.store.get_geometry().get_group_index(volume_id, request.chunk_index()), volume_id,
       request.chunk_index()};
   const std::uint64_t group_version = request.group_version();
+  if (has_only_abandoned_data(key.group_index)) {
+    Message<proto::CopyChunkResponse> empty_response;
+    empty_response.body.set_end_block(context_.store.get_geometry().chunk_block_count);
+    co_return empty_response;
+  }
   CO_RETURN_IF_ERROR(validate_history(key.group_index, request.loss_version()));
   const std::uint64_t loss_version = request.loss_version();
   Future<Result<Message<proto::CopyChunkResponse>>> read =

@@ -126,6 +126,8 @@ class ReplicaSet {
   bool is_device_recorded() const;
   // False while the device may hold records of the group from before its latest accepted loss.
   bool has_current_history(std::uint32_t group_index) const;
+  // True for an inactive holder whose records, if any, precede the latest accepted loss.
+  bool has_only_abandoned_data(std::uint32_t group_index) const;
   Status validate_history(std::uint32_t group_index, std::uint64_t loss_version) const;
   bool is_complete(std::uint32_t group_index) const;
   static Status make_lost_group_error(std::uint32_t group_index);

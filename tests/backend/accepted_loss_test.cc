@@ -243,6 +243,22 @@ TEST_F(AcceptedLossTest, OnlyTheGroupsOfSilentNodesMoveAndLoseData) {
   EXPECT_EQ(read_blocks(kAllBlocks), Stamps(kAllBlocks.count, 8));
 }
 
+TEST_F(AcceptedLossTest, RetainedNodeThatReturnsEmptyIsReleased) {
+  start_and_fill(3);
+  destroy_three_devices();
+  accept_loss();
+  reopen_volume();
+  cluster_->stop_node(get_node(0));
+  restart_all_nodes();
+  cluster_->add_node();
+  get_simulator().run_for(15s);
+  ASSERT_EQ(cluster_->get_map().groups(0).retained_shard_ids_size(), 1);
+  get_node(0).record.set_is_draining(true);
+  restart_with_contents(0, {});
+  get_simulator().run_for(10s);
+  EXPECT_EQ(count_groups(0), 0U);
+}
+
 class InterruptedResetTest : public AcceptedLossTest,
                              public ::testing::WithParamInterface<std::uint64_t> {};
 

@@ -38,7 +38,7 @@ TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
   cluster_->get_fabric().heal_partitions();
   get_simulator().run_for(3s);
   ASSERT_GT(count_groups(0), 0U);
-  EXPECT_EQ(read_replica(3, {block + 1, 1}), Stamps{7});
+  EXPECT_EQ(read_replica(3, {block, 1}), Stamps{8});
 }
 
 TEST_F(RecoveryProgressTest, WriteUnderMapThatOnlyHostHasCompletes) {
