@@ -60,6 +60,8 @@ struct RedundancyReport {
   RedundancyLevel level = RedundancyLevel::kCritical;
   std::vector<std::string> problems;  // A few lines for an operator; empty if level is kOk.
   std::vector<std::string> warnings;  // Storage nodes that will soon be full.
+  // Stopped nodes that have left a group with bad blocks, and may hold their only intact copy.
+  std::set<std::string> required_nodes;
   BackendLoad load;
 };
 

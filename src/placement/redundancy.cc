@@ -20,6 +20,7 @@ struct GroupCounts {
   int lost_count = 0;
   int corrupt_count = 0;
   int merging_count = 0;
+  std::set<std::string> required_nodes;
 };
 
 // Returns an empty string for a replica that counts as a verified copy.
@@ -103,6 +104,9 @@ void assess_holders(const proto::PlacementGroup& group,
       node_problems[holder.node_name] =
           "is unavailable and may hold the only intact copy of a block";
     }
+    if (!holder.status && is_retained(group, holder_id) && evidence.has_bad_blocks()) {
+      counts.required_nodes.insert(holder.node_name);
+    }
     is_merging |=
         holder.status && may_have_newer_blocks(group, holder_id) &&
         std::ranges::any_of(group.replicas(), [&](const proto::Replica& replica) {
@@ -128,7 +132,7 @@ RedundancyReport assess_redundancy(const proto::PlacementMap& map,
     assess_holders(group, observations, counts, node_problems);
   }
 
-  RedundancyReport report{.level = RedundancyLevel::kOk};
+  RedundancyReport report{.level = RedundancyLevel::kOk, .required_nodes = counts.required_nodes};
   const auto add_problem = [&](int group_count, RedundancyLevel level, std::string_view problem) {
     if (group_count > 0) {
       report.level = std::max(report.level, level);

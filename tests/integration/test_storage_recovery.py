@@ -6,6 +6,7 @@ from pathlib import Path
 
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
+from test_torn_blocks import overwrite_stored_block
 from volume_state import pause_copies_of_new_write
 
 
@@ -71,3 +72,34 @@ def test_salvage_fails_until_absent_devices_return(unstarted_cluster: LocalClust
     assert cluster.run_json("volume", "salvage", volume.name)["unreadable_bytes"] == 0
     cluster.run("cluster", "up", cluster.directory)
     verify_bytes(Volume(cluster, f"{volume.name}-salvaged").attach("host3").nbd_uri, data)
+
+
+def test_stopped_node_with_only_intact_copy_is_removed_only_with_accepted_risk(
+    unstarted_cluster: LocalCluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-nodes", 4, "--racks", 4, "--storage-size", "128MiB")
+    cluster.run("node", "drain", "storage3")
+    block = os.urandom(4096)
+    volume = cluster.create_volume(MIB).attach()
+    write_bytes(volume.nbd_uri, block)
+    volume.destage()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(["storage2"])
+    overwrite_stored_block(cluster, block, os.urandom(4096), node_count=2)
+    cluster.run("node", "undrain", "storage3")
+
+    for command in ("drain", "remove"):
+        wait_until(lambda: "if its device is destroyed" in cluster.run(
+            "node", command, "storage2", "--timeout", "2s", expected_exit_code=1).stderr,
+            f"`node {command}` waits for the stopped node")
+    cluster.run("node", "remove", "storage2", "--accept-rollback-risk", "--timeout", "90s")
+
+
+def test_node_whose_registration_is_refused_is_not_up(cluster: LocalCluster) -> None:
+    cluster.kill_nodes(["storage0"])
+    config_path = cluster.directory / "storage0" / "node.toml"
+    config_path.write_text(config_path.read_text().replace("rack0", "other"))
+    cluster.start_node("storage0")
+    wait_until(lambda: "storage0 runs but has no registered" in str(cluster.run_json("status")),
+               "status names the node")

@@ -18,9 +18,11 @@ BLOCK_BYTES = 4 * KIB
 CLUSTER_OPTIONS = ("--storage-nodes", 3, "--storage-size", "128MiB", "--storage-shards", 1)
 
 
-def overwrite_stored_block(cluster: LocalCluster, old_block: bytes, new_block: bytes) -> None:
+def overwrite_stored_block(
+    cluster: LocalCluster, old_block: bytes, new_block: bytes, node_count: int = 3
+) -> None:
     replica_count = 0
-    for node in cluster.get_nodes("storage").values():
+    for node in list(cluster.get_nodes("storage").values())[:node_count]:
         for path in Path(node["data_directory"]).rglob("*"):
             if path.is_file() and path.stat().st_size > MIB:
                 with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
@@ -29,7 +31,7 @@ def overwrite_stored_block(cluster: LocalCluster, old_block: bytes, new_block: b
                         device[offset:offset + len(new_block)] = new_block
                         device.flush()
                         replica_count += 1
-    assert replica_count == 3
+    assert replica_count == node_count
 
 
 def test_salvage_lists_block_that_is_torn_on_all_replicas(unstarted_cluster: LocalCluster) -> None:

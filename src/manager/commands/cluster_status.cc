@@ -158,7 +158,8 @@ void add_backend_problems(const MetadataCache& cache, const FleetSurvey& survey,
   }
 }
 
-void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status) {
+void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status,
+                       std::vector<Problem>& problems) {
   for (admin::v1::Node& node : *status.mutable_nodes()) {
     if (const auto usage = load.usage_by_node.find(node.name());
         usage != load.usage_by_node.end()) {
@@ -166,6 +167,12 @@ void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status
       node.set_allocated_bytes(usage->second.allocated_bytes);
       node.set_read_bytes(usage->second.read_bytes);
       node.set_copied_bytes(usage->second.copied_bytes);
+    } else if (node.role() == "storage" && node.state() == "up") {
+      node.set_state("failed");
+      problems.push_back(
+          {.description = fmt::format(
+               "storage {} runs but has no registered shard with a working device; see its log",
+               node.name())});
     }
   }
 }
@@ -237,7 +244,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
     status.add_warnings(std::move(refusal));
   }
   add_nodes(cache, survey, visibility, status, problems);
-  add_storage_usage(backend.load, status);
+  add_storage_usage(backend.load, status, problems);
   status.mutable_warnings()->Add(backend.warnings.begin(), backend.warnings.end());
   status.set_is_backend_ready(services.placement.is_ready() &&
                               backend.level != RedundancyLevel::kCritical);

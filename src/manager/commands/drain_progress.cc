@@ -143,7 +143,8 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
   co_return std::move(progress);
 }
 
-Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std::string name) {
+Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std::string name,
+                                                    bool is_removed) {
   PlacementController& placement = services.placement;
   DrainProgress progress;
   if (!placement.is_ready()) {
@@ -156,8 +157,15 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
     }
     co_return std::move(progress);
   }
-  RedundancyReport report = co_await placement.check_redundancy();
+  // The report must not be of an older map than the count.
   progress.set_placement_group_count(placement.count_groups_on_node(name));
+  RedundancyReport report = co_await placement.check_redundancy();
+  if (report.required_nodes.contains(name) && !is_removed) {
+    progress.add_wait_reasons(fmt::format(
+        "it may hold the only intact copy of a block; start it or, if its device is destroyed, run "
+        "`twinblk node remove {} --accept-rollback-risk`",
+        name));
+  }
   if (progress.placement_group_count() == 0) {
     co_return std::move(progress);
   }
@@ -181,7 +189,7 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
 
 Future<Result<DrainProgress>> measure_drain(AdminServices& services, proto::NodeRecord node) {
   return node.role() == proto::NODE_ROLE_STORAGE
-             ? measure_storage_drain(services, node.name())
+             ? measure_storage_drain(services, node.name(), node.is_removed())
              : measure_host_drain(services.context, node.name());
 }
 
