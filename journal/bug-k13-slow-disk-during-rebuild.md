@@ -1,0 +1,17 @@
+# A slow storage disk during a rebuild stops writes (open)
+
+**Found by.** It was known from the project's documents and history. Script:
+`k13_slow_disk_during_rebuild`.
+
+**Symptom.** With one node dead and another at 20 IOPS, no write completed for 11 to 12 s.
+
+**Cause.** The slow node is one of the two in-sync replicas of the groups that are being rebuilt, so I13
+keeps it until they are copied.
+
+**Assessment.** No fix was built. Evicting it would leave one complete replica. If that one then died,
+the old blocks would be only on the slow node and the new ones only on the joining one. P1 then needs a
+recovery that combines two partial replicas, and a map that records since when each has been current. The
+wait is the safe answer without that.
+
+**Test.** `KnownLimitsTest.SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction` is an expected
+failure.

@@ -1,0 +1,21 @@
+# A power loss during destage can tear a block on every replica (open)
+
+**Found by.** It was known from the project's documents and history.
+
+**Symptom.** If both logs of the volume are lost too, nothing repeats the write, and `volume salvage`
+lists the block as unreadable.
+
+**Cause.** Data is [overwritten in place](interrupted-storage-writes.md) before its checksum is
+journaled.
+
+**Attempt.** A prototype put each round's data into its journal entry, wrote it in place afterwards, and
+repeated the last entry's writes at a start. It needs no third sync, and the test below passed with it.
+But it writes every byte twice: 14 of the 36 rate-control tests of the backend failed, with worst windows
+down to 0.12 of the paid rate.
+
+**Decision.** It was not kept, because it breaks P4 without any fault. What it saves is small: the latest
+acknowledged contents of such a block were in the two lost logs, the volume is refused, and the block
+gives an error, never wrong data. Writing out of place would avoid the second write, but needs a block
+allocator and a new format.
+
+**Test.** `KnownLimitsTest.PowerLossDuringOverwriteLeavesEveryBlockReadable` is an expected failure.
