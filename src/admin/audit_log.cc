@@ -59,6 +59,7 @@ void AuditRecord::write_line(std::string_view result) const {
   const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
   logger->set_level(spdlog::level::info);
   logger->info(R"(audit: {} result="{}")", description_, absl::CEscape(std::string(result)));
+  logger->flush();
 }
 
 }  // namespace twinblk

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "daemon/daemons.h"
+#include "daemon/process_restart.h"
 
 namespace twinblk {
 namespace {
@@ -16,7 +17,7 @@ void add_daemon_command(Command root, const std::string& name, const std::string
     }
     const Result<Config> config = load_config(invocation.config_path);
     RETURN_IF_ERROR(config);
-    return *is_check_only ? Status{} : run_daemon(*config);
+    return *is_check_only ? Status{} : run_restartable_daemon([&] { return run_daemon(*config); });
   };
   root.add_command({name, description, fmt::format("{0} --config /etc/twinblk/{0}.toml", name), {}},
                    run)

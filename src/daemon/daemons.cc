@@ -14,8 +14,10 @@
 #include "daemon/back_thread.h"
 #include "daemon/disk_journal_file.h"
 #include "daemon/heap_reserve.h"
+#include "daemon/log_thread.h"
 #include "daemon/machine_identity.h"
 #include "daemon/node_device.h"
+#include "daemon/process_restart.h"
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
 #include "daemon/threaded_network.h"
@@ -36,7 +38,7 @@ constexpr Duration kManagerScrapeTimeout = std::chrono::seconds(8);
 
 void prepare_process(const std::string& node_name, const std::string& log_level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n[%t] %v", spdlog::pattern_time_type::utc);
+  set_log_pattern();
   spdlog::set_level(spdlog::level::from_str(log_level));
   ::umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
@@ -61,6 +63,7 @@ class ShardedNode {
  public:
   static Result<ShardedNode> open(const ShardedNodeConfig& config, DeviceRole role) {
     prepare_process(config.name, config.log_level);
+    start_log_thread();
     Result<NodeDevice> device = NodeDevice::open(config, role);
     RETURN_IF_ERROR(device);
     Result<FileDescriptor> state_lock = lock_state_directory(config.state_directory, config.name);
@@ -173,6 +176,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   }
   SocketExportFactory export_factory(loop, config.socket_directory, config.socket_group);
   HostOptions options = config.options;
+  options.on_device_recovery = restart_for_recovered_device;
   const auto journal_file = node.open_journal(loop, shard_index);
   CO_RETURN_IF_ERROR(journal_file);
   options.shard = node.make_shard_options(shard_index, **journal_file);
@@ -323,6 +327,7 @@ Status run_storage_daemon(const StorageConfig& config) {
 
 Status run_manager_daemon(const ManagerConfig& config) {
   prepare_process(config.node.name, config.node.log_level);
+  start_log_thread();
   MetricsServer metrics(1, kManagerScrapeTimeout);
   return run_shard_threads(
       1, {}, make_metrics_starter(metrics, config.node),

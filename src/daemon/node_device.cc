@@ -6,6 +6,8 @@
 #include <fstream>
 
 #include "base/checksum.h"
+#include "daemon/detached_thread.h"
+#include "daemon/process_restart.h"
 #include "io/file_descriptor.h"
 #include "io/startup_device.h"
 
@@ -94,16 +96,34 @@ Result<DeviceLayout> read_layout(UringEventLoop& loop, const Result<DeviceFile>&
   const std::unique_ptr<Device> whole_device = file->create_device(loop, 0, file->get_size_bytes());
   StartupDevice device(loop, *whole_device);
   // Recovery treats what it reads as durable, which a killed process's last writes may not be.
-  RETURN_IF_ERROR(loop.run_until_ready(device.sync()));
-  Result<DeviceLayout> layout = loop.run_until_ready(open_device_layout(device, request));
-  RETURN_IF_ERROR(device.get_failure());
+  const Status status = loop.run_until_ready(device.sync());
+  Result<DeviceLayout> layout = status.is_ok()
+                                    ? loop.run_until_ready(open_device_layout(device, request))
+                                    : Result<DeviceLayout>(status);
+  if (!device.get_failure().is_ok()) {
+    return make_error(ErrorCode::kTimeout, "{}", device.get_failure());
+  }
   return layout;
+}
+
+// The abandoned operations keep the device's lock, so no attempt adds to them.
+void restart_when_device_opens(const DeviceFileOptions& options,
+                               const DeviceLabelRequest& request) {
+  while (true) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    const auto loop = UringEventLoop::create();
+    const Result<DeviceFile> file = DeviceFile::open({.path = options.path, .lock_timeout = {}});
+    if (loop.is_ok() && read_layout(**loop, file, request).is_ok()) {
+      break;
+    }
+  }
+  restart_for_recovered_device();
 }
 
 // The other errors mean that the configuration names a device that belongs to someone else.
 bool is_device_failure(ErrorCode code) {
   return code == ErrorCode::kIoError || code == ErrorCode::kCorruption ||
-         code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace;
+         code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace || code == ErrorCode::kTimeout;
 }
 
 // The managers accept only the label's shard count, so a start without the label needs a copy.
@@ -135,11 +155,15 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
   const auto loop = UringEventLoop::create();
   RETURN_IF_ERROR(loop);
   Result<DeviceFile> file = open_device_file(config.device);
-  Result<DeviceLayout> layout = read_layout(**loop, file, {role, config.name, config.shard_count});
+  const DeviceLabelRequest request{role, config.name, config.shard_count};
+  Result<DeviceLayout> layout = read_layout(**loop, file, request);
   if (!layout.is_ok()) {
     const ErrorCode code = layout.get_status().get_code();
     const std::string message = fmt::format("cannot use device {}: {}", path, layout.get_status());
     if (role == DeviceRole::kCache && is_device_failure(code)) {
+      if (code == ErrorCode::kTimeout) {
+        start_detached_thread(std::bind_front(restart_when_device_opens, config.device, request));
+      }
       const std::uint32_t shard_count = load_shard_count(config).value_or(config.shard_count);
       return NodeDevice(Status(ErrorCode::kIoError, message),
                         {std::vector<ShardExtent>(shard_count)}, std::nullopt);

@@ -32,7 +32,7 @@ struct ShardThreadOptions {
 
 // Runs each shard on its own thread and loop, until SIGTERM or SIGINT arrives or a shard fails.
 // A shard that is still running then calls `shard_stop`, if there is one, and waits for it.
-// The process must not have other threads yet. `start_services` may start some: it runs first,
+// Earlier threads must block the stop signals. `start_services` may start some: it runs first,
 // with the stop signals blocked and on the CPUs that no shard uses.
 Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
                          const std::function<Status()>& start_services, const ShardMain& shard_main,

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 
 #include "base/types.h"
 #include "io/network.h"
@@ -22,6 +23,8 @@ struct HostOptions {
   std::uint64_t recent_data_bytes = 128 * kMiB;
   // A guest request that takes longer is logged.
   Duration slow_request_threshold = std::chrono::seconds(1);
+  // Called if a device that stalled while the shard started responds again.
+  std::function<void()> on_device_recovery;
   // See RpcClient. It outlives the shard.
   Network* streaming_network = nullptr;
 };

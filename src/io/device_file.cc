@@ -151,7 +151,7 @@ Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
     }
     if (read_boot_clock() >= deadline) {
       if (has_lock_of_ended_process(options.path)) {
-        return make_error(ErrorCode::kIoError,
+        return make_error(ErrorCode::kTimeout,
                           "{} is in use by unfinished operations of a process that has ended",
                           options.path.native());
       }

@@ -34,7 +34,7 @@ class DeviceFile {
  public:
   // Blocks, for as long as writing a new file takes. A crash leaves either no file or a complete
   // one. Returns kFailedPrecondition if the file is already open, in this process or another, and
-  // kIoError if only the operations of an ended process keep it open. It does not sync the file.
+  // kTimeout if only the operations of an ended process keep it open. It does not sync the file.
   static Result<DeviceFile> open(const DeviceFileOptions& options);
 
   // Rounded down to whole blocks.

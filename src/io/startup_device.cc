@@ -8,6 +8,14 @@ constexpr int kStallTimeoutSeconds = 30;
 }  // namespace
 
 template <typename T>
+Future<> StartupDevice::wait_for_recovery(Future<T> operation) {
+  const T result = co_await operation;
+  if (result.is_ok() && on_recovery_) {
+    on_recovery_();
+  }
+}
+
+template <typename T>
 Future<T> StartupDevice::wait_for_operation(Future<T> operation) {
   // A pause of the process counts as one second.
   for (int stalled_seconds = 0; !operation.is_ready() && stalled_seconds < kStallTimeoutSeconds;) {
@@ -19,6 +27,7 @@ Future<T> StartupDevice::wait_for_operation(Future<T> operation) {
   if (!operation.is_ready()) {
     failure_ = make_error(ErrorCode::kIoError, "the device completed no operation for timeout_s={}",
                           kStallTimeoutSeconds);
+    recovery_ = wait_for_recovery(std::move(operation));
     co_return failure_;
   }
   ++completed_count_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <utility>
+
 #include "io/device.h"
 #include "io/event_loop.h"
 
@@ -10,7 +13,9 @@ namespace twinblk {
 // Those operations may still take effect, as after a crash.
 class StartupDevice final : public Device {
  public:
-  StartupDevice(EventLoop& loop, Device& device) : loop_(loop), device_(device) {}
+  // `on_recovery`, if any, is called when an operation that timed out succeeds after all.
+  StartupDevice(EventLoop& loop, Device& device, std::function<void()> on_recovery = {})
+      : loop_(loop), device_(device), on_recovery_(std::move(on_recovery)) {}
 
   void finish_startup() { is_starting_ = false; }
   const Status& get_failure() const { return failure_; }
@@ -25,12 +30,16 @@ class StartupDevice final : public Device {
   auto start_operation(Function start) -> decltype(start());
   template <typename T>
   Future<T> wait_for_operation(Future<T> operation);
+  template <typename T>
+  Future<> wait_for_recovery(Future<T> operation);
 
   EventLoop& loop_;
   Device& device_;
+  std::function<void()> on_recovery_;
   bool is_starting_ = true;
   std::uint64_t completed_count_ = 0;
   Status failure_;
+  Future<> recovery_;
 };
 
 }  // namespace twinblk

@@ -46,8 +46,11 @@ def test_host_serves_without_an_unusable_device(
 
         cluster.start_node("host0")
         wait_until_reported_failed(cluster, "host0", path)
-    write_bytes(volume.nbd_uri, data, len(data))
-    verify_bytes(volume.nbd_uri, data + data)
+        write_bytes(volume.nbd_uri, data, len(data))
+        verify_bytes(volume.nbd_uri, data + data)
+    if fault == "lock_of_dead_process":
+        cluster.wait_until_healthy()
+        verify_bytes(volume.nbd_uri, data + data)
 
 
 def test_stop_abandons_the_operations_of_a_hung_device(

@@ -36,9 +36,10 @@ std::uint64_t get_min_limit(std::uint64_t size_bytes) {
 
 }  // namespace
 
-Future<std::unique_ptr<CacheDevice>> CacheDevice::open_device(EventLoop& loop, Device& device) {
+Future<std::unique_ptr<CacheDevice>> CacheDevice::open_device(
+    EventLoop& loop, Device& device, const std::function<void()>& on_recovery) {
   const WriteLogOptions options{.initial_limit_bytes = get_min_limit(device.get_size_bytes())};
-  auto startup_device = std::make_unique<StartupDevice>(loop, device);
+  auto startup_device = std::make_unique<StartupDevice>(loop, device, on_recovery);
   Result<std::unique_ptr<WriteLog>> log = co_await open_write_log(loop, *startup_device, options);
   if (!startup_device->get_failure().is_ok()) {
     log = startup_device->get_failure();

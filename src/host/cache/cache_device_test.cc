@@ -50,10 +50,14 @@ TEST(CacheDeviceTest, HungDeviceOpensWithoutLogAndSlowDeviceWithIt) {
     SimulatedDevice device{loop, 64 * kMiB};
     const Duration latency = seconds(is_hung ? 100'000 : 20);
     device.get_options() = {.min_latency = latency, .max_latency = latency};
-    auto cache = CacheDevice::open_device(loop, device);
+    bool has_recovered = false;
+    auto cache = CacheDevice::open_device(loop, device, [&] { has_recovered = true; });
     simulator.run_for(seconds(is_hung ? 35 : 1000));
     ASSERT_TRUE(cache.is_ready());
     EXPECT_EQ(cache.get_value()->get_log().is_ok(), !is_hung);
+    EXPECT_FALSE(has_recovered);
+    simulator.run_for(latency);
+    EXPECT_EQ(has_recovered, is_hung);
   }
 }
 

@@ -1,0 +1,13 @@
+#pragma once
+
+namespace twinblk {
+
+// Applies the daemons' line format to the default logger.
+void set_log_pattern();
+
+// Lets a new thread write the default logger's lines to standard error, so that logging never
+// blocks. Lines beyond a backlog of 4 MiB are dropped and counted. A flush of the logger waits for
+// the backlog only until that is a second old. No other thread may log during the call.
+void start_log_thread();
+
+}  // namespace twinblk
