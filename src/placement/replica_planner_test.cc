@@ -122,6 +122,22 @@ TEST_F(ReplicaPlannerTest, RebalancingFollowsCapacity) {
   }
 }
 
+TEST_F(ReplicaPlannerTest, UnmergedShardIsRetainedOnlyIfItKeepsTheGroup) {
+  add_shards(3, 1, 3, kTiB);
+  create_map(1);
+  plan_until_stable();
+  for (ShardObservation& observation : observations_) {
+    observation.status->mutable_replicas(0)->add_unmerged_shard_ids(3);
+  }
+  add_shards(1, 1, 3, kGiB);
+  map_.mutable_groups(0)->add_retained_shard_ids(3);
+  for (const bool keeps_groups : {true, false}) {
+    observations_[3].status->set_keeps_retained_groups(keeps_groups);
+    update_groups(map_, observations_);
+    EXPECT_EQ(is_retained(map_.groups(0), 3), keeps_groups);
+  }
+}
+
 TEST_F(ReplicaPlannerTest, DeltaReproducesMapAndInvalidDeltaChangesNothing) {
   add_shards(3, 1, 3, kTiB);
   create_map(16);
