@@ -74,14 +74,25 @@ Result<ChunkContents> decode_contents(const Message<proto::CopyChunkResponse>& r
   return contents;
 }
 
+bool repairs_any_block(const ChunkContents& contents, std::span<const BadBlock> blocks) {
+  return std::ranges::any_of(contents.runs, [blocks](const BlockRun& run) {
+    return run.kind == BlockRun::Kind::kData && std::ranges::any_of(blocks, [&run](BadBlock block) {
+             return block.index >= run.first_block && block.index < run.get_end_block() &&
+                    block.version <= run.version;
+           });
+  });
+}
+
 }  // namespace
 
 Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource source, ChunkKey key,
                           std::vector<std::uint32_t> bad_blocks) {
   Result<std::vector<BlockEntry>> entries = co_await read_block_table(store, key);
   CO_RETURN_IF_ERROR(entries);
+  std::vector<BadBlock> bad_versions;
   for (const std::uint32_t block_index : bad_blocks) {
     if (block_index < entries->size()) {
+      bad_versions.push_back({block_index, (*entries)[block_index].get_version()});
       (*entries)[block_index] = {};
     }
   }
@@ -127,6 +138,9 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
     }
     Result<ChunkContents> contents = decode_contents(*response, chunk_block_count, is_repair);
     CO_RETURN_IF_ERROR(contents);
+    if (source.on_intact_copy && repairs_any_block(*contents, bad_versions)) {
+      source.on_intact_copy();
+    }
     if (!contents->runs.empty() || contents->zero_version != BlockVersion()) {
       Future<Status> commit = store.commit_update({ChunkUpdate::Kind::kMerge, key, *contents}, tag);
       const Status status = co_await commit;

@@ -29,6 +29,8 @@ struct CopySource {
   std::uint64_t loss_version = 0;  // Of the group. The source's data must belong to it.
   // If set, nothing is stored once it returns true. Catch-up is cancelled instead.
   std::function<bool()> is_outdated;
+  // If set, it is called when the source has an intact copy of one of the bad blocks.
+  std::function<void()> on_intact_copy;
   // Destage waits for the copy, so it is not paced. Requests with earlier deadlines still pass it.
   bool is_urgent = false;
   // If set, the copy adds what does not fit to it instead of failing with kNoSpace.

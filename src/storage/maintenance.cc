@@ -70,11 +70,13 @@ Future<bool> repair_chunk(ShardContext context, ReplicaSet& replicas, ChunkKey k
       break;
     }
     source.endpoint = endpoint;
+    bool has_intact_copy = false;  // The block may stay bad all the same, in a dead sector.
+    source.on_intact_copy = [&has_intact_copy] { has_intact_copy = true; };
     Future<Status> copy =
         limit_duration(context.loop, kRepairTimeout,
                        copy_chunk(context.store, context.rpc_client, source, key, *bad_blocks));
     const Status status = co_await copy;
-    if (status.is_ok()) {
+    if (status.is_ok() && !has_intact_copy) {
       exhausted_session_ids.insert(session_id);
     }
     bad_blocks = co_await find_bad_blocks(context.store, key);
@@ -232,6 +234,11 @@ Future<> release_deleted_volumes(ShardContext context, Duration interval) {
       }
       for (const std::uint64_t volume_id : response->deleted_volume_ids()) {
         co_await release_volume(context.store, VolumeId{volume_id});
+      }
+      for (const std::uint64_t volume_id : response->recently_deleted_ids()) {
+        if (volumes.contains(VolumeId{volume_id})) {
+          co_await release_volume(context.store, VolumeId{volume_id});
+        }
       }
       volume = volumes.upper_bound(VolumeId{*request.volume_ids().rbegin()});
       // Every shard holds a part of nearly every volume, so the managers see the product of both.

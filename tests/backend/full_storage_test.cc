@@ -100,6 +100,22 @@ TEST_F(FullStorageTest, RestartDoesNotForgetFreedSpace) {
   expect_space_for_another_volume();
 }
 
+TEST_F(FullStorageTest, DeletionDoesNotWaitForScanOfAllVolumes) {
+  constexpr std::uint64_t kVolumeCount = 10'000;
+  start_cluster({.node_count = 3, .device_size_bytes = kGiB});
+  // The last two volumes have data, and each of the others a discarded chunk.
+  for (std::uint64_t id = 1; id <= kVolumeCount; ++id) {
+    volume_ = get_simulator().run_until_ready(host_->backend->open_volume(VolumeId{id}, Epoch{1}));
+    write_blocks({0, kChunkBlockCount}, id + 2 > kVolumeCount ? 7 : 0);
+  }
+  for (const std::uint64_t id : {kVolumeCount, kVolumeCount - 1}) {
+    const std::uint64_t allocated_bytes = get_allocated_bytes(0);
+    cluster_->delete_volume(VolumeId{id});
+    get_simulator().run_for(11s);
+    EXPECT_LT(get_allocated_bytes(0), allocated_bytes);
+  }
+}
+
 TEST_F(FullStorageTest, EvictedFullNodeFindsDiscardsOnLaterPages) {
   constexpr std::uint64_t kBlockCount = 20 * kMiB / kBlockSize;
   start_cluster({.node_count = 3,

@@ -44,6 +44,16 @@ TEST_F(UnreadableSectorTest, DataSectorOfOnlySourceCostsOneBlock) {
   EXPECT_EQ(read_replica(1, {1, kChunkBlockCount - 1}), Stamps(kChunkBlockCount - 1, 7));
 }
 
+TEST_F(UnreadableSectorTest, SectorThatNoWriteRepairsIsNotCritical) {
+  const std::uint64_t block_index = find_stamp(0, 7).front() / kBlockSize;
+  const auto damage_sector = [&] {
+    get_device(0).make_block_unreadable(block_index);
+    return false;
+  };
+  get_simulator().run_until(damage_sector, 20s);
+  EXPECT_EQ(cluster_->check_redundancy().level, RedundancyLevel::kDegraded);
+}
+
 TEST_F(UnreadableSectorTest, SuperblockIsRewritten) {
   expect_recovery_from_unreadable_block(0);
   expect_recovery_from_unreadable_block(kBlockSize);

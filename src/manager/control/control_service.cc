@@ -179,6 +179,8 @@ Future<Result<proto::FindDeletedVolumesResponse>> ControlService::find_deleted_v
     const PeerIdentity& /*peer*/, proto::FindDeletedVolumesRequest request) {
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   proto::FindDeletedVolumesResponse response;
+  const std::vector<std::uint64_t> recent_ids = context_.cache.list_recently_deleted_ids();
+  response.mutable_recently_deleted_ids()->Add(recent_ids.begin(), recent_ids.end());
   for (const std::uint64_t volume_id : request.volume_ids()) {
     if (context_.cache.is_volume_deleted(volume_id)) {
       response.add_deleted_volume_ids(volume_id);

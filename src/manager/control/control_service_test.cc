@@ -184,6 +184,16 @@ TEST_F(ControlServiceTest, OnlyAllocatedAndDeletedIdsAreReported) {
   EXPECT_THAT(sync_host(0, request).deleted_volume_ids(), ElementsAre(deleted_id));
 }
 
+TEST_F(ControlServiceTest, RecentDeletionIsReportedWithoutBeingRequested) {
+  const std::uint64_t deleted_id = create_volume("a");
+  create_served_volume("b");
+  ASSERT_TRUE(run_command(&Manager::delete_volume, "a").is_ok());
+  simulator.run_for(seconds(1));
+  const auto response =
+      call_manager<proto::FindDeletedVolumesResponse>(0, proto::FindDeletedVolumesRequest());
+  EXPECT_THAT(response->recently_deleted_ids(), ElementsAre(deleted_id));
+}
+
 TEST_F(ControlServiceTest, LaggingCacheNeverReportsNewVolumeAsDeleted) {
   server.get_options().max_watch_lag = seconds(1);
   for (int index = 0; index < 20; ++index) {

@@ -138,7 +138,7 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
   } else if (entry.key.starts_with(kMarkKeyPrefix)) {
     status = replace_record(records_.marks, entry.key, entry);
   } else if (entry.key.starts_with(kImageKeyPrefix)) {
-    status = records_.images.apply_entry(entry);
+    status = apply_image(entry);
   } else if (entry.key == kClusterKey) {
     const Result<proto::ClusterRecord> cluster = parse_record<proto::ClusterRecord>(entry);
     records_.cluster = cluster.is_ok() ? *cluster : proto::ClusterRecord();
@@ -166,6 +166,9 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     }
     records_.volumes_by_id.erase(volume_id);
     records_.volumes.erase(volume_id);
+    if (!entry.value) {
+      record_removal(volume_id);
+    }
   }
   Result<proto::VolumeRecord> volume = parse_record<proto::VolumeRecord>(entry);
   if (volume.is_ok() && entry.value) {
@@ -175,6 +178,33 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     records_.volumes_by_id[volume_id] = &(records_.volumes[volume_id] = std::move(*volume));
   }
   return volume.get_status();
+}
+
+Status MetadataCache::apply_image(const KeyValue& entry) {
+  const proto::ImageRecord* previous =
+      find_value(records_.images.get_images(), entry.key.substr(kImageKeyPrefix.size()));
+  const std::uint64_t previous_id = previous != nullptr ? previous->image().id() : 0;
+  Status status = records_.images.apply_entry(entry);
+  if (is_volume_deleted(previous_id)) {
+    record_removal(previous_id);
+  }
+  return status;
+}
+
+void MetadataCache::record_removal(std::uint64_t id) {
+  constexpr std::size_t kMaxRemovedIdCount = 1024;
+  records_.removed_ids.push_back(id);
+  if (records_.removed_ids.size() > kMaxRemovedIdCount) {
+    records_.removed_ids.pop_front();
+  }
+}
+
+// A restore may have brought a record back.
+std::vector<std::uint64_t> MetadataCache::list_recently_deleted_ids() const {
+  std::vector<std::uint64_t> ids;
+  std::ranges::copy_if(records_.removed_ids, std::back_inserter(ids),
+                       [this](std::uint64_t id) { return is_volume_deleted(id); });
+  return ids;
 }
 
 Status MetadataCache::apply_node(const KeyValue& entry) {

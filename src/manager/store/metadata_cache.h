@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -67,6 +68,8 @@ class MetadataCache {
   const std::set<std::string>& get_replica_keepers();
   // True only if this cluster allocated the id and the volume or image was deleted since.
   bool is_volume_deleted(std::uint64_t volume_id) const;
+  // The latest such ids, of those whose deletion this cache has watched.
+  std::vector<std::uint64_t> list_recently_deleted_ids() const;
 
  private:
   struct Records {
@@ -81,6 +84,7 @@ class MetadataCache {
     std::map<std::string, std::set<std::uint64_t>> volume_ids_by_host;
     std::map<std::string, Status> unreadable_keys;
     ImageTable images;
+    std::deque<std::uint64_t> removed_ids;  // Of the latest volumes and images, oldest first.
     PartnerSelector partner_selector;
     std::optional<std::set<std::string>> replica_keepers;  // Computed on demand.
   };
@@ -89,6 +93,8 @@ class MetadataCache {
   Future<> follow_store();
   void apply_entry(const KeyValue& entry);
   Status apply_volume(const KeyValue& entry);
+  Status apply_image(const KeyValue& entry);
+  void record_removal(std::uint64_t id);
   Status apply_node(const KeyValue& entry);
 
   EventLoop& loop_;
