@@ -69,13 +69,14 @@ TEST_F(EtcdMaintenanceTest, MemberThatIsNotConfiguredIsReported) {
   }));
 }
 
-TEST_F(EtcdMaintenanceTest, ReplacementAtAnotherAddressRemovesItsPredecessor) {
+TEST_F(EtcdMaintenanceTest, ReplacementAtAnotherAddressRemovesItsPredecessorForGood) {
   start_cluster(3);
   write_key("key", "value");
   kill_member(2);
-  std::filesystem::remove_all(get_options(2).data_directory);
-  start_member(2, 12500);
+  start_member(5);
   ASSERT_TRUE(wait_until_all_vote());
+  start_member(2);
+  ASSERT_TRUE(wait_until_logged(2, "it is already running at"));
   kill_member(0);
   EXPECT_EQ(read_key("key"), "value");
 }

@@ -82,16 +82,26 @@ class PositionExchange final : public etcd::v1::Startup::Service {
   std::map<std::string, RaftLogPosition> positions_;
 };
 
-// A machine that this one has replaced at another address would still count towards the quorum.
+// A machine that this one has replaced at another address would still count towards the quorum. One
+// that answers is not displaced (I25), and gives kAlreadyExists.
 Status remove_replaced_members(MemberClient& client, const MemberList& membership,
-                               const EtcdMemberOptions& options) {
+                               const EtcdMemberOptions& options,
+                               const GrpcCredentials& credentials) {
   const etcdserverpb::Member* own_member =
       find_member(membership, make_member_url(find_own_address(options)->peer_address));
   for (const etcdserverpb::Member& member : membership) {
-    if (member.name() == options.name && &member != own_member) {
-      RETURN_IF_ERROR(client.remove_member(member.id()));
-      spdlog::warn("{} has removed its former member_id={:x}", options.name, member.id());
+    if (member.name() != options.name || &member == own_member) {
+      continue;
     }
+    for (const std::string& url : member.client_urls()) {
+      MemberClient other(credentials, {options.name, url.substr(url.rfind('/') + 1)});
+      if (other.exchange_log_position({}).get_status().get_code() == ErrorCode::kUnsupported) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "it is already running at {}; stop that process first", url);
+      }
+    }
+    RETURN_IF_ERROR(client.remove_member(member.id()));
+    spdlog::warn("{} has removed its former member_id={:x}", options.name, member.id());
   }
   return {};
 }
@@ -138,7 +148,8 @@ class MemberStartup {
   };
 
   static bool is_transient(const Status& error) {
-    return error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kTimeout;
+    return error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kTimeout ||
+           error.get_code() == ErrorCode::kAlreadyExists;
   }
 
   Round probe_members() {
@@ -274,12 +285,13 @@ class MemberStartup {
   // leaves a state from which a later call continues.
   Result<InitialCluster> rejoin_as_learner(Round& round) {
     RETURN_IF_ERROR(wait_for_other_joins(round));
+    RETURN_IF_ERROR(
+        remove_replaced_members(*round.quorum_member, round.membership, options_, credentials_));
     // A removal that times out can commit later, and etcd would then exit if it ran from this disk.
     RETURN_IF_ERROR(discard_etcd_directory());
     if (const etcdserverpb::Member* own_member = find_member(round.membership, peer_url_)) {
       RETURN_IF_ERROR(round.quorum_member->remove_member(own_member->id()));
     }
-    RETURN_IF_ERROR(remove_replaced_members(*round.quorum_member, round.membership, options_));
     const Result<MemberList> membership = round.quorum_member->add_learner(peer_url_);
     RETURN_IF_ERROR(membership);
     spdlog::info("{} rejoins as a learner", options_.name);
@@ -351,9 +363,11 @@ Status promote_own_member(const EtcdMemberOptions& options) {
         membership.is_ok() ? find_member(*membership, peer_url) : nullptr;
     // A member has no name until its process has started and reached the leader.
     if (own_member != nullptr && !own_member->name().empty() &&
-        (!own_member->is_learner() || client.promote_member(own_member->id()).is_ok()) &&
-        remove_replaced_members(client, *membership, options).is_ok()) {
-      return {};
+        (!own_member->is_learner() || client.promote_member(own_member->id()).is_ok())) {
+      const Status status = remove_replaced_members(client, *membership, options, *credentials);
+      if (status.is_ok() || status.get_code() == ErrorCode::kAlreadyExists) {
+        return {};
+      }
     }
   }
 }

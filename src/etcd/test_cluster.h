@@ -63,7 +63,8 @@ class EtcdClusterTest : public LoopTest {
   }
 
   Endpoint get_endpoint(int index) const {
-    const EtcdMemberAddress member = get_options(0).members.at(static_cast<std::size_t>(index));
+    const EtcdMemberAddress member =
+        get_options(index).members.at(static_cast<std::size_t>(index % member_count_));
     return {member.name, member.client_address};
   }
 
@@ -75,13 +76,10 @@ class EtcdClusterTest : public LoopTest {
     return *create_etcd_store(*loop, options);
   }
 
-  // A `peer_port` replaces the member's own in its configuration.
-  void start_member(int index, std::optional<int> peer_port = std::nullopt) {
+  // An `index` of member_count or more starts a second machine for the member index % member_count.
+  void start_member(int index) {
     std::vector<std::string> arguments{TEST_MEMBER_PATH, directory.get_path(), ip_address_,
                                        std::to_string(member_count_), std::to_string(index)};
-    if (peer_port) {
-      arguments.push_back(fmt::format("{}:{}", ip_address_, *peer_port));
-    }
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(),
                            [](std::string& text) { return text.data(); });

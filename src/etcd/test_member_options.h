@@ -20,12 +20,13 @@ inline EtcdMemberOptions make_test_member_options(const std::filesystem::path& d
                                                   int member_index) {
   EtcdMemberOptions options;
   for (int index = 0; index < member_count; ++index) {
+    const int port_offset = index == member_index % member_count ? member_index : index;
     options.members.push_back({fmt::format("etcd{}", index),
-                               fmt::format("{}:{}", ip_address, 12300 + index),
-                               fmt::format("{}:{}", ip_address, 12400 + index)});
+                               fmt::format("{}:{}", ip_address, 12300 + port_offset),
+                               fmt::format("{}:{}", ip_address, 12400 + port_offset)});
   }
-  options.name = fmt::format("etcd{}", member_index);
-  options.data_directory = directory / options.name;
+  options.name = fmt::format("etcd{}", member_index % member_count);
+  options.data_directory = directory / fmt::format("etcd{}", member_index);
   options.tls = get_test_tls_options(directory, options.name);
   options.authorized_dns_name = kTestAuthorizedName;
   return options;
