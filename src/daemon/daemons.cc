@@ -61,16 +61,18 @@ std::function<Status()> make_metrics_starter(MetricsServer& metrics, const NodeC
 // What the shards of one host or storage process share.
 class ShardedNode {
  public:
-  static Result<ShardedNode> open(const ShardedNodeConfig& config, DeviceRole role) {
+  static Result<ShardedNode> open(ShardedNodeConfig config, DeviceRole role) {
     prepare_process(config.name, config.log_level);
     start_log_thread();
+    Result<StateDirectory> state = lock_state_directory(config.state_directory, config.name);
+    RETURN_IF_ERROR(state);
+    config.state_directory = state->path;
     Result<NodeDevice> device = NodeDevice::open(config, role);
     RETURN_IF_ERROR(device);
-    Result<FileDescriptor> state_lock = lock_state_directory(config.state_directory, config.name);
-    RETURN_IF_ERROR(state_lock);
-    return ShardedNode(config, *std::move(device), *std::move(state_lock));
+    return ShardedNode(config, *std::move(device), std::move(state->lock));
   }
 
+  const std::filesystem::path& get_state_directory() const { return config_.state_directory; }
   std::uint32_t get_shard_count() const { return device_.get_shard_count(); }
 
   std::uint64_t divide_among_shards(std::uint64_t total) const {
@@ -118,7 +120,7 @@ class ShardedNode {
                                     distribution(random_source));
   }
 
-  const ShardedNodeConfig& config_;
+  ShardedNodeConfig config_;
   NodeDevice device_;
   FileDescriptor state_lock_;
   std::uint64_t incarnation_ = 0;
@@ -185,7 +187,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   const proto::MachineIdentity machine = read_machine_identity(config.socket_directory);
   options.shard.machine_id = machine.machine_id();
   options.shard.boot_id = machine.boot_id();
-  options.shard.earlier_boot_ids = record_boot_id(config.node.state_directory, machine.boot_id());
+  options.shard.earlier_boot_ids = record_boot_id(node.get_state_directory(), machine.boot_id());
   options.shard.max_paid_iops = config.max_paid_iops;
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
   const std::unique_ptr<Backend> backend =

@@ -1,6 +1,7 @@
 #include "daemon/disk_journal_file.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -52,31 +53,38 @@ class DiskJournalFile final : public JournalFile {
 
 }  // namespace
 
-Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory,
+Result<StateDirectory> lock_state_directory(const std::filesystem::path& directory,
                                             const std::string& node_name) {
   std::error_code ignored_error;
   std::filesystem::create_directories(directory, ignored_error);
   const std::filesystem::path path = directory / "metadata.lock";
+  // Its lock keeps other nodes from reading the owner's name before it is written.
+  const FileDescriptor parent(::open(directory.c_str(), O_RDONLY | O_CLOEXEC));
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (::access(directory.c_str(), W_OK) != 0 || !file.is_valid()) {
+  if (::access(directory.c_str(), W_OK) != 0 || !file.is_valid() ||
+      ::flock(parent.get(), LOCK_EX) != 0) {
     return make_file_error("write to state_directory", directory.native());
+  }
+  const std::filesystem::path subdirectory = directory / ("node-" + node_name);
+  if (std::filesystem::exists(subdirectory, ignored_error)) {
+    return lock_state_directory(subdirectory, node_name);
   }
   if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
     // On a full file system the name is missing, but the lock still holds.
     if (::ftruncate(file.get(), 0) == 0) {
       std::ignore = write_contents(file.get(), path, node_name);
     }
-    return file;
+    return StateDirectory{directory, std::move(file)};
   }
-  // The managers decide between two processes of one node (I25).
   const Result<std::string> owner_name = read_whole_file(path);
   RETURN_IF_ERROR(owner_name);
-  if (*owner_name != node_name) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "state_directory={} is in use by node {}; give each node its own",
-                      directory.native(), *owner_name);
+  // The managers decide between two processes of one node (I25).
+  if (*owner_name == node_name) {
+    return StateDirectory{directory, std::move(file)};
   }
-  return file;
+  spdlog::warn("state_directory={} is in use by node {}; using {}", directory.native(), *owner_name,
+               subdirectory.native());
+  return lock_state_directory(subdirectory, node_name);
 }
 
 Result<std::unique_ptr<JournalFile>> open_journal_file(UringEventLoop& loop,

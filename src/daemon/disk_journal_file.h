@@ -9,9 +9,14 @@
 
 namespace twinblk {
 
-// Creates the directory if it is missing. Fails if a running node with another name uses it, since
-// both would write the same journals. Closing the result releases it.
-Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory,
+struct StateDirectory {
+  std::filesystem::path path;
+  FileDescriptor lock;
+};
+
+// Creates and locks `directory`. If a node with another name has locked it, this one uses the
+// subdirectory `node-NAME` from then on, so that each journal has one writer.
+Result<StateDirectory> lock_state_directory(const std::filesystem::path& directory,
                                             const std::string& node_name);
 
 // Reads the file, which may be missing, and starts a thread that writes it. `loop` outlives the

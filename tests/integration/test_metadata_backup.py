@@ -2,9 +2,10 @@
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
-from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
+from local_cluster import BINARY, MIB, LocalCluster, wait_until
 from nbd_client import verify_bytes, write_bytes
 
 
@@ -74,12 +75,16 @@ def test_old_backup_serves_current_data_after_etcd_is_rolled_back_or_lost(
                                       expected_exit_code=1).stderr
 
 
-def test_second_node_is_refused_a_state_directory_that_is_in_use(cluster: LocalCluster) -> None:
+def test_second_node_in_a_state_directory_has_its_own_journal(cluster: LocalCluster) -> None:
     nodes = cluster.get_nodes()
     cluster.kill_nodes(["host0"])
     config_path = Path(nodes["host0"]["config_file"])
     state_directory = nodes["storage0"]["data_directory"]
     config_path.write_text(f'state_directory = "{state_directory}"\n{config_path.read_text()}')
 
-    result = run_twinblk("host", "--config", config_path, expected_exit_code=2)
-    assert "is in use by node storage0" in result.stderr
+    with subprocess.Popen([BINARY, "host", "--config", config_path]) as process:
+        try:
+            wait_until(Path(state_directory, "node-host0", "metadata-0.journal").exists,
+                       "host0 writes its own journal")
+        finally:
+            process.kill()
