@@ -50,7 +50,8 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
       scheduler_(loop_, commit_queue_, tracker_,
                  {.get_usage =
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
-                  .read_blocks = [this](BlockRange range) { return read_blocks(range); }}),
+                  .read_blocks = [this](BlockRange range) { return read_blocks(range); },
+                  .get_volume_size_bytes = [this] { return get_size_bytes(); }}),
       rate_updates_(follow_rate()) {}
 
 void AttachedVolume::set_guest_size_bytes(std::uint64_t size_bytes) {

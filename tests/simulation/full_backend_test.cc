@@ -100,6 +100,16 @@ TEST_F(FullBackendTest, DiscardPassesHeldWritesAndResumesThem) {
   }
 }
 
+TEST_F(FullBackendTest, MisalignedDiscardPassesHeldWrites) {
+  start_cluster();
+  const Future<Status> held_write = write_until_held();
+  BlockVolume& volume = get_guest(*owner).get_volume();
+  ASSERT_OK(run_operation(volume.write_zeroes({kBlockSize + 512, 2 * kBlockSize})));
+  ASSERT_OK(run_operation(volume.write_zeroes({kBlockSize, 512})));
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  EXPECT_EQ(read_block(*owner, 1), 0);
+}
+
 TEST_F(FullBackendTest, RoundThatSucceedsAfterRefusedOneFreesNoRecord) {
   options.cache_size_bytes = 64 * kMiB;
   options.adjust_host_options = [](HostOptions& host) { host.max_round_io_count = 4; };

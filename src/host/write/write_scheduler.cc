@@ -66,6 +66,15 @@ Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data,
   if (data.get_size() <= kMaxSmallBytes) {
     last_small_write_time_ = now;
   }
+  // The bytes beyond the volume's end are zeroes, so the last block's contents are not needed.
+  const std::uint64_t end_offset = range.offset + range.size_bytes;
+  if (end_offset % kBlockSize != 0 && end_offset == callbacks_.get_volume_size_bytes()) {
+    const std::uint64_t padding_bytes = kBlockSize - end_offset % kBlockSize;
+    range.size_bytes += padding_bytes;
+    if (!is_zero) {
+      data = concatenate_buffers({std::move(data), Buffer::allocate_zeroed(padding_bytes)});
+    }
+  }
   if (get_first_piece_size(range, is_zero) == range.size_bytes) {
     return enqueue_piece(range, std::move(data), submitter_id, now, std::move(timer));
   }
@@ -86,6 +95,7 @@ Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, Submi
   Piece piece{range, std::move(data), limit_position, submitter_id, std::move(timer)};
   if (piece.data.is_empty() && piece.is_partial()) {
     piece.data = Buffer::allocate_zeroed(range.size_bytes);
+    piece.is_discard_edge = true;
   }
   Future<Status> completion = piece.completion.get_future();
   if (!waiting_.empty() || try_admit_piece(piece, now, /*has_waited=*/false).has_value()) {
@@ -176,7 +186,9 @@ Future<> WriteScheduler::admit_waiting_pieces() {
 
 void WriteScheduler::admit_discards_early() {
   const std::optional<DirtyUsage> usage = callbacks_.get_usage();
-  const auto is_discard = [](const Piece& piece) { return piece.data.is_empty(); };
+  const auto is_discard = [](const Piece& piece) {
+    return piece.data.is_empty() || piece.is_discard_edge;
+  };
   if (!usage || !usage->is_backend_full || std::ranges::none_of(waiting_, is_discard)) {
     return;
   }
@@ -187,9 +199,13 @@ void WriteScheduler::admit_discards_early() {
     earlier_ranges.push_back(blocked.range);
   }
   for (Piece& piece : std::exchange(waiting_, {})) {
+    const bool has_reserve = early_discard_bytes_ < reserve_bytes;
+    if (piece.is_discard_edge && has_reserve && admit_edge_early(piece, earlier_ranges)) {
+      continue;
+    }
     const std::vector<BlockRange> blocks{piece.get_blocks()};
     std::vector<BlockRange> free_ranges;
-    if (is_discard(piece) && early_discard_bytes_ < reserve_bytes) {
+    if (piece.data.is_empty() && has_reserve) {
       earlier_ranges = merge_ranges(std::move(earlier_ranges));
       free_ranges = subtract_ranges(blocks, earlier_ranges);
     }
@@ -219,6 +235,18 @@ void WriteScheduler::admit_discards_early() {
     }
     tasks_.add_task(complete_after(std::move(completions), std::move(piece)));
   }
+}
+
+bool WriteScheduler::admit_edge_early(Piece& piece, std::vector<BlockRange>& earlier_ranges) {
+  const BlockRange block = piece.get_blocks();
+  if (commit_queue_.get_record_count() + blocked_ranges_.size() >= kMaxUncommittedRecords ||
+      std::ranges::any_of(earlier_ranges, std::bind_front(&BlockRange::overlaps, block))) {
+    return false;
+  }
+  earlier_ranges.push_back(block);
+  early_discard_bytes_ += RecordHeader{block, false}.get_cost_bytes();
+  tasks_.add_task(prepare_and_submit(std::move(piece)));
+  return true;
 }
 
 Future<> WriteScheduler::complete_after(std::vector<Future<Status>> completions, Piece piece) {

@@ -29,6 +29,7 @@ class WriteScheduler {
     std::function<std::optional<DirtyUsage>()> get_usage;
     // Reads committed contents, waiting through faults.
     std::function<Future<Result<BufferList>>(BlockRange)> read_blocks;
+    std::function<std::uint64_t()> get_volume_size_bytes = [] { return UINT64_MAX; };
   };
 
   WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, RequestTracker& tracker,
@@ -56,6 +57,7 @@ class WriteScheduler {
     SubmitterId submitter_id = SubmitterId::kNone;
     RequestTimer timer;  // Set if the piece is a whole request.
     Promise<Status> completion;
+    bool is_discard_edge = false;  // The partial first or last block of a discard.
 
     BlockRange get_blocks() const;
     bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
@@ -73,6 +75,8 @@ class WriteScheduler {
   std::optional<TimePoint> try_admit_piece(Piece& piece, TimePoint now, bool has_waited);
   Future<> admit_waiting_pieces();
   void admit_discards_early();
+  // Returns false if the piece must keep waiting.
+  bool admit_edge_early(Piece& piece, std::vector<BlockRange>& earlier_ranges);
   Future<> complete_after(std::vector<Future<Status>> completions, Piece piece);
   // Returns the last element before `end` that overlaps `range`, or null.
   BlockedRange* find_blocked_range(BlockRange range, BlockedRanges::iterator end);

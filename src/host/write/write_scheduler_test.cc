@@ -57,7 +57,8 @@ class WriteSchedulerTest : public testing::Test {
       commit_queue,
       tracker,
       {.get_usage = [this] { return usage; },
-       .read_blocks = [this](BlockRange range) { return edge_reads[range.first].get_future(); }}};
+       .read_blocks = [this](BlockRange range) { return edge_reads[range.first].get_future(); },
+       .get_volume_size_bytes = [] { return kGiB + 1024; }}};
   std::vector<Future<Status>> writes;
 };
 
@@ -87,6 +88,14 @@ TEST_F(WriteSchedulerTest, WriteWithMergedEdgesStillFollowsEarlierWriteOfItsInte
   EXPECT_EQ(commit_queue.get_record_count(), 0);
   complete_read(1);
   EXPECT_EQ(get_byte(kBlockSize), 2);
+}
+
+TEST_F(WriteSchedulerTest, WriteToTheEndOfTheVolumeIsPaddedWithZeroes) {
+  start_write(kGiB + 512, 512, 1);
+  complete_read(kGiB / kBlockSize);
+  EXPECT_EQ(get_byte(kGiB + 511), kOldValue);
+  EXPECT_EQ(get_byte(kGiB + 1023), 1);
+  EXPECT_EQ(get_byte(kGiB + 1024), 0);
 }
 
 TEST_F(WriteSchedulerTest, FailedEdgeReadFailsOnlyItsOwnWrite) {
