@@ -69,27 +69,28 @@ CachedVolume::~CachedVolume() {
 }
 
 void CachedVolume::adopt_kept_blocks(const CacheStamp& stamp) {
-  const auto entry = std::ranges::find_if(cache_.kept_tenants, [&](const auto& candidate) {
-    const CacheStamp& kept = candidate.second.stamp;
-    return kept.object_id == stamp.object_id && kept.partition_index == stamp.partition_index;
-  });
-  if (entry == cache_.kept_tenants.end()) {
-    return;
+  // A volume that arrived by a migration has not adopted its earlier entry, so it can have several.
+  for (auto entry = cache_.kept_tenants.begin(); entry != cache_.kept_tenants.end();) {
+    if (entry->second.stamp.object_id != stamp.object_id ||
+        entry->second.stamp.partition_index != stamp.partition_index) {
+      ++entry;
+      continue;
+    }
+    const auto [kept_id, kept] = *entry;
+    entry = cache_.kept_tenants.erase(entry);
+    if (kept.stamp.version != stamp.version || kept.stamp.sequence > stamp.sequence ||
+        kept.volume_range.count > volume_range_.count) {
+      COUNT_PROBE("cache.kept_blocks_outdated");
+      start_tenant_removal(cache_, kept_id, kept.volume_range);
+      continue;
+    }
+    COUNT_PROBE("cache.kept_blocks_adopted");
+    if (tenant_id_) {
+      start_tenant_removal(cache_, *tenant_id_, volume_range_);
+    }
+    tenant_id_ = kept_id;
+    cache_.index.set_weight(kept_id, 1);
   }
-  const auto [kept_id, kept] = *entry;
-  cache_.kept_tenants.erase(entry);
-  if (kept.stamp.version != stamp.version || kept.stamp.sequence > stamp.sequence ||
-      kept.volume_range.count > volume_range_.count) {
-    COUNT_PROBE("cache.kept_blocks_outdated");
-    start_tenant_removal(cache_, kept_id, kept.volume_range);
-    return;
-  }
-  COUNT_PROBE("cache.kept_blocks_adopted");
-  if (tenant_id_) {
-    start_tenant_removal(cache_, *tenant_id_, volume_range_);
-  }
-  tenant_id_ = kept_id;
-  cache_.index.set_weight(kept_id, 1);
 }
 
 void CachedVolume::keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> stale_ranges) {

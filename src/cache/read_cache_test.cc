@@ -4,6 +4,7 @@
 
 #include "cache/model_backend.h"
 #include "simulation/simulated_device.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -267,6 +268,18 @@ TEST_F(ReadCacheTest, ScansOfAnyRequestSizeKeepHotSet) {
       EXPECT_GT(read_hot_set(3000), 0.98) << "request_block_count=" << request_block_count;
     }
   }
+}
+
+TEST_F(ReadCacheTest, ForwardAndBackwardScanKeepHotSet) {
+  for (int pass = 0; pass < 3; ++pass) {
+    read_hot_set(3500);
+  }
+  constexpr BlockRange kRange{100'000'000, kScanBlockCount / 2};
+  read_stream(*view, kRange, 16);
+  for (std::uint64_t end_block = kRange.get_end(); end_block > kRange.first; end_block -= 16) {
+    read_stream(*view, {end_block - 16, 16}, 16);
+  }
+  expect_at_least("hit_ratio", read_hot_set(3500), 0.9, ExpectedFailure{.regression_limit = 0.05});
 }
 
 TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {

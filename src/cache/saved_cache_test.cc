@@ -71,6 +71,15 @@ TEST_F(SavedCacheTest, KeptBlocksOutsideStaleRangesSurvivePowerLoss) {
   EXPECT_THAT(count_hits(kRange), testing::AnyOf(kRange.count - 50, kRange.count - 51));
 }
 
+TEST_F(SavedCacheTest, OutdatedBlocksOfAVolumeDoNotHideItsCurrentOnes) {
+  view->keep_blocks({.object_id = kStamp.object_id, .version = kStamp.version - 1}, {});
+  view = cache->wrap_volume(std::make_unique<ModelBackend>(loop, volume), kGiB, statistics);
+  count_hits(kRange);
+  stop_cache();
+  start_cache(kStamp);
+  EXPECT_GE(count_hits(kRange), kRange.count - 1);
+}
+
 TEST_F(SavedCacheTest, FullCacheLosesOnlyTheSpaceOfItsIndex) {
   constexpr std::uint64_t kSlotCount = (kDeviceSizeBytes - kStartOffset) / kBlockSize;
   count_hits({0, kSlotCount});
