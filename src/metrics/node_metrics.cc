@@ -141,7 +141,8 @@ void add_process_metrics(MetricSet& metrics, std::size_t unresponsive_shard_coun
                     counts["log.record_damaged"] + counts["cache.unreadable_block_evicted"] +
                         counts["storage.corruption_found"] + counts["storage.damaged_table"]);
   metrics.add_value({"fenced_requests_total", "Requests refused for an outdated epoch."},
-                    counts["mirror.request_fenced"] + counts["storage.write_fenced"]);
+                    counts["mirror.request_fenced"] + counts["storage.write_fenced"] +
+                        counts["rpc.request_fenced"]);
 }
 
 }  // namespace twinblk

@@ -91,6 +91,9 @@ Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request
     return {};
   }
   COUNT_PROBE("rpc.access_denied");
+  if (request.lease_epoch != 0 && request.lease_epoch < version) {
+    COUNT_PROBE("rpc.request_fenced");
+  }
   return make_error(
       request.lease_epoch < version ? ErrorCode::kFenced : ErrorCode::kPermissionDenied,
       "host={} has no capability to {} volume_id={} at lease_epoch={}", peer.name,

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "mirror/test_link.h"
 #include "proto/control.pb.h"
 #include "proto/mirror.pb.h"
@@ -148,6 +149,17 @@ TEST_F(AccessControlTest, PreviousOwnerLosesAccessWhenTheVolumeMoves) {
   simulator->run_for(5s);
   EXPECT_EQ(count_accepting_storage_nodes(peer), 0);
   EXPECT_EQ(peer.fetch_capability(volume_id).get_code(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccessControlTest, LateWriteOfThePreviousOwnerIsCountedAsFenced) {
+  TestPeer peer(*cluster, {owner->name, "host"});
+  ASSERT_OK(scenario->run_step("attach", volume->change_attachment(mirror->name, 10s)));
+  simulator->run_for(5s);
+  const std::uint64_t initial_count = get_probe_counter("rpc.request_fenced");
+  proto::WriteBlocksRequest write;
+  write.set_epoch(1);
+  EXPECT_EQ(send_request(peer, "storage0", write).get_code(), ErrorCode::kFenced);
+  EXPECT_GT(get_probe_counter("rpc.request_fenced"), initial_count);
 }
 
 TEST_F(AccessControlTest, DestinationOfAnAbortedMigrationHasNoAccess) {
