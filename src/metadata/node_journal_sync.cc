@@ -194,9 +194,12 @@ Future<> NodeJournal::send_report(Endpoint manager) {
     has_lost_registration_ = true;
     registration_lost_.notify_all();
   }
+  const bool accepts_pages = response->body.accepts_pages();
   Revision revision = 0;
   for (bool has_page = response->body.needs_replica(); has_page;) {
-    const proto::MetadataSnapshot page = replica_.make_page(replica_position_, revision);
+    const proto::MetadataSnapshot page = accepts_pages
+                                             ? replica_.make_page(replica_position_, revision)
+                                             : replica_.make_snapshot(replica_position_, 0);
     response = co_await rpc_client_.call<proto::RestoreReportResponse>(
         manager, report, kTransferCall, encode_payload(page));
     revision = page.next_revision();

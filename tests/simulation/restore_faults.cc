@@ -21,6 +21,10 @@ class RestoreFaults : RestoreOperator {
 
   Status inject_faults() {
     take_backups();
+    // Every host sees a change that the copy lacks. One that did not could change a lease on the
+    // copy, for which a restore must refuse the volume.
+    RETURN_IF_ERROR(create_detached_volume("witnessed"));
+    simulator.run_for(2s);
     for (std::uint64_t round = random_.generate_between(1, 2); round > 0; --round) {
       for (std::uint64_t count = random_.generate_between(1, 4); count > 0; --count) {
         RETURN_IF_ERROR(run_confirmed_command());

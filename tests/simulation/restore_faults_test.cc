@@ -5,6 +5,7 @@
 #include "simulation/image_operator.h"
 #include "simulation/restore_fixture.h"
 #include "simulation/simulated_migration.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -131,6 +132,47 @@ TEST_F(RestoreFaultTest, CommandsThatWereConfirmedDirectlyBeforeTheLossSurvive) 
   EXPECT_TRUE(show_volume("created").is_ok());
   EXPECT_EQ(show_volume("deleted").get_status().get_code(), ErrorCode::kNotFound);
   EXPECT_EQ(call_manager(&Manager::list_images, api::ListImagesRequest())->images_size(), 1);
+}
+
+TEST_F(RestoreFaultTest, CommandThatWasConfirmedWithoutTheReplicasSurvives) {
+  freeze_replicas(true);
+  create_spare_volume("created");
+  replace_etcd(make_empty_etcd(), kAllTypes);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  expect_at_most("lost_volume_count", show_volume("created").is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+TEST_F(RestoreFaultTest, RegistrationFromAJournalReplacesTheMarkOfTheFormerDevice) {
+  simulator.run_for(25s);
+  const std::string mark_key = make_mark_key("host0", 0);
+  ASSERT_GT(read_record<proto::HighWaterMarkRecord>(mark_key).high_water_mark(), 100);
+  freeze_replicas(true);
+  cluster.wipe_node(cluster.get_node("host0"));
+  cluster.start_node(cluster.get_node("host0"));
+  simulator.run_for(4s);
+  const auto expected = read_record<proto::HighWaterMarkRecord>(mark_key);
+  replace_etcd(make_empty_etcd(), {NodeType::kStorage, NodeType::kManager});
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  const auto mark = read_record<proto::HighWaterMarkRecord>(mark_key);
+  EXPECT_EQ(mark.incarnation(), expected.incarnation());
+  EXPECT_EQ(mark.high_water_mark(), expected.high_water_mark());
+}
+
+TEST_F(RestoreFaultTest, DuplicatesWithEmptyStateDoNotReplaceTheReportsOfTheKeepers) {
+  simulator.run_for(2s);
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(make_empty_etcd(), {});
+  simulator.run_for(8s);
+  start_nodes(NodeType::kStorage);
+  // Each duplicate reports directly after its original.
+  simulator.run_for(50ms);
+  for (const SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    cluster.start_node(cluster.add_duplicate(*node));
+  }
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
 }
 
 TEST_F(RestoreFaultTest, HostIgnoresARecordThatIsPushedFromARolledBackEtcd) {
@@ -341,6 +383,25 @@ TEST_F(RestoreFaultTest, MinorityOfTheReplicasProvesNothingWhenTheOthersAreDecla
   cluster.start_node(cluster.get_node("storage3"));
 
   const auto response = restore_backup({"storage0", "storage1", "storage2"});
+  ASSERT_OK(get_status(response));
+  EXPECT_EQ(response->refused_volumes_size(), 2);
+}
+
+TEST_F(RestoreFaultTest, MajorityThatMissedChangesOfTheMapProvesNothingWithoutTheOthers) {
+  cluster.add_node(NodeType::kStorage, "rack3");
+  simulator.run_for(5s);
+  const std::array outdated_names{"storage2", "storage3", "storage4"};
+  for (const char* name : outdated_names) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+    simulator.run_for(30s);
+  }
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(make_empty_etcd(), {});
+  for (const char* name : outdated_names) {
+    cluster.start_node(cluster.get_node(name));
+  }
+
+  const auto response = restore_backup({"storage0", "storage1"});
   ASSERT_OK(get_status(response));
   EXPECT_EQ(response->refused_volumes_size(), 2);
 }

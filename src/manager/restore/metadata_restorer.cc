@@ -152,7 +152,7 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
   const TimePoint now = context_.loop.get_time();
   Message<proto::RestoreReportResponse> response;
   response.body.set_needs_registration(session_->unregistered_shards.contains(shard));
-  session_->sources.add_report(shard, std::move(request.body));
+  RETURN_IF_ERROR(session_->sources.add_report(shard, std::move(request.body), now));
   if (!request.payload.empty()) {
     proto::MetadataSnapshot page;
     if (!decode_payload(request.payload, page)) {
@@ -164,6 +164,7 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
   } else if (session_->needed_replicas.contains(shard) && now >= session_->next_transfer_time) {
     session_->next_transfer_time = now + kTransferInterval;
     response.body.set_needs_replica(true);
+    response.body.set_accepts_pages(true);
   }
   return response;
 }
@@ -320,8 +321,9 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
       if (std::exchange(command.restore_id, generation.restore_id()) != generation.restore_id()) {
         session_->sources.add_snapshot(command.backup);
       }
-      session_->needed_replicas = session_->sources.list_replicas_to_request();
       const TimePoint now = context_.loop.get_time();
+      session_->needed_replicas =
+          session_->sources.list_replicas_to_request(command.lost_nodes, now);
       if (std::exchange(session_->etcd_revision, history->revision) != history->revision) {
         session_->etcd_change_time = now;
       }

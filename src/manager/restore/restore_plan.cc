@@ -1,5 +1,6 @@
 #include "manager/restore/restore_plan.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -48,6 +49,7 @@ class RestorePlanner {
       return make_error(ErrorCode::kFailedPrecondition, "generation={} exceeds the limit {}",
                         generation_, kMaxGeneration);
     }
+    compare_map_versions();
     find_unregistered_shards();
     compare_log_epochs();
     restore_images();
@@ -164,12 +166,28 @@ class RestorePlanner {
     }
   }
 
+  // A registration also writes the shard's mark, which no journal has.
+  void merge_node(const proto::NodeRecord& node) {
+    store_record(make_node_key(node.name()), node);
+    for (std::uint32_t index = 0; std::cmp_less(index, node.shards_size()); ++index) {
+      const proto::ShardRecord& shard = node.shards(static_cast<int>(index));
+      const std::string key = make_mark_key(node.name(), index);
+      auto mark = find_record<proto::HighWaterMarkRecord>(plan_.values, key)
+                      .value_or(proto::HighWaterMarkRecord());
+      if (mark.incarnation() != shard.incarnation()) {
+        mark.set_incarnation(shard.incarnation());
+        mark.set_high_water_mark(shard.high_water_mark());
+        store_record(key, std::move(mark));
+      }
+    }
+  }
+
   void merge_entry(const proto::MetadataEntry& entry) {
     proto::NodeRecord node;
     proto::VolumeRecord volume;
     if (entry.key().starts_with(kNodeKeyPrefix)) {
       if (entry.has_value() && node.ParseFromString(entry.value())) {
-        store_record(make_node_key(node.name()), node);
+        merge_node(node);
       }
     } else if (!entry.has_value()) {
       delete_object(entry.key());
@@ -212,8 +230,10 @@ class RestorePlanner {
       for (std::uint32_t index = 0; std::cmp_less(index, node.shards_size()); ++index) {
         const auto report = input_.reports.find({node.name(), index});
         has_reported = has_reported && report != input_.reports.end();
-        has_replica = has_replica || (has_reported && report->second.has_replica_position() &&
-                                      plan_.history.is_compatible_with(report->second.position()));
+        has_replica =
+            has_replica || (has_reported && report->second.has_replica_position() &&
+                            plan_.history.is_compatible_with(report->second.position()) &&
+                            input_.source.contains_position(report->second.replica_position()));
       }
       if (!has_reported && !input_.lost_nodes.contains(node.name())) {
         missing_names.push_back(node.name());
@@ -236,6 +256,37 @@ class RestorePlanner {
                                    replica_count, storage_count);
     }
     return {};
+  }
+
+  // A change of the map does not wait for the replicas, so even a majority of them can have missed
+  // one. Only the storage nodes that it favoured would then know of it.
+  void compare_map_versions() {
+    const auto entry = plan_.values.find("placement/version");
+    std::uint64_t map_version = 0;
+    if (entry == plan_.values.end() || !absl::SimpleAtoi(entry->second, &map_version)) {
+      return;
+    }
+    is_map_outdated_ = std::ranges::any_of(input_.reports, [&](const auto& report) {
+      const proto::MetadataPosition& position = report.second.position();
+      return position.map_version() > map_version && plan_.history.is_compatible_with(position);
+    });
+    std::set<std::string> names = input_.lost_nodes;  // Of storage nodes without their journals.
+    for (const auto& node : list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)) {
+      const auto report = input_.reports.find({node.name(), 0});
+      if (node.role() != proto::NODE_ROLE_STORAGE || node.is_removed() ||
+          (report != input_.reports.end() &&
+           report->second.position().cluster_id() == plan_.history.generation.cluster_id())) {
+        names.erase(node.name());
+      } else {
+        names.insert(node.name());
+      }
+    }
+    if (is_map_outdated_ && !names.empty() && general_cause_.empty()) {
+      general_cause_ = fmt::format(
+          "no replica of the metadata has the latest placement map, and {} may have had the only "
+          "current data",
+          *names.begin());
+    }
   }
 
   void compare_log_epochs() {
@@ -381,7 +432,7 @@ class RestorePlanner {
     if (!map.ParseFromString(entry->second)) {
       return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
     }
-    if (!is_source_current()) {
+    if (!is_source_current() || is_map_outdated_) {
       placement::mark_map_unproven(map);
     }
     map.set_version(get_generation_base(generation_));
@@ -408,6 +459,7 @@ class RestorePlanner {
   // Why one volume, by key, or every volume is not proven to be current.
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
+  bool is_map_outdated_ = false;
 };
 
 }  // namespace

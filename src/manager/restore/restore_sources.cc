@@ -6,6 +6,12 @@
 #include "metadata/metadata_replica.h"
 
 namespace twinblk {
+namespace {
+
+// A shard reports about once a second.
+constexpr Duration kMaxReportInterval = std::chrono::seconds(5);
+
+}  // namespace
 
 void RestoreSources::add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd) {
   Result<MetadataHistory> history = MetadataHistory::parse_snapshot(snapshot);
@@ -29,7 +35,15 @@ void RestoreSources::add_etcd_contents(const proto::GenerationRecord& generation
   add_snapshot(std::move(snapshot), /*is_etcd=*/true);
 }
 
-void RestoreSources::add_report(const ReportingShard& shard, proto::RestoreReportRequest report) {
+Status RestoreSources::add_report(const ReportingShard& shard, proto::RestoreReportRequest report,
+                                  TimePoint now) {
+  if (const auto known = reports_.find(shard);
+      known != reports_.end() && now < report_times_[shard] + kMaxReportInterval &&
+      known->second.position().latest_revision() > report.position().latest_revision()) {
+    return make_error(ErrorCode::kAlreadyExists, "another process reports for node {}",
+                      shard.first);
+  }
+  report_times_[shard] = now;
   proto::RestoreReportRequest& former = former_reports_[shard];
   former = report.position().is_unproven() ? report.former_report() : report;
   former.set_incarnation(report.incarnation());
@@ -39,6 +53,7 @@ void RestoreSources::add_report(const ReportingShard& shard, proto::RestoreRepor
       stored->clear_replica_position();
     }
   }
+  return {};
 }
 
 Status RestoreSources::add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page) {
@@ -120,12 +135,16 @@ std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence)
   return shards;
 }
 
-std::set<ReportingShard> RestoreSources::list_replicas_to_request() const {
+std::set<ReportingShard> RestoreSources::list_replicas_to_request(
+    const std::set<std::string>& lost_nodes, TimePoint now) const {
   std::set<ReportingShard> shards = list_needed_replicas(Evidence::kFormer);
   std::erase_if(shards, [this](const ReportingShard& shard) {
     return reports_.at(shard).position().is_unproven();
   });
   shards.merge(list_needed_replicas(Evidence::kCurrent));
+  std::erase_if(shards, [&](const ReportingShard& shard) {
+    return lost_nodes.contains(shard.first) && now >= report_times_.at(shard) + kMaxReportInterval;
+  });
   return shards;
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "base/types.h"
 #include "manager/store/metadata_history.h"
 
 namespace twinblk {
@@ -41,7 +42,8 @@ class RestoreSources {
   void add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd = false);
   // Both arguments stem from one read, and have etcd's own revisions.
   void add_etcd_contents(const proto::GenerationRecord& generation, KeyValueList contents);
-  void add_report(const ReportingShard& shard, proto::RestoreReportRequest report);
+  // Fails while another process with the same name, which has seen more, keeps reporting.
+  Status add_report(const ReportingShard& shard, proto::RestoreReportRequest report, TimePoint now);
   // Fails if the page does not follow the shard's previous one.
   Status add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page);
 
@@ -52,8 +54,9 @@ class RestoreSources {
   const RestoreSource* select_source(Evidence evidence) const;
   // The shards whose replica may be a better source than the selected one.
   std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
-  // Those of both kinds that the shards still have.
-  std::set<ReportingShard> list_replicas_to_request() const;
+  // Those of both kinds that the shards still have, except for `lost_nodes` that are silent.
+  std::set<ReportingShard> list_replicas_to_request(const std::set<std::string>& lost_nodes,
+                                                    TimePoint now) const;
 
  private:
   struct Votes {
@@ -70,6 +73,7 @@ class RestoreSources {
   std::deque<RestoreSource> sources_;
   RestoreReports reports_;
   RestoreReports former_reports_;
+  std::map<ReportingShard, TimePoint> report_times_;
   std::map<ReportingShard, proto::MetadataSnapshot> partial_replicas_;
   std::set<std::pair<ReportingShard, Revision>> received_replicas_;
 };

@@ -1,5 +1,6 @@
 #include "manager/store/guarded_store.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -84,6 +85,10 @@ proto::MetadataPosition GuardedStore::get_position() const {
   proto::MetadataPosition position = history_.get_position();
   position.set_latest_revision(latest_revision_);
   position.set_is_provisional(!has_placement_map(replica_));
+  if (std::uint64_t map_version = 0;
+      absl::SimpleAtoi(replica_.find_entry("placement/version").value.value_or(""), &map_version)) {
+    position.set_map_version(map_version);
+  }
   return position;
 }
 
