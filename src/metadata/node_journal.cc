@@ -254,10 +254,14 @@ Status NodeJournal::accept_position(const proto::MetadataPosition& position) {
   const Revision latest_revision =
       std::max(position.latest_revision(), position_.latest_revision());
   const bool is_later = is_new_generation || position.revision() > position_.revision();
-  if (is_later || latest_revision > position_.latest_revision()) {
+  const std::uint64_t map_version =
+      std::max(position.map_version(), is_new_generation ? 0 : position_.map_version());
+  if (is_later || latest_revision > position_.latest_revision() ||
+      map_version > position_.map_version()) {
     proto::JournalUpdate update;
     *update.mutable_position() = is_later ? position : position_;
     update.mutable_position()->set_latest_revision(latest_revision);
+    update.mutable_position()->set_map_version(map_version);
     record_update(std::move(update));
   }
   if (!options_.keeps_replica) {

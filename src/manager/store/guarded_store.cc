@@ -19,6 +19,7 @@ using Generation = proto::GenerationRecord;
 constexpr Duration kRetryDelay = 50ms;
 // During a longer outage, other managers may have committed what a rollback then removed.
 constexpr Duration kMaxOutageWithoutTerm = 1s;
+constexpr Duration kMaxReplicaLag = 3s;  // Of a keeper that runs and reaches a manager.
 // etcd's first write has revision 2, so no key has this one.
 constexpr Revision kImpossibleRevision = 1;
 
@@ -85,9 +86,10 @@ proto::MetadataPosition GuardedStore::get_position() const {
   proto::MetadataPosition position = history_.get_position();
   position.set_latest_revision(latest_revision_);
   position.set_is_provisional(!has_placement_map(replica_));
-  if (std::uint64_t map_version = 0;
-      absl::SimpleAtoi(replica_.find_entry("placement/version").value.value_or(""), &map_version)) {
-    position.set_map_version(map_version);
+  for (const auto& [version, time] : map_version_times_) {
+    if (loop_.get_time() >= time + kMaxReplicaLag) {
+      position.set_map_version(version);
+    }
   }
   return position;
 }
@@ -345,6 +347,7 @@ Future<Status> GuardedStore::load_snapshot() {
   CO_RETURN_IF_ERROR(generation);
   replica_ = {};
   history_ = {};
+  map_version_times_.clear();
   history_.generation = *std::move(generation);
   latest_revision_ = 0;
   loaded_revision_ = add_base(list->revision);
@@ -369,11 +372,25 @@ Future<Status> GuardedStore::apply_next_changes() {
   co_return needs_snapshot_ ? Status() : apply_entries(*std::move(list));
 }
 
+void GuardedStore::record_map_version(const KeyValue& entry) {
+  const TimePoint now = loop_.get_time();
+  if (std::uint64_t version = 0; absl::SimpleAtoi(entry.value.value_or(""), &version)) {
+    map_version_times_.emplace(version, now);
+  }
+  while (map_version_times_.size() > 1 &&
+         now >= std::next(map_version_times_.begin())->second + kMaxReplicaLag) {
+    map_version_times_.erase(map_version_times_.begin());
+  }
+}
+
 Status GuardedStore::apply_entries(KeyValueList list) {
   bool has_history_changed = false;
   for (KeyValue& entry : list.entries) {
     has_history_changed = has_history_changed || entry.key.starts_with(kHistoryKeyPrefix);
     entry.revision = add_base(entry.revision);
+    if (entry.key == "placement/version") {
+      record_map_version(entry);
+    }
     replica_.apply_entry(std::move(entry));
   }
   history_.revision = std::max(history_.revision, add_base(list.revision));

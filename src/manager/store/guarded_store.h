@@ -73,12 +73,14 @@ class GuardedStore final : public MetadataStore {
   Future<Status> load_snapshot();
   Future<Status> apply_next_changes();
   Status apply_entries(KeyValueList list);
+  void record_map_version(const KeyValue& entry);
 
   EventLoop& loop_;
   VerifiedStore raw_store_;
   MetadataReplica replica_;
   ClusterMembership membership_{replica_};
   MetadataHistory history_;
+  std::map<std::uint64_t, TimePoint> map_version_times_;  // When the watch delivered each one.
   Revision loaded_revision_ = 0;
   Revision latest_revision_ = 0;
   Revision term_revision_ = 0;  // etcd's own revision of the terms, after verify_store().
