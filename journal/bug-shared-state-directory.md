@@ -10,14 +10,17 @@ and the storage node's later changes gave that a current position.
 
 ## Fix
 
-A node locks its state directory, and exits with 2 if a node of another name holds it. A keeper fetches a
-complete replica after each start, which repairs journals that were mixed before.
+A node locks its state directory. If a node of another name holds it, it uses the subdirectory `node-NAME`
+from then on. A keeper fetches a complete replica after each start, which repairs journals that were mixed
+before.
 
 ## Test
 
-`test_second_node_is_refused_a_state_directory_that_is_in_use`.
+`test_second_node_in_a_state_directory_has_its_own_journal`.
 
 ## Costs and alternatives
 
-Two roles that shared a directory need separate ones before the upgrade. A process of the same name is not
-refused, because one that hangs on a dead device keeps its lock.
+The first fix refused the second node. That broke configurations that share the default directory, among them
+`test_daemons.py`. After an upgrade the second node begins with an empty journal, because the shared one is
+not its own. A process of the same name keeps the directory, because one that hangs on a dead device keeps its
+lock.
