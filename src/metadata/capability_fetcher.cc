@@ -1,5 +1,6 @@
 #include "metadata/capability_fetcher.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -16,6 +17,14 @@ constexpr Duration kFirstCallTimeout = std::chrono::milliseconds(500);
 constexpr Duration kMaxCallTimeout = std::chrono::seconds(4);
 constexpr Duration kCredentialsCheckInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+
+bool is_unanswered(const Status& status) {
+  return status.get_code() == ErrorCode::kUnavailable || status.get_code() == ErrorCode::kTimeout;
+}
+
+void log_pending_renewals(const std::vector<std::uint64_t>& object_ids) {
+  spdlog::info("capabilities to renew: object_ids=[{}]", fmt::join(object_ids, ","));
+}
 
 }  // namespace
 
@@ -41,27 +50,38 @@ Future<> CapabilityFetcher::fetch_capability(std::uint64_t object_id) {
   for (Duration timeout = kFirstCallTimeout;;
        timeout = std::min(timeout + kFirstCallTimeout, kMaxCallTimeout)) {
     const Status status = co_await request_capability(object_id, timeout);
-    if (status.get_code() != ErrorCode::kUnavailable && status.get_code() != ErrorCode::kTimeout) {
+    if (!is_unanswered(status)) {
       break;
     }
     co_await loop_.sleep_for(kRetryInterval);
   }
 }
 
+// The requests are independent, since a manager defers one for as long as a migration is prepared.
 Future<> CapabilityFetcher::renew_after_rotations(Network& network) {
   std::uint64_t known_version = network.get_credentials_version();
+  std::vector<std::uint64_t> pending_ids;
   while (true) {
     co_await loop_.sleep_for(kCredentialsCheckInterval);
-    const std::uint64_t version = network.get_credentials_version();
-    if (std::exchange(known_version, version) == version) {
-      continue;
+    if (const std::uint64_t version = network.get_credentials_version();
+        std::exchange(known_version, version) != version) {
+      pending_ids = store_.list_object_ids();
+      log_pending_renewals(pending_ids);
     }
-    const std::vector<std::uint64_t> object_ids = store_.list_object_ids();
-    spdlog::info("renewing the capabilities of object_count={}", object_ids.size());
-    for (const std::uint64_t object_id : object_ids) {
-      co_await fetch_capability(object_id);
+    std::map<std::uint64_t, Future<Status>> requests;
+    for (const std::uint64_t object_id : std::exchange(pending_ids, {})) {
+      requests[object_id] = request_capability(object_id, kMaxCallTimeout);
     }
-    spdlog::info("renewed the capabilities");
+    for (auto& entry : requests) {
+      Future<Status>& request = entry.second;
+      const Status status = co_await request;
+      if (is_unanswered(status)) {
+        pending_ids.push_back(entry.first);
+      }
+    }
+    if (pending_ids.size() < requests.size()) {
+      log_pending_renewals(pending_ids);
+    }
   }
 }
 

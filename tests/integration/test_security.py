@@ -1,6 +1,7 @@
 """Roles, rotation of certificates, the audit log, and reuse of a deleted volume's space."""
 
 import os
+import re
 import shutil
 import socket
 import ssl
@@ -135,6 +136,9 @@ def test_volume_needs_no_manager_after_the_authority_is_replaced(
     volume.destage()
     volume.detach()
     volume.attach("host1")  # No storage node has seen the capability of this lease.
+    # The managers defer the renewal of this volume's capability.
+    returning_volume = cluster.create_volume(MIB).attach("host1").attach("host2", "--force")
+    cluster.run("volume", "migrate", returning_volume.name, "--to", "host1")
     cluster.run("certificate", "create-ca", "--directory", scratch_directory)
     new_authority = (scratch_directory / "ca.crt").read_bytes()
     replace_authorities(cluster, (cluster.directory / "ca.crt").read_bytes() + new_authority)
@@ -144,7 +148,8 @@ def test_volume_needs_no_manager_after_the_authority_is_replaced(
 
     def has_renewed_capabilities() -> bool:
         log = (cluster.directory / "host1/node.log").read_text()
-        return log.count("renewing the capabilities") == log.count("renewed the capabilities")
+        ids_by_thread = dict(re.findall(r"\[(\d+)\] capabilities to renew: (.*)", log))
+        return not any(str(volume.get_report()["id"]) in ids for ids in ids_by_thread.values())
 
     time.sleep(5 * CREDENTIALS_CHECK_SECONDS)
     wait_until(has_renewed_capabilities, "host1 renews its capabilities")
