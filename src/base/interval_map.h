@@ -17,7 +17,7 @@ constexpr std::uint32_t narrow_to_32_bits(std::uint64_t value) {
 }
 
 // Disjoint block ranges by last block, so that lower_bound finds the first one that may overlap.
-// `Entry` has a member `std::uint32_t first_block`. The functions below take non-empty ranges.
+// `Entry` has a member `std::uint32_t first_block`.
 template <typename Entry>
 using IntervalMap = absl::btree_map<std::uint32_t, Entry>;
 
@@ -47,6 +47,9 @@ auto clear_interval(IntervalMap<Entry>& map, std::uint32_t first, std::uint32_t 
 // Maps `range` to `entry`, whose first_block it sets.
 template <typename Entry>
 void assign_range(IntervalMap<Entry>& map, BlockRange range, Entry entry) {
+  if (range.count == 0) {
+    return;
+  }
   entry.first_block = narrow_to_32_bits(range.first);
   const std::uint32_t last = narrow_to_32_bits(range.get_end() - 1);
   map.insert_or_assign(internal::clear_interval(map, entry.first_block, last), last, entry);
@@ -54,6 +57,9 @@ void assign_range(IntervalMap<Entry>& map, BlockRange range, Entry entry) {
 
 template <typename Entry>
 void remove_range(IntervalMap<Entry>& map, BlockRange range) {
+  if (range.count == 0) {
+    return;
+  }
   const std::uint32_t last = narrow_to_32_bits(range.get_end() - 1);
   const auto entry = internal::clear_interval(map, narrow_to_32_bits(range.first), last);
   if (entry != map.end() && entry->first == last) {

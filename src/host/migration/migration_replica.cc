@@ -143,6 +143,11 @@ Future<Status> MigrationReplica::apply_headers(const proto::PullChangesResponse&
   for (int position = 0; position < count; ++position) {
     const RecordHeader header{{response.first_blocks(position), response.block_counts(position)},
                               response.zero_flags(position)};
+    // A dropped record zeroes no block.
+    if (header.range == BlockRange() && header.is_zero) {
+      index_.add_record(header);
+      continue;
+    }
     CO_RETURN_IF_ERROR(validate_record_header(header));
     // I20. The blocks go first, since this may be cancelled in between.
     co_await remove_hot_blocks(header.range);

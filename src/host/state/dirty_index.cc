@@ -69,9 +69,6 @@ void DirtyIndex::add_record(const RecordHeader& header) {
     insert_into_table(first);
     return;
   }
-  if (header.range.count == 0) {
-    return;
-  }
   for (const std::uint32_t index : find_table_entries(header.range)) {
     table_[index] = {};
   }
