@@ -18,6 +18,9 @@ constexpr Duration kSlowLatency = 25ms;
 // A backlogged log has up to 4 MiB in flight, so this is the latency of a device of 56 MB/s.
 constexpr Duration kSlowBackloggedLatency = 75ms;
 constexpr Duration kBacklogMemory = 500ms;
+// The batches in flight can complete together, and reads can double the time to the next ones.
+constexpr int kBacklogLatencyFactor = 4;
+constexpr Duration kMaxBacklogAllowance = 2s;
 constexpr Duration kMinSlowDuration = 400ms;
 
 std::uint32_t encode_duration(Duration duration) {
@@ -71,11 +74,11 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
   if (load.has_backlog_age_us()) {
     backlog_time_ = now - load.backlog_age_us() * 1us;
   }
+  write_latency_ = load.write_latency_us() * 1us;
   const Duration allowance = get_scheduling_allowance(own_scheduling_delay);
   const Duration write_limit =
       now < backlog_time_ + kBacklogMemory ? kSlowBackloggedLatency : kSlowLatency;
-  if (load.write_latency_us() * 1us >= write_limit + allowance ||
-      now - send_time >= kSlowLatency + allowance) {
+  if (write_latency_ >= write_limit + allowance || now - send_time >= kSlowLatency + allowance) {
     slow_start_time_ = slow_start_time_.value_or(now);
   } else {
     slow_start_time_.reset();
@@ -85,6 +88,11 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
 Duration CopyDelays::get_scheduling_allowance(Duration own_scheduling_delay) const {
   return std::min(kSchedulingDelayFactor * std::max(own_scheduling_delay, scheduling_delay_),
                   kMaxSchedulingAllowance);
+}
+
+Duration CopyDelays::get_backlog_allowance() const {
+  const Duration allowance = std::min(kBacklogLatencyFactor * write_latency_, kMaxBacklogAllowance);
+  return response_time_ < backlog_time_ + kBacklogMemory + allowance ? allowance : Duration();
 }
 
 bool CopyDelays::is_slow() const {

@@ -50,6 +50,8 @@ class CopyDelays {
 
   // The silence that the wait for the CPU on both hosts can explain. It is bounded.
   Duration get_scheduling_allowance(Duration own_scheduling_delay) const;
+  // How long a saturated device may take between two completions. Zero without a backlog.
+  Duration get_backlog_allowance() const;
   // When the copy's device was last seen to work on a queue, which may be of other hosts' records.
   TimePoint get_backlog_time() const { return backlog_time_; }
   // True if several consecutive renewals found the device or the round trip slow. A queue affects
@@ -58,6 +60,7 @@ class CopyDelays {
 
  private:
   Duration scheduling_delay_{};
+  Duration write_latency_{};
   TimePoint backlog_time_ = TimePoint::min();
   std::optional<TimePoint> slow_start_time_;
   TimePoint response_time_;

@@ -28,6 +28,7 @@ constexpr Duration kMaxLag = milliseconds(25);
 constexpr Duration kMaxLagDuration = std::chrono::seconds(1);
 // A volume that rarely writes would otherwise be sealed for two unrelated delays.
 constexpr std::uint64_t kMinLaggingRecordCount = 6;
+constexpr int kSimilarSpeedFactor = 4;
 
 const proto::Copy& get_fragment_copy(const proto::Fragment& fragment, int index) {
   CHECK(fragment.copies_size() == 2, "copy_count={}", fragment.copies_size());
@@ -224,8 +225,9 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
 
 Duration FragmentWriter::get_stall_timeout(std::size_t copy_index) const {
   const Duration own_delay = client_.get_local_service().get_scheduling_delay().get_peak_delay();
-  return std::max(options_.get_stall_timeout(),
-                  copies_[copy_index].delays.get_scheduling_allowance(own_delay));
+  const CopyDelays& delays = copies_[copy_index].delays;
+  return std::max({options_.get_stall_timeout(), delays.get_scheduling_allowance(own_delay),
+                   delays.get_backlog_allowance()});
 }
 
 // A copy that completes other volumes' records has a queue. Replacing it would add to the load.
@@ -325,9 +327,15 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
     return make_error(ErrorCode::kTimeout, "sequence={} is not synced after timeout_ms={}",
                       pending_.front().sequence, get_stall_timeout(copy_index) / milliseconds(1));
   }
+  // Two saturated devices of similar speed differ only in the lengths of their queues.
+  const Duration allowance = state.delays.get_backlog_allowance();
+  const bool is_saturation_shared =
+      allowance > Duration() &&
+      kSimilarSpeedFactor * copies_[1 - copy_index].delays.get_backlog_allowance() >= allowance;
   if (state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
       last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
-      loop_.get_time() - last_commit_time_ < kMaxLagDuration && state.delays.is_slow()) {
+      loop_.get_time() - last_commit_time_ < kMaxLagDuration && state.delays.is_slow() &&
+      !is_saturation_shared) {
     COUNT_PROBE("mirror.slow_copy_detected");
     return make_error(ErrorCode::kTimeout, "it trails the other copy by more than lag_ms={}",
                       kMaxLag / milliseconds(1));

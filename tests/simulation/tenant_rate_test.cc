@@ -232,8 +232,7 @@ TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {
   }
   scenario->run_for(15s);
   const std::uint64_t seal_count = get_probe_counter("host.live_fragment_sealed") - initial_count;
-  expect_at_most("k15_saturated_cache_seals", static_cast<double>(seal_count), 0,
-                 ExpectedFailure{.regression_limit = 500});
+  EXPECT_EQ(seal_count, 0U);
 }
 
 // The failing seeds change with the code. About one in fifteen fails.

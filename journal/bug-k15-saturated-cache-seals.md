@@ -1,0 +1,21 @@
+# Saturated cache devices sealed fragments
+
+The documents already had this limit. The script is `k15_saturated_cache_seals.py`. Devices of 20 MiB/s caused
+about 70 seals in 30 s without a fault.
+
+## Cause
+
+A full batch took longer than the stall timeout, and the longer of two queues counted as a slow copy.
+
+## Fix
+
+A backlogged copy's stall timeout is at least four times its write latency, up to 2 s. That alone left the
+seals for lag. A trailing copy is therefore kept if the other one is backlogged too and of similar speed.
+
+## Cost
+
+A saturated slow device that then hangs is replaced up to 2 s later.
+
+## Test
+
+`TenantRateTest.SaturatedCacheDevicesSealNoFragment` went from 79 seals to none.
