@@ -64,6 +64,7 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
 Status FaultInjector::inject_faults(Duration duration) {
   const Duration end_time = simulator_.get_elapsed_time() + duration;
   is_injecting_ = true;
+  bool has_device_faults = true;
   if (data_loss_ == DataLoss::kUnbounded) {
     constexpr std::array kFaults{&FaultInjector::run_unbounded_wipes,
                                  &FaultInjector::run_unbounded_duplicates,
@@ -73,13 +74,25 @@ Status FaultInjector::inject_faults(Duration duration) {
     tasks_.add_task(run_destructive_faults());
   } else if (random_.generate_bool(0.5)) {
     tasks_.add_task(exchange_storage_devices());
+  } else {
+    has_device_faults = false;
   }
   while (simulator_.get_elapsed_time() < end_time && cluster_.get_violation().is_ok()) {
     wait_for_next_fault();
     tasks_.add_task(run_after_delay(random_.choose_element(enabled_faults_)));
   }
   is_injecting_ = false;
-  return scenario_.run_until("end of faults", [this] { return tasks_.is_empty(); });
+  RETURN_IF_ERROR(scenario_.run_until("end of faults", [this] { return tasks_.is_empty(); }));
+  if (data_loss_ == DataLoss::kUnbounded) {
+    return {};
+  }
+  // Otherwise the only reachable copy may have been damaged or absent for a while.
+  if (!has_device_faults) {
+    for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
+      RETURN_IF_ERROR(volume->get_statistics().last_corruption_error);
+    }
+  }
+  return scenario_.run_step("read of images", images_.read_unchecked_images());
 }
 
 void FaultInjector::wait_for_next_fault() {

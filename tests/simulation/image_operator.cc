@@ -59,6 +59,15 @@ Future<Result<Buffer>> ImageOperator::read_image(std::string image_name) {
   co_return concatenate_buffers(buffers).get_slice(0, record->image().size_bytes());
 }
 
+Future<Status> ImageOperator::read_unchecked_images() {
+  for (const std::string& name : unchecked_names_) {
+    COUNT_PROBE("operator.image_read_after_faults");
+    const Result<Buffer> contents = co_await read_image(name);
+    CO_RETURN_IF_ERROR(contents);
+  }
+  co_return Status();
+}
+
 Future<std::string> ImageOperator::create_image(VolumeWorkload& volume, Duration first_timeout) {
   admin::v1::CreateImageRequest request;
   request.set_name(fmt::format("image{}", name_count_++));
@@ -87,6 +96,7 @@ Future<std::string> ImageOperator::create_image(VolumeWorkload& volume, Duration
   const Result<Buffer> contents =
       co_await limit_duration(cluster_.get_operator_loop(), kTimeout, std::move(read));
   if (!contents.is_ok()) {
+    unchecked_names_.push_back(request.name());
     co_return std::string();
   }
   COUNT_PROBE("operator.image_checked");

@@ -27,6 +27,8 @@ class ImageOperator {
 
   Future<Result<Buffer>> read_image(std::string image_name);
   std::vector<std::string> list_image_names() const;
+  // Fails unless every image that could not be read after its creation is readable now.
+  Future<Status> read_unchecked_images();
 
  private:
   struct Image {
@@ -41,6 +43,7 @@ class ImageOperator {
   std::shared_ptr<Backend> backend_;
   std::uint64_t name_count_ = 0;
   std::map<std::string, Image> images_;
+  std::vector<std::string> unchecked_names_;
 };
 
 }  // namespace twinblk

@@ -164,6 +164,9 @@ void VolumeWorkload::record_error(const SimulatedGuest& guest, const Status& sta
   ++statistics_.error_count;
   statistics_.last_error = status;
   const ErrorCode code = status.get_code();
+  if (code == ErrorCode::kCorruption) {
+    statistics_.last_corruption_error = status;
+  }
   if (code == ErrorCode::kFenced && &guest == find_newest_guest(guest.get_host())) {
     fenced_hosts_.insert(guest.get_host());
   }
