@@ -21,10 +21,19 @@ struct Extent {
   bool is_zero() const { return data.bytes.is_empty(); }
 };
 
+// The lease holder of `epoch` had committed the volume's records through `sequence`.
+struct CommitEvidence {
+  Epoch epoch{};
+  Sequence sequence{};
+
+  auto operator<=>(const CommitEvidence&) const = default;
+};
+
 // Sorted, disjoint ranges. A block in neither list is unwritten.
 struct WrittenRanges {
   std::vector<BlockRange> allocated;  // These may be in any state.
   std::vector<BlockRange> zeroed;
+  CommitEvidence latest_commit;  // From the versions of the chunks whose replicas answered.
 };
 
 // Opens an object that no longer changes, for reading. Many hosts read it, so each prefers other
@@ -46,6 +55,8 @@ struct VolumeRate {
   std::uint64_t guest_write_count = 0;
   // write() fails with kNoSpace instead of waiting for a full storage node.
   bool reports_no_space = false;
+  // The volume's last committed record. The versions of later writes preserve it.
+  Sequence committed_sequence{};
 
   bool operator==(const VolumeRate&) const = default;
 };

@@ -4,10 +4,14 @@
 #include <utility>
 #include <vector>
 
+#include "base/status.h"
 #include "base/synchronization.h"
 #include "base/types.h"
 
 namespace twinblk::backend {
+
+// A batch number is a committed sequence, followed by a counter with this many bits.
+inline constexpr unsigned kBatchCounterBits = 20;
 
 // Assigns the batch numbers of one volume's writes. A replica takes every batch below one that it
 // has seen for completed or abandoned, so only one batch is in flight. A write that begins
@@ -33,9 +37,13 @@ class BatchSequencer {
   // `ranges` is sorted and disjoint. Calls complete in order.
   Future<Part> start_part(std::vector<BlockRange> ranges);
   bool has_part_in_flight() const { return part_count_ > 0; }
+  void set_committed_sequence(Sequence sequence);
+  // Fails if the counter is about to carry, which would claim a record that does not exist.
+  Status validate_counter() const;
 
  private:
   std::uint64_t batch_number_ = 0;
+  std::uint64_t min_batch_number_ = 0;
   std::vector<BlockRange> batch_ranges_;  // Of all parts, including the completed ones.
   std::uint64_t part_count_ = 0;
   Condition batch_ended_;

@@ -7,6 +7,7 @@
 #include <map>
 #include <numeric>
 
+#include "backend/batch_sequencer.h"
 #include "backend/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
@@ -467,6 +468,9 @@ Future<> ReplicaReader::find_in_chunks(PacedVolume volume, std::vector<std::uint
       const proto::FindAllocatedResponse& body = response->body;
       append_ranges(body.first_blocks(), body.block_counts(), ranges.allocated);
       append_ranges(body.zeroed_first_blocks(), body.zeroed_block_counts(), ranges.zeroed);
+      ranges.latest_commit = std::max(
+          ranges.latest_commit,
+          {Epoch{body.max_epoch()}, Sequence{body.max_batch_number() >> kBatchCounterBits}});
     }
     options.timeout *= 2;
   }

@@ -30,6 +30,7 @@ class ReplicatedVolume final : public BackendVolume {
 
   Future<Status> write(std::vector<Extent> extents) override {
     CO_RETURN_IF_ERROR(backend::validate_extents(extents));
+    CO_RETURN_IF_ERROR(sequencer_.validate_counter());
     const bool is_backlog = has_backlog(extents);
     const backend::BatchSequencer::Part part = co_await sequencer_.start_part(list_ranges(extents));
     last_batch_id_.batch_number = part.get_batch_number();
@@ -58,6 +59,7 @@ class ReplicatedVolume final : public BackendVolume {
 
   void set_rate(const VolumeRate& rate) override {
     last_batch_id_.reports_no_space = rate.reports_no_space;
+    sequencer_.set_committed_sequence(rate.committed_sequence);
     is_urgent_ = rate.is_destage_urgent;
     last_batch_id_.is_periodic = rate.is_destage_periodic;
     if (rate.guest_write_count > guest_write_count_) {

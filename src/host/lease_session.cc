@@ -297,7 +297,7 @@ std::string LeaseSession::describe_problem() const {
     return fmt::format("destage is stalled: {}", destager_->get_status());
   }
   if (has_too_many_fragments()) {
-    return fmt::format("writes wait until destage has reduced fragment_count to {}",
+    return fmt::format("writes wait until a merge or destage has reduced fragment_count to {}",
                        kMaxWritableFragmentCount);
   }
   return {};

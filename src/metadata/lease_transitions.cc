@@ -117,8 +117,12 @@ Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_seque
 
 Status record_tail(proto::VolumeRecord& record, const proto::FragmentTail& tail,
                    const RackLookup& find_rack) {
+  // Two hosts of one rack still survive the loss of a machine.
+  const RackLookup find_machine = [&](const std::string& host) {
+    return find_rack(host) ? std::optional(host) : std::nullopt;
+  };
   if (!tail.copies().empty()) {
-    RETURN_IF_ERROR(validate_copies(tail.copies(), find_rack));
+    RETURN_IF_ERROR(validate_copies(tail.copies(), find_machine));
   }
   if (!record.fragments().empty()) {
     *record.mutable_fragments()->rbegin()->mutable_tail() = tail;
@@ -155,6 +159,7 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   fragment.set_first_sequence(transition.last_sequence() + 1);
   *fragment.mutable_copies() = transition.copies();
   *fragment.mutable_owner() = request.caller();
+  fragment.set_lease_epoch(record.lease().epoch());
   fragment.set_attachment_generation(record.attachment().generation());
   record.set_takeover_count(0);
   return {};
@@ -200,16 +205,22 @@ Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies&
                       const RackLookup& find_rack) {
   RETURN_IF_ERROR(validate_revision(record, transition.expected_revision()));
   RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
-  for (proto::Fragment& fragment : *record.mutable_fragments()) {
-    if (fragment.epoch() != transition.fragment_epoch()) {
-      continue;
-    }
-    if (!fragment.is_sealed()) {
-      return make_error(ErrorCode::kFailedPrecondition, "volume={}: fragment_epoch={} is open",
-                        record.name(), fragment.epoch());
-    }
-    *fragment.mutable_copies() = transition.copies();
-    set_empty_tail(fragment);
+  auto& fragments = *record.mutable_fragments();
+  const auto fragment =
+      std::ranges::find(fragments, transition.fragment_epoch(), &proto::Fragment::epoch);
+  if (fragment == fragments.end()) {
+    return {};
+  }
+  if (!fragment->is_sealed()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume={}: fragment_epoch={} is open",
+                      record.name(), fragment->epoch());
+  }
+  *fragment->mutable_copies() = transition.copies();
+  set_empty_tail(*fragment);
+  // The request's trim point may have removed the predecessor.
+  if (transition.absorbs_predecessor() && fragment != fragments.begin()) {
+    fragment->set_first_sequence(std::prev(fragment)->first_sequence());
+    fragments.erase(std::prev(fragment));
   }
   return {};
 }

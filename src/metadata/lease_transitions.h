@@ -15,8 +15,8 @@
 
 namespace twinblk {
 
-// With more fragments, new writes wait for destage. The rest are for reads and for the writes that
-// were in flight; a fragment without a record is removed by its seal.
+// With more fragments, new writes wait until two are merged. The rest are for reads and for the
+// writes that were in flight; a fragment without a record is removed by its seal.
 inline constexpr int kMaxWritableFragmentCount = 128;
 inline constexpr int kMaxFragmentCount = 2 * kMaxWritableFragmentCount;
 

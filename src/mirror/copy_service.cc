@@ -78,9 +78,21 @@ TimePoint CopyService::get_last_contact_time(VolumeId volume_id) const {
 
 Future<> CopyService::announce_stop() {
   is_stopping_ = true;
+  const TimePoint start_time = loop_.get_time();
   const bool has_lease = std::ranges::any_of(
-      volumes_, [&](const auto& entry) { return entry.second.lease_expiry > loop_.get_time(); });
-  return has_lease ? loop_.sleep_for(kRenewalInterval * 3 / 2) : Future<>::make_ready();
+      volumes_, [&](const auto& entry) { return entry.second.lease_expiry > start_time; });
+  if (has_lease) {
+    co_await loop_.sleep_for(kRenewalInterval * 3 / 2);
+  }
+  const auto awaits_inspection = [&](const auto& entry) {
+    const TimePoint contact_time = entry.second.last_contact_time;
+    return contact_time > entry.second.lease_expiry && contact_time < start_time &&
+           loop_.get_time() < contact_time + kInspectionInterval + kRenewalInterval &&
+           log_.is_ok() && (*log_)->get_cost_bytes(entry.first) > 0;
+  };
+  while (std::ranges::any_of(volumes_, awaits_inspection)) {
+    co_await loop_.sleep_for(kRenewalInterval / 10);
+  }
 }
 
 void CopyService::record_stop_notice(VolumeId volume_id, const std::string& host) {

@@ -66,12 +66,16 @@ std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, 
   std::optional<Sequence> trusted_end;
   SequenceSet all_records;
   int same_device_count = 0;
+  bool has_believed_copy = false;
   for (const proto::Copy& copy : fragment.copies()) {
     const CopyReport* report = find_same_device_report(reports, copy);
     if (report == nullptr) {
       continue;
     }
     ++same_device_count;
+    has_believed_copy |= fragment.is_rollback_risk_accepted() &&
+                         (!copy.is_abandoned() ||
+                          std::ranges::all_of(fragment.copies(), &proto::Copy::is_abandoned));
     const SequenceSet records = report->get_stored_records(Epoch{fragment.epoch()});
     all_records += records;
     if (report->body.incarnation() == copy.incarnation()) {
@@ -82,7 +86,7 @@ std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, 
   if (trusted_end) {
     return trusted_end;
   }
-  if (same_device_count >= (fragment.is_rollback_risk_accepted() ? 1 : fragment.copies_size())) {
+  if (has_believed_copy || same_device_count == fragment.copies_size()) {
     return find_prefix_end(all_records, start);
   }
   return std::nullopt;
@@ -164,11 +168,16 @@ bool may_drop_tail(const proto::VolumeRecord& record, const proto::Fragment& fra
       std::ranges::all_of(fragment.tail().copies(), is_decided)) {
     return true;
   }
-  // A read needs an open fragment, and the owner's CommitQueue lasts as long as its attachment.
+  // The owner's CommitQueue lasts as long as its attachment, and overwrites a partial destage.
+  const bool is_resent =
+      fragment.attachment_generation() == record.attachment().generation() &&
+      survivor.host() == fragment.owner().host() &&
+      reports.at(survivor.host()).body.incarnation() == fragment.owner().incarnation();
+  const bool is_unused = fragment.tail().is_copy_pending() &&
+                         reports.at(survivor.host()).body.incarnation() == survivor.incarnation();
+  // A read needs an open fragment.
   return fragment.tail().copies().empty() && fragment.epoch() == record.last_fragment_epoch() &&
-         fragment.attachment_generation() == record.attachment().generation() &&
-         survivor.host() == fragment.owner().host() &&
-         reports.at(survivor.host()).body.incarnation() == fragment.owner().incarnation();
+         (is_resent || is_unused);
 }
 
 }  // namespace
@@ -247,7 +256,8 @@ Status validate_fragment_available(const proto::VolumeRecord& record,
   return is_available ? Status() : make_refusal(record, fragment, reports);
 }
 
-Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports) {
+Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports,
+                                   Sequence known_committed) {
   RecoveryPlan plan;
   plan.trim_sequence = find_highest_trim_sequence(record, reports);
   plan.last_sequence = get_last_sealed_sequence(record);
@@ -257,15 +267,21 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
     if (!end) {
       return make_refusal(record, *open, reports);
     }
-    if (const Sequence committed = find_committed_sequence(*open, reports); *end < committed) {
-      return make_error(ErrorCode::kRefused,
-                        "volume {0} is refused because its log of epoch {1} ends at sequence={2} "
-                        "on {3}, before committed_sequence={4}. The copies are corrupt; `twinblk "
-                        "volume salvage {0}` copies the destaged data",
-                        record.name(), open->epoch(), *end,
-                        fmt::join(list_copy_hosts(*open), " and "), committed);
+    const Sequence committed = std::max(known_committed, find_committed_sequence(*open, reports));
+    if (*end < committed) {
+      return make_error(
+          ErrorCode::kRefused,
+          "volume {0} is refused because its log of epoch {1} ends at sequence={2} "
+          "on {3}, before committed_sequence={4}. The copies are corrupt or rolled back; `twinblk "
+          "volume salvage {0}` copies the destaged data",
+          record.name(), open->epoch(), *end, fmt::join(list_copy_hosts(*open), " and "),
+          committed);
     }
     plan.last_sequence = *end;
+    plan.may_be_rolled_back = std::ranges::none_of(open->copies(), [&](const proto::Copy& copy) {
+      const CopyReport* report = find_same_device_report(reports, copy);
+      return report != nullptr && report->body.incarnation() == copy.incarnation();
+    });
     plan.earliest_seal_time = find_lease_end(*open, reports);
   }
   plan.trim_sequence = std::min(plan.trim_sequence, plan.last_sequence);

@@ -16,11 +16,15 @@ struct RecoveryPlan {
   Sequence last_sequence{};  // The end of the log; the open fragment is sealed here (I7).
   // The previous owner may serve reads until then, so the fragment is sealed no earlier (I6).
   TimePoint earliest_seal_time;
+  // Only restarted copies decided the end of the open fragment, so all of them may be rolled back.
+  bool may_be_rolled_back = false;
 };
 
 // Performs no I/O. Fails with kRefused, naming the hosts, unless the reports account for every
-// acknowledged record (I9, I10).
-Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports);
+// acknowledged record (I9, I10). `known_committed` is a record of the open fragment that other
+// evidence shows to have been committed.
+Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports,
+                                   Sequence known_committed = {});
 
 // The untrimmed records of the open fragment that may not have been committed.
 SequenceRange find_tail(const proto::Fragment& open, const RecoveryPlan& plan,

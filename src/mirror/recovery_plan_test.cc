@@ -77,6 +77,13 @@ TEST_F(RecoveryPlanTest, RestartedCopyAloneIsRefusedUntilRiskIsAccepted) {
   EXPECT_EQ(create_plan()->last_sequence, Sequence{9});
 }
 
+TEST_F(RecoveryPlanTest, RemovedHostIsNotBelievedAlone) {
+  add_report("owner", kRestartedProcess, {{1, 2}});
+  fragment_.set_is_rollback_risk_accepted(true);
+  fragment_.mutable_copies(0)->set_is_abandoned(true);
+  EXPECT_EQ(create_plan().get_status().get_code(), ErrorCode::kRefused);
+}
+
 TEST_F(RecoveryPlanTest, TwoRestartedCopiesFillEachOthersGaps) {
   add_report("owner", kRestartedProcess, {{1, 3}, {5, 9}});
   add_report("mirror", kRestartedProcess, {{1, 6}, {11, 11}});

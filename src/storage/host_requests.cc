@@ -151,8 +151,13 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
       continue;
     }
     const ChunkRecord* record = store.get_index().find_record(*key);
-    if (record == nullptr && includes_zeroed &&
-        store.get_index().find_range_version(*key) != BlockVersion()) {
+    const BlockVersion version = record != nullptr ? record->max_version.decode()
+                                                   : store.get_index().find_range_version(*key);
+    if (version > BlockVersion{response.body.max_epoch(), response.body.max_batch_number()}) {
+      response.body.set_max_epoch(version.epoch);
+      response.body.set_max_batch_number(version.batch_number);
+    }
+    if (record == nullptr && includes_zeroed && version != BlockVersion()) {
       append_range(response.body, BlockState::kZeroed, range);
     }
     if (record == nullptr || (!record->has_slot() && !includes_zeroed)) {

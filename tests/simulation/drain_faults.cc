@@ -47,6 +47,7 @@ Future<> FaultInjector::drain_host() {
     co_return;
   }
   COUNT_PROBE("fault.drain_host");
+  const std::uint64_t fallback_count = get_probe_counter("host.drained_host_chosen");
   admin::v1::DrainNodeRequest request;
   request.set_name(choose_node(NodeType::kHost).name);
   spdlog::info("operator: draining {}", request.name());
@@ -56,7 +57,8 @@ Future<> FaultInjector::drain_host() {
   const Duration timeout = random_.generate_duration(1ms, max_fault_duration_);
   const auto node = co_await cluster_.call_manager(&Manager::drain_node, request, timeout);
   co_await sleep_for_fault_duration();
-  if (node.is_ok()) {
+  // A volume that has had no mirror for several seconds may use the host again.
+  if (node.is_ok() && get_probe_counter("host.drained_host_chosen") == fallback_count) {
     COUNT_PROBE("fault.drain_completed");
     cluster_.record_violation(validate_host_unused(cluster_, request.name()));
   }

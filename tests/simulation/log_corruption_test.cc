@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "simulation/scripted_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -86,22 +87,68 @@ TEST_F(LogCorruptionTest, GapBeforeMoreThanUncommittedLimitRefusesVolume) {
   EXPECT_EQ(get_read_error(1), ErrorCode::kRefused);
 }
 
-TEST_F(LogCorruptionTest, JointRollbackDoesNotReplaceDataOfDestageCommand) {
-  start_cluster();
-  ASSERT_OK(write_block(*owner, 0, 1));
-  const auto owner_snapshot = owner->devices.front()->take_snapshot();
-  const auto mirror_snapshot = mirror->devices.front()->take_snapshot();
-  ASSERT_OK(write_block(*owner, 0, 2));
-  ASSERT_OK(run_operation(destage_volume()));
-  for (SimulatedNode* host : {owner, mirror}) {
-    cluster->crash_node(*host, CrashMode::kPowerLoss);
-    host->devices.front()->restore_snapshot(host == owner ? owner_snapshot : mirror_snapshot);
-    cluster->start_node(*host);
+class JointRollbackTest : public LogCorruptionTest {
+ protected:
+  // The snapshots hold a record that is overwritten afterwards.
+  void start_and_overwrite_after_snapshots() {
+    start_cluster();
+    ASSERT_OK(write_block(*owner, 0, 1));
+    for (SimulatedNode* host : {owner, mirror}) {
+      snapshots[host->name] = host->devices.front()->take_snapshot();
+    }
+    ASSERT_OK(write_block(*owner, 0, 2));
   }
-  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-  EXPECT_TRUE(value.is_ok() ? *value == 2 : value.get_status().get_code() == ErrorCode::kRefused);
+
+  // A restarted manager has forgotten the high-water marks that it had not stored.
+  void roll_back_both_hosts(bool should_restart_managers) {
+    for (SimulatedNode* node : cluster->list_nodes()) {
+      if (snapshots.contains(node->name)) {
+        cluster->crash_node(*node, CrashMode::kPowerLoss);
+        node->devices.front()->restore_snapshot(snapshots[node->name]);
+      } else if (node->type == NodeType::kManager && should_restart_managers) {
+        cluster->crash_node(*node, CrashMode::kProcessKill);
+      }
+      cluster->start_node(*node);
+    }
+  }
+
+  std::map<std::string, SimulatedDevice::Snapshot> snapshots;
+};
+
+TEST_F(JointRollbackTest, DataOfDestageCommandIsServed) {
+  start_and_overwrite_after_snapshots();
+  ASSERT_OK(run_operation(destage_volume()));
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(read_block(*owner, 0), 2);
   simulator->run_for(5s);
   EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, NewerVersionOnBackendRefusesVolume) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+  simulator->run_for(5s);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, ReportedHighWaterMarkRefusesVolumeBeforeItIsStored) {
+  options.manager_count = 1;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1500ms);
+  roll_back_both_hosts(/*should_restart_managers=*/false);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
+// The remaining state equals that after a power loss at the time of the snapshots.
+TEST_F(JointRollbackTest, WriteWithoutAnyWitnessIsNotServedStale) {
+  start_and_overwrite_after_snapshots();
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

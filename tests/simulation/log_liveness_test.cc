@@ -8,6 +8,12 @@ namespace {
 
 class LogLivenessTest : public ScriptedFixture {
  protected:
+  void restart_mirror() {
+    SimulatedNode& host = find_current_mirror();
+    cluster->crash_node(host, CrashMode::kProcessKill);
+    cluster->start_node(host);
+  }
+
   // Each restart of the mirror seals a fragment with one record.
   void start_with_fragments(int fragment_count) {
     options.cache_size_bytes = 64 * kMiB;
@@ -15,9 +21,7 @@ class LogLivenessTest : public ScriptedFixture {
     set_backend_reachable(*owner, false);
     ASSERT_OK(write_block(*owner, 0, 1));
     while (read_record().fragments_size() < fragment_count) {
-      SimulatedNode& host = find_current_mirror();
-      cluster->crash_node(host, CrashMode::kProcessKill);
-      cluster->start_node(host);
+      restart_mirror();
       ASSERT_OK(write_block(*owner, 0, 1));
     }
   }
@@ -44,18 +48,20 @@ TEST_F(LogLivenessTest, RestartWithManyFragmentsDestagesAndServes) {
   ASSERT_OK(write_block(*owner, 0, 2));
 }
 
-TEST_F(LogLivenessTest, LossOfMirrorWithManyFragmentsDelaysOnlyWrites) {
-  start_with_fragments(128);
-  SimulatedNode& lost_host = find_current_mirror();
-  cluster->wipe_node(lost_host);
+TEST_F(LogLivenessTest, WritesContinueThroughAnyNumberOfMirrorChanges) {
+  start_with_fragments(1);
+  constexpr int kChangeCount = kMaxFragmentCount + 10;
+  for (int change = 0; change < kChangeCount; ++change) {
+    restart_mirror();
+    ASSERT_OK(write_block(*owner, static_cast<std::uint64_t>(change), change % 255 + 1));
+  }
   simulator->run_for(20s);
-  ASSERT_EQ(read_block(*owner, 0), 1);
-  EXPECT_FALSE(has_copy_on_host(read_record(), lost_host.name));
-  Future<Status> write = get_guest(*owner).write_blocks({0, 1}, 2);
-  simulator->run_for(1s);
-  EXPECT_FALSE(write.is_ready());
-  set_backend_reachable(*owner, true);
-  ASSERT_OK(run_operation(std::move(write)));
+  SimulatedNode& new_owner = find_current_mirror();
+  cluster->wipe_node(*owner);
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  for (int change = 0; change < kChangeCount; ++change) {
+    ASSERT_EQ(read_block(new_owner, static_cast<std::uint64_t>(change)), change % 255 + 1);
+  }
 }
 
 TEST_F(LogLivenessTest, DetachReleasesLeaseOfStoppedHost) {
@@ -76,6 +82,21 @@ TEST_F(LogLivenessTest, VolumeReturnsFromDestinationThatReachesNoManager) {
     cluster->get_fabric().set_partitioned(destination.name, manager->name, true);
   }
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 1), 10s));
+}
+
+TEST_F(LogLivenessTest, DrainedHostMirrorsOnlyWhileNoOtherHostCan) {
+  options.host_count = 3;
+  start_cluster();
+  const SimulatedNode& drained = find_spare_host();
+  admin::v1::DrainNodeRequest request;
+  request.set_name(drained.name);
+  ASSERT_OK(get_status(run_operation(cluster->call_manager(&Manager::drain_node, request, 20s))));
+  simulator->run_for(2s);
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 1), 12s));
+  cluster->start_node(*mirror);
+  EXPECT_TRUE(simulator->run_until([&] { return !has_copy_on_host(read_record(), drained.name); },
+                                   kTimeout));
 }
 
 TEST_F(LogLivenessTest, BacklogOnHungMirrorDeviceIsCopied) {
@@ -123,6 +144,19 @@ TEST_F(LogLivenessTest, MigrationOfOtherVolumeDoesNotHideHungMirrorDevice) {
   ASSERT_OK(migrate_volume(*owner, creation.name()));
   set_device_latency(*mirror, 1h);
   ASSERT_OK(run_operation(guest.write_blocks({0, 16}, 1), 500ms));
+}
+
+TEST_F(LogLivenessTest, PlannedStopOfHostWithOnlySealedFragmentsCopiesNothing) {
+  options.host_count = 6;
+  start_cluster();
+  set_storage_paused(true);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  // It is in the owner's rack, so the owner gets no copy of the next fragment.
+  ASSERT_OK(run_operation(attach_volume(cluster->get_node("host3"))));
+  simulator->run_for(3s);
+  simulator->run_until_ready(cluster->stop_host(*owner, /*is_announced=*/true));
+  simulator->run_for(8s);
+  EXPECT_TRUE(has_copy_on_host(read_record(), owner->name));
 }
 
 TEST_F(LogLivenessTest, PauseDuringPlannedStopDoesNotSkipSeal) {

@@ -30,6 +30,14 @@ class SealedTailTest : public ScriptedFixture {
     }
   }
 
+  Status prepare_migration(const SimulatedNode& destination) {
+    admin::v1::MigrateVolumeRequest request;
+    request.set_name(kVolumeName);
+    request.set_host(destination.name);
+    return get_status(
+        run_operation(cluster->call_manager(&Manager::migrate_volume, request, kTimeout)));
+  }
+
   void write_tail_to_owner_only() {
     cluster->get_fabric().set_isolated(mirror->name, true);
     cluster->get_fabric().set_partitioned(owner->name, mirror->name, true);
@@ -86,11 +94,7 @@ TEST_F(SealedTailTest, ForcedAttachSurvivesLossOfOnlyFencedCopy) {
 TEST_F(SealedTailTest, MigrationFenceSurvivesLossOfOnlyFencedCopy) {
   start_with_backlog();
   const SimulatedNode& destination = find_spare_host();
-  admin::v1::MigrateVolumeRequest request;
-  request.set_name(kVolumeName);
-  request.set_host(destination.name);
-  ASSERT_OK(get_status(
-      run_operation(cluster->call_manager(&Manager::migrate_volume, request, kTimeout))));
+  ASSERT_OK(prepare_migration(destination));
   write_tail_to_mirror_only();
   cluster->crash_node(*owner, CrashMode::kDiscardUnsyncedWrites);
   ASSERT_OK(write_block(destination, 2, 4));
@@ -110,6 +114,41 @@ TEST_F(SealedTailTest, TakeoverSurvivesLossOfMirror) {
   expect_contents(*owner, 2);
 }
 
+TEST_F(SealedTailTest, NewOwnerInRackOfOnlyFencedCopyStoresTail) {
+  options.host_count = 3;
+  options.rack_count = 2;
+  options.storage_rack_count = 3;
+  start_with_backlog();
+  const SimulatedNode& new_owner = find_spare_host();
+  write_tail_to_owner_only();
+  const Future<Status> attach = attach_volume(new_owner);
+  simulator->run_for(3s);
+  cluster->wipe_node(*owner);
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  expect_contents(new_owner, 2);
+}
+
+TEST_F(SealedTailTest, SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource) {
+  start_with_backlog();
+  const SimulatedNode& new_owner = find_spare_host();
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_device_latency(*host, host == owner || host == mirror ? 100us : 2500ms);
+  }
+  write_tail_to_owner_only();
+  const Future<Status> attach = attach_volume(new_owner);
+  simulator->run_for(1s);
+  ASSERT_TRUE(read_record().fragments(0).is_sealed());
+  cluster->wipe_node(*owner);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_device_latency(*host, 100us);
+  }
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  simulator->run_for(20s);
+  const int tail_value = read_block(new_owner, kTailBlock);
+  ASSERT_TRUE(tail_value == 1 || tail_value == 2);
+  expect_contents(new_owner, tail_value);
+}
+
 TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
   options.host_count = 2;
   start_with_backlog();
@@ -122,31 +161,57 @@ TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
   expect_contents(*owner, 2);
 }
 
-TEST_F(SealedTailTest, AcceptedRiskDropsTailThatEarlierReleaseSealed) {
-  start_with_backlog();
-  write_tail_to_owner_only();
-  const SimulatedNode& new_owner = find_spare_host();
-  ASSERT_OK(run_operation(attach_volume(new_owner)));
-  ASSERT_OK(write_block(new_owner, 2, 4));
-  cluster->wipe_node(*owner);
-  proto::VolumeRecord record = read_record();
-  record.mutable_fragments(0)->clear_tail();
-  Transaction transaction;
-  transaction.mutations = {{make_volume_key(record.id()), record.SerializeAsString()}};
-  ASSERT_OK(get_status(cluster->get_metadata_server().commit(transaction)));
-  simulator->run_for(5s);
-  cluster->get_fabric().set_isolated(mirror->name, false);
-  simulator->run_for(20s);
-  ASSERT_NE(read_record().refusal(), "");
+// An earlier release has sealed a tail with one copy, whose host an operator has then removed.
+class DroppedTailTest : public SealedTailTest {
+ protected:
+  void SetUp() override {
+    start_with_backlog();
+    write_tail_to_owner_only();
+    new_owner = &find_spare_host();
+    ASSERT_OK(run_operation(attach_volume(*new_owner)));
+    ASSERT_OK(write_block(*new_owner, 2, 4));
+    cluster->wipe_node(*owner);
+    proto::VolumeRecord record = read_record();
+    record.mutable_fragments(0)->clear_tail();
+    Transaction transaction;
+    transaction.mutations = {{make_volume_key(record.id()), record.SerializeAsString()}};
+    ASSERT_OK(get_status(cluster->get_metadata_server().commit(transaction)));
+    simulator->run_for(5s);
+    cluster->get_fabric().set_isolated(mirror->name, false);
+    simulator->run_for(20s);
+    ASSERT_NE(read_record().refusal(), "");
 
-  admin::v1::RemoveNodeRequest request;
-  request.set_name(owner->name);
-  request.set_accept_rollback_risk(true);
-  ASSERT_OK(get_status(
-      run_operation(cluster->call_manager_with_retries(&Manager::remove_node, request, kTimeout))));
-  simulator->run_for(10s);
-  ASSERT_EQ(read_block(new_owner, 2), 4);
-  expect_contents(new_owner, 1);
+    admin::v1::RemoveNodeRequest request;
+    request.set_name(owner->name);
+    request.set_accept_rollback_risk(true);
+    ASSERT_OK(get_status(run_operation(
+        cluster->call_manager_with_retries(&Manager::remove_node, request, kTimeout))));
+    simulator->run_for(10s);
+  }
+
+  const SimulatedNode* new_owner = nullptr;
+};
+
+TEST_F(DroppedTailTest, VolumeServesEveryAcknowledgedWrite) {
+  ASSERT_EQ(read_block(*new_owner, 2), 4);
+  expect_contents(*new_owner, 1);
+}
+
+TEST_F(DroppedTailTest, ImageHasEveryAcknowledgedWrite) {
+  admin::v1::CreateImageRequest request;
+  request.set_name("image");
+  request.set_volume_name(kVolumeName);
+  auto creation = cluster->call_manager(&Manager::create_image, request, kTimeout);
+  simulator->run_for(100ms);
+  set_backend_reachable_from_hosts(true);
+  const Result<admin::v1::Image> image = run_operation(std::move(creation));
+  ASSERT_OK(image.get_status());
+  EXPECT_EQ(image->data_bytes(), (kBacklogBlockCount + 1) * kBlockSize);
+}
+
+TEST_F(DroppedTailTest, VolumeMigrates) {
+  ASSERT_OK(prepare_migration(*mirror));
+  expect_contents(*mirror, 1);
 }
 
 // I13. Its late writes may lie below the zero ranges of its successor.

@@ -154,6 +154,7 @@ void Destager::handle_new_work() {
   became_dirty_.notify_all();
   VolumeRate rate = scope_.metadata.get_rate();
   rate.reports_no_space = true;
+  rate.committed_sequence = rate_.committed_sequence;
   rate.is_destage_urgent = is_under_pressure();
   rate.is_destage_periodic = is_periodic_;
   rate.guest_write_count = count_guest_writes();
@@ -289,6 +290,8 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
   if (scope_.is_ended) {
     co_return Status(ErrorCode::kUnavailable, "the lease has ended");
   }
+  rate_.committed_sequence = index_.get_committed_sequence();
+  contents_.get_backend().set_rate(rate_);
   const auto start_time = write_start_times_.insert(loop_.get_time());
   const absl::Cleanup erase_start_time = [&] { write_start_times_.erase(start_time); };
   const std::uint64_t io_count = std::max(extents.size(), count_paid_ios(size_bytes));

@@ -15,8 +15,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Inspections also tell the copies of sealed fragments that the holder is alive.
-constexpr Duration kInspectionInterval = milliseconds(1000);
 constexpr Duration kRetryInterval = milliseconds(100);
 constexpr Duration kInspectionGracePeriod = milliseconds(200);
 
@@ -88,6 +86,11 @@ Future<bool> FragmentRepairer::run_round() {
   const CopyReports reports = co_await scope_.copies.inspect_copies(hosts, std::move(is_sufficient),
                                                                     kInspectionGracePeriod);
   scope_.log_reader.record_silent_hosts(hosts, reports);
+  for (const auto& [host, report] : reports) {
+    if (report.body.is_stopping()) {
+      scope_.context.transport.local_service.record_stop_notice(scope_.metadata.get_id(), host);
+    }
+  }
   if (find_highest_trim_sequence(record, reports) > index_.get_destaged_sequence()) {
     // An earlier holder destaged more than this lease knew, so the read cache may be out of date.
     COUNT_PROBE("host.higher_trim_point_found");
@@ -135,7 +138,36 @@ Future<bool> FragmentRepairer::run_round() {
       co_await move_draining_copies(fragment);
     }
   }
-  co_return is_healthy;
+  const bool has_merged = co_await merge_smallest_fragment();
+  co_return is_healthy && !has_merged;
+}
+
+// Its records are copied under its successor's epoch, in which their sequences were never used.
+Future<bool> FragmentRepairer::merge_smallest_fragment() {
+  const proto::VolumeRecord& record = scope_.metadata.get_record();
+  const int fragment_count = record.fragments_size();
+  if (fragment_count <= kMaxWritableFragmentCount) {
+    co_return false;
+  }
+  std::optional<proto::Fragment> merged;
+  std::uint64_t min_cost_bytes = UINT64_MAX;
+  for (int index = 0; index + 1 < fragment_count; ++index) {
+    const proto::Fragment& fragment = record.fragments(index);
+    const proto::Fragment& successor = record.fragments(index + 1);
+    const SequenceRange range = get_required_range(fragment, {});
+    if (!range.is_empty() && fragment.dropped_record_count() == 0 && successor.is_sealed() &&
+        is_redundant(fragment) && is_redundant(successor) &&
+        index_.get_cost_bytes(range.first - 1, range.last) < min_cost_bytes) {
+      min_cost_bytes = index_.get_cost_bytes(range.first - 1, range.last);
+      merged = successor;
+      merged->set_first_sequence(fragment.first_sequence());
+    }
+  }
+  if (merged) {
+    std::vector<std::string> hosts{merged->copies(0).host(), merged->copies(1).host()};
+    std::ignore = co_await replace_copies(*merged, std::move(hosts), /*absorbs_predecessor=*/true);
+  }
+  co_return record.fragments_size() < fragment_count;
 }
 
 Future<Status> FragmentRepairer::repair_fragment(const proto::Fragment& fragment,
@@ -226,7 +258,8 @@ Future<> FragmentRepairer::advance_revision() {
 }
 
 Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
-                                                std::vector<std::string> retained) {
+                                                std::vector<std::string> retained,
+                                                bool absorbs_predecessor) {
   const Sequence last{fragment.last_sequence()};
   CopySelection selection{.destaged_sequence = index_.get_destaged_sequence(),
                           .retained_hosts = std::move(retained),
@@ -251,6 +284,7 @@ Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
   proto::UpdateLeaseRequest request;
   request.mutable_replace_copies()->set_fragment_epoch(fragment.epoch());
   request.mutable_replace_copies()->set_expected_revision(scope_.metadata.get_record().revision());
+  request.mutable_replace_copies()->set_absorbs_predecessor(absorbs_predecessor);
   for (const proto::Copy& target : targets) {
     if (!is_complete(fragment, last, target.host(), reports)) {
       co_return make_error(ErrorCode::kUnavailable, "the new copy on {} is incomplete",

@@ -12,8 +12,8 @@ namespace twinblk {
 
 // Verifies that every record that is not destaged has two intact copies, and restores them: it
 // rewrites damaged or missing records in place and replaces unreachable copies of sealed fragments,
-// and those on draining hosts. FragmentWriter watches the reachability of the open fragment's
-// copies.
+// and those on draining hosts. It merges sealed fragments when there are many. FragmentWriter
+// watches the reachability of the open fragment's copies.
 class FragmentRepairer {
  public:
   FragmentRepairer(LeaseScope& scope, const DirtyIndex& index, RefusalTracker& refusal_tracker,
@@ -42,7 +42,10 @@ class FragmentRepairer {
                                  const CopyReports& reports);
   Future<> move_draining_copies(const proto::Fragment& fragment);
   Future<> advance_revision();
-  Future<Status> replace_copies(const proto::Fragment& fragment, std::vector<std::string> retained);
+  Future<Status> replace_copies(const proto::Fragment& fragment, std::vector<std::string> retained,
+                                bool absorbs_predecessor = false);
+  // Returns true if it has removed a fragment.
+  Future<bool> merge_smallest_fragment();
 
   LeaseScope& scope_;
   const DirtyIndex& index_;

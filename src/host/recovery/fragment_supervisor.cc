@@ -26,6 +26,8 @@ constexpr Duration kFailureMemory = seconds(10);
 constexpr Duration kMinLocalRetryInterval = seconds(2);
 constexpr Duration kMaxLocalRetryInterval = seconds(30);
 constexpr Duration kDrainSearchInterval = seconds(1);
+// How long writes wait for another mirror before a drained host is used.
+constexpr Duration kDrainedHostDelay = seconds(6);
 
 template <typename Copies>
 std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& copies) {
@@ -44,18 +46,17 @@ bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::C
 
 }  // namespace
 
-Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
-                                                    const std::vector<proto::Copy>& copies,
-                                                    const proto::FragmentTail* sealed_tail) {
+Future<Result<proto::VolumeRecord>> reconfigure_log(
+    LeaseScope& scope, const DirtyIndex& index, const std::vector<proto::Copy>& copies,
+    const proto::UpdateLeaseRequest::Reconfigure& transition) {
   proto::UpdateLeaseRequest request;
-  auto& transition = *request.mutable_reconfigure();
-  transition.set_expected_epoch(scope.metadata.get_record().epoch());
-  transition.set_last_sequence(to_integer(index.get_committed_sequence()));
-  transition.mutable_copies()->Add(copies.begin(), copies.end());
+  auto& reconfigure = *request.mutable_reconfigure() = transition;
+  reconfigure.set_expected_epoch(scope.metadata.get_record().epoch());
+  reconfigure.set_last_sequence(to_integer(index.get_committed_sequence()));
+  reconfigure.mutable_copies()->Add(copies.begin(), copies.end());
   if (find_open_fragment(scope.metadata.get_record()) != nullptr) {
-    transition.mutable_tail()->set_first_sequence(transition.last_sequence() + 1);
-  } else if (sealed_tail != nullptr) {
-    *transition.mutable_tail() = *sealed_tail;
+    reconfigure.mutable_tail()->Clear();
+    reconfigure.mutable_tail()->set_first_sequence(reconfigure.last_sequence() + 1);
   }
   return scope.update_lease(std::move(request), index.get_destaged_sequence());
 }
@@ -90,6 +91,10 @@ bool FragmentSupervisor::is_local_retry_due() const {
 bool FragmentSupervisor::has_draining_mirror() const {
   const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
   return open != nullptr && count_draining_mirrors(scope_.copies, open->copies()) > 0;
+}
+
+bool FragmentSupervisor::needs_drained_host() const {
+  return shortage_start_time_ && loop_.get_time() - *shortage_start_time_ >= kDrainedHostDelay;
 }
 
 bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
@@ -181,6 +186,10 @@ CopySelection FragmentSupervisor::make_selection() {
       selection.fallback_hosts.insert(host);
     }
   }
+  if (needs_drained_host()) {
+    const std::vector<std::string>& hosts = scope_.copies.get_directory().get_fallback_partners();
+    selection.fallback_hosts.insert(hosts.begin(), hosts.end());
+  }
   return selection;
 }
 
@@ -215,18 +224,25 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     record_failure(selection.avoided_hosts);
     stop_writer();
   }
-  std::optional<proto::FragmentTail> tail;
+  proto::UpdateLeaseRequest::Reconfigure transition;
   if (!copies.empty()) {
     // I7: reads see the tail once the next fragment is open.
-    tail = co_await replicate_sealed_tail(scope_, index_.get_destaged_sequence());
+    const std::optional<proto::FragmentTail> tail =
+        co_await replicate_sealed_tail(scope_, selection);
+    if (tail) {
+      *transition.mutable_tail() = *tail;
+    }
+    if (needs_drained_host() && count_draining_mirrors(scope_.copies, copies) > 0) {
+      COUNT_PROBE("host.drained_host_chosen");
+      transition.set_allows_draining_copy(true);
+    }
   }
-  const proto::FragmentTail* sealed_tail = tail ? &*tail : nullptr;
   if (scope_.metadata.get_local_generation() != attachment_generation_) {
     co_return make_error(ErrorCode::kFenced, "the attachment has ended");
   }
   if (!copies.empty() || find_open_fragment(scope_.metadata.get_record()) != nullptr) {
     // Sealing alone lets the records be destaged and recovered from one copy.
-    const auto record = co_await reconfigure_log(scope_, index_, copies, sealed_tail);
+    const auto record = co_await reconfigure_log(scope_, index_, copies, transition);
     CO_RETURN_IF_ERROR(record);
     if (const proto::Fragment* open = find_open_fragment(*record)) {
       start_writer(*open);
@@ -234,6 +250,7 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     }
   }
   COUNT_PROBE("host.no_mirror_available");
+  shortage_start_time_ = shortage_start_time_.value_or(loop_.get_time());
   co_return make_error(ErrorCode::kUnavailable,
                        "fewer than two hosts in different racks can store a copy");
 }
@@ -264,6 +281,7 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                fragment.copies(1).host());
   writer_epoch_ = Epoch{fragment.epoch()};
   open_time_ = loop_.get_time();
+  shortage_start_time_.reset();
   has_local_copy_ = has_copy_on_host(fragment, scope_.copies.get_local_host());
   if (!has_local_copy_) {
     const bool is_repeated = open_time_ < local_backoff_end_time_;

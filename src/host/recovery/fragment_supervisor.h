@@ -44,6 +44,7 @@ class FragmentSupervisor {
   bool is_drain_target(const std::vector<proto::Copy>& copies,
                        const CopySelection& selection) const;
   bool has_draining_mirror() const;
+  bool needs_drained_host() const;
   Future<> search_drain_target();
   CopySelection make_selection();
   Future<Status> replace_fragment();
@@ -66,6 +67,8 @@ class FragmentSupervisor {
   Duration local_retry_interval_{};
   // A fragment that opens without a local copy before this time doubles local_retry_interval_.
   TimePoint local_backoff_end_time_;
+  // Since when no two hosts could store a copy.
+  std::optional<TimePoint> shortage_start_time_;
   bool has_drain_target_ = false;
   bool is_closing_ = false;
   Status status_;
@@ -75,10 +78,11 @@ class FragmentSupervisor {
 };
 
 // Commits one Reconfigure transition that seals the open fragment, if any, at the index's last
-// record, and opens the next one on `copies` unless that is empty. `sealed_tail` is for a last
-// fragment that is sealed already.
+// record, and opens the next one on `copies` unless that is empty. `transition` may have other
+// fields set.
 Future<Result<proto::VolumeRecord>> reconfigure_log(
     LeaseScope& scope, const DirtyIndex& index, const std::vector<proto::Copy>& copies,
-    const proto::FragmentTail* sealed_tail = nullptr);
+    const proto::UpdateLeaseRequest::Reconfigure& transition =
+        proto::UpdateLeaseRequest::Reconfigure::default_instance());
 
 }  // namespace twinblk

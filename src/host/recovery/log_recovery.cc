@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "host/recovery/backend_evidence.h"
 #include "host/recovery/tail_replication.h"
 #include "metadata/lease_transitions.h"
 #include "mirror/recovery_plan.h"
@@ -18,6 +19,7 @@ constexpr Duration kFenceGracePeriod = milliseconds(100);
 constexpr Duration kRetryInterval = milliseconds(200);
 // If the index loads within this time, the seal can share a transaction with the next fragment.
 constexpr Duration kIndexGracePeriod = milliseconds(100);
+constexpr Duration kTailGracePeriod = milliseconds(200);
 constexpr std::size_t kRecordsPerSlice = 512;
 
 // As LogReader::list_records(). A dropped record zeroes no block.
@@ -79,52 +81,90 @@ Future<CopyReports> fence_hosts(LeaseScope& scope, const proto::VolumeRecord& re
   co_return reports;
 }
 
-// Fails if the tail has become unavailable. Leaves the seal to the session if that is prompt and
-// needs no tail.
+// Seals the last fragment, unless it is sealed, and sets its tail.
+Future<> commit_tail(LeaseScope& scope, const RecoveryPlan& plan, proto::FragmentTail tail) {
+  proto::UpdateLeaseRequest request;
+  request.mutable_reconfigure()->set_last_sequence(to_integer(plan.last_sequence));
+  *request.mutable_reconfigure()->mutable_tail() = std::move(tail);
+  while (true) {
+    request.mutable_reconfigure()->set_expected_epoch(scope.metadata.get_record().epoch());
+    const auto record = co_await scope.update_lease(request, plan.trim_sequence);
+    if (record.is_ok()) {
+      co_return;
+    }
+    co_await scope.context.loop.sleep_for(kRetryInterval);
+  }
+}
+
+// Fails if the replication has failed because its only source was lost.
+Future<Status> commit_available_tail(LeaseScope& scope, const proto::Fragment& fragment,
+                                     const RecoveryPlan& plan, proto::FragmentTail tail) {
+  const SequenceRange range{std::max(Sequence{tail.first_sequence()}, plan.trim_sequence + 1),
+                            plan.last_sequence};
+  if (!range.is_empty() && tail.copies().empty()) {
+    const proto::VolumeRecord& record = scope.metadata.get_record();
+    const CopyReports reports = co_await fence_hosts(scope, record);
+    CO_RETURN_IF_ERROR(validate_fragment_available(record, fragment, range, reports));
+  }
+  co_await commit_tail(scope, plan, std::move(tail));
+  co_return Status();
+}
+
+// The seal waits neither for a slow copy of the tail nor for a large index. It is left to the
+// session if it needs no tail and the index is ready.
 Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
                                  const RecoveryPlan& plan, const CopyReports& reports,
                                  Future<Result<DirtyIndex>>& index) {
   EventLoop& loop = scope.context.loop;
-  const proto::VolumeRecord& record = scope.metadata.get_record();
   const SequenceRange range = find_tail(open, plan, reports);
-  const proto::FragmentTail tail =
-      co_await replicate_tail(scope, open, range, plan.trim_sequence, reports);
+  const CopySelection selection{.destaged_sequence = plan.trim_sequence};
+  Future<proto::FragmentTail> replication = replicate_tail(scope, open, range, selection, reports);
+  Future<> timer = loop.sleep_for(kTailGracePeriod);
   if (loop.get_time() < plan.earliest_seal_time) {
     COUNT_PROBE("host.waited_for_lease_expiry");
     co_await loop.sleep_until(plan.earliest_seal_time);
   }
-  if (Sequence{tail.first_sequence()} > plan.last_sequence) {
-    Future<> timer = loop.sleep_for(kIndexGracePeriod);
+  co_await wait_for_any(replication, timer);
+  proto::FragmentTail tail;
+  if (!replication.is_ready()) {
+    COUNT_PROBE("host.sealed_before_tail_copy");
+    tail.set_first_sequence(to_integer(range.first));
+    tail.set_is_copy_pending(true);
+    co_await commit_tail(scope, plan, tail);
+  } else if (Sequence{replication.get_value().first_sequence()} > plan.last_sequence) {
+    timer = loop.sleep_for(kIndexGracePeriod);
     co_await wait_for_any(index, timer);
     if (index.is_ready()) {
       co_return Status();
     }
-  } else if (tail.copies().empty()) {
-    // The replication also fails if its only source was lost meanwhile.
-    const CopyReports later_reports = co_await fence_hosts(scope, record);
-    CO_RETURN_IF_ERROR(validate_fragment_available(record, open, range, later_reports));
   }
-  proto::UpdateLeaseRequest request;
-  request.mutable_reconfigure()->set_last_sequence(to_integer(plan.last_sequence));
-  *request.mutable_reconfigure()->mutable_tail() = tail;
-  while (find_open_fragment(record) != nullptr) {
-    request.mutable_reconfigure()->set_expected_epoch(record.epoch());
-    const auto sealed = co_await scope.update_lease(request, plan.trim_sequence);
-    if (!sealed.is_ok()) {
-      co_await loop.sleep_for(kRetryInterval);
-    }
+  tail = co_await replication;
+  co_return co_await commit_available_tail(scope, open, plan, std::move(tail));
+}
+
+// Continues the copy of a tail that an earlier attempt has sealed.
+Future<Status> finish_pending_tail(LeaseScope& scope, const proto::VolumeRecord& record,
+                                   const RecoveryPlan& plan) {
+  if (record.fragments().empty() || !record.fragments().rbegin()->tail().is_copy_pending()) {
+    co_return Status();
   }
-  co_return Status();
+  const CopySelection selection{.destaged_sequence = plan.trim_sequence};
+  const std::optional<proto::FragmentTail> tail = co_await replicate_sealed_tail(scope, selection);
+  if (!tail) {
+    co_return Status(ErrorCode::kConflict, "the tail has changed");
+  }
+  co_return co_await commit_available_tail(scope, *record.fragments().rbegin(), plan, *tail);
 }
 
 }  // namespace
 
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker) {
   EventLoop& loop = scope.context.loop;
+  Sequence known_committed{};
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
-    Result<RecoveryPlan> plan = plan_recovery(record, reports);
+    Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
     co_await refusal_tracker.record_availability(plan.get_status());
     if (!plan.is_ok()) {
       if (const auto request = find_tail_resolution(record, reports)) {
@@ -146,8 +186,23 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
       drop_uncommitted_tail(scope.metadata, *open, *plan);
     }
     Future<Result<DirtyIndex>> index_load = load_index(scope, *plan);
-    if (open != nullptr) {
-      const Status status = co_await end_open_fragment(scope, *open, *plan, reports, index_load);
+    if (plan->may_be_rolled_back && plan->trim_sequence < plan->last_sequence) {
+      co_await wait_for_any(index_load);
+      co_await wait_for_any(backend);
+      if (index_load.get_value().is_ok()) {
+        known_committed = co_await find_commit_on_backend(
+            loop, *backend.get_value(), *index_load.get_value(), Epoch{open->lease_epoch()});
+      }
+    }
+    if (known_committed > plan->last_sequence && open != nullptr) {
+      COUNT_PROBE("host.rollback_found_on_backend");
+      continue;
+    }
+    if (!index_load.is_ready() || index_load.get_value().is_ok()) {
+      Future<Status> seal = open != nullptr
+                                ? end_open_fragment(scope, *open, *plan, reports, index_load)
+                                : finish_pending_tail(scope, record, *plan);
+      const Status status = co_await seal;
       if (!status.is_ok()) {
         continue;
       }

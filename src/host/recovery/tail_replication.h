@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/state/lease_scope.h"
+#include "mirror/copy_selection.h"
 
 namespace twinblk {
 
@@ -9,11 +10,11 @@ namespace twinblk {
 // no copy if no host takes the records in time, since recovery never waits for space (I12).
 // `reports` are from an inspection under this lease, and outlive the Future.
 Future<proto::FragmentTail> replicate_tail(LeaseScope& scope, proto::Fragment fragment,
-                                           SequenceRange range, Sequence trim_sequence,
+                                           SequenceRange range, CopySelection selection,
                                            const CopyReports& reports);
 
 // Tries that again if the last fragment was sealed with one copy of its tail.
 Future<std::optional<proto::FragmentTail>> replicate_sealed_tail(LeaseScope& scope,
-                                                                 Sequence trim_sequence);
+                                                                 CopySelection selection);
 
 }  // namespace twinblk

@@ -253,6 +253,10 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
     co_return make_response(request, *stored);
   }
 
+  if (const auto pending = pending_marks_.find(mark_key);
+      pending != pending_marks_.end() && pending->second.incarnation == mark->incarnation()) {
+    mark->set_high_water_mark(std::max(mark->high_water_mark(), pending->second.high_water_mark));
+  }
   const bool had_device = shard.format_id() != 0;
   DeviceChange change = DeviceChange::kNone;
   if (request.shard().format_id() != 0) {

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "backend/backend.h"
+#include "host/state/dirty_index.h"
+#include "io/event_loop.h"
+
+namespace twinblk {
+
+// I9. Returns the last record that the holder of `lease_epoch` had committed, as far as the chunks
+// of the index's records show it. If that lies beyond the index, the log was rolled back, and would
+// replace newer data. It stops at storage nodes that do not answer.
+Future<Sequence> find_commit_on_backend(EventLoop& loop, BackendVolume& backend,
+                                        const DirtyIndex& index, Epoch lease_epoch);
+
+}  // namespace twinblk
