@@ -15,6 +15,10 @@ it too.
 
 **Test.** `BackendReadOverloadTest.TenTimesOverloadKeepsGoodputAndEndsWithinSeconds`. The script's goodput is 1,441 of 1,500.
 
+On real processes, twelve volumes of 500 IOPS overloaded a backend of 600 for 60 s, eleven with 1 MiB reads at depth 32. In one
+run the goodput was 554, a host stayed at 32 MiB and a storage node at 18 MiB. When the capacity rose to 9,000, the goodput was
+6,862 in the first second and 9,001 in the next. The twelfth, a 4 KiB reader, got only about 17 of its proportional 50 during the overload.
+
 **What failed.** At first a read kept its part of the window while it was split around bad blocks, so its pieces waited for
 it. The backend's random fault tests found that deadlock.
 

@@ -61,6 +61,13 @@ struct VolumeRate {
   bool operator==(const VolumeRate&) const = default;
 };
 
+// The clone for which an image is read.
+struct ReadPayer {
+  VolumeId volume_id{};
+  std::uint64_t paid_iops = 1;
+  std::uint64_t weight = 1;
+};
+
 // The state of a volume whose requests wait because the storage nodes are saturated.
 struct BackendThrottling {
   double iops = 0;                 // Its recent read misses and destage, in paid I/Os.
@@ -80,6 +87,12 @@ class BackendVolume {
   // completed earlier, under this or any earlier epoch. Blocks of an unfinished write() may have
   // their old or new contents. Fails only if no replica has an intact copy of a block.
   virtual Future<Result<std::vector<Extent>>> read(BlockRange range) = 0;
+  // The same, but charged to `payer`: together with its own traffic if this Backend has it open,
+  // and otherwise at the given rate.
+  virtual Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range,
+                                                             ReadPayer /*payer*/) {
+    return read(range);
+  }
 
   // Stores sorted, disjoint extents and completes once they are synced on every in-sync replica.
   // Outstanding calls have no block in common, and complete in any order. The holder stops at an

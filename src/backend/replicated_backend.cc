@@ -1,5 +1,8 @@
 #include "backend/replicated_backend.h"
 
+#include <map>
+#include <optional>
+
 #include "backend/batch_sequencer.h"
 #include "backend/batch_writer.h"
 #include "backend/extents.h"
@@ -14,18 +17,39 @@ namespace {
 constexpr std::uint64_t kMinBacklogIoCount = 512;
 constexpr Duration kMaxBacklogGap = std::chrono::milliseconds(5);
 
+// The pacers of the open volumes that have a rate. A volume's oldest comes first.
+using PacerTable = std::multimap<VolumeId, std::shared_ptr<qos::VolumePacer>>;
+
+qos::PacerOptions make_pacer_options(std::uint64_t paid_iops, std::uint64_t weight) {
+  return {.paid_iops = std::max(static_cast<double>(paid_iops), 1.0),
+          .weight = std::max(static_cast<double>(weight), 1.0)};
+}
+
 class ReplicatedVolume final : public BackendVolume {
  public:
   ReplicatedVolume(backend::ClientContext context, backend::ReplicaReader& reader,
-                   VolumeId volume_id, Epoch epoch)
+                   PacerTable& pacers, VolumeId volume_id, Epoch epoch)
       : context_(context),
         reader_(reader),
+        pacers_(pacers),
         last_batch_id_{volume_id, epoch, 0, context.placement.get_version()},
         replica_salt_(epoch == kImmutableEpoch ? context.loop.generate_random() : 0),
-        pacer_(context.loop) {}
+        shared_pacer_(std::make_shared<qos::VolumePacer>(context.loop)) {}
+
+  ~ReplicatedVolume() override {
+    if (pacer_entry_) {
+      pacers_.erase(*pacer_entry_);
+    }
+  }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
     return reader_.read({last_batch_id_.volume_id, pacer_, replica_salt_}, range);
+  }
+
+  Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    const std::shared_ptr<qos::VolumePacer> pacer = find_or_create_pacer(payer);
+    auto result = reader_.read({last_batch_id_.volume_id, *pacer, replica_salt_}, range);
+    co_return co_await result;
   }
 
   Future<Status> write(std::vector<Extent> extents) override {
@@ -67,10 +91,13 @@ class ReplicatedVolume final : public BackendVolume {
                                  context_.loop.get_time());
     }
     guest_write_count_ = rate.guest_write_count;
-    pacer_.set_options({.paid_iops = std::max(static_cast<double>(rate.paid_iops), 1.0),
-                        .weight = std::max(static_cast<double>(rate.weight), 1.0),
-                        .min_write_share = rate.destage_share,
-                        .is_write_urgent = rate.is_destage_urgent});
+    qos::PacerOptions options = make_pacer_options(rate.paid_iops, rate.weight);
+    options.min_write_share = rate.destage_share;
+    options.is_write_urgent = rate.is_destage_urgent;
+    pacer_.set_options(options);
+    if (!pacer_entry_) {
+      pacer_entry_ = pacers_.emplace(last_batch_id_.volume_id, shared_pacer_);
+    }
   }
 
   Future<BackendThrottling> wait_for_throttling() override {
@@ -82,6 +109,21 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
  private:
+  std::shared_ptr<qos::VolumePacer> find_or_create_pacer(const ReadPayer& payer) {
+    if (const auto [first, end] = pacers_.equal_range(payer.volume_id); first != end) {
+      return first->second;
+    }
+    if (!payer_pacers_.contains(payer.volume_id)) {
+      std::erase_if(payer_pacers_, [now = context_.loop.get_time()](const auto& entry) {
+        return entry.second.use_count() == 1 && entry.second->get_iops(now) < 1;
+      });
+      payer_pacers_[payer.volume_id] = std::make_shared<qos::VolumePacer>(context_.loop);
+    }
+    const std::shared_ptr<qos::VolumePacer>& pacer = payer_pacers_[payer.volume_id];
+    pacer->set_options(make_pacer_options(payer.paid_iops, payer.weight));
+    return pacer;
+  }
+
   // If so, the volume's throughput depends on the batch's latency.
   bool has_backlog(const std::vector<Extent>& extents) const {
     std::uint64_t io_count = 0;
@@ -99,9 +141,15 @@ class ReplicatedVolume final : public BackendVolume {
 
   backend::ClientContext context_;
   backend::ReplicaReader& reader_;
+  PacerTable& pacers_;
+  std::optional<PacerTable::iterator> pacer_entry_;
   backend::BatchId last_batch_id_;
   std::uint64_t replica_salt_;
-  qos::VolumePacer pacer_;
+  // An image's reads for this volume may outlive it.
+  std::shared_ptr<qos::VolumePacer> shared_pacer_;
+  qos::VolumePacer& pacer_ = *shared_pacer_;
+  std::map<VolumeId, std::shared_ptr<qos::VolumePacer>>
+      payer_pacers_;  // Of those that are not open.
   backend::BatchSequencer sequencer_;
   backend::WritePacing pacing_{pacer_};
   bool is_urgent_ = false;
@@ -126,7 +174,7 @@ class ReplicatedBackend final : public Backend {
     // I16: an older map may name a replica that missed the previous holder's writes.
     co_await placement_.read_current_map();
     co_await capability;
-    co_return std::make_unique<ReplicatedVolume>(context_, reader_, volume_id, epoch);
+    co_return std::make_unique<ReplicatedVolume>(context_, reader_, pacers_, volume_id, epoch);
   }
 
  private:
@@ -136,6 +184,7 @@ class ReplicatedBackend final : public Backend {
   backend::WriteRouter router_;
   backend::ClientContext context_;
   backend::ReplicaReader reader_;
+  PacerTable pacers_;
 };
 
 struct Clients {

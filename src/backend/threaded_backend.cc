@@ -26,6 +26,12 @@ class ThreadedVolume final : public BackendVolume {
         [range, slot = volume_.get_slot()] { return (*slot)->read(range); });
   }
 
+  Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    return channel_.call<Result<std::vector<Extent>>>([range, payer, slot = volume_.get_slot()] {
+      return (*slot)->read_for_payer(range, payer);
+    });
+  }
+
   Future<Status> write(std::vector<Extent> extents) override {
     return channel_.call<Status>(
         [extents = std::move(extents), slot = volume_.get_slot()]() mutable {

@@ -14,6 +14,10 @@ constexpr std::uint64_t kMaxReadAheadBlockCount = 256;
 // Read-ahead beyond the end of a stream is wasted. This limits it to a quarter of the stream.
 constexpr std::uint64_t kStreamBlocksPerReadAheadBlock = 8;
 constexpr std::uint64_t kSlotsPerReadAheadBlock = 64;
+// Read-ahead also fetches the gaps of a stream, at the cost of the volume's rate. It stops if the
+// stream skips more than one block in this many, beyond what reads out of order explain.
+constexpr std::uint64_t kReadBlocksPerSkippedBlock = 16;
+constexpr std::uint64_t kMaxSkippedCount = kMaxSequentialGapBlockCount;
 // A stream that has advanced outlives this many unrelated reads.
 constexpr std::uint64_t kStreamLifetimeReadCount = 256;
 
@@ -46,6 +50,7 @@ AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
   const BlockRange last = stream->last_range;
   const bool is_recent = time - stream->last_time < kRepetitionWindow;
   if (range.get_end() <= last.get_end()) {
+    stream->skipped_count -= std::min(stream->skipped_count, range.count);
     // A stream that has stopped must not prevent the promotion of blocks near its end.
     if (!is_recent) {
       *stream = {.last_range = range, .last_time = time, .expiry = read_count_};
@@ -53,13 +58,19 @@ AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
     return {.is_sequential = stream->block_count >= kSequentialBlockCount,
             .first_counted_block = is_recent ? last.get_end() : 0};
   }
+  const std::uint64_t old_allowance = stream->block_count / kReadBlocksPerSkippedBlock;
   stream->block_count += std::min(last.count, range.get_end() - last.get_end());
+  const std::uint64_t allowance = stream->block_count / kReadBlocksPerSkippedBlock - old_allowance;
+  const std::uint64_t gap_count = range.first - std::min(range.first, last.get_end());
+  stream->skipped_count =
+      std::clamp(stream->skipped_count + gap_count, allowance, allowance + 2 * kMaxSkippedCount) -
+      allowance;
   stream->last_range = range;
   stream->last_time = time;
   stream->expiry = read_count_ + std::min(stream->block_count * 8, kStreamLifetimeReadCount);
   AccessPattern pattern{.is_sequential = stream->block_count >= kSequentialBlockCount,
                         .first_counted_block = last.get_end()};
-  if (!pattern.is_sequential || !stream->has_missed) {
+  if (!pattern.is_sequential || !stream->has_missed || stream->skipped_count > kMaxSkippedCount) {
     return pattern;
   }
   const std::uint64_t window_count =

@@ -29,7 +29,8 @@ class AccessTracker {
     TimePoint last_time;
     std::uint64_t block_count = 0;  // Read before `last_range`.
     std::uint64_t read_ahead_end = 0;
-    std::uint64_t expiry = 0;  // The stream with the lowest value is replaced.
+    std::uint64_t skipped_count = 0;  // Recent blocks that it passed without reading them.
+    std::uint64_t expiry = 0;         // The stream with the lowest value is replaced.
     bool has_missed = false;
   };
 

@@ -216,14 +216,27 @@ Future<Result<BufferList>> AttachedVolume::read_within_share(BlockRange range,
                           : read_in_slices(range, slice_bytes / kBlockSize, now);
 }
 
+// A clone's misses are counted only when they complete, so its recent ones predict the next.
+bool AttachedVolume::predict_image_miss(std::uint64_t size_bytes) {
+  constexpr std::uint64_t kMaxMissCreditBytes = 4 * kMiB;
+  const std::uint64_t new_bytes =
+      reads_.miss_bytes - std::exchange(credited_miss_bytes_, reads_.miss_bytes);
+  miss_credit_bytes_ = std::min(miss_credit_bytes_ + 2 * new_bytes, kMaxMissCreditBytes);
+  if (!metadata_.get_record().has_image() || miss_credit_bytes_ < size_bytes) {
+    return false;
+  }
+  miss_credit_bytes_ -= size_bytes;
+  return true;
+}
+
 // The window would leave the backend idle, which has its own controller. So a read that waits for
-// another node returns its permit at once. Any read of a clone may do so.
+// another node returns its permit at once.
 Future<Result<BufferList>> AttachedVolume::read_with_permit(BlockRange range,
                                                             ReadWindow::Permit permit) {
   const std::uint64_t miss_bytes = reads_.miss_bytes;
   Future<Result<BufferList>> read = read_blocks(range);
-  const bool is_local =
-      reads_.miss_bytes == miss_bytes && is_serving() && !metadata_.get_record().has_image();
+  const bool is_local = reads_.miss_bytes == miss_bytes && is_serving() &&
+                        !predict_image_miss(range.get_size_bytes());
   return is_local && !read.is_ready() ? hold_permit(std::move(read), std::move(permit))
                                       : std::move(read);
 }

@@ -78,6 +78,7 @@ class AttachedVolume final : public BlockVolume {
                                                TimePoint now);
   Future<Result<BufferList>> read_in_slices(BlockRange range, std::uint64_t slice_block_count,
                                             TimePoint now);
+  bool predict_image_miss(std::uint64_t size_bytes);
   Future<Result<BufferList>> read_with_permit(BlockRange range, ReadWindow::Permit permit);
   Future<Result<BufferList>> read_after_admission(ByteRange range, RequestTimer timer,
                                                   Future<> admission);
@@ -98,6 +99,8 @@ class AttachedVolume final : public BlockVolume {
   EventLoop& loop_;
   VolumeMetadata& metadata_;
   const ReadStatistics& reads_;
+  std::uint64_t credited_miss_bytes_ = 0;
+  std::uint64_t miss_credit_bytes_ = 0;
   MigrationLink link_;
   Semaphore forwarded_blocks_{8 * kMiB / kBlockSize};  // In flight to the other host.
   std::function<void()> on_guest_start_;

@@ -77,12 +77,22 @@ class RemappedVolume final : public BackendVolume {
       : backend_(std::move(backend)), map_stripe_(std::move(map_stripe)) {}
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    return read_pieces(range, std::nullopt);
+  }
+
+  Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    return read_pieces(range, payer);
+  }
+
+  Future<Result<std::vector<Extent>>> read_pieces(BlockRange range,
+                                                  std::optional<ReadPayer> payer) {
     const std::vector<Piece> pieces = split_into_pieces(map_stripe_, range);
     std::deque<Future<Result<std::vector<Extent>>>> reads;
     std::vector<Extent> extents;
     for (std::size_t index = 0; index < pieces.size(); ++index) {
       while (reads.size() < std::min(kMaxConcurrentReadCount, pieces.size() - index)) {
-        reads.push_back(backend_->read(pieces[index + reads.size()].get_mapped_range()));
+        const BlockRange mapped = pieces[index + reads.size()].get_mapped_range();
+        reads.push_back(payer ? backend_->read_for_payer(mapped, *payer) : backend_->read(mapped));
       }
       Result<std::vector<Extent>> result = co_await reads.front();
       CO_RETURN_IF_ERROR(result);

@@ -92,7 +92,7 @@ TEST_F(TenantRateTest, CloneKeepsItsRateWhileItsSiblingScans) {
   reader.load = make_reads(kBlockSize, 16);
   scanner.load = make_reads(kMiB, 8);
   scanner.choose_offset = make_scan(kMiB, kVolumeBytes);
-  expect_at_least("clone_starves_sibling", measure_worst_window(reader), kWindowTarget, kKnownBug);
+  expect_at_least("clone_starves_sibling", measure_worst_window(reader), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, WriterKeepsItsRateWhileANeighbourDiscardsPartsOfChunks) {
@@ -117,8 +117,7 @@ TEST_F(TenantRateTest, ReaderKeepsItsRateWhenANeighbourStartsLargeReads) {
   scenario->run_for(5s);
   neighbour.load = make_reads(2 * kMiB, 16);
   expect_at_least("large_reader_starves_neighbour",
-                  find_worst_window(std::array{&reader}, scenario->run_for(5s)), kWindowTarget,
-                  ExpectedFailure{.is_deterministic = false});
+                  find_worst_window(std::array{&reader}, scenario->run_for(5s)), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, WriterKeepsItsRateBesideTheCachedReadsOfAClone) {
@@ -130,8 +129,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateBesideTheCachedReadsOfAClone) {
   set_device_iops(NodeType::kHost, 12'800);
   writer.load = make_paid_writes(writer);
   clone.load = make_reads(kMiB, 12);
-  expect_at_least("k15_clone_reads_escape_isolation", measure_worst_window(writer), kWindowTarget,
-                  kKnownBug);
+  expect_at_least("k15_clone_reads_escape_isolation", measure_worst_window(writer), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
@@ -146,7 +144,7 @@ TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
   expect_at_most(
       "k15_clone_gets_rate_twice",
       compute_goodput(std::array{&clone}, interval) / compute_goodput(std::array{&plain}, interval),
-      1.25, ExpectedFailure{.regression_limit = 2.5});
+      1.25);
 }
 
 TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {
@@ -158,8 +156,7 @@ TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {
     offset += offset < 8 * kMiB ? 8 * kKiB : 256 * kKiB;
     return offset % kVolumeBytes;
   };
-  expect_at_least("read_ahead_consumes_paid_rate", measure_worst_window(reader), kWindowTarget,
-                  kKnownBug);
+  expect_at_least("read_ahead_consumes_paid_rate", measure_worst_window(reader), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, RandomWriterKeepsItsRateOverALargeVolume) {

@@ -20,7 +20,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kMaxRequestBlockCount = 256;
+constexpr std::uint32_t kMaxRequestBlockCount = ImagePartitionCache::kMaxReadBlockCount;
 // The other shard may be waiting for the rate controller, and a local read would repeat its work.
 constexpr CallOptions kCallOptions{
     .timeout = 10s, .channel = Channel::kBulk, .waits_while_peer_answers = true};
@@ -102,7 +102,8 @@ class ImageCache::OpenImage {
       rate_expiry_ = clear_rate_when_idle();
     }
     const BlockRange range{request.first_block(), request.block_count()};
-    co_return co_await partition.read_blocks(range);
+    const ReadPayer payer{VolumeId{request.volume_id()}, request.paid_iops(), request.weight()};
+    co_return co_await partition.read_blocks(range, payer);
   }
 
   void keep_cached_blocks() {
@@ -163,7 +164,7 @@ class ImageCache::OpenImage {
     return *view;
   }
 
-  // The image's rate and its share of the cache are the sums over the clones that are reading it.
+  // The image's share of the cache is the sum over the clones that are reading it.
   void record_rate(const proto::ReadImageRequest& request) {
     use_time_ = cache_.loop_.get_time();
     const VolumeRate rate{request.paid_iops(), request.weight()};

@@ -1,10 +1,14 @@
 #include "host/cache/image_partition_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "backend/extents.h"
 #include "base/block_ranges.h"
+#include "base/paid_io.h"
+#include "base/probe.h"
 #include "image/read_only_volume.h"
 
 namespace twinblk {
@@ -12,6 +16,9 @@ namespace {
 
 // About 12 bytes each. At the limit they are forgotten, and learned again from later reads.
 constexpr std::size_t kMaxHoleCount = 65536;
+// A clone does not wait for the read of another whose backlog exceeds both of these.
+constexpr double kMinSlowBacklogSeconds = 0.1;
+constexpr double kSlowBacklogFactor = 4;  // Times its own.
 
 }  // namespace
 
@@ -23,7 +30,8 @@ class ImagePartitionCache::ObservedBackend final : public ReadOnlyVolume {
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
     cache_.backend_read_bytes_ += range.get_size_bytes();
-    Result<std::vector<Extent>> extents = co_await backend_->read(range);
+    Result<std::vector<Extent>> extents =
+        co_await backend_->read_for_payer(range, cache_.current_payer_);
     CO_RETURN_IF_ERROR(extents);
     for (const Extent& extent : *extents) {
       if (extent.is_zero()) {
@@ -35,7 +43,7 @@ class ImagePartitionCache::ObservedBackend final : public ReadOnlyVolume {
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
     return backend_->find_allocated_ranges(range);
   }
-  void set_rate(const VolumeRate& rate) override { backend_->set_rate(rate); }
+  void set_rate(const VolumeRate& /*rate*/) override {}
 
  private:
   ImagePartitionCache& cache_;
@@ -46,6 +54,7 @@ ImagePartitionCache::ImagePartitionCache(ReadCache& read_cache,
                                          std::unique_ptr<BackendVolume> partition,
                                          std::uint64_t size_bytes, const CacheStamp& stamp)
     : stamp_(stamp),
+      partition_(*partition),
       view_(read_cache.wrap_volume(std::make_unique<ObservedBackend>(*this, std::move(partition)),
                                    size_bytes, statistics_)) {
   view_->adopt_kept_blocks(stamp);
@@ -70,7 +79,33 @@ void ImagePartitionCache::record_hole(BlockRange range) {
   assign_range(holes_, merge_ranges(std::move(adjacent)).front(), Hole{});
 }
 
-Future<Result<PartitionRead>> ImagePartitionCache::read_blocks(BlockRange range) {
+bool ImagePartitionCache::overlaps_slower_read(BlockRange range, double backlog_seconds) const {
+  for (auto read = active_reads_.lower_bound(
+           range.first - std::min<std::uint64_t>(range.first, kMaxReadBlockCount));
+       read != active_reads_.end() && read->first < range.get_end(); ++read) {
+    if (read->second.range.overlaps(range) &&
+        backlogs_.at(read->second.volume_id).seconds >
+            std::max(kMinSlowBacklogSeconds, kSlowBacklogFactor * backlog_seconds)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Future<Result<PartitionRead>> ImagePartitionCache::read_blocks(BlockRange range, ReadPayer payer) {
+  const double seconds = static_cast<double>(count_paid_ios(range.get_size_bytes())) /
+                         static_cast<double>(std::max<std::uint64_t>(payer.paid_iops, 1));
+  Backlog& backlog = backlogs_[payer.volume_id];
+  backlog.seconds += seconds;
+  ++backlog.read_count;
+  const auto entry = active_reads_.emplace(range.first, ActiveRead{range, payer.volume_id});
+  const absl::Cleanup end_read = [&] {
+    active_reads_.erase(entry);
+    backlog.seconds -= seconds;
+    if (--backlog.read_count == 0) {
+      backlogs_.erase(payer.volume_id);
+    }
+  };
   const std::vector<BlockRange> holes = clip_ranges(find_holes(range), range);
   std::vector<Extent> extents;
   extents.reserve(holes.size());
@@ -79,12 +114,21 @@ Future<Result<PartitionRead>> ImagePartitionCache::read_blocks(BlockRange range)
   }
   // The cache starts its backend reads before it returns, and none for blocks that are in flight.
   const std::uint64_t initial_bytes = backend_read_bytes_;
+  const std::uint64_t initial_miss_bytes = statistics_.miss_bytes;
+  current_payer_ = payer;
   ExtentReads reads;
   for (const BlockRange& part : subtract_ranges({range}, holes)) {
     reads.push_back(view_->read(part));
   }
-  const std::uint64_t miss_bytes =
-      std::min(backend_read_bytes_ - initial_bytes, range.get_size_bytes());
+  std::uint64_t miss_bytes = std::min(backend_read_bytes_ - initial_bytes, range.get_size_bytes());
+  const bool is_shared = statistics_.miss_bytes - initial_miss_bytes > miss_bytes;
+  if (is_shared && overlaps_slower_read(range, backlog.seconds)) {
+    COUNT_PROBE("image.slower_read_bypassed");
+    extents.clear();
+    reads.clear();
+    reads.push_back(partition_.read_for_payer(range, payer));
+    miss_bytes = range.get_size_bytes();
+  }
   auto collection = collect_extents(std::move(reads), std::move(extents));
   Result<std::vector<Extent>> result = co_await collection;
   CO_RETURN_IF_ERROR(result);
