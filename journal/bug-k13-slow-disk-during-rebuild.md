@@ -13,5 +13,9 @@ the old blocks would be only on the slow node and the new ones only on the joini
 recovery that combines two partial replicas, and a map that records since when each has been current. The
 wait is the safe answer without that.
 
+**Attempts to shorten the wait.** In `SlowStorageTest`, 1 of 24 seeds exceeded 3.5 s. Separate permits for
+urgent copies made that 4. Also pausing the other copies made it 2, and lowered the median from 2.65 to
+2.5 s. Neither was kept.
+
 **Test.** `KnownLimitsTest.SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction` is an expected
 failure.
