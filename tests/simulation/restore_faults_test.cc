@@ -134,6 +134,16 @@ TEST_F(RestoreFaultTest, CommandsThatWereConfirmedDirectlyBeforeTheLossSurvive) 
   EXPECT_EQ(call_manager(&Manager::list_images, api::ListImagesRequest())->images_size(), 1);
 }
 
+TEST_F(RestoreFaultTest, CommandWaitsForKeepersThatAnswerButLag) {
+  close_manager_ports(true);
+  VolumeWorkload volume(cluster, "created", {});
+  auto creation = volume.create_volume(kProgressTimeout);
+  simulator.run_for(3s);
+  EXPECT_FALSE(creation.is_ready());
+  close_manager_ports(false);
+  ASSERT_OK(simulator.run_until_ready(creation));
+}
+
 TEST_F(RestoreFaultTest, CommandThatWasConfirmedWithoutTheReplicasSurvives) {
   freeze_replicas(true);
   create_spare_volume("created");

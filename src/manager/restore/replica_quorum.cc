@@ -1,6 +1,7 @@
 #include "manager/restore/replica_quorum.h"
 
 #include <chrono>
+#include <optional>
 
 #include "base/probe.h"
 #include "manager/context.h"
@@ -9,6 +10,7 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kUpdateTimeout = std::chrono::seconds(1);
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxLagMs = 10'000;
 
 // One UpdateReplicaRequest to each keeper.
@@ -22,6 +24,7 @@ class KeeperPoll {
   }
 
   bool has_durable_majority() const { return 2 * durable_count_ > calls_.size(); }
+  bool may_reach_majority() const { return 2 * (durable_count_ + updating_count_) > calls_.size(); }
   // Half of the keepers intersect every majority.
   bool has_witness_quorum() const { return 2 * witness_count_ >= calls_.size(); }
   bool has_refusal() const { return has_refusal_; }
@@ -60,6 +63,8 @@ class KeeperPoll {
           fmt::format("the replica of the metadata on {} has lag_ms={}; check its state_directory "
                       "and its connections to the managers",
                       name, response.lag_ms()));
+    } else if (response.position().cluster_id() != 0) {
+      ++updating_count_;
     }
   }
 
@@ -68,6 +73,7 @@ class KeeperPoll {
   std::size_t ended_count_ = 0;
   std::size_t witness_count_ = 0;
   std::size_t durable_count_ = 0;
+  std::size_t updating_count_ = 0;  // They answered, and were current within kMaxLagMs.
   bool has_refusal_ = false;
   std::vector<std::string> lag_descriptions_;
   Condition call_ended_;
@@ -78,20 +84,30 @@ class KeeperPoll {
 
 Future<Status> ReplicaQuorum::run_round() {
   const Revision revision = context_.store.get_position().latest_revision();
-  KeeperPoll poll(context_, revision);
-  co_await poll.wait_for_answers(/*needs_every_answer=*/false);
-  if (poll.has_refusal()) {
+  const TimePoint deadline = context_.loop.get_time() + std::chrono::milliseconds(kMaxLagMs);
+  std::optional<KeeperPoll> poll;
+  do {
+    poll.emplace(context_, revision);
+    co_await poll->wait_for_answers(/*needs_every_answer=*/false);
+    if (poll->has_durable_majority() || !poll->may_reach_majority()) {
+      break;
+    }
+    co_await context_.loop.sleep_for(kPollInterval);
+    // The keepers fetch from the watch, whose lag must not stop commands.
+  } while (context_.store.get_history().revision >= revision &&
+           context_.loop.get_time() < deadline);
+  if (poll->has_refusal()) {
     // It waits for the watch to deliver a rollback that the poll has recorded.
     const Status status = co_await context_.cache.synchronize();
     CO_RETURN_IF_ERROR(context_.store.check_state());
     CO_RETURN_IF_ERROR(status);
   }
-  if (poll.has_durable_majority()) {
+  if (poll->has_durable_majority()) {
     durable_revision_ = revision;
   } else {
     COUNT_PROBE("manager.revision_not_replicated");
   }
-  if (poll.has_witness_quorum()) {
+  if (poll->has_witness_quorum()) {
     confirmed_revision_ = revision;
   }
   co_return Status();

@@ -17,8 +17,8 @@ class ReplicaQuorum {
   explicit ReplicaQuorum(ManagerContext& context) : context_(context) {}
 
   // Waits until a majority of the replicas is durable through the manager's latest revision, so
-  // that no restore undoes it (I22). It succeeds after a second without that majority, because
-  // commands must work while the storage nodes are down.
+  // that no restore undoes it (I22). Commands must work while the storage nodes are down, so it
+  // also succeeds if they are silent for a second or lag by 10 s.
   Future<Status> replicate_revisions();
   // The same, but it waits until at least half of the keepers have answered. Call it between the
   // allocation of an id and a write under that id, which a rolled-back etcd may have allocated
