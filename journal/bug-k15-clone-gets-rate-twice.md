@@ -12,3 +12,4 @@ object.
 
 **Still open on hosts with more than four shards.** A pacer belongs to one back thread. Partitions behind another have their
 share of the rate in a separate pacer, so with eight shards a clone can get 1.5 times its share.
+`ImageCacheTest.HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads` is its expected failure; six seeds gave 0.79 to 1.93.

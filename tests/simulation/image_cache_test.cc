@@ -2,17 +2,53 @@
 
 #include "simulation/load_scenario.h"
 #include "simulation/scenario_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
+
+const SimulatedNode* find_host_with_most_shards(SimulatedCluster& cluster) {
+  return std::ranges::max(cluster.list_nodes(NodeType::kHost), {},
+                          [](const SimulatedNode* node) { return node->devices.size(); });
+}
+
+TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
+  constexpr std::uint64_t kVolumeBytes = 512 * kMiB;
+  spdlog::set_level(spdlog::level::off);
+  LoadScenario scenario(get_test_seed(),
+                        {.host_count = 12,
+                         .storage_count = 3,
+                         .max_shard_count = 8,
+                         .storage_size_bytes = 4 * kGiB,
+                         .scrub_interval = 1h,
+                         .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
+                         .cache_device = {.is_zero_elided = true},
+                         .storage_device = {.is_zero_elided = true}});
+  const SimulatedNode* host = find_host_with_most_shards(scenario.get_cluster());
+  ASSERT_GT(host->devices.size(), 4);
+  LoadedVolume* plain = &scenario.add_volume(host->name, kVolumeBytes, 500);
+  scenario.create_image("base", *plain);
+  LoadedVolume* clone =
+      &scenario.add_volume(host->name, kVolumeBytes, 500, kVolumeBytes / 2, "base");
+  scenario.destage_volume(*clone);
+  for (const SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
+    for (const auto& device : node->devices) {
+      device->get_options().service_time = 1ms * std::ssize(node->devices);
+    }
+  }
+  plain->load = clone->load = {.write_fraction = 0, .queue_depth = 256};
+  scenario.run_for(3s);
+  const TimeInterval interval = scenario.run_for(4s);
+  expect_at_most("k15_clone_gets_rate_twice",
+                 compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval),
+                 1.1, ExpectedFailure{.regression_limit = 2.5, .is_deterministic = false});
+}
 
 TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {
   spdlog::set_level(spdlog::level::off);
   LoadScenario scenario(get_test_seed(), {.max_shard_count = 8});
   SimulatedCluster& cluster = scenario.get_cluster();
-  const SimulatedNode* host =
-      std::ranges::max(cluster.list_nodes(NodeType::kHost), {},
-                       [](const SimulatedNode* node) { return node->devices.size(); });
+  const SimulatedNode* host = find_host_with_most_shards(cluster);
   ASSERT_GT(host->devices.size(), 1);
   scenario.create_image("base", scenario.add_volume("host0", 4 * kMiB, 1000));
   LoadedVolume& clone = scenario.add_volume(host->name, 4 * kMiB, 1000, /*fill_bytes=*/0, "base");

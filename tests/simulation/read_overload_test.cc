@@ -2,6 +2,7 @@
 
 #include "simulation/load_scenario.h"
 #include "simulation/scripted_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -58,6 +59,14 @@ TEST_F(BackendReadOverloadTest, TenTimesOverloadKeepsGoodputAndEndsWithinSeconds
   set_device_iops(scenario.get_cluster(), NodeType::kStorage, 4000);
   scenario.run_for(3s);
   EXPECT_GE(find_worst_window(volumes, scenario.run_for(4s), 2s), 0.9);
+}
+
+TEST_F(BackendReadOverloadTest, TenTimesOverloadIsSharedInProportion) {
+  start_scans(/*scan_count=*/11, /*backend_iops=*/600);
+  scenario.run_for(20s);
+  expect_at_least("small_reader_share",
+                  compute_goodput({&volumes.back(), 1}, scenario.run_for(40s)) / (0.1 * kPaidIops),
+                  0.9, ExpectedFailure{.regression_limit = 0.15, .is_deterministic = false});
 }
 
 TEST_F(BackendReadOverloadTest, ColdScansLeaveNeighbourItsPaidRateAndReadEachBlockOnce) {

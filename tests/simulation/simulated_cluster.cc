@@ -7,6 +7,7 @@
 
 #include "backend/replicated_backend.h"
 #include "backend/threaded_backend.h"
+#include "base/back_thread_count.h"
 #include "base/checksum.h"
 #include "base/synchronization.h"
 #include "host/host_shard.h"
@@ -115,7 +116,7 @@ struct NodeProcess final : ExportFactory {
   Condition stopped;
   std::vector<std::unique_ptr<SimulatedDevice>> foreign_devices;
   std::vector<std::unique_ptr<JournalFile>> journal_files;
-  std::shared_ptr<Backend> shared_backend;
+  std::map<std::uint32_t, std::shared_ptr<Backend>> shared_backends;  // By back thread.
   std::vector<std::unique_ptr<Backend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
   std::vector<std::unique_ptr<StorageShard>> storage_shards;
@@ -315,12 +316,14 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     if (node.type == NodeType::kHost) {
       // The process owns its network, so the pointer owns nothing.
       const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
-      if (!process.shared_backend) {
-        process.shared_backend =
+      std::shared_ptr<Backend>& shared_backend =
+          process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
+      if (!shared_backend) {
+        shared_backend =
             connect_to_backend(process.loop, network, manager_endpoints_, kBackendOptions);
       }
       Backend& backend = *process.backends.emplace_back(create_threaded_backend(
-          std::make_unique<SimulatedChannel>(process.loop), *process.shared_backend));
+          std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
       HostOptions options{.shard = shard,
                           .destage_delay = options_.destage_delay,
                           .recent_data_bytes = options_.recent_data_bytes};
