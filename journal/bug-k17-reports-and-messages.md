@@ -9,8 +9,8 @@ JSON has `id_string` beside `id`, whose type programs rely on. Both silent cases
 heading says to choose the device name.
 
 Still open: `--check` validates only the file, which lets it run on another machine, so it accepts absent
-devices and CPUs. `host_saturated` on a healthy host and the missing oversubscription with slow syncs were not
-examined.
+devices and CPUs. `host_saturated` on a healthy host and the missing oversubscription with slow syncs are
+reproduced by two expected failures of `StormTest`, and were not fixed.
 
 ## Test
 
