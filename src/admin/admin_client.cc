@@ -21,7 +21,10 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxDisconnectedTime = std::chrono::seconds(3);
 // HTTP/2 pings detect a manager that is paused or cut off during a long call.
 constexpr int kPingIntervalMs = 1000;
-constexpr int kPingTimeoutMs = 2000;
+// For a ping and for a connection attempt. It doubles after each round of silent managers, because
+// reconnecting adds to the load of those that are only slow.
+constexpr std::chrono::milliseconds kInitialSilenceTimeout(2000);
+constexpr std::chrono::milliseconds kMaxSilenceTimeout(32'000);
 // gRPC's threads answer pings while the manager's own thread is blocked, so a call also probes
 // that.
 constexpr std::chrono::milliseconds kProbeInterval(kPingIntervalMs);
@@ -39,13 +42,14 @@ std::string get_method_path(const Message& request, const Message& response) {
   abort_on_failed_check(__FILE__, __LINE__, "the service has the method", request.GetTypeName());
 }
 
-std::shared_ptr<grpc::Channel> create_admin_channel(const GrpcCredentials& credentials,
-                                                    const Endpoint& manager) {
+std::shared_ptr<grpc::Channel> create_admin_channel(
+    const GrpcCredentials& credentials, const Endpoint& manager,
+    std::chrono::milliseconds silence_timeout = kInitialSilenceTimeout) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingIntervalMs);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPingTimeoutMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(silence_timeout.count()));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  return create_grpc_channel(credentials, manager, arguments);
+  return create_grpc_channel(credentials, manager, arguments, silence_timeout);
 }
 
 // Only the responses to queries set the field, so the request can be repeated.
@@ -100,6 +104,13 @@ grpc::Status call_channel(const std::shared_ptr<grpc::Channel>& channel, const M
   return status;
 }
 
+grpc::Status get_connection_error(const std::shared_ptr<grpc::Channel>& channel) {
+  admin::v1::GetLivenessResponse response;
+  return {grpc::StatusCode::UNAVAILABLE, call_channel(channel, admin::v1::GetLivenessRequest(),
+                                                      response, kRetryDelay, std::nullopt)
+                                             .error_message()};
+}
+
 }  // namespace
 
 struct AdminClient::State {
@@ -138,12 +149,26 @@ Status AdminClient::call_bound_method(const admin::v1::BindCommandRequest& names
     }
     const std::uint64_t abandoned_call_count = state_->abandoned_call_count;
     status = call_available_manager(request, response, deadline - Clock::now());
+    const bool has_abandoned_call = state_->abandoned_call_count != abandoned_call_count;
+    if (has_abandoned_call && !status.is_ok()) {
+      return end_failed_command(binding.command_id(), status);
+    }
     // A command whose only call has changed nothing may follow the concurrent one.
-    if (status.get_code() != ErrorCode::kFenced ||
-        state_->abandoned_call_count != abandoned_call_count) {
+    if (status.get_code() != ErrorCode::kFenced) {
       return status;
     }
   }
+}
+
+Status AdminClient::end_failed_command(std::uint64_t command_id, const Status& error) {
+  admin::v1::BindCommandRequest request;
+  request.set_ended_command_id(command_id);
+  admin::v1::CommandBinding unused_binding;
+  if (error.get_code() != ErrorCode::kUnavailable &&
+      call_available_manager(request, unused_binding, kMaxDisconnectedTime).is_ok()) {
+    return error;
+  }
+  return make_error(error.get_code(), "{}. The command may still take effect", error);
 }
 
 Status AdminClient::call_method(const Message& request, Message& response, Duration timeout) {
@@ -177,31 +202,41 @@ Status AdminClient::call_available_manager(const Message& request, Message& resp
   Clock::time_point last_connected_time = Clock::now();
   std::size_t failed_connection_count = 0;
   const Clock::time_point start_time = Clock::now();
+  std::chrono::milliseconds silence_timeout = kInitialSilenceTimeout;
+  std::size_t silence_count = 0;
   while (true) {
     const Endpoint& manager = state.managers[state.current_index];
     if (state.channel == nullptr) {
-      state.channel = create_admin_channel(state.credentials, manager);
+      state.channel = create_admin_channel(state.credentials, manager, silence_timeout);
     }
+    const Clock::time_point attempt_time = Clock::now();
     const bool is_connected = wait_until_connected(*state.channel, deadline - Clock::now());
     // The timeout grows, so a call that itself occupies each manager's thread still completes.
     std::optional<Duration> probe_timeout;
     if (state.managers.size() > 1) {
       probe_timeout = kInitialProbeTimeout + (Clock::now() - start_time);
     }
-    const grpc::Status outcome =
-        call_channel(state.channel, request, response, deadline - Clock::now(), probe_timeout);
+    const grpc::Status outcome = is_connected ? call_channel(state.channel, request, response,
+                                                             deadline - Clock::now(), probe_timeout)
+                                              : get_connection_error(state.channel);
     Status status =
         decode_admin_status(outcome).value_or(convert_transport_status(outcome, manager));
     if (status.get_code() != ErrorCode::kUnavailable) {
       return status;
     }
 
-    ++state.abandoned_call_count;
+    state.abandoned_call_count += is_connected ? 1 : 0;
     state.channel.reset();
     state.current_index = (state.current_index + 1) % state.managers.size();
     const Clock::time_point now = Clock::now();
-    failed_connection_count = is_connected ? 0 : failed_connection_count + 1;
-    last_connected_time = is_connected ? now : last_connected_time;
+    const bool was_silent =
+        !decode_admin_status(outcome) && now - attempt_time >= silence_timeout / 2;
+    if (was_silent && ++silence_count % state.managers.size() == 0) {
+      silence_timeout = std::min(2 * silence_timeout, kMaxSilenceTimeout);
+    }
+    const bool was_refused = !is_connected && !was_silent;
+    failed_connection_count = was_refused ? failed_connection_count + 1 : 0;
+    last_connected_time = was_refused ? last_connected_time : now;
     if (now + 2 * kRetryDelay >= deadline || (failed_connection_count >= state.managers.size() &&
                                               now - last_connected_time > kMaxDisconnectedTime)) {
       return make_error(ErrorCode::kUnavailable,

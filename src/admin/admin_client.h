@@ -24,7 +24,7 @@ class AdminClient {
   // Calls the method of proto/admin.proto that takes `Request`, as in
   // `client.call<admin::v1::Volume>(create_request, timeout)`. Repeats the call on the next manager
   // if one is dead, paused or cut off, and prefers a response without has_partial_view. Returns
-  // the manager's error, kTimeout, or kUnavailable once no manager has accepted a connection for a
+  // the manager's error, kTimeout, or kUnavailable once every manager has refused connections for a
   // few seconds. It binds a command that changes the metadata before its first call.
   template <typename Response, typename Request>
   Result<Response> call(const Request& request, Duration timeout) {
@@ -46,6 +46,7 @@ class AdminClient {
   Status call_bound_method(const admin::v1::BindCommandRequest& names,
                            google::protobuf::Message& request, google::protobuf::Message& response,
                            Duration timeout);
+  Status end_failed_command(std::uint64_t command_id, const Status& error);
   Status call_method(const google::protobuf::Message& request, google::protobuf::Message& response,
                      Duration timeout);
   Status call_available_manager(const google::protobuf::Message& request,

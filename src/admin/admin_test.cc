@@ -69,6 +69,13 @@ class AdminTest : public LoopTest {
         issue_test_certificate(directory.get_path(), endpoint.name, "manager"));
   }
 
+  Future<> start_second_server_late() {
+    FileDescriptor silent_socket = *listen_on_tcp_socket(second.address);
+    co_await loop->sleep_for(std::chrono::seconds(8));
+    silent_socket = {};
+    server = start_server(manager, second);
+  }
+
   VolumeResult show_volume(const std::vector<Endpoint>& managers, const TlsOptions& tls,
                            Duration timeout = kTimeout) {
     return call_managers<api::ShowVolumeRequest>(managers, tls, timeout);
@@ -143,6 +150,12 @@ TEST_F(AdminTest, ClientSkipsDeadAndSilentManagers) {
   EXPECT_THAT(error.get_message(), HasSubstr(second.address));
 }
 
+TEST_F(AdminTest, ClientWaitsUntilItsDeadlineForAManagerThatIsSlowToAccept) {
+  const Future<> start = start_second_server_late();
+  EXPECT_CALL(manager, show_volume).WillOnce(echo_name);
+  EXPECT_TRUE(show_volume({second}, admin_tls).is_ok());
+}
+
 TEST_F(AdminTest, CallMovesToNextManagerWhenServerStops) {
   ::testing::StrictMock<MockManager> second_manager;
   const std::unique_ptr<AdminServer> second_server = start_server(second_manager, second);
@@ -163,6 +176,12 @@ TEST_F(AdminTest, CommandIsBoundAgainOnlyIfNoCallWasAbandoned) {
     binding.set_command_id(binding.command_id() + 1);
     return Future<Result<api::CommandBinding>>::make_ready(binding);
   });
+  EXPECT_CALL(manager,
+              bind_command(::testing::Property(&api::BindCommandRequest::ended_command_id, 2U),
+                           ::testing::_))
+      .WillOnce([](const auto&, Duration) {
+        return Future<Result<api::CommandBinding>>::make_ready(api::CommandBinding());
+      });
   const std::vector codes{ErrorCode::kFenced, ErrorCode::kUnavailable, ErrorCode::kFenced};
   std::vector<std::uint64_t> command_ids;
   EXPECT_CALL(manager, detach_volume).Times(3).WillRepeatedly([&](const auto& request, Duration) {

@@ -56,6 +56,23 @@ Status back_up_metadata(const Invocation& invocation, const MetadataArguments& a
   return print_result(invocation, value, format_fields(value));
 }
 
+Result<RestoreMetadataResponse> call_bound_restore(const Invocation& invocation,
+                                                   RestoreMetadataRequest request) {
+  using Clock = std::chrono::steady_clock;
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  const ProgressLine progress("waiting for the nodes' reports");
+  const Clock::time_point deadline = Clock::now() + invocation.timeout;
+  BindCommandRequest binding_request;
+  binding_request.set_is_restore(true);
+  const auto binding = client->call<CommandBinding>(binding_request, invocation.timeout);
+  if (binding.get_status().get_code() != ErrorCode::kUnsupported) {
+    RETURN_IF_ERROR(binding);
+    request.set_bound_generation(binding->metadata_generation());
+  }
+  return client->call<RestoreMetadataResponse>(request, deadline - Clock::now());
+}
+
 Status restore_metadata(const Invocation& invocation, const MetadataArguments& arguments) {
   RestoreMetadataRequest request;
   for (const std::string& name : arguments.lost_nodes) {
@@ -71,8 +88,7 @@ Status restore_metadata(const Invocation& invocation, const MetadataArguments& a
     }
     request.set_contents(*std::move(contents));
   }
-  const auto result =
-      call_cluster<RestoreMetadataResponse>(invocation, request, "waiting for the nodes' reports");
+  const auto result = call_bound_restore(invocation, std::move(request));
   RETURN_IF_ERROR(result);
   const std::vector refused(result->refused_volumes().begin(), result->refused_volumes().end());
   std::string text = fmt::format("Restored {} volumes as generation {}.\n", result->volume_count(),

@@ -21,7 +21,6 @@ namespace {
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 constexpr unsigned kFileCheckIntervalSeconds = 1;
-constexpr int kConnectTimeoutMs = 2000;
 constexpr int kReconnectDelayMs = 100;
 
 CertificatePointer find_peer_certificate(const grpc::AuthContext* context) {
@@ -59,7 +58,8 @@ Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls) {
 
 std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& credentials,
                                                    const Endpoint& endpoint,
-                                                   grpc::ChannelArguments arguments) {
+                                                   grpc::ChannelArguments arguments,
+                                                   std::chrono::milliseconds connect_timeout) {
   arguments.SetSslTargetNameOverride(endpoint.name);
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
@@ -68,7 +68,7 @@ std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& creden
   // without a status, which also happens after a partition.
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   // Despite its name, the minimum back-off is the timeout of a connection attempt.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeoutMs);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, static_cast<int>(connect_timeout.count()));
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectDelayMs);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectDelayMs);
   return grpc::CreateCustomChannel("dns:///" + endpoint.address, credentials.client, arguments);

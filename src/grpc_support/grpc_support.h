@@ -26,9 +26,10 @@ struct GrpcCredentials {
 Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls);
 
 // Returns a channel with its own connection, to a server whose certificate has endpoint.name.
-std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& credentials,
-                                                   const Endpoint& endpoint,
-                                                   grpc::ChannelArguments arguments = {});
+std::shared_ptr<grpc::Channel> create_grpc_channel(
+    const GrpcCredentials& credentials, const Endpoint& endpoint,
+    grpc::ChannelArguments arguments = {},
+    std::chrono::milliseconds connect_timeout = std::chrono::seconds(2));
 
 // `builder` has the services. Fails if another process listens on `address`.
 Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& credentials,

@@ -62,6 +62,9 @@ class ActiveManager final : public Manager {
 
   Future<Result<api::CommandBinding>> bind_command(api::BindCommandRequest request,
                                                    Duration timeout) override {
+    if (request.is_restore()) {
+      return limit_duration(context_.loop, timeout, bind_restore(context_));
+    }
     return run_operation(services_, try_bind_command, std::move(request), timeout);
   }
   Future<Result<api::Volume>> create_volume(api::CreateVolumeRequest request,

@@ -203,6 +203,7 @@ Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& 
 
 Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
                              Transaction transaction) {
+  operation.add_fence_comparison(transaction);
   add_conditional_write(transaction, make_volume_key(view.volume().id()), view.volume());
   const Result<Revision> revision =
       co_await operation.context.records.commit(std::move(transaction));

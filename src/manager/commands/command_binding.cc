@@ -24,10 +24,16 @@ std::string make_tombstone_key(const std::string& key) {
 Future<Result<admin::v1::CommandBinding>> try_bind_command(
     Operation& operation, const admin::v1::BindCommandRequest& request) {
   MetadataCache& cache = operation.context.cache;
+  if (request.ended_command_id() != 0) {
+    Transaction fence{.mutations = {{make_command_fence_key(request.ended_command_id()), "1"}}};
+    const Result<Revision> revision = co_await operation.context.records.commit(std::move(fence));
+    CO_RETURN_IF_ERROR(revision);
+  }
   const Status status = co_await cache.synchronize();
   CO_RETURN_IF_ERROR(status);
   admin::v1::CommandBinding binding;
   binding.set_command_id(operation.id);
+  binding.set_fence_revision(cache.get_entry_revision(make_command_fence_key(operation.id)));
   binding.set_metadata_generation(operation.context.store.get_history().generation.generation());
   // Only the commands that use the cluster record fail if it is unreadable.
   if (const auto cluster =
@@ -53,6 +59,16 @@ Future<Result<admin::v1::CommandBinding>> try_bind_command(
   if (const proto::NodeRecord* node = cache.find_node(request.node_name())) {
     binding.set_node_command_id(node->command_id());
   }
+  co_return binding;
+}
+
+Future<Result<admin::v1::CommandBinding>> bind_restore(ManagerContext& context) {
+  const Result<MetadataHistory> history = co_await context.store.read_history();
+  if (!history.is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "cannot read etcd: {}", history.get_status());
+  }
+  admin::v1::CommandBinding binding;
+  binding.set_metadata_generation(history->generation.generation());
   co_return binding;
 }
 

@@ -12,6 +12,7 @@ namespace twinblk {
 
 Future<Result<admin::v1::CommandBinding>> try_bind_command(
     Operation& operation, const admin::v1::BindCommandRequest& request);
+Future<Result<admin::v1::CommandBinding>> bind_restore(ManagerContext& context);
 
 // Commits `transaction`, which deletes the name or image record `key` of the object `id`, together
 // with a tombstone.

@@ -16,6 +16,7 @@ class CommandBindingTest : public ManagerTest {
  protected:
   struct Call {
     std::string method_name;
+    std::uint64_t command_id = 0;
     std::function<bool()> run;  // Returns whether it succeeded.
   };
 
@@ -35,7 +36,7 @@ class CommandBindingTest : public ManagerTest {
     if (uses_bindings) {
       request = bind_request(request);
     }
-    return {Request::descriptor()->name(),
+    return {Request::descriptor()->name(), request.binding().command_id(),
             [=, this] { return wait_for((get_manager().*method)(request, 1s)).is_ok(); }};
   }
 
@@ -131,6 +132,19 @@ TEST_F(CommandBindingTest, RepeatedCallSucceedsAndSupersededCallMayBeBoundAgain)
             ErrorCode::kFenced);
   EXPECT_EQ(wait_for(get_manager().update_volume(bind_request(second), kTestTimeout))->paid_iops(),
             3000U);
+}
+
+TEST_F(CommandBindingTest, LateCallsOfEndedCommandsChangeNothing) {
+  for (int index = 0; index < 300; ++index) {
+    const Call late_call = choose_call();
+    api::BindCommandRequest request;
+    request.set_ended_command_id(late_call.command_id);
+    ASSERT_TRUE(wait_for(get_manager().bind_command(request, kTestTimeout)).is_ok());
+    const auto revisions = list_record_revisions();
+    late_call.run();
+    ASSERT_EQ(list_record_revisions(), revisions) << late_call.method_name;
+    choose_call().run();
+  }
 }
 
 TEST_F(CommandBindingTest, LateAbandonDoesNotAcceptALaterLoss) {

@@ -38,13 +38,14 @@ Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::stri
   co_return co_await context.records.read_record<proto::ImageRecord>(make_image_key(name));
 }
 
-Future<Result<Revision>> delete_image_record(ManagerContext& context,
+Future<Result<Revision>> delete_image_record(Operation& operation,
                                              const proto::ImageRecord& record) {
   const std::string key = make_image_key(record.image().name());
   Transaction transaction;
   transaction.comparisons.push_back({key, record.revision()});
   transaction.mutations.push_back({key, std::nullopt});
-  return commit_deletion(context, key, record.image().id(), std::move(transaction));
+  operation.add_fence_comparison(transaction);
+  return commit_deletion(operation.context, key, record.image().id(), std::move(transaction));
 }
 
 Future<Status> set_clone_image(ManagerContext& context, std::string image_name,
@@ -145,7 +146,7 @@ Future<Result<admin::v1::DeleteImageResponse>> try_delete_image(
     const Status status = co_await context.cache.synchronize();
     CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(require_no_clone(context.cache, record->image()));
-    const Result<Revision> revision = co_await delete_image_record(context, *record);
+    const Result<Revision> revision = co_await delete_image_record(operation, *record);
     CO_RETURN_IF_ERROR(revision);
   }
   admin::v1::DeleteImageResponse response;

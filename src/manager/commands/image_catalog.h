@@ -14,7 +14,7 @@ namespace twinblk {
 // A linearizable read. A name that does not exist gives an empty record with revision zero.
 Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::string name);
 // Fails with kConflict if the record has changed. It does not look for clones.
-Future<Result<Revision>> delete_image_record(ManagerContext& context,
+Future<Result<Revision>> delete_image_record(Operation& operation,
                                              const proto::ImageRecord& record);
 
 // Makes the new `volume` a clone, whose size defaults to the image's.

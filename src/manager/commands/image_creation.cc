@@ -68,6 +68,7 @@ class ImageCreation {
       record_.mutable_image()->set_id(id);
       operation_.started_image_ids.insert(id);
       Transaction transaction = *conditions;
+      operation_.add_fence_comparison(transaction);
       add_conditional_write(transaction, make_image_key(record_.image().name()), record_);
       return transaction;
     };
@@ -89,7 +90,7 @@ class ImageCreation {
     const BuildResult result = build.take_value();
     if (!result.is_ok() && result.get_status().get_code() != ErrorCode::kConflict) {
       // The partial copy may be what has filled the storage nodes.
-      auto deletion = delete_image_record(context_, record_);
+      auto deletion = delete_image_record(operation_, record_);
       co_await wait_for_any(deletion);
     }
     CO_RETURN_IF_ERROR(result);

@@ -33,7 +33,7 @@ Future<Result<proto::NodeRecord>> read_current_node(ManagerContext& context, std
 }
 
 Status check_bound_node(const Operation& operation, const proto::NodeRecord& node) {
-  RETURN_IF_ERROR(operation.check_metadata_generation());
+  RETURN_IF_ERROR(operation.check_binding());
   if (operation.binding && node.command_id() != operation.binding->node_command_id() &&
       node.command_id() != operation.get_command_id()) {
     return operation.make_superseded_error(
@@ -53,6 +53,7 @@ Future<Status> write_node_flags(Operation& operation, proto::NodeRecord& node, b
     Transaction transaction{
         {{kFlagVersionKey, operation.context.cache.get_entry_revision(kFlagVersionKey)}},
         {{kFlagVersionKey, "1"}}};
+    operation.add_fence_comparison(transaction);
     add_conditional_write(transaction, make_node_key(node.name()), node);
     const Result<Revision> revision =
         co_await operation.context.records.commit(std::move(transaction));

@@ -13,6 +13,11 @@ constexpr Duration kMaxStoreOutage = std::chrono::seconds(3);
 
 }  // namespace
 
+std::string make_command_fence_key(std::uint64_t command_id) {
+  // The highest 12 bits bound the number of keys.
+  return fmt::format("command-fences/{:03x}", command_id >> 52);
+}
+
 Operation::Operation(AdminServices& admin_services)
     : services(admin_services),
       context(admin_services.context),
@@ -25,10 +30,21 @@ void Operation::set_binding(const admin::v1::CommandBinding& command_binding) {
   replaceable_generation = binding->attachment_generation();
 }
 
-Status Operation::check_metadata_generation() const {
+void Operation::add_fence_comparison(Transaction& transaction) const {
+  if (binding) {
+    transaction.comparisons.push_back(
+        {make_command_fence_key(binding->command_id()), binding->fence_revision()});
+  }
+}
+
+Status Operation::check_binding() const {
   const std::uint64_t generation = context.store.get_history().generation.generation();
   if (binding && binding->metadata_generation() < generation) {
     return make_superseded_error("restored the metadata");
+  }
+  if (binding && context.cache.get_entry_revision(make_command_fence_key(binding->command_id())) >
+                     binding->fence_revision()) {
+    return make_superseded_error("ended this command's binding; repeat the command");
   }
   return {};
 }

@@ -32,6 +32,9 @@ struct AdminServices {
   TaskSet notifications;
 };
 
+// Writing this key ends the binding of the command, and those of the few others that share it.
+std::string make_command_fence_key(std::uint64_t command_id);
+
 // The state that lasts through all attempts of one command.
 class Operation {
  public:
@@ -39,8 +42,10 @@ class Operation {
 
   // Takes the ids and generations from the client instead of from the first attempt.
   void set_binding(const admin::v1::CommandBinding& command_binding);
-  // Fails if a restore has replaced the metadata that the binding describes.
-  Status check_metadata_generation() const;
+  // Makes `transaction` conflict once the client has ended the binding.
+  void add_fence_comparison(Transaction& transaction) const;
+  // Fails if the binding is known to have ended, by its client or by a restore.
+  Status check_binding() const;
   // The error of a command whose bound state has ended; `change` says how. It is kFenced if this
   // call has changed nothing, so that a client without an earlier call may bind the command again.
   Status make_superseded_error(std::string_view change) const;
@@ -99,7 +104,7 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
     CO_RETURN_IF_ERROR(status);
     status = co_await operation.context.cache.wait_until_loaded();
     if (status.is_ok()) {
-      status = operation.check_metadata_generation();
+      status = operation.check_binding();
     }
     if (status.is_ok()) {
       Result<Response> response = co_await attempt(operation, request);

@@ -26,6 +26,7 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
   ManagerContext& context = operation.context;
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(operation.check_binding());
   if (request.node_names().empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "node_names must name a storage node");
   }

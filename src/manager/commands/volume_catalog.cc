@@ -134,7 +134,7 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
       co_await records.read_record<proto::NameRecord>(make_name_key(name));
   CO_RETURN_IF_ERROR(name_record);
   // The read may have waited for the end of a restore.
-  CO_RETURN_IF_ERROR(operation.check_metadata_generation());
+  CO_RETURN_IF_ERROR(operation.check_binding());
   const std::uint64_t volume_id = name_record->volume_id();
   if (name_record->revision() == 0 || operation.volume_id.value_or(volume_id) != volume_id) {
     co_return make_error(ErrorCode::kNotFound, "volume {} {}; see `twinblk volume list`", name,
@@ -157,6 +157,7 @@ Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volu
     volume.name.set_volume_id(volume_id);
     volume.view.mutable_volume()->set_id(volume_id);
     Transaction transaction = *conditions;
+    operation.add_fence_comparison(transaction);
     add_conditional_write(transaction, make_name_key(volume.get_record().name()), volume.name);
     add_conditional_write(transaction, make_volume_key(volume_id), volume.get_record());
     return transaction;
@@ -402,6 +403,7 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
     Transaction transaction;
+    operation.add_fence_comparison(transaction);
     transaction.comparisons.push_back({make_volume_key(record.id()), record.revision()});
     transaction.mutations.push_back({make_volume_key(record.id()), std::nullopt});
     transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});

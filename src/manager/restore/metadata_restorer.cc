@@ -309,8 +309,9 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
     Future<Status> step;
     if (generation.state() != Generation::STATE_RESTORING) {
       session_.reset();
-      if (generation.state() == Generation::STATE_ACTIVE && command.restore_id != 0 &&
-          command.restore_id == generation.restore_id()) {
+      if (generation.state() == Generation::STATE_ACTIVE &&
+          (generation.generation() > command.bound_generation ||
+           (command.restore_id != 0 && command.restore_id == generation.restore_id()))) {
         co_return co_await describe_result(generation.generation());
       }
       step = begin_restore(generation, backup_cluster_id);
@@ -343,6 +344,9 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
   Result<proto::MetadataSnapshot> backup = parse_backup(request.contents());
   CO_RETURN_IF_ERROR(backup);
   Command command{*std::move(backup), {request.lost_nodes().begin(), request.lost_nodes().end()}};
+  if (request.has_bound_generation()) {
+    command.bound_generation = request.bound_generation();
+  }
   const TimePoint deadline = loop.get_time() + timeout;
   Status status(ErrorCode::kTimeout, "the nodes are reporting");
   while (loop.get_time() + kAttemptInterval < deadline) {

@@ -47,6 +47,7 @@ class MetadataRestorer {
     proto::MetadataSnapshot backup;
     std::set<std::string> lost_nodes;
     std::uint64_t restore_id = 0;  // Of the restore that it takes part in.
+    std::uint64_t bound_generation = UINT64_MAX;
   };
 
   Reply<proto::SyncMetadataResponse> sync_metadata(const PeerIdentity& peer,

@@ -1,0 +1,25 @@
+# Storms: failed API calls and slowed bystanders (K16)
+
+Known from the documents and from earlier testing. In fleet runs, 555 of 3,000 API clients failed to
+reconnect, and some bystanders fell below 90% during a rack loss or a boot storm.
+
+## Cause
+
+A client gave a connection attempt or a ping 2 s, and gave up after 3 s without a connection. Overloaded
+managers therefore got more handshakes, and then lost their clients. The cause of the bystanders' misses is
+not known.
+
+## Fix
+
+A client gives up early only if every manager refuses it. Otherwise it tries until its deadline, and doubles
+both timeouts after each round.
+
+## Test
+
+`AdminTest.ClientWaitsUntilItsDeadlineForAManagerThatIsSlowToAccept`. `StormTest` loses a rack, boots and
+migrates twelve guests with backlogs on a saturated simulated backend; its bystanders keep 90%, so it does not
+reproduce that part. The fleet runs were not repeated.
+
+## Costs and alternatives
+
+A command to managers that are all paused or cut off now takes its whole timeout.
