@@ -1,5 +1,6 @@
 // The methods of ReplicaSet that copy from other shards.
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -206,11 +207,14 @@ Future<Status> ReplicaSet::copy_different_chunks(std::uint32_t group_index, Copy
   if (std::ranges::none_of(list.chunks(), needs_copy)) {
     co_return Status();
   }
-  Semaphore::Permit routine_permit;
-  if (!source.is_urgent && !options.blocks_reads) {
-    routine_permit = co_await routine_groups_.acquire();
-  }
-  Semaphore& groups = options.blocks_reads ? comparing_groups_ : copying_groups_;
+  const int urgent_count = source.is_urgent ? 1 : 0;
+  urgent_copy_count_ += urgent_count;
+  const absl::Cleanup end_copy = [this, urgent_count] {
+    urgent_copy_count_ -= urgent_count;
+    copy_ended_.notify_all();
+  };
+  Semaphore& rebuilding_groups = source.is_urgent ? copying_groups_ : routine_groups_;
+  Semaphore& groups = options.blocks_reads ? comparing_groups_ : rebuilding_groups;
   const Semaphore::Permit permit = co_await groups.acquire();
   Status error;
   std::deque<Future<Status>> copies;
@@ -223,6 +227,9 @@ Future<Status> ReplicaSet::copy_different_chunks(std::uint32_t group_index, Copy
       }
       error = status.is_ok() ? error : status;
       continue;
+    }
+    while (&groups == &routine_groups_ && urgent_copy_count_ > 0) {
+      co_await copy_ended_.wait();
     }
     if (needs_copy(*chunk)) {
       copies.push_back(copy_record(context_, source, get_key(group_index, *chunk), *chunk));

@@ -11,6 +11,8 @@ namespace twinblk::storage {
 namespace {
 
 constexpr std::uint64_t kMaxCopyingGroupCount = 4;
+// The listings of one source arrive together, so few groups would use one source at a time.
+constexpr std::uint64_t kMaxUrgentGroupCount = 16;
 constexpr std::size_t kMaxListedChunkCount = 1024;
 
 std::size_t count_suspended_nodes(const proto::PlacementMap& map) {
@@ -30,7 +32,7 @@ ReplicaSet::ReplicaSet(ShardContext context, placement::DeviceId device_id,
     : context_(context),
       device_id_(device_id),
       session_id_(session_id),
-      copying_groups_(kMaxCopyingGroupCount),
+      copying_groups_(kMaxUrgentGroupCount),
       routine_groups_(kMaxCopyingGroupCount),
       comparing_groups_(kMaxCopyingGroupCount) {
   apply_map();

@@ -149,10 +149,11 @@ class ReplicaSet {
   const std::uint64_t& session_id_;
   std::uint64_t max_admitted_map_version_ = 0;
   std::uint64_t last_catch_up_id_ = 0;
-  Semaphore copying_groups_;
-  // Bounds the groups that are not urgent among those that hold or await copying_groups_.
-  Semaphore routine_groups_;
-  Semaphore comparing_groups_;  // Replaces both for merges that block reads.
+  Semaphore copying_groups_;    // For urgent rebuilds.
+  Semaphore routine_groups_;    // For paced ones, which start no chunk during an urgent copy.
+  Semaphore comparing_groups_;  // For merges that block reads.
+  int urgent_copy_count_ = 0;
+  Condition copy_ended_;
   // The groups that were empty when they admitted a write ahead of the map.
   std::set<std::uint32_t> early_group_indexes_;
   std::map<std::uint32_t, Replica> replicas_;  // By group index.
