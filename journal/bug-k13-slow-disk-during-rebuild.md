@@ -15,7 +15,8 @@ wait is the safe answer without that.
 
 **Attempts to shorten the wait.** In `SlowStorageTest`, 1 of 24 seeds exceeded 3.5 s. Separate permits for
 urgent copies made that 4. Also pausing the other copies made it 2, and lowered the median from 2.65 to
-2.5 s. Neither was kept.
+2.5 s. A trace then showed that the four urgent groups read one source at a time. With both changes and 16
+groups, which was kept, the worst seed fell from 4.1 to 3.54 s. An earlier deadline for them gained nothing.
 
 **Test.** `KnownLimitsTest.SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction` is an expected
 failure.
