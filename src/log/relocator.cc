@@ -15,6 +15,8 @@ constexpr Duration kMinSegmentAge = std::chrono::seconds(3);
 constexpr Duration kEvacuationPollInterval = std::chrono::seconds(1);
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(50);
 constexpr int kReadAttemptCount = 3;
+// Giving up erases the data, which a reset of the device may make readable again.
+constexpr Duration kMaxReadErrorDuration = std::chrono::seconds(30);
 constexpr std::uint64_t kMaxChunkCostPages = 256;
 constexpr std::size_t kSliceEntryCount = 128;
 
@@ -186,7 +188,7 @@ Future<> Relocator::relocate_records(std::span<const LogEntry> entries) {
       if (is_live(entries.front())) {
         const RecordSlot slot = *state_.index.find_slot(entries.front().key);
         chunk.push_back({entries.front().key, slot});
-        reads.push_back(read_with_retries(slot));
+        reads.push_back(read_with_retries(chunk.back()));
         cost_pages += slot.get_cost_pages();
         work_pages += reads.back().is_ready() ? slot.get_cost_pages() : 0;
       }
@@ -216,14 +218,23 @@ Future<> Relocator::relocate_records(std::span<const LogEntry> entries) {
   }
 }
 
-Future<Result<BlockData>> Relocator::read_with_retries(RecordSlot slot) {
+Future<Result<BlockData>> Relocator::read_with_retries(LogEntry entry) {
+  const RecordSlot slot = entry.slot;
   if (slot.type != EntryType::kData) {
     co_return BlockData();
   }
   const BlockRange range = slot.get_header().range;
   Result<BlockData> data =
       co_await read_record_data(state_.loop, state_.device, source_, slot, range);
-  for (int attempt = 1; attempt < kReadAttemptCount && !data.is_ok(); ++attempt) {
+  for (int attempt = 1; !data.is_ok(); ++attempt) {
+    if (attempt >= kReadAttemptCount) {
+      if (data.get_status().get_code() != ErrorCode::kIoError || !is_live(entry) ||
+          attempt * kReadRetryDelay >= kMaxReadErrorDuration) {
+        break;
+      }
+      // The lease holder then rewrites it from the other copy, if there is one.
+      state_.index.mark_damaged(entry.key);
+    }
     co_await state_.loop.sleep_for(kReadRetryDelay);
     data = co_await read_record_data(state_.loop, state_.device, source_, slot, range);
   }

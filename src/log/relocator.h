@@ -35,7 +35,7 @@ class Relocator {
 
   Future<> relocate_segment(std::uint32_t index);
   Future<> relocate_records(std::span<const LogEntry> entries);
-  Future<Result<BlockData>> read_with_retries(RecordSlot slot);
+  Future<Result<BlockData>> read_with_retries(LogEntry entry);
   bool is_live(const LogEntry& entry) const;
   void complete_entry(const LogEntry& entry, const Status& status);
 

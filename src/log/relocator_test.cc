@@ -115,6 +115,18 @@ TEST_F(LogSpaceTest, RelocatedCorruptRecordStaysListedAsDamaged) {
   expect_records(1, 35);
 }
 
+TEST_F(LogSpaceTest, RelocationOutlastsTransientReadErrors) {
+  log->set_space_limit(12 * kMiB);
+  scatter_records(35);
+  interceptor.unreadable_pages.insert(find_data_page(make_key(1, 35)));
+  log->set_space_limit(4 * kMiB);
+  simulator.run_for(std::chrono::seconds(10));
+  ASSERT_THAT(log->list_fragments(VolumeId{1})[0].damaged, testing::ElementsAre(Sequence{35}));
+  interceptor.unreadable_pages.clear();
+  simulator.run_for(std::chrono::seconds(1));
+  expect_records(1, 35);
+}
+
 TEST_F(LogSpaceTest, CompactionResumesAfterACrashWithACorruptRelocationSource) {
   options.initial_limit_bytes = get_geometry().get_first_page(3) * kBlockSize;
   ASSERT_TRUE(is_ok(restart()));
