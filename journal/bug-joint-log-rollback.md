@@ -17,6 +17,9 @@ the dirty chunks, and refuses a log that ends before them.
 Only a dirty record can hide or replace data on the backend. Asking about the whole volume would cost a call
 to every storage shard for each volume after a power loss.
 
+Storing the trim point at first let the copies forget their own, which a restore of the metadata could still
+need. They now keep it while their fragment is open.
+
 ## Test
 
 `JointRollbackTest` has a case for each witness.

@@ -384,15 +384,17 @@ void CopyService::free_obsolete_records(const proto::VolumeRecord& record) {
       log.discard_records(volume_id, contents.epoch, Sequence{fragment->last_sequence()});
     }
   }
-  // A local trim point above the record's is the only evidence of where an open fragment resumes.
-  // So is a commit mark of records that corruption has removed.
+  // The local trim point shows where an open fragment resumes, even if a restore of the metadata
+  // undoes the record's. A commit mark is the only trace of records that corruption has removed.
   const std::optional<RecordKey> mark = log.find_commit_mark(volume_id);
   const proto::Fragment* open = find_open_fragment(record);
   const bool needs_mark =
       mark && mark->sequence > trim_sequence &&
       mark->epoch >= Epoch{open != nullptr ? open->epoch() : record.epoch() + 1};
+  const bool needs_trim_point =
+      open != nullptr && log.get_trim_sequence(volume_id) >= Sequence{open->first_sequence()};
   if (log.get_cost_bytes(volume_id) == 0 && log.get_trim_sequence(volume_id) <= trim_sequence &&
-      !needs_mark) {
+      !needs_mark && !needs_trim_point) {
     log.remove_volume(volume_id);
   } else if (log.get_trim_sequence(volume_id) < trim_sequence) {
     std::ignore = log.trim(volume_id, trim_sequence);

@@ -54,6 +54,16 @@ TEST_F(LogCorruptionTest, CorruptLastRecordFailsItsReadsUntilItIsOverwritten) {
   ASSERT_OK(wait_for_full_health());
 }
 
+// The devices equal those after a power loss that tore the record on both.
+TEST_F(LogCorruptionTest, CorruptRecordWithoutCommitMarkIsNotServedStale) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  corrupt_marked_record(Page::kData);
+  restart_both_hosts();
+  expect_at_most("stale_read_count", get_read_error(0) == ErrorCode::kOk ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
+}
+
 TEST_F(LogCorruptionTest, CorruptMiddleRecordKeepsLaterWrites) {
   start_cluster();
   ASSERT_OK(write_block(*owner, 0, kMarkedValue));

@@ -3,6 +3,7 @@
 #include "manager/store/records.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/scripted_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -161,6 +162,20 @@ TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
   expect_contents(*owner, 2);
 }
 
+TEST_F(SealedTailTest, DetachedVolumeOfTwoHostsSurvivesLossOfMirrorAfterTakeover) {
+  options.host_count = 2;
+  start_with_backlog();
+  write_tail_to_mirror_only();
+  cluster->set_paused(*owner, true);
+  ASSERT_OK(run_operation(detach_volume()));
+  cluster->wipe_node(*mirror);
+  cluster->set_paused(*owner, false);
+  cluster->start_node(*mirror);
+  const Status status = run_operation(attach_volume(*owner));
+  expect_at_most("refused_volume_count", status.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 // An earlier release has sealed a tail with one copy, whose host an operator has then removed.
 class DroppedTailTest : public SealedTailTest {
  protected:
@@ -212,6 +227,43 @@ TEST_F(DroppedTailTest, ImageHasEveryAcknowledgedWrite) {
 TEST_F(DroppedTailTest, VolumeMigrates) {
   ASSERT_OK(prepare_migration(*mirror));
   expect_contents(*mirror, 1);
+}
+
+// The source does not know that the destination has sealed and served its unacknowledged writes.
+TEST_F(SealedTailTest, CrashWhileWritesAreSentAgainKeepsContentsThatWereRead) {
+  options.cache_size_bytes = 512 * kMiB;
+  start_cluster();
+  const SimulatedNode& destination = find_spare_host();
+  ASSERT_OK(prepare_migration(destination));
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({1, 64}, 3)));
+  ASSERT_OK(write_block(*owner, 1, 3));
+  SimulatedFabric& fabric = cluster->get_fabric();
+  fabric.set_link_blocked(mirror->name, owner->name, true);
+  const Future<Status> first_write = get_guest(*owner).write_blocks({0, 1}, 1);
+  const Future<Status> large_write = get_guest(*owner).write_blocks({0, 64}, 2);
+  simulator->run_for(50ms);
+  fabric.set_isolated(owner->name, true);
+  get_guest(destination).start_ring();
+  ASSERT_EQ(read_block(destination, 0), 2);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    host->devices.front()->get_options().service_time = 2ms;
+  }
+  fabric.heal_partitions();
+  ASSERT_TRUE(simulator->run_until([&] { return first_write.is_ready(); }, kTimeout));
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->crash_node(*host, CrashMode::kDiscardUnsyncedWrites);
+    cluster->start_node(*host);
+  }
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+// A restore of the metadata may undo the record's trim point.
+TEST_F(SealedTailTest, CopiesOfOpenFragmentKeepTrimPointThatIsInEtcd) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  simulator->run_for(3s);
+  EXPECT_EQ(query_trim_sequence(*mirror), 1U);
 }
 
 // I13. Its late writes may lie below the zero ranges of its successor.

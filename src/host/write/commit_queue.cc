@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
 
 namespace twinblk {
@@ -23,11 +24,49 @@ CommitQueue::Entry CommitQueue::pop_record() {
   if (resent_count_ > 0) {
     --resent_count_;
   }
+  if (resent_count_ == 0 && !superseded_.empty()) {
+    for (Entry& superseded : std::exchange(superseded_, {})) {
+      superseded.timer.finish_request();
+      superseded.completion.set_value(Status());
+    }
+  }
   notify_progress();
   return entry;
 }
 
+// A recovery may have kept the first versions, and a migration's destination may have served them.
+// A crash between two records for one block would then return it to the earlier write.
+void CommitQueue::remove_superseded_blocks() {
+  std::vector<BlockRange> later_ranges;
+  Entries queued = std::exchange(entries_, {});
+  for (; !queued.empty(); queued.pop_back()) {
+    Entry& entry = queued.back();
+    const BlockRange range = entry.header.range;
+    const std::vector<BlockRange> parts = subtract_ranges({range}, later_ranges);
+    later_ranges.push_back(range);
+    later_ranges = merge_ranges(std::move(later_ranges));
+    if ((parts.size() == 1 && parts.front() == range) ||
+        (parts.size() > 1 &&
+         queued.size() + entries_.size() + parts.size() > kMaxUncommittedRecords)) {
+      entries_.push_front(std::move(entry));
+      continue;
+    }
+    COUNT_PROBE("host.superseded_blocks_not_resent");
+    const BlockData data = std::exchange(entry.data, {});
+    for (const BlockRange& part : std::views::reverse(parts)) {
+      entries_.push_front({{part, entry.header.is_zero},
+                           entry.header.is_zero
+                               ? BlockData()
+                               : data.get_slice(part.first - range.first, part.count)});
+      cost_bytes_ += entries_.front().header.get_cost_bytes();
+    }
+    cost_bytes_ -= entry.header.get_cost_bytes();
+    superseded_.push_back(std::move(entry));
+  }
+}
+
 void CommitQueue::set_writer(FragmentWriter& writer, TimePoint now) {
+  remove_superseded_blocks();
   writer_ = &writer;
   resent_count_ = entries_.size();
   for (const Entry& entry : entries_) {
@@ -41,6 +80,9 @@ void CommitQueue::fail_completions(const Status& error) {
   for (Entry& entry : entries_) {
     entry.completion.set_value(error);
     entry.timer = {};
+  }
+  for (Entry& entry : std::exchange(superseded_, {})) {
+    entry.completion.set_value(error);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/synchronization.h"
 #include "host/monitoring/request_monitor.h"
@@ -12,7 +13,8 @@
 namespace twinblk {
 
 // The records of one attachment that are ordered but not yet committed. It outlives fragments and
-// leases: each new FragmentWriter receives all of them again, in the same order.
+// leases: each new FragmentWriter receives them again, in the same order, without the blocks that a
+// later one overwrites.
 class CommitQueue {
  public:
   struct Entry {
@@ -55,8 +57,12 @@ class CommitQueue {
   Future<> wait_for_progress() { return progress_.wait(); }
 
  private:
+  void remove_superseded_blocks();
+
   VolumeAdmission& admission_;
   Entries entries_;
+  // Without data. They complete when all records that were sent again have committed.
+  std::vector<Entry> superseded_;
   std::uint64_t cost_bytes_ = 0;
   std::size_t resent_count_ = 0;
   FragmentWriter* writer_ = nullptr;
