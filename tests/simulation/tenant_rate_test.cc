@@ -1,7 +1,7 @@
 // P4 for guests whose requests, or whose neighbours' requests, are not small and random. The paid
 // rates fit the backend in every test.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/probe.h"
 #include "simulation/load_scenario.h"
@@ -14,7 +14,6 @@ namespace {
 
 constexpr double kWindowTarget = 0.9;
 constexpr std::uint64_t kVolumeBytes = 256 * kMiB;
-constexpr ExpectedFailure kKnownBug{.regression_limit = 0};
 
 class TenantRateTest : public testing::Test {
  protected:
@@ -129,7 +128,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateBesideTheCachedReadsOfAClone) {
   set_device_iops(NodeType::kHost, 12'800);
   writer.load = make_paid_writes(writer);
   clone.load = make_reads(kMiB, 12);
-  expect_at_least("k15_clone_reads_escape_isolation", measure_worst_window(writer), kWindowTarget);
+  expect_at_least("clone_reads_escape_isolation", measure_worst_window(writer), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
@@ -142,7 +141,7 @@ TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
   scenario->run_for(2s);
   const TimeInterval interval = scenario->run_for(4s);
   expect_at_most(
-      "k15_clone_gets_rate_twice",
+      "clone_gets_rate_twice",
       compute_goodput(std::array{&clone}, interval) / compute_goodput(std::array{&plain}, interval),
       1.25);
 }
@@ -166,7 +165,7 @@ TEST_F(TenantRateTest, RandomWriterKeepsItsRateOverALargeVolume) {
   set_device_iops(NodeType::kStorage, 1000);
   writer.load = make_paid_writes(writer);
   expect_at_least("wide_random_writes_miss_rate", measure_worst_window(writer, 60s), kWindowTarget,
-                  kKnownBug);
+                  ExpectedFailure{.regression_limit = 0.05});
 }
 
 TEST_F(TenantRateTest, WriterKeepsItsRateAfterDiscardingALargeVolume) {
@@ -182,7 +181,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateAfterDiscardingALargeVolume) {
   writer.choose_offset = nullptr;
   writer.load = make_paid_writes(writer);
   expect_at_least("discard_blocks_own_writes", measure_worst_window(writer, 15s), kWindowTarget,
-                  kKnownBug);
+                  ExpectedFailure{.regression_limit = 0.05});
 }
 
 TEST_F(TenantRateTest, ReaderKeepsItsRateInAPartitionAtSector63) {
@@ -196,7 +195,7 @@ TEST_F(TenantRateTest, ReaderKeepsItsRateInAPartitionAtSector63) {
            scenario->get_simulator().get_random().generate_below(offset_count) * 16 * kKiB;
   };
   expect_at_least("misaligned_requests_cost_more", measure_worst_window(reader), kWindowTarget,
-                  kKnownBug);
+                  ExpectedFailure{.regression_limit = 0.6});
 }
 
 TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNodeStops) {
@@ -211,8 +210,8 @@ TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNode
   set_device_iops(NodeType::kStorage, 1500);
   scenario->run_for(5s);
   scenario->get_cluster().set_paused(scenario->get_cluster().get_node("storage0"), true);
-  expect_at_least("k14_small_budget_storage_failure",
-                  find_worst_window(writers, scenario->run_for(5s)), kWindowTarget, kKnownBug);
+  expect_at_least("small_budget_storage_failure", find_worst_window(writers, scenario->run_for(5s)),
+                  kWindowTarget, ExpectedFailure{.regression_limit = 0.1});
 }
 
 TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {
@@ -237,10 +236,15 @@ TEST(RandomOverloadTest, GoodputReturnsAfterFaults) {
   spdlog::set_level(spdlog::level::off);
   double failure_count = 0;
   for (const std::uint64_t seed : {19U, 22U, 32U}) {
-    failure_count += run_random_overload(seed).status.is_ok() ? 0 : 1;
+    if (const Status status = run_random_overload(seed).status; !status.is_ok()) {
+      EXPECT_THAT(std::string(status.get_message()),
+                  testing::HasSubstr("a rate is below min_fraction"))
+          << seed;
+      ++failure_count;
+    }
   }
-  expect_at_most("k14_overload_seeds", failure_count, 0,
-                 ExpectedFailure{.regression_limit = 3, .is_deterministic = false});
+  expect_at_most("overload_seeds", failure_count, 0,
+                 ExpectedFailure{.regression_limit = 2, .is_deterministic = false});
 }
 
 }  // namespace
