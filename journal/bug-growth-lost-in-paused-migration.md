@@ -21,5 +21,4 @@ rings start, and then announces the growth as usual.
 ## Costs and alternatives
 
 An unconditional announcement was not tried: from memory of its source, QEMU 7.2 interrupts the guest only if
-the size differs from what it read before. If the source's host also restarts while the guest is paused, it no
-longer knows the guest's size, and the guest learns the new one at the next resize or reset.
+the size differs from what it read before.

@@ -44,6 +44,10 @@ class FrontendArbiter {
     return absent_ && absent_->has_same_process(frontend.record) ? &*absent_ : nullptr;
   }
 
+  std::uint64_t get_earlier_guest_size_bytes() const {
+    return absent_ && !absent_->has_started_rings ? absent_->guest_size_bytes : 0;
+  }
+
   // See Export::describe_guest_problem().
   std::string describe_problem() const;
 

@@ -81,7 +81,7 @@ std::optional<FrontendRecord> load_frontend_record(const std::filesystem::path& 
   std::ifstream file(path);
   file >> record.pid >> record.start_ticks >> record.inflight_inode >> record.has_started_rings;
   std::size_t region_count = 0;
-  file >> region_count;
+  file >> record.guest_size_bytes >> region_count;
   record.regions.resize(std::min<std::size_t>(region_count, kMaxRegionCount));
   for (auto& [region, device, inode] : record.regions) {
     file >> region.guest_address >> region.size_bytes >> region.frontend_address >>
@@ -100,8 +100,8 @@ Status store_frontend_record(const std::filesystem::path& path, const FrontendRe
     return make_file_error("create", path.native());
   }
   std::string text =
-      fmt::format("{} {} {} {:d} {}\n", record.pid, record.start_ticks, record.inflight_inode,
-                  record.has_started_rings, record.regions.size());
+      fmt::format("{} {} {} {:d} {} {}\n", record.pid, record.start_ticks, record.inflight_inode,
+                  record.has_started_rings, record.guest_size_bytes, record.regions.size());
   for (const auto& [region, device, inode] : record.regions) {
     text += fmt::format("{} {} {} {} {} {}\n", region.guest_address, region.size_bytes,
                         region.frontend_address, region.file_offset, device, inode);

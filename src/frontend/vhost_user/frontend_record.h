@@ -28,6 +28,7 @@ struct FrontendRecord {
   std::uint64_t start_ticks = 0;
   std::uint64_t inflight_inode = 0;  // Zero without an inflight region.
   bool has_started_rings = false;
+  std::uint64_t guest_size_bytes = 0;  // What the guest was told; zero if that is unknown.
   std::vector<FileRegion> regions;
 };
 

@@ -138,6 +138,7 @@ void Session::resume_earlier_connection() {
   protocol_features_ = kProtocolReplyAck;
   ExportState& shared = device_.shared;
   if (const FrontendRecord* record = shared.arbiter.find_earlier_record(device_.frontend)) {
+    set_reported_size(record->guest_size_bytes);
     Result<GuestMemory> memory = record->map_regions(shared.mapping_budget);
     if (memory.is_ok()) {
       install_memory(*std::move(memory));
@@ -172,6 +173,7 @@ Future<> Session::announce_growth() {
 
 void Session::set_reported_size(std::uint64_t size_bytes) {
   reported_size_bytes_ = size_bytes;
+  device_.frontend.record.guest_size_bytes = size_bytes;
   if (has_started_ring_ && backend_channel_.is_valid()) {
     device_.shared.volume.set_guest_size_bytes(size_bytes);
   }

@@ -17,7 +17,9 @@ class Server final : public Export {
                 .volume = volume,
                 .volume_name = std::move(volume_name),
                 .group = std::move(group),
-                .arbiter{loop, socket_path}} {}
+                .arbiter{loop, socket_path}} {
+    volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
+  }
   ~Server() override {
     if (has_ended_) {
       shared_.arbiter.remove_record();
