@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/future.h"
 #include "base/synchronization.h"
+#include "frontend/block_volume.h"
 
 namespace twinblk {
 
@@ -41,13 +43,34 @@ class ConnectionGroup {
         return false;
       }
       request_count_ = group_.request_count_;
+      modification_count_ = group_.modification_count_;
       return true;
+    }
+
+    void record_modification(ByteRange range) {
+      group_.modifications_.at(group_.modification_count_++ % kHistoryLength) = {range, this};
+    }
+
+    // True if another connection may have modified `range` since may_modify() last returned true.
+    bool may_overlap_later_modification(ByteRange range) const {
+      if (group_.modification_count_ - modification_count_ > kHistoryLength) {
+        return true;
+      }
+      for (std::uint64_t index = modification_count_; index < group_.modification_count_; ++index) {
+        const auto& [other, cursor] = group_.modifications_.at(index % kHistoryLength);
+        if (cursor != this && other.offset < range.offset + range.size_bytes &&
+            range.offset < other.offset + other.size_bytes) {
+          return true;
+        }
+      }
+      return false;
     }
 
    private:
     ConnectionGroup& group_;
     // The group's requests that are this connection's, or began while it was open.
     std::uint64_t request_count_ = 0;
+    std::uint64_t modification_count_ = 0;  // Of the group, when the connection was last open.
   };
 
   void add_closing_connection(ClosingConnection& connection) {
@@ -69,7 +92,16 @@ class ConnectionGroup {
   void notify_progress() { progress_.notify_all(); }
 
  private:
+  static constexpr std::size_t kHistoryLength = 256;
+
+  struct Modification {
+    ByteRange range;
+    const Cursor* cursor = nullptr;
+  };
+
   std::uint64_t request_count_ = 0;
+  std::uint64_t modification_count_ = 0;
+  std::array<Modification, kHistoryLength> modifications_{};  // The latest, as a ring.
   internal::IntrusiveList<ClosingConnection> closing_connections_;
   Condition progress_;
 };

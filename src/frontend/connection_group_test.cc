@@ -97,6 +97,31 @@ TEST_F(ConnectionGroupTest, NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsI
   EXPECT_FALSE(TestServer::is_readable(socket.get()));
 }
 
+// A relay forwards its client's exit as a shutdown of the sending side.
+TEST_F(ConnectionGroupTest, UnreadWriteOfHalfClosedConnectionDoesNotOverwriteLaterOne) {
+  for (const bool is_blocked : {false, true}) {
+    const FileDescriptor half_closed = connect_nbd_client();
+    const FileDescriptor open = connect_nbd_client();
+    server.volume.set_stalled(is_blocked);
+    if (is_blocked) {
+      send_bytes(half_closed,
+                 nbd::encode_string(nbd::RequestHeader{.type = nbd::kCommandRead,
+                                                       .length = kMaxRequestBytes - 64 * kKiB}));
+    }
+    send_write(half_closed, 128 * kKiB, 'O');
+    ASSERT_EQ(shutdown(half_closed.get(), SHUT_WR), 0);
+    send_write(open, kBlockSize, 'N');
+    server.run_iterations();
+    server.volume.set_stalled(false);
+    std::string replies(kMiB, '\0');
+    ASSERT_TRUE(server.run_until([&] {
+      const ssize_t result = recv(half_closed.get(), replies.data(), replies.size(), MSG_DONTWAIT);
+      return result == 0 || (result < 0 && errno != EAGAIN);
+    }));
+    EXPECT_EQ(read_first_byte(), 'N') << "is_blocked=" << is_blocked;
+  }
+}
+
 TEST_F(ConnectionGroupTest, NbdRequestWaitsForSubmittedWriteOfClosedGuest) {
   const FileDescriptor socket = connect_nbd_client();
   server.volume.set_stalled(true);

@@ -39,18 +39,38 @@ struct Connection final : ConnectionGroup::ClosingConnection {
   Connection(std::unique_ptr<Stream> accepted_stream, ConnectionGroup& group)
       : stream(std::move(accepted_stream)), reader(*stream), cursor(group) {}
 
-  // A client that has closed only its sending side still awaits the replies.
-  bool may_modify() {
-    return cursor.may_modify([this] { return stream->is_peer_disconnected(); });
+  bool check_order() {
+    return cursor.may_modify([this] { return stream->is_peer_closed(); });
+  }
+
+  // A client that has closed only its sending side may await the replies, or be the relay of one
+  // that has exited. So its request is dropped only if it could overwrite a later one.
+  bool admit_request(const Request& request) {
+    const RequestHeader& header = request.header;
+    if (request.validation.is_ok() &&
+        (header.type == kCommandWrite || header.type == kCommandTrim ||
+         header.type == kCommandWriteZeroes)) {
+      const ByteRange range{header.offset, header.length};
+      if (!check_order() && (stream->is_peer_disconnected() ||
+                             cursor.may_overlap_later_modification(range))) [[unlikely]] {
+        return false;
+      }
+      cursor.record_modification(range);
+    }
+    cursor.record_request();
+    return true;
   }
 
   bool abandon_if_closed() override {
-    if (!handler || !stream->is_peer_disconnected()) {
+    if (!handler || !stream->is_peer_closed()) {
       return false;
     }
     if (receiver.is_pending()) {
       COUNT_PROBE("nbd.blocked_closed_connection_dropped");
       drop_unread_requests();
+    }
+    if (!stream->is_peer_disconnected()) {
+      return false;
     }
     handler->cancel_waiting_modifications();
     return handler->is_modifying();
@@ -161,7 +181,7 @@ Future<> Server::accept_connections(std::unique_ptr<Listener> listener) {
 Future<> Server::serve_connection(std::unique_ptr<Stream> stream) {
   const auto connection = connections_.emplace(connections_.end(), std::move(stream), *group_);
   // The requests so far precede this connection's close.
-  connection->may_modify();
+  connection->check_order();
   Future<> dropped = connection->dropped.get_future();
   connection->receiver = run_session(*connection);
   co_await wait_for_any(connection->receiver, dropped);
@@ -265,10 +285,9 @@ Future<Status> Server::receive_requests(Connection& connection) {
       co_await group_->wait_for_progress();
       connection.unlink();
     }
-    if (header.type != kCommandRead && !connection.may_modify()) [[unlikely]] {
+    if (!connection.admit_request(request)) [[unlikely]] {
       co_return Status(ErrorCode::kUnavailable, "the client has left");
     }
-    connection.cursor.record_request();
     connection.handler->start_request(std::move(request));
   }
 }
@@ -279,7 +298,7 @@ Future<> Server::drain_earlier_connections(const Connection& connection, Future<
   while (true) {
     const auto earlier = std::ranges::find_if(connections_, [&](const Connection& candidate) {
       return &candidate == &connection ||
-             (candidate.receiver.is_pending() && candidate.has_left(timer.is_ready()));
+             (candidate.receiver.is_pending() && candidate.stream->is_peer_closed());
     });
     if (&*earlier == &connection) {
       co_return;

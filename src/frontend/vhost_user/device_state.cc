@@ -33,10 +33,11 @@ void ExportState::abandon_modification(Future<Status> modification, SubmitterId 
   volume.cancel_waiting_modifications(submitter_id);
 }
 
-bool DeviceState::may_modify() {
+bool DeviceState::may_modify(ByteRange range) {
   if (!cursor.may_modify([this] { return socket.has_poll_event(POLLRDHUP); })) [[unlikely]] {
     fail_device({ErrorCode::kUnavailable, "the frontend closed the connection"});
   }
+  cursor.record_modification(range);
   return failure.is_ok();
 }
 

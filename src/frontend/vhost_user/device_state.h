@@ -59,7 +59,7 @@ struct DeviceState {
   }
 
   // Call it immediately before submitting a modification. After false, the device has failed.
-  bool may_modify();
+  bool may_modify(ByteRange range);
 
   // Calls `function`, which may access shared memory. Returns false if the device has failed before
   // or during the call; what `function` has read is then meaningless.

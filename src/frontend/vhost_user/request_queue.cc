@@ -313,7 +313,7 @@ void RequestQueue::FetchedRequest::start_request() {
     result = &read;
   } else {
     Buffer data = copy_small_write(queue.device_, request);
-    if (!queue.device_.may_modify()) [[unlikely]] {
+    if (!queue.device_.may_modify(request.range)) [[unlikely]] {
       return;
     }
     write = volume.modify_range(request.range, std::move(data), make_submitter_id(&queue));
@@ -364,7 +364,7 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
         data.push_back(Buffer::allocate(request.range.size_bytes));
         co_await copy_from_guest(device_, request.chain.readable, data);
       }
-      if (!device_.may_modify()) {
+      if (!device_.may_modify(request.range)) {
         co_return;
       }
       Future<Status> modification = shared_.volume.modify_range(
