@@ -15,7 +15,8 @@ def test_check_rejects_an_absent_cpu(shared_cluster: LocalCluster) -> None:
 
     result = shared_cluster.run("host", "--config", path, "--check", expected_exit_code=None)
 
-    with expect_known_bug("k17_check_accepts_absent_hardware"):
+    assert result.returncode in (0, 2)
+    with expect_known_bug("check_accepts_absent_hardware"):
         assert result.returncode == 2
 
 
@@ -27,5 +28,5 @@ def test_guest_fenced_by_first_release_reaches_no_export(unstarted_cluster: Loca
 
     # That release gave this path to every guest of the volume on the host.
     fenced_path = Path(get_socket_path(volume.nbd_uri)).with_name("dirty.sock")
-    with expect_known_bug("k7_fenced_guest_regains_disk"):
+    with expect_known_bug("fenced_guest_regains_disk"):
         assert not fenced_path.exists()

@@ -64,7 +64,7 @@ def test_paused_guest_keeps_its_disk_across_host_restart(
 
         wait_until(lambda: has_read() or "vhost-user guest" in str(cluster.run_json("status")),
                    "the read completes, or the status reports the guest")
-        with nullcontext() if may_trace_qemu else expect_known_bug("k9_paused_vm_host_restart"):
+        with nullcontext() if may_trace_qemu else expect_known_bug("paused_vm_host_restart"):
             assert has_read()
 
 
