@@ -175,7 +175,7 @@ Status validate_revision(const proto::VolumeRecord& record, std::int64_t expecte
 }
 
 void set_empty_tail(proto::Fragment& fragment) {
-  fragment.mutable_tail()->clear_copies();
+  fragment.clear_tail();
   fragment.mutable_tail()->set_first_sequence(fragment.last_sequence() + 1);
 }
 

@@ -150,6 +150,20 @@ TEST_F(SealedTailTest, SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource) {
   expect_contents(new_owner, tail_value);
 }
 
+TEST_F(SealedTailTest, PendingTailIsDroppedIfItsSourceIsLostBeforeAnyCopy) {
+  start_with_backlog();
+  const SimulatedNode& new_owner = find_spare_host();
+  write_tail_to_owner_only();
+  set_device_latency(*owner, 1h);
+  const Future<Status> attach = attach_volume(new_owner);
+  ASSERT_TRUE(
+      simulator->run_until([this] { return read_record().fragments(0).tail().is_copy_pending(); }));
+  cluster->wipe_node(*owner);
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  simulator->run_for(20s);
+  expect_contents(new_owner, 1);
+}
+
 TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
   options.host_count = 2;
   start_with_backlog();

@@ -145,7 +145,8 @@ Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
 // Continues the copy of a tail that an earlier attempt has sealed.
 Future<Status> finish_pending_tail(LeaseScope& scope, const proto::VolumeRecord& record,
                                    const RecoveryPlan& plan) {
-  if (record.fragments().empty() || !record.fragments().rbegin()->tail().is_copy_pending()) {
+  if (record.fragments().empty() || !record.fragments().rbegin()->tail().is_copy_pending() ||
+      !has_unresolved_tail(*record.fragments().rbegin())) {
     co_return Status();
   }
   const CopySelection selection{.destaged_sequence = plan.trim_sequence};
