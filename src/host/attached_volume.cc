@@ -51,7 +51,8 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
                  {.get_usage =
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
                   .read_blocks = [this](BlockRange range) { return read_blocks(range); },
-                  .get_volume_size_bytes = [this] { return get_size_bytes(); }}),
+                  .get_volume_size_bytes =
+                      [this] { return is_serving() ? get_size_bytes() : UINT64_MAX; }}),
       rate_updates_(follow_rate()) {}
 
 void AttachedVolume::set_guest_size_bytes(std::uint64_t size_bytes) {

@@ -28,5 +28,35 @@ TEST_F(VolumeEndTest, DiscardOfTheWholeLastBlockDoesNotReadIt) {
   ASSERT_OK(run_operation(get_guest(*owner).get_volume().write_zeroes(kLastBlock), 5s));
 }
 
+using VolumeEndMigrationTest = ScriptedFixture;
+
+TEST_F(VolumeEndMigrationTest, DestinationWithOutdatedSizeKeepsWriteBeyondOldEnd) {
+  volume_size_bytes = kMiB + 512;
+  start_cluster();
+  const SimulatedNode& destination = find_spare_host();
+  admin::v1::MigrateVolumeRequest migration;
+  migration.set_name(kVolumeName);
+  migration.set_host(destination.name);
+  ASSERT_TRUE(
+      run_operation(cluster->call_manager(&Manager::migrate_volume, migration, kTimeout)).is_ok());
+  const auto set_partitioned = [&](bool is_partitioned) {
+    for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+      cluster->get_fabric().set_partitioned(destination.name, manager->name, is_partitioned);
+    }
+  };
+  set_partitioned(true);
+  admin::v1::UpdateVolumeRequest update;
+  update.set_name(kVolumeName);
+  update.set_size_bytes(2 * kMiB);
+  std::ignore = run_operation(cluster->call_manager(&Manager::update_volume, update, 2s));
+  ASSERT_EQ(read_record().size_bytes(), 2 * kMiB);
+  ASSERT_OK(run_operation(get_guest(*owner).write_bytes({kMiB + 512, kBlockSize - 512}, 1)));
+  Future<Status> write = get_guest(destination).write_bytes({kMiB, 512}, 1);
+  simulator->run_for(1s);
+  set_partitioned(false);
+  ASSERT_OK(run_operation(std::move(write)));
+  EXPECT_EQ(read_block(destination, kMiB / kBlockSize), 1);
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -29,6 +29,7 @@ class WriteScheduler {
     std::function<std::optional<DirtyUsage>()> get_usage;
     // Reads committed contents, waiting through faults.
     std::function<Future<Result<BufferList>>(BlockRange)> read_blocks;
+    // UINT64_MAX without a valid lease, since another host may have written under a larger size.
     std::function<std::uint64_t()> get_volume_size_bytes = [] { return UINT64_MAX; };
   };
 
