@@ -118,8 +118,11 @@ proto::RestoreReportRequest NodeJournal::describe_contents() const {
 void NodeJournal::apply_update(const proto::JournalUpdate& update) {
   if (update.has_former_report() || !update.position().is_unproven()) {
     former_report_ = update.former_report();
+    former_replica_ = {};
+    former_replica_.apply_snapshot(update.former_replica());
   } else if (!position_.is_unproven()) {
     former_report_ = describe_contents();
+    former_replica_ = replica_;
   }
   if (update.position().generation() != position_.generation()) {
     recent_entries_.clear();
@@ -161,6 +164,8 @@ proto::JournalUpdate NodeJournal::make_complete_update() const {
   update.set_dropped_revision(dropped_revision_);
   if (position_.is_unproven()) {
     *update.mutable_former_report() = former_report_;
+    *update.mutable_former_replica() =
+        former_replica_.make_snapshot(former_report_.replica_position(), 0);
   }
   if (replica_position_.revision() != 0) {
     *update.mutable_replica_changes() = replica_.make_snapshot(replica_position_, 0);

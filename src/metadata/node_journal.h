@@ -97,6 +97,7 @@ class NodeJournal {
   std::map<std::string, proto::MetadataEntry> recent_entries_;
   Revision dropped_revision_ = 0;
   proto::RestoreReportRequest former_report_;  // Empty unless position_ is unproven.
+  MetadataReplica former_replica_;
   MetadataReplica replica_;
   proto::MetadataPosition replica_position_;
   proto::MetadataSnapshot replica_pages_;  // Of a transfer in progress.

@@ -195,11 +195,14 @@ Future<> NodeJournal::send_report(Endpoint manager) {
     registration_lost_.notify_all();
   }
   const bool accepts_pages = response->body.accepts_pages();
+  const bool is_former = response->body.needs_former_replica();
+  const MetadataReplica& replica = is_former ? former_replica_ : replica_;
   Revision revision = 0;
   for (bool has_page = response->body.needs_replica(); has_page;) {
-    const proto::MetadataSnapshot page = accepts_pages
-                                             ? replica_.make_page(replica_position_, revision)
-                                             : replica_.make_snapshot(replica_position_, 0);
+    const proto::MetadataPosition& position =
+        is_former ? former_report_.replica_position() : replica_position_;
+    const proto::MetadataSnapshot page =
+        accepts_pages ? replica.make_page(position, revision) : replica.make_snapshot(position, 0);
     response = co_await rpc_client_.call<proto::RestoreReportResponse>(
         manager, report, kTransferCall, encode_payload(page));
     revision = page.next_revision();

@@ -98,6 +98,38 @@ TEST_F(UnprovenRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAre
                  ExpectedFailure{.regression_limit = 2});
 }
 
+TEST_F(UnprovenRestoreTest, EvidenceOutlastsARestoreWhileACreatedVolumeExists) {
+  create_spare_volume("created");
+  mount_state_directories();
+  ASSERT_OK(get_status(restore_backup()));
+  for (int restart = 0; restart < 2; ++restart) {
+    simulator.run_for(3s);
+    crash_nodes(NodeType::kStorage);
+    start_nodes(NodeType::kStorage);
+  }
+  ASSERT_OK(delete_volume("created"));
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, RefusalsAreLiftedIfTheKeeperThatStayedHadTheNewestReplica) {
+  const std::vector<std::string> absent_names{"storage0", "storage1"};
+  for (const std::string& name : absent_names) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+  }
+  simulator.run_for(5s);
+  replace_etcd(make_empty_etcd(), {});
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    ASSERT_FALSE(simulator.run_until_ready(volume->change_attachment("", 1s)).is_ok());
+  }
+  ASSERT_EQ(restore_backup(absent_names)->refused_volumes_size(), 2);
+  simulator.run_for(3s);
+  start_nodes(NodeType::kStorage);
+
+  ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  ASSERT_OK(verify_data());
+}
+
 TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {
   EXPECT_EQ(simulator.run_until_ready(get_volumes()[0]->destage_volume(10s)).get_code(),
             ErrorCode::kRefused);

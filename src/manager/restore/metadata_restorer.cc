@@ -165,6 +165,10 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
     session_->next_transfer_time = now + kTransferInterval;
     response.body.set_needs_replica(true);
     response.body.set_accepts_pages(true);
+    const RestoreSources& sources = session_->sources;
+    response.body.set_needs_former_replica(
+        sources.get_reports(Evidence::kCurrent).at(shard).position().is_unproven() &&
+        !sources.list_needed_replicas(Evidence::kCurrent).contains(shard));
   }
   return response;
 }

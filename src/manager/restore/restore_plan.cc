@@ -62,8 +62,9 @@ class RestorePlanner {
     proto::GenerationRecord& record = plan_.history.generation;
     const std::uint64_t cluster_id = record.cluster_id();
     plan_.is_source_proven = general_cause_.empty();
-    const bool is_unproven = (!plan_.is_source_proven || record.is_unproven()) &&
-                             plan_.unproven_volume_count == plan_.volume_count;
+    const bool is_unproven =
+        !plan_.is_source_proven ||
+        (record.is_unproven() && (plan_.unproven_volume_count > 0 || plan_.volume_count == 0));
     record.Clear();
     record.set_is_unproven(is_unproven);
     record.set_cluster_id(cluster_id);

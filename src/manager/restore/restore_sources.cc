@@ -65,9 +65,12 @@ Status RestoreSources::add_replica_page(const ReportingShard& shard, proto::Meta
                       page.start_revision(), pages.next_revision());
   }
   if (pages.next_revision() == 0) {
+    // An invalid replica is not requested again.
+    const proto::MetadataPosition& position =
+        pages.has_position() ? pages.position() : reports_[shard].replica_position();
+    received_replicas_.emplace(shard, position.revision());
     add_snapshot(std::move(pages));
     partial_replicas_.erase(shard);
-    received_replicas_.emplace(shard, reports_[shard].replica_position().revision());
   }
   return {};
 }
@@ -138,9 +141,6 @@ std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence)
 std::set<ReportingShard> RestoreSources::list_replicas_to_request(
     const std::set<std::string>& lost_nodes, TimePoint now) const {
   std::set<ReportingShard> shards = list_needed_replicas(Evidence::kFormer);
-  std::erase_if(shards, [this](const ReportingShard& shard) {
-    return reports_.at(shard).position().is_unproven();
-  });
   shards.merge(list_needed_replicas(Evidence::kCurrent));
   std::erase_if(shards, [&](const ReportingShard& shard) {
     return lost_nodes.contains(shard.first) && now >= report_times_.at(shard) + kMaxReportInterval;

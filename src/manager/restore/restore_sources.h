@@ -54,7 +54,7 @@ class RestoreSources {
   const RestoreSource* select_source(Evidence evidence) const;
   // The shards whose replica may be a better source than the selected one.
   std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
-  // Those of both kinds that the shards still have, except for `lost_nodes` that are silent.
+  // Those of both kinds, except for `lost_nodes` that are silent.
   std::set<ReportingShard> list_replicas_to_request(const std::set<std::string>& lost_nodes,
                                                     TimePoint now) const;
 
