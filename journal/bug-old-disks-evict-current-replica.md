@@ -19,8 +19,9 @@ rollbacks](bug-eviction-delay-widens-rollback-window.md).
 **Rejected.** Not evicting until the third replica returns would stop a group after a power loss with one
 dead node.
 
-**Limit.** If no manager saw the lost writes, the old replicas serve until the witness has returned and
+**Still open.** If no manager saw the lost writes, the old replicas serve until the witness has returned and
 is merged.
+`ReplicaRollbackTest.OldReplicasServeNoStaleDataWhileTheCurrentOneIsDown` is an expected failure.
 
 **Cost.** After a node restarts, its peers list its groups once. A start reads up to 1 MiB more of the
 journal.

@@ -1,6 +1,7 @@
 // Replicas that have lost their latest writes, and the witnesses that show it.
 
 #include "backend_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk::testing {
 namespace {
@@ -60,6 +61,16 @@ TEST_F(ReplicaRollbackTest, LateReplicaPassesItsNewerBlocksToTheOthers) {
   get_simulator().run_for(3s);
   cluster_->start_node(get_node(2));
   expect_overwrite_on_every_replica();
+}
+
+// journal/bug-old-disks-evict-current-replica.md
+TEST_F(ReplicaRollbackTest, OldReplicasServeNoStaleDataWhileTheCurrentOneIsDown) {
+  start_and_overwrite();
+  stop_nodes_and_restart_manager();
+  start_on_old_images(2);
+  get_simulator().run_for(3s);
+  const bool is_stale = read_replica(0, {0, 1}) == Stamps{7};
+  expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(ReplicaRollbackTest, LateReplicaThatWasReplacedIsMergedBeforeItIsErased) {
