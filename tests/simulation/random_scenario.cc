@@ -100,8 +100,7 @@ Status run_phases(Scenario& scenario) {
     return {};
   }
   // The nodes' journals and records now have the history of the other faults.
-  RETURN_IF_ERROR(inject_restore_faults(scenario));
-  return scenario.verify_recovery();
+  return inject_restore_faults(scenario);
 }
 
 }  // namespace

@@ -21,10 +21,6 @@ class RestoreFaults : RestoreOperator {
 
   Status inject_faults() {
     take_backups();
-    // Every host sees a change that the copy lacks. One that did not could change a lease on the
-    // copy, for which a restore must refuse the volume.
-    RETURN_IF_ERROR(create_detached_volume("witnessed"));
-    simulator.run_for(2s);
     for (std::uint64_t round = random_.generate_between(1, 2); round > 0; --round) {
       for (std::uint64_t count = random_.generate_between(1, 4); count > 0; --count) {
         RETURN_IF_ERROR(run_confirmed_command());
@@ -39,6 +35,8 @@ class RestoreFaults : RestoreOperator {
     }
     return {};
   }
+
+  bool has_permitted_refusal() const { return has_permitted_refusal_; }
 
  private:
   std::string choose_host() {
@@ -86,6 +84,7 @@ class RestoreFaults : RestoreOperator {
     close_manager_ports(random_.generate_bool(0.6));
     for (std::uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       COUNT_PROBE("fault.etcd_replaced");
+      has_replaced_etcd_ = true;
       if (random_.generate_bool(0.6)) {
         replace_etcd(random_.choose_element(contents), {NodeType::kManager});
       } else {
@@ -132,20 +131,39 @@ class RestoreFaults : RestoreOperator {
     if (overlapping.is_pending()) {
       RETURN_IF_ERROR(simulator.run_until_ready(overlapping));
     }
-    if (!response->refused_volumes().empty()) {
-      return Status(ErrorCode::kRefused, show_volume(response->refused_volumes(0))->problem());
+    Status refusal;
+    for (const std::string& name : response->refused_volumes()) {
+      refusal = Status(ErrorCode::kRefused, show_volume(name)->problem());
+      // A host that had seen nothing after the copy can act on it before any witness reports.
+      has_permitted_refusal_ =
+          has_replaced_etcd_ &&
+          refusal.get_message().find("changed it after the rollback") != std::string_view::npos;
+      if (!has_permitted_refusal_) {
+        break;
+      }
     }
-    return {};
+    return refusal;
   }
 
   VolumeWorkload& volume_;
   RandomSource& random_;
   std::uint64_t paid_iops_ = 0;  // Of volume_; zero until it is changed.
   std::vector<std::string> created_names_;
+  bool has_replaced_etcd_ = false;
+  bool has_permitted_refusal_ = false;
 };
 
 }  // namespace
 
-Status inject_restore_faults(Scenario& scenario) { return RestoreFaults(scenario).inject_faults(); }
+Status inject_restore_faults(Scenario& scenario) {
+  RestoreFaults faults(scenario);
+  const Status status = faults.inject_faults();
+  if (faults.has_permitted_refusal()) {
+    scenario.read_surviving_data();
+    return {};
+  }
+  RETURN_IF_ERROR(status);
+  return scenario.verify_recovery();
+}
 
 }  // namespace twinblk

@@ -23,7 +23,7 @@ TEST(RandomRestoreTest, ReplacedEtcdAndDisturbedRestoresUndoNoConfirmedCommand) 
     RestoreScenario scenario(seed, options);
     RETURN_IF_ERROR(scenario.start_volumes());
     RETURN_IF_ERROR(inject_restore_faults(scenario));
-    return scenario.verify_data();
+    return scenario.check_histories();
   });
 }
 
@@ -234,6 +234,22 @@ TEST_F(RestoreFaultTest, ImageFromARolledBackEtcdIsNotWrittenIntoALaterVolume) {
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
   ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, VolumeWhoseLeaseChangedOnARolledBackEtcdIsRefused) {
+  ASSERT_OK(change_attachment(1, ""));
+  get_volumes()[0]->set_enabled(false);
+  simulator.run_for(3s);
+  crash_nodes(NodeType::kHost);
+  take_backups();
+  add_filler_keys(8, 1);
+  start_control_plane_alone(etcd_snapshot);
+  start_nodes(NodeType::kHost);
+  start_data_plane();
+
+  EXPECT_THAT(restore_backup()->refused_volumes(), testing::ElementsAre("volume0"));
+  EXPECT_THAT(show_volume("volume0")->problem(), HasSubstr("changed it after the rollback"));
+  ASSERT_OK(check_histories());
 }
 
 TEST_F(RestoreFaultTest, TermOfAManagerOnAnOldEtcdDoesNotOutvoteTheReplicas) {

@@ -18,10 +18,14 @@ class VolumeEndTest : public ScriptedFixture {
 };
 
 TEST_F(VolumeEndTest, WriteOfTheWholeLastBlockDoesNotReadIt) {
-  ASSERT_OK(run_operation(get_guest(*owner).write_bytes(kLastBlock, 0), 5s));
+  ASSERT_OK(run_operation(get_guest(*owner).write_bytes(kLastBlock, 7), 5s));
   set_storage_paused(false);
   ASSERT_OK(run_operation(destage_volume()));
-  EXPECT_EQ(read_backend_block(kLastBlock.offset / kBlockSize), 0);
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  const Result<BufferList> data = run_operation(get_guest(*mirror).get_volume().read(kLastBlock));
+  ASSERT_OK(data.get_status());
+  EXPECT_EQ(std::ranges::count(concatenate_buffers(*data).get_bytes(), std::byte{7}),
+            kLastBlock.size_bytes);
 }
 
 TEST_F(VolumeEndTest, DiscardOfTheWholeLastBlockDoesNotReadIt) {

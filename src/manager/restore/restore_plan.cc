@@ -295,7 +295,7 @@ class RestorePlanner {
       for (const auto& [volume_id, epoch] : report.log_epochs()) {
         const std::string key = make_volume_key(volume_id);
         const auto volume = find_record<proto::VolumeRecord>(plan_.values, key);
-        if (volume && epoch > volume->epoch()) {
+        if (volume && epoch > volume->epoch() && !causes_.contains(key)) {
           causes_[key] =
               fmt::format("{} has writes of epoch {}, but the newest record has epoch {}",
                           shard.first, epoch, volume->epoch());
