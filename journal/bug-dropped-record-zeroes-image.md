@@ -16,3 +16,5 @@ The interval map ignores empty ranges, and a migration accepts the header.
 ## Test
 
 `DroppedTailTest.ImageHasEveryAcknowledgedWrite` and `VolumeMigrates`.
+
+The script no longer reaches a dropped record, since [its tail now gets a second copy](bug-two-racks-one-loss-refuses.md).

@@ -19,3 +19,9 @@ A saturated slow device that then hangs is replaced up to 2 s later.
 ## Test
 
 `TenantRateTest.SaturatedCacheDevicesSealNoFragment` went from 79 seals to none.
+
+## What remains
+
+The script still fails, with 12 and 2 seals in two runs on a busy machine. Those of the second run were at the
+first record, when the device had reported neither a latency nor a backlog, and so resembled a hung one.
+`LogLivenessTest.FirstBurstOnSlowCacheDeviceSealsNoFragment` is an expected failure.

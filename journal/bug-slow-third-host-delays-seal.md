@@ -17,3 +17,9 @@ after 500 ms each.
 ## Test
 
 `SealedTailTest.SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource`.
+
+## What remains
+
+If every other host is slow, the guest still waits up to 10 s for the tail's second copy, because no read may
+see the tail before. The script's default case therefore serves again but fails its limit of 5 s, with 11.2 s.
+`SealedTailTest.AttachIsPromptIfEveryThirdHostIsSlow` is an expected failure.

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "manager/store/records.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/fault_injector.h"
+#include "simulation/volume_records.h"
 
 namespace twinblk {
 namespace {
@@ -26,12 +26,30 @@ Future<> repeat_until_success(SimulatedCluster& cluster,
   }
 }
 
-Status validate_host_unused(SimulatedCluster& cluster, const std::string& host) {
-  const KeyValueList list =
-      cluster.get_metadata_server().read_prefix(std::string(kVolumeKeyPrefix));
-  for (const KeyValue& entry : list.entries) {
-    const proto::VolumeRecord volume = *parse_record<proto::VolumeRecord>(entry);
-    if (list_volume_hosts(volume).contains(host)) {
+// Adds the volumes that may use a drained host, because they have had no open fragment for about 6 s,
+// or since before this call.
+Future<> collect_volumes_without_mirror(SimulatedCluster& cluster, std::set<std::uint64_t>& ids) {
+  constexpr Duration kMinShortage = 5800ms;
+  EventLoop& loop = cluster.get_operator_loop();
+  std::map<std::uint64_t, TimePoint> last_open_times;
+  for (bool is_first_poll = true;; is_first_poll = false) {
+    const TimePoint now = loop.get_time();
+    for (const proto::VolumeRecord& volume : read_volume_records(cluster)) {
+      TimePoint& last_open_time = last_open_times.try_emplace(volume.id(), now).first->second;
+      if (find_open_fragment(volume) != nullptr || volume.attachment().host().empty()) {
+        last_open_time = now;
+      } else if (is_first_poll || now - last_open_time >= kMinShortage) {
+        ids.insert(volume.id());
+      }
+    }
+    co_await loop.sleep_for(50ms);
+  }
+}
+
+Status validate_host_unused(SimulatedCluster& cluster, const std::string& host,
+                            const std::set<std::uint64_t>& exempt_ids) {
+  for (const proto::VolumeRecord& volume : read_volume_records(cluster)) {
+    if (list_volume_hosts(volume).contains(host) && !exempt_ids.contains(volume.id())) {
       return make_error(ErrorCode::kInternal, "volume={} names the drained host={}", volume.name(),
                         host);
     }
@@ -47,7 +65,8 @@ Future<> FaultInjector::drain_host() {
     co_return;
   }
   COUNT_PROBE("fault.drain_host");
-  const std::uint64_t fallback_count = get_probe_counter("host.drained_host_chosen");
+  std::set<std::uint64_t> exempt_ids;
+  const Future<> collection = collect_volumes_without_mirror(cluster_, exempt_ids);
   admin::v1::DrainNodeRequest request;
   request.set_name(choose_node(NodeType::kHost).name);
   spdlog::info("operator: draining {}", request.name());
@@ -57,10 +76,9 @@ Future<> FaultInjector::drain_host() {
   const Duration timeout = random_.generate_duration(1ms, max_fault_duration_);
   const auto node = co_await cluster_.call_manager(&Manager::drain_node, request, timeout);
   co_await sleep_for_fault_duration();
-  // A volume that has had no mirror for several seconds may use the host again.
-  if (node.is_ok() && get_probe_counter("host.drained_host_chosen") == fallback_count) {
+  if (node.is_ok()) {
     COUNT_PROBE("fault.drain_completed");
-    cluster_.record_violation(validate_host_unused(cluster_, request.name()));
+    cluster_.record_violation(validate_host_unused(cluster_, request.name(), exempt_ids));
   }
   spdlog::info("operator: undraining {}", request.name());
   admin::v1::UndrainNodeRequest undrain_request;

@@ -31,6 +31,7 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
       {&FaultInjector::reset_connections, 4},
       {&FaultInjector::delay_network, 3},
       {&FaultInjector::delay_device, 3},
+      {&FaultInjector::delay_copy_steadily, 2},
       {&FaultInjector::disable_metadata, 2},
       {&FaultInjector::disconnect_manager_from_metadata, 2},
       {&FaultInjector::degrade_metadata, 3},

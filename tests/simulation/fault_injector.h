@@ -97,6 +97,7 @@ class FaultInjector {
 
   // log_faults.cc
   Future<> lose_host_after_seal(SimulatedNode& node);
+  Future<> delay_copy_steadily();
   Future<> run_unbounded_corruption();
 
   // identity_faults.cc

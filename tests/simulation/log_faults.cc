@@ -1,4 +1,4 @@
-// The part of FaultInjector that aims at the end of a write log.
+// The part of FaultInjector that aims at the copies of a write log.
 
 #include <spdlog/spdlog.h>
 
@@ -80,6 +80,7 @@ Future<> FaultInjector::lose_host_after_seal(SimulatedNode& node) {
   const proto::Fragment fragment = read_open_fragment();
   std::set<std::string> hosts = list_copy_hosts(fragment);
   if (hosts.erase(node.name) == 0 || volume.is_changing_attachment()) {
+    co_await wipe_device(node);
     co_return;
   }
   const std::string peer = *hosts.begin();
@@ -102,6 +103,24 @@ Future<> FaultInjector::lose_host_after_seal(SimulatedNode& node) {
   cluster_.get_fabric().set_isolated(peer, false);
   co_await restart_after_delay(node);
   std::ignore = co_await attach;
+}
+
+// The latency is below the stall timeout, so only the lag limit replaces this copy.
+Future<> FaultInjector::delay_copy_steadily() {
+  VolumeWorkload& volume = choose_volume();
+  if (volume.get_attached_host().empty()) {
+    co_return;
+  }
+  COUNT_PROBE("fault.delay_copy_steadily");
+  const SimulatedNode& node = cluster_.get_node(volume.get_attached_host());
+  SimulatedDeviceOptions& options = random_.choose_element(node.devices)->get_options();
+  spdlog::info("fault: a device of {} has slow syncs for 2.5 s", node.name);
+  options.sync_latency = 40ms;
+  for (int burst_count = 0; burst_count < 25; ++burst_count) {
+    volume.start_burst();
+    co_await loop_.sleep_for(100ms);
+  }
+  options.sync_latency = {};
 }
 
 Future<> FaultInjector::run_unbounded_corruption() {

@@ -2,6 +2,7 @@
 
 #include "metadata/lease_transitions.h"
 #include "simulation/scripted_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -157,6 +158,19 @@ TEST_F(LogLivenessTest, PlannedStopOfHostWithOnlySealedFragmentsCopiesNothing) {
   simulator->run_until_ready(cluster->stop_host(*owner, /*is_announced=*/true));
   simulator->run_for(8s);
   EXPECT_TRUE(has_copy_on_host(read_record(), owner->name));
+}
+
+// Until its first batch completes, a saturated device resembles a hung one.
+TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
+  options.cache_size_bytes = 512 * kMiB;
+  start_cluster();
+  SimulatedDevice& device = *mirror->devices.front();
+  device.get_options().service_time = 800us;
+  const Future<Result<Buffer>> reads_of_other_guests = device.read(0, 4 * kMiB);
+  const std::uint64_t epoch = read_record().epoch();
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 256}, 1)));
+  expect_at_most("k15_saturated_cache_seals", read_record().epoch() == epoch ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LogLivenessTest, PauseDuringPlannedStopDoesNotSkipSeal) {

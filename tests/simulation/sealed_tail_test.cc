@@ -164,6 +164,19 @@ TEST_F(SealedTailTest, PendingTailIsDroppedIfItsSourceIsLostBeforeAnyCopy) {
   expect_contents(new_owner, 1);
 }
 
+TEST_F(SealedTailTest, AttachIsPromptIfEveryThirdHostIsSlow) {
+  start_with_backlog();
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1024}, 1)));
+  cluster->wipe_node(*owner);
+  for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    host->devices.front()->get_options().service_time = host == mirror ? 1ms : 25ms;
+  }
+  const Duration start_time = simulator->get_elapsed_time();
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  expect_at_most("slow_third_host_delays_seal", (simulator->get_elapsed_time() - start_time) / 1.0s, 5,
+                 ExpectedFailure{.regression_limit = 25, .is_deterministic = false});
+}
+
 TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
   options.host_count = 2;
   start_with_backlog();
@@ -186,6 +199,7 @@ TEST_F(SealedTailTest, DetachedVolumeOfTwoHostsSurvivesLossOfMirrorAfterTakeover
   cluster->set_paused(*owner, false);
   cluster->start_node(*mirror);
   const Status status = run_operation(attach_volume(*owner));
+  ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
   expect_at_most("refused_volume_count", status.is_ok() ? 0 : 1, 0,
                  ExpectedFailure{.regression_limit = 1});
 }
