@@ -115,6 +115,16 @@ Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_seque
   return {};
 }
 
+// A repeated seal of an empty fragment, which the first one removed, is not for its predecessor.
+bool accepts_later_tail(const proto::VolumeRecord& record, const proto::FragmentTail& tail) {
+  if (record.fragments().empty()) {
+    return false;
+  }
+  const proto::Fragment& last = *record.fragments().rbegin();
+  return has_unresolved_tail(last) && last.tail().copies().empty() &&
+         (last.epoch() == record.last_fragment_epoch() || !tail.copies().empty());
+}
+
 Status record_tail(proto::VolumeRecord& record, const proto::FragmentTail& tail,
                    const RackLookup& find_rack) {
   // Two hosts of one rack still survive the loss of a machine.
@@ -124,9 +134,7 @@ Status record_tail(proto::VolumeRecord& record, const proto::FragmentTail& tail,
   if (!tail.copies().empty()) {
     RETURN_IF_ERROR(validate_copies(tail.copies(), find_machine));
   }
-  if (!record.fragments().empty()) {
-    *record.mutable_fragments()->rbegin()->mutable_tail() = tail;
-  }
+  *record.mutable_fragments()->rbegin()->mutable_tail() = tail;
   return {};
 }
 
@@ -135,7 +143,8 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   const Request::Reconfigure& transition = request.reconfigure();
   const proto::Fragment* previous = find_open_fragment(record);
   RETURN_IF_ERROR(seal_open_fragment(record, transition.last_sequence()));
-  if (transition.has_tail()) {
+  if (transition.has_tail() &&
+      (previous != nullptr || accepts_later_tail(record, transition.tail()))) {
     RETURN_IF_ERROR(record_tail(record, transition.tail(), find_rack));
   }
   const bool has_returned = previous != nullptr && decide_migration_by_seal(record, *previous);

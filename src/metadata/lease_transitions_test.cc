@@ -184,5 +184,27 @@ TEST_F(MigrationTransitionsTest, SealWithARecordOfTheDestinationEndsTheExportOfT
   EXPECT_EQ(get_export_id(record_, "a1"), 0);
 }
 
+TEST(FragmentTailTest, RepeatedSealOfEmptyFragmentKeepsTailOfPredecessor) {
+  proto::VolumeRecord record;
+  proto::Fragment& sealed = *record.add_fragments();
+  sealed.set_first_sequence(1);
+  sealed.set_last_sequence(9);
+  sealed.set_is_sealed(true);
+  sealed.mutable_tail()->set_first_sequence(8);
+  proto::Fragment& open = *record.add_fragments();
+  open.set_epoch(5);
+  open.set_first_sequence(10);
+  record.set_last_fragment_epoch(5);
+  proto::UpdateLeaseRequest request;
+  request.mutable_reconfigure()->set_last_sequence(9);
+  request.mutable_reconfigure()->mutable_tail()->set_first_sequence(10);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    request.mutable_reconfigure()->set_expected_epoch(record.epoch());
+    ASSERT_TRUE(apply_lease_update(record, request, {}).is_ok());
+    ASSERT_EQ(record.fragments_size(), 1);
+    EXPECT_EQ(record.fragments(0).tail().first_sequence(), 8U);
+  }
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -26,8 +26,8 @@ Future<> repeat_until_success(SimulatedCluster& cluster,
   }
 }
 
-// Adds the volumes that may use a drained host, because they have had no open fragment for about 6 s,
-// or since before this call.
+// Adds the volumes that may use a drained host, because they have had no open fragment for about 6
+// s, or since before this call.
 Future<> collect_volumes_without_mirror(SimulatedCluster& cluster, std::set<std::uint64_t>& ids) {
   constexpr Duration kMinShortage = 5800ms;
   EventLoop& loop = cluster.get_operator_loop();

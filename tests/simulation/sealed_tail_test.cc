@@ -173,8 +173,9 @@ TEST_F(SealedTailTest, AttachIsPromptIfEveryThirdHostIsSlow) {
   }
   const Duration start_time = simulator->get_elapsed_time();
   ASSERT_OK(run_operation(attach_volume(*mirror)));
-  expect_at_most("slow_third_host_delays_seal", (simulator->get_elapsed_time() - start_time) / 1.0s, 5,
-                 ExpectedFailure{.regression_limit = 25, .is_deterministic = false});
+  expect_at_most("slow_third_host_delays_seal",
+                 std::chrono::duration<double>(simulator->get_elapsed_time() - start_time).count(),
+                 5, ExpectedFailure{.regression_limit = 25, .is_deterministic = false});
 }
 
 TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
