@@ -85,3 +85,27 @@ def test_resumed_guest_sees_growth(
         with nullcontext() if is_migrated else expect_known_bug("resumed_guest_misses_growth"):
             wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size",
                        timeout_seconds=120 if is_migrated else 3)
+
+
+def test_resumed_guest_survives_later_restarts(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0")
+        for _ in range(2):
+            restart_host_during_pause(cluster, guest.source)
+            guest.verify_progress()
+        wait_until(lambda: "no longer notices" in str(cluster.run_json("status")), "status warns")
+
+        cluster.kill_nodes(["host0"])
+        cluster.start_node("host0")
+        guest.source.run_command("rm -f /tmp/rounds*")
+
+        def has_progress() -> bool:
+            return int(guest.source.run_command("cat /tmp/rounds0 | wc -l").split()[-1]) >= 2
+
+        wait_until(lambda: has_progress() or "has not returned" in str(cluster.run_json("status")),
+                   "the guest continues, or the status reports it")
+        with expect_known_bug("resumed_guest_hangs_at_next_restart"):
+            assert has_progress()

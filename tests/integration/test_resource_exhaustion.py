@@ -44,7 +44,7 @@ def test_operator_api_recovers_after_the_descriptors_ran_out(shared_cluster: Loc
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     try:
-        shared_cluster.run("image", "list", expected_exit_code=1)
+        shared_cluster.run("image", "list", "--timeout", 5, expected_exit_code=1)
     finally:
         resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
 

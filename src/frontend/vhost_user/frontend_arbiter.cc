@@ -128,6 +128,12 @@ std::string FrontendArbiter::describe_problem() const {
         "the vhost-user guest with pid={} waits, because another one uses the volume",
         waiting->record.pid);
   }
+  if (last_served_ != nullptr && last_served_->has_skipped_negotiation) {
+    return fmt::format(
+        "the QEMU with pid={} no longer notices restarts of the host or growth of the volume; "
+        "migrate or restart that VM, or pause it during each restart",
+        last_served_->record.pid);
+  }
   return store_status_.is_ok()
              ? ""
              : fmt::format("a restart of the host would forget the vhost-user guest: {}",

@@ -16,6 +16,7 @@ struct Frontend : internal::ListHook {
   FrontendRecord record;
   TimePoint connection_time;
   bool has_sent_message = false;
+  bool has_skipped_negotiation = false;
   bool has_new_inflight_region = false;  // This connection created it, as after a device reset.
   std::size_t started_ring_count = 0;    // Served or waiting.
   std::size_t halted_ring_count = 0;

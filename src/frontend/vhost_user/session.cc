@@ -138,6 +138,7 @@ void Session::resume_earlier_connection() {
   protocol_features_ = kProtocolReplyAck;
   ExportState& shared = device_.shared;
   if (const FrontendRecord* record = shared.arbiter.find_earlier_record(device_.frontend)) {
+    device_.frontend.has_skipped_negotiation = true;
     set_reported_size(record->guest_size_bytes);
     Result<GuestMemory> memory = record->map_regions(shared.mapping_budget);
     if (memory.is_ok()) {

@@ -1,0 +1,20 @@
+# A resumed QEMU 7.2 guest hangs at the host's next restart (open)
+
+Found by an independent tester (a model), whose part was "the frontend fixes". The script is
+`resumed_guest_hangs_at_next_restart.py`. The guest had survived one restart while it was paused, and hung at
+the next one while it ran.
+
+## Cause
+
+After [the first restart](bug-k9-paused-vm-host-restart.md) QEMU no longer reacts to its socket's events. It
+reconnects and sends nothing, so the new process has neither the rings nor their eventfds, which `/proc`
+cannot open.
+
+## Fix
+
+None. `status` warns as soon as a guest is in that state. The earlier fix stays, because without it the guest
+hung at the first restart.
+
+## Test
+
+The expected failure `test_resumed_guest_survives_later_restarts`.
