@@ -5,6 +5,7 @@
 #include <future>
 
 #include "frontend/vhost_user/test_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -74,6 +75,28 @@ TEST_F(VhostUserIsolationTest, ConnectionsOfOneVolumeShareItsAddressSpaceLimit) 
     accepted_count += status.is_ok() ? 1U : 0U;
   }
   EXPECT_EQ(accepted_count, 5U);
+}
+
+TEST(MappingBudgetTest, FrontendsOfSixVolumesLeaveAddressSpaceForAnother) {
+  // It takes whatever is free, since an earlier test's memory may still be mapped.
+  std::array<MappingBudget, 6> budgets;
+  std::vector<MappingBudget*> reservations;
+  constexpr std::uint64_t kSizeBytes = 16 * kGiB;
+  for (MappingBudget& budget : budgets) {
+    while (budget.reserve_mapping(kSizeBytes).is_ok()) {
+      reservations.push_back(&budget);
+    }
+  }
+  MappingBudget other;
+  const bool is_accepted = other.reserve_mapping(kSizeBytes).is_ok();
+  if (is_accepted) {
+    reservations.push_back(&other);
+  }
+  for (MappingBudget* budget : reservations) {
+    budget->release_mapping(kSizeBytes);
+  }
+  expect_at_least("accepted_count", is_accepted ? 1 : 0, 1,
+                  ExpectedFailure{.regression_limit = 0, .is_deterministic = false});
 }
 
 // Both times are this thread's CPU time, so the machine's speed and load cancel out.
