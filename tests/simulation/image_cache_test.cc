@@ -39,7 +39,7 @@ TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
   plain->load = clone->load = {.write_fraction = 0, .queue_depth = 256};
   scenario.run_for(3s);
   const TimeInterval interval = scenario.run_for(4s);
-  expect_at_most("k15_clone_gets_rate_twice",
+  expect_at_most("clone_to_plain_rate_ratio",
                  compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval),
                  1.1, ExpectedFailure{.regression_limit = 2.5, .is_deterministic = false});
 }
