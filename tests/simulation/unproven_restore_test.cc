@@ -130,6 +130,44 @@ TEST_F(RestoreTest, RefusalsAreLiftedIfTheKeeperThatStayedHadTheNewestReplica) {
   ASSERT_OK(verify_data());
 }
 
+TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
+  cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
+  api::RemoveNodeRequest request;
+  request.set_name("host3");
+  ASSERT_OK(get_status(call_manager(&Manager::remove_node, request)));
+  ASSERT_OK(get_status(restore_backup()));
+}
+
+// The backup lists an image, but not its clone.
+class UnlistedCloneRestoreTest : public UnprovenRestoreTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(create_image("base", "volume1", kProgressTimeout));
+    take_backups();
+    VolumeWorkload clone(cluster, "clone", {.image_name = "base"});
+    ASSERT_OK(run_step("clone", clone.create_volume(kProgressTimeout)));
+    UnprovenRestoreTest::SetUp();
+  }
+};
+
+TEST_F(UnlistedCloneRestoreTest, CloneOfAnImageThatWasDeletedMeanwhileIsRefused) {
+  api::DeleteImageRequest request;
+  request.set_name("base");
+  ASSERT_OK(get_status(call_manager(&Manager::delete_image, request)));
+  mount_state_directories();
+  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
+}
+
+TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers) {
+  const std::vector<std::string> lost_names{"storage0", "storage3"};
+  for (const std::string& name : lost_names) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+  }
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  expect_at_most("refused_volume_count", restore_backup(lost_names)->refused_volumes_size(), 0,
+                 ExpectedFailure{.regression_limit = 2});
+}
+
 TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {
   EXPECT_EQ(simulator.run_until_ready(get_volumes()[0]->destage_volume(10s)).get_code(),
             ErrorCode::kRefused);

@@ -242,10 +242,16 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command) const {
       former_source == nullptr || !sources.list_needed_replicas(Evidence::kFormer).empty()) {
     return plan;
   }
+  std::set<std::string> absent_nodes = command.lost_nodes;
+  for (const auto& node : list_records<proto::NodeRecord>(plan->values, kNodeKeyPrefix)) {
+    if (node.is_removed()) {
+      absent_nodes.insert(node.name());
+    }
+  }
   Result<RestorePlan> lifting_plan =
       plan_restore({.source = *former_source,
                     .reports = sources.get_reports(Evidence::kFormer),
-                    .lost_nodes = command.lost_nodes,
+                    .lost_nodes = std::move(absent_nodes),
                     .used_generation = plan->history.generation.generation() - 1,
                     .restore_id = generation.restore_id(),
                     .refusing_plan = &*plan});

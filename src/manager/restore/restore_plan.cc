@@ -349,6 +349,13 @@ class RestorePlanner {
         plan_.values.erase(key);
       }
     }
+    // The later records may not have listed the clone, and so did not protect its image.
+    for (const auto& volume : list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
+      if (volume.has_image() && deleted_keys_.contains(make_volume_key(volume.image().id()))) {
+        causes_[make_volume_key(volume.id())] =
+            fmt::format("its image {} was deleted", volume.image().name());
+      }
+    }
     for (const auto& refused : list_records<proto::VolumeRecord>(later_values, kVolumeKeyPrefix)) {
       const std::string key = make_volume_key(refused.id());
       if (auto volume = find_record<proto::VolumeRecord>(plan_.values, key)) {
