@@ -1,6 +1,7 @@
 // I22: a restore that refuses every volume keeps the evidence for a later one.
 
 #include "metadata/metadata_replica.h"
+#include "proto/placement.pb.h"
 #include "simulation/restore_fixture.h"
 #include "targets/target_check.h"
 
@@ -166,6 +167,26 @@ TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers
   replace_etcd(intact_etcd, {NodeType::kManager});
   expect_at_most("refused_volume_count", restore_backup(lost_names)->refused_volumes_size(), 0,
                  ExpectedFailure{.regression_limit = 2});
+}
+
+TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
+  api::AbandonStorageRequest request;
+  request.set_accept_data_loss(true);
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    request.add_node_names(node->name);
+    cluster.wipe_node(*node);
+  }
+  start_nodes(NodeType::kStorage);
+  simulator.run_for(5s);
+  ASSERT_GT(call_manager(&Manager::abandon_storage, request)->lost_group_count(), 0);
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+
+  proto::PlacementMap map;
+  ASSERT_TRUE(map.ParseFromString(
+      cluster.get_metadata_server().read_key("placement/map").value.value_or("")));
+  expect_at_least("has_accepted_loss", map.groups(0).loss_version() != 0 ? 1 : 0, 1,
+                  ExpectedFailure{.regression_limit = 0});
 }
 
 TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {
