@@ -14,4 +14,4 @@ A resolution clears the whole tail, and recovery ignores the flag of an empty on
 
 ## Test
 
-`SealedTailTest.PendingTailIsDroppedIfItsSourceIsLostBeforeAnyCopy`.
+`PendingTailTest.SurvivorDropsTail`.

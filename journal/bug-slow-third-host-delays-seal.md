@@ -23,3 +23,7 @@ after 500 ms each.
 If every other host is slow, the guest still waits up to 10 s for the tail's second copy, because no read may
 see the tail before. The script's default case therefore serves again but fails its limit of 5 s, with 11.2 s.
 `SealedTailTest.AttachIsPromptIfEveryThirdHostIsSlow` is an expected failure.
+
+A planned stop does not wait for a pending tail. If its source is lost and the survivor restarts before the
+holder has dropped it, the volume needs `--accept-rollback-risk`.
+`PendingTailTest.VolumeServesAfterPlannedRestartOfSurvivor` is an expected failure.

@@ -122,6 +122,12 @@ class JointRollbackTest : public LogCorruptionTest {
     }
   }
 
+  void expect_known_stale_read() {
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  }
+
   std::map<std::string, SimulatedDevice::Snapshot> snapshots;
 };
 
@@ -152,13 +158,20 @@ TEST_F(JointRollbackTest, ReportedHighWaterMarkRefusesVolumeBeforeItIsStored) {
   EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
 }
 
+TEST_F(JointRollbackTest, DestagedWriteIsNotServedStaleWhileStorageIsSilent) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  set_storage_paused(true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  expect_known_stale_read();
+}
+
 // The remaining state equals that after a power loss at the time of the snapshots.
 TEST_F(JointRollbackTest, WriteWithoutAnyWitnessIsNotServedStale) {
   start_and_overwrite_after_snapshots();
   roll_back_both_hosts(/*should_restart_managers=*/true);
-  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  expect_known_stale_read();
 }
 
 }  // namespace

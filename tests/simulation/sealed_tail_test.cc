@@ -150,22 +150,44 @@ TEST_F(SealedTailTest, SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource) {
   expect_contents(new_owner, tail_value);
 }
 
-TEST_F(SealedTailTest, PendingTailIsDroppedIfItsSourceIsLostBeforeAnyCopy) {
+// The tail's source is lost before any of it has been copied.
+class PendingTailTest : public SealedTailTest {
+ protected:
+  void SetUp() override {
   start_with_backlog();
-  const SimulatedNode& new_owner = find_spare_host();
+  new_owner = &find_spare_host();
   write_tail_to_owner_only();
   set_device_latency(*owner, 1h);
-  const Future<Status> attach = attach_volume(new_owner);
+  const Future<Status> attach = attach_volume(*new_owner);
   ASSERT_TRUE(
       simulator->run_until([this] { return read_record().fragments(0).tail().is_copy_pending(); }));
   cluster->wipe_node(*owner);
+  }
+
+  const SimulatedNode* new_owner = nullptr;
+};
+
+TEST_F(PendingTailTest, SurvivorDropsTail) {
   cluster->get_fabric().set_isolated(mirror->name, false);
   simulator->run_for(20s);
-  expect_contents(new_owner, 1);
+  expect_contents(*new_owner, 1);
+}
+
+TEST_F(PendingTailTest, VolumeServesAfterPlannedRestartOfSurvivor) {
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  cluster->set_paused(cluster->get_node(new_owner->name), true);
+  simulator->run_until_ready(cluster->stop_host(*mirror, /*is_announced=*/true));
+  cluster->start_node(*mirror);
+  cluster->set_paused(cluster->get_node(new_owner->name), false);
+  simulator->run_for(30s);
+  expect_at_most("refused_volume_count", read_record().refusal().empty() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
 }
 
 TEST_F(SealedTailTest, AttachIsPromptIfEveryThirdHostIsSlow) {
   start_with_backlog();
+  set_device_latency(*owner, 100us);
+  set_device_latency(*mirror, 100us);
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1024}, 1)));
   cluster->wipe_node(*owner);
   for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
