@@ -36,3 +36,7 @@ unstored marks of the others.
 ## Costs
 
 One etcd commit for each `volume destage`, and one query for each dirty region after both hosts have crashed.
+
+The script's control, in which both hosts crash and only one is rolled back, is now refused. The manager
+detects that rollback after 1 s instead of 10 s, which makes it [a loss with a crash](bug-loss-and-crash-refuse.md).
+Ignoring the unstored mark would serve it, but also a joint rollback of writes that were not destaged.

@@ -123,9 +123,9 @@ class JointRollbackTest : public LogCorruptionTest {
   }
 
   void expect_known_stale_read() {
-  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+    const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+    expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
+                   ExpectedFailure{.regression_limit = 1});
   }
 
   std::map<std::string, SimulatedDevice::Snapshot> snapshots;

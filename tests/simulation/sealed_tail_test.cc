@@ -154,14 +154,14 @@ TEST_F(SealedTailTest, SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource) {
 class PendingTailTest : public SealedTailTest {
  protected:
   void SetUp() override {
-  start_with_backlog();
-  new_owner = &find_spare_host();
-  write_tail_to_owner_only();
-  set_device_latency(*owner, 1h);
-  const Future<Status> attach = attach_volume(*new_owner);
-  ASSERT_TRUE(
-      simulator->run_until([this] { return read_record().fragments(0).tail().is_copy_pending(); }));
-  cluster->wipe_node(*owner);
+    start_with_backlog();
+    new_owner = &find_spare_host();
+    write_tail_to_owner_only();
+    set_device_latency(*owner, 1h);
+    const Future<Status> attach = attach_volume(*new_owner);
+    ASSERT_TRUE(simulator->run_until(
+        [this] { return read_record().fragments(0).tail().is_copy_pending(); }));
+    cluster->wipe_node(*owner);
   }
 
   const SimulatedNode* new_owner = nullptr;
