@@ -169,7 +169,7 @@ TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
   const Future<Result<Buffer>> reads_of_other_guests = device.read(0, 4 * kMiB);
   const std::uint64_t epoch = read_record().epoch();
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 256}, 1)));
-  expect_at_most("k15_saturated_cache_seals", read_record().epoch() == epoch ? 0 : 1, 0,
+  expect_at_most("saturated_cache_seals", read_record().epoch() == epoch ? 0 : 1, 0,
                  ExpectedFailure{.regression_limit = 1});
 }
 
