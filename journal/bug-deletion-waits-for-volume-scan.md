@@ -12,3 +12,7 @@ remains for older ones, and for a manager that has just started.
 
 **Tests.** `FullStorageTest.DeletionDoesNotWaitForScanOfAllVolumes` and
 `ControlServiceTest.RecentDeletionIsReportedWithoutBeingRequested`.
+
+**A mistake in the first version.** It erased the listed volumes at once. A tester (a model) noticed that the
+node does not journal that list, so a restore could bring back an erased volume. The shard now asks about
+them first. `DataRetentionTest.UnconfirmedRecentDeletionErasesNothing` shows it.

@@ -121,6 +121,26 @@ Future<> release_volume(ChunkStore& store, VolumeId volume_id) {
   }
 }
 
+// Returns a request for the stored volumes that the manager lists as recently deleted. They need
+// it, because the node journals only the deletions that it has asked about (I21).
+Future<Result<proto::FindDeletedVolumesRequest>> release_if_deleted(
+    ShardContext context, const proto::FindDeletedVolumesRequest& request) {
+  const Result<proto::FindDeletedVolumesResponse> response =
+      co_await context.manager_client.call<proto::FindDeletedVolumesResponse>(request,
+                                                                              kManagerTimeout);
+  CO_RETURN_IF_ERROR(response);
+  for (const std::uint64_t volume_id : response->deleted_volume_ids()) {
+    co_await release_volume(context.store, VolumeId{volume_id});
+  }
+  proto::FindDeletedVolumesRequest hints;
+  for (const std::uint64_t volume_id : response->recently_deleted_ids()) {
+    if (context.store.get_index().get_volumes().contains(VolumeId{volume_id})) {
+      hints.add_volume_ids(volume_id);
+    }
+  }
+  co_return hints;
+}
+
 }  // namespace
 
 Future<Result<std::vector<std::uint32_t>>> find_bad_blocks(ChunkStore& store, ChunkKey key,
@@ -226,19 +246,13 @@ Future<> release_deleted_volumes(ShardContext context, Duration interval) {
            ++volume) {
         request.add_volume_ids(to_integer(volume->first));
       }
-      const Result<proto::FindDeletedVolumesResponse> response =
-          co_await context.manager_client.call<proto::FindDeletedVolumesResponse>(request,
-                                                                                  kManagerTimeout);
-      if (!response.is_ok()) {
+      const Result<proto::FindDeletedVolumesRequest> hints =
+          co_await release_if_deleted(context, request);
+      if (!hints.is_ok()) {
         break;
       }
-      for (const std::uint64_t volume_id : response->deleted_volume_ids()) {
-        co_await release_volume(context.store, VolumeId{volume_id});
-      }
-      for (const std::uint64_t volume_id : response->recently_deleted_ids()) {
-        if (volumes.contains(VolumeId{volume_id})) {
-          co_await release_volume(context.store, VolumeId{volume_id});
-        }
+      if (!hints->volume_ids().empty()) {
+        static_cast<void>(co_await release_if_deleted(context, *hints));
       }
       volume = volumes.upper_bound(VolumeId{*request.volume_ids().rbegin()});
       // Every shard holds a part of nearly every volume, so the managers see the product of both.

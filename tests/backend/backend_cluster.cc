@@ -131,8 +131,8 @@ void BackendCluster::register_manager_methods(RpcServer& server) {
             response.add_deleted_volume_ids(volume_id);
           }
         }
-        response.mutable_recently_deleted_ids()->Add(deleted_volume_ids_.begin(),
-                                                     deleted_volume_ids_.end());
+        response.mutable_recently_deleted_ids()->Add(recently_deleted_ids_.begin(),
+                                                     recently_deleted_ids_.end());
         return make_response(response);
       });
 }

@@ -105,7 +105,13 @@ class BackendCluster {
     node.devices.front() = std::make_unique<SimulatedDevice>(setup_loop_, size_bytes);
   }
   void start_manager(TestManager& manager);
-  void delete_volume(VolumeId volume_id) { deleted_volume_ids_.insert(to_integer(volume_id)); }
+  void list_as_recently_deleted(VolumeId volume_id) {
+    recently_deleted_ids_.insert(to_integer(volume_id));
+  }
+  void delete_volume(VolumeId volume_id) {
+    deleted_volume_ids_.insert(to_integer(volume_id));
+    list_as_recently_deleted(volume_id);
+  }
 
   proto::PlacementMap get_map() const;
   // The nodes of the chunk's in-sync replicas.
@@ -137,6 +143,7 @@ class BackendCluster {
   LimitedFabric fabric_{simulator_};
   SimulatedMetadataServer metadata_server_{simulator_};
   std::set<std::uint64_t> deleted_volume_ids_;
+  std::set<std::uint64_t> recently_deleted_ids_;
   std::deque<TestStorageNode> nodes_;
   std::deque<TestManager> managers_;
 };

@@ -147,5 +147,13 @@ TEST_F(DataRetentionTest, DevicesThatWereReplacedAfterRestoredMapStillCount) {
   EXPECT_EQ(count_intact_chunks(), kChunkCount);
 }
 
+// A node journals only the deletions that it has asked about (I21).
+TEST_F(DataRetentionTest, UnconfirmedRecentDeletionErasesNothing) {
+  start_and_fill(3, 8);
+  cluster_->list_as_recently_deleted(kVolumeId);
+  get_simulator().run_for(25s);
+  EXPECT_EQ(get_allocated_bytes(0), kChunkCount * kChunkBlockCount * kBlockSize);
+}
+
 }  // namespace
 }  // namespace twinblk::testing
