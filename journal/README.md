@@ -3,6 +3,10 @@
 Each entry records one design decision: the problem, the options with their measurements, the wrong
 guesses and the choice. Its figures date from that decision; [docs](../docs) has the current ones.
 
+Each `bug-NAME.md` records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
+its cost. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](fix-costs.md) has what
+the fixes cost together, and how the fixes themselves went wrong.
+
 ## Overall design
 
 | Entry | Subject |
@@ -107,3 +111,4 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 | [flaky-tests](flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
 | [changed-tests](changed-tests.md) | Whether the tests that changed after 0.1.0 are as strict as before |
 | [data-path-review](data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
+| [real-process-faults](real-process-faults.md) | Power loss, disk faults and partitions on one machine |
