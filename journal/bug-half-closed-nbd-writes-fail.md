@@ -8,10 +8,14 @@ Found by an independent tester (a model), whose part was "the frontend fixes". T
 A new connection took a client that had closed only its sending side for one that had left, and cancelled its
 writes after 2 s.
 
-## Fix
+## Attempt
 
-It still waits 2 s for such a client, but cancels nothing.
+The server cancelled nothing of such a client. But a relay forwards its client's exit in the same way, so a dead
+client's write [overwrote a later one](bug-half-closed-nbd-overwrites-reconnect.md), and then
+[changed a block between two reads](bug-half-closed-nbd-changes-read-block.md). An error for an unacknowledged write
+is less harmful, so the attempt is undone and the bug is open. Cancelling only the writes that a later request
+overlaps was not tried.
 
 ## Test
 
-`ConnectionGroupTest.NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply`.
+`ConnectionGroupTest.NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply` is an expected failure.

@@ -69,17 +69,13 @@ struct Connection final : ConnectionGroup::ClosingConnection {
       COUNT_PROBE("nbd.blocked_closed_connection_dropped");
       drop_unread_requests();
     }
-    if (!stream->is_peer_disconnected()) {
-      return false;
-    }
     handler->cancel_waiting_modifications();
     return handler->is_modifying();
   }
 
-  // A new connection waits for a client that has closed only its sending side until the timeout.
+  // A new connection waits for a client that has only sent NBD_CMD_DISC until the timeout.
   bool has_left(bool has_timed_out) const {
-    return has_timed_out ? stream->is_peer_disconnected()
-                         : !receiver.is_pending() || stream->is_peer_closed();
+    return stream->is_peer_closed() || (!has_timed_out && !receiver.is_pending());
   }
 
   // The memory that only the client can free, by reading replies or completing a payload.
