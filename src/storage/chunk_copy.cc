@@ -105,7 +105,10 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
 
   const bool is_repair = source.group_version == 0;
   const std::uint32_t chunk_block_count = store.get_geometry().chunk_block_count;
-  const CallOptions options{.timeout = kCopyTimeout, .channel = Channel::kBulk};
+  // I28: urgent copies are not paced, so they queue at a slow source.
+  const CallOptions options{.timeout = kCopyTimeout,
+                            .channel = Channel::kBulk,
+                            .waits_while_peer_answers = source.is_urgent};
   qos::BackgroundPacer& pacer = store.get_background_pacer();
   while (request.first_block() < chunk_block_count) {
     // A repair is small and has a timeout, so it only delays the other background traffic.

@@ -9,6 +9,24 @@ using namespace std::chrono_literals;
 
 using RecoveryProgressTest = BackendFixture;
 
+TEST_F(RecoveryProgressTest, UrgentCopiesCompleteFromASlowSource) {
+  constexpr std::uint64_t kBlockCount = kMiB / kBlockSize;
+  start_cluster({.node_count = 3,
+                 .device_size_bytes = kGiB,
+                 .placement = {.chunk_size_bytes = kMiB, .group_count = 16}});
+  for (std::uint64_t index = 0; index < 128; ++index) {
+    write_blocks({index * kBlockCount, kBlockCount}, 7);
+  }
+  get_device(2).get_options().service_time = 8ms;
+  cluster_->stop_node(get_node(0));
+  get_device(0).restore_snapshot({});
+  cluster_->stop_node(get_node(1));
+  cluster_->start_node(get_node(0));
+  Future<Status> write = start_scattered_write(1024, 8);
+  ASSERT_TRUE(completes_within(write, 150s));
+  EXPECT_TRUE(write.get_value().is_ok());
+}
+
 TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
   start_cluster({.node_count = 9,
                  .device_size_bytes = kGiB,
