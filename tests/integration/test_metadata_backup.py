@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import BINARY, MIB, LocalCluster, wait_until
@@ -88,3 +89,26 @@ def test_second_node_in_a_state_directory_has_its_own_journal(cluster: LocalClus
                        "host0 writes its own journal")
         finally:
             process.kill()
+
+
+def test_restore_keeps_volumes_if_an_unproven_restore_preceded_the_first_one(
+    unstarted_cluster: LocalCluster
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-nodes", 6)
+    journals = list(cluster.directory.glob("storage*/data/metadata-0.journal"))
+    wait_until(lambda: all(b"placement/map" in path.read_bytes() for path in journals),
+               "every storage node has a replica")
+    absent_names = ["storage3", "storage4", "storage5"]
+    cluster.kill_nodes(["etcd0", *absent_names])
+    cluster.erase_data_directory("etcd0")
+    cluster.start_node("etcd0")
+    wait_until_rollback_is_reported(cluster)
+    cluster.run("metadata", "restore", *(f"--lost-node={name}" for name in absent_names))
+    volume = cluster.create_volume(MIB)
+    # The restore waits for the returning nodes, which register only after it.
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start)
+        cluster.run("metadata", "restore")
+        start.result()
+    assert [report["name"] for report in cluster.run_json("volume", "list")] == [volume.name]

@@ -336,9 +336,16 @@ class RestorePlanner {
     const auto cluster = find_record<proto::ClusterRecord>(later_values, std::string(kClusterKey))
                              .value_or(proto::ClusterRecord());
     const std::map<std::uint64_t, std::string> later_keys = list_object_keys(later_values);
-    const auto created =
-        later_keys.lower_bound(cluster.first_volume_id() +
-                               ((plan_.history.generation.generation() + 1) << kIdGenerationShift));
+    const auto former_cluster =
+        find_record<proto::ClusterRecord>(plan_.values, std::string(kClusterKey));
+    // If that restore knew no id, the ids began anew in another range.
+    const bool has_same_ids =
+        former_cluster && former_cluster->first_volume_id() == cluster.first_volume_id();
+    const auto created = !has_same_ids
+                             ? later_keys.begin()
+                             : later_keys.lower_bound(cluster.first_volume_id() +
+                                                      ((plan_.history.generation.generation() + 1)
+                                                       << kIdGenerationShift));
     // It depends on node records and a placement map that this plan discards.
     if (created != later_keys.end()) {
       return make_error(ErrorCode::kConflict, "key={} was created since", created->second);
