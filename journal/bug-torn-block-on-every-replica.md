@@ -8,7 +8,7 @@ lists the block as unreadable.
 **Cause.** Data is [overwritten in place](interrupted-storage-writes.md) before its checksum is
 journaled.
 
-**Attempt.** A prototype put each round's data into its journal entry, wrote it in place afterwards, and
+**Attempt.** A prototype (commit 86fe9ab) put each round's data into its journal entry, wrote it in place afterwards, and
 repeated the last entry's writes at a start. It needs no third sync, and the test below passed with it.
 But it writes every byte twice: 14 of the 36 rate-control tests of the backend failed, with worst windows
 down to 0.12 of the paid rate.

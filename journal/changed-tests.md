@@ -117,6 +117,36 @@ complete, but `ImageOperator` did not finish reading it in 20 s. That reader set
 delay gives the shards a price of up to 18 for the guest's sake. The product's readers all set a rate. The checker now has the 1,000 IOPS
 of a test volume, with the same timeouts, seeds and assertions. A second reader found it as strict, and no product code that reads without a rate.
 
+## Changes after commit 200f777
+
+A second reader (a model that wrote none of the changes) compared the tests with those of commit 200f777.
+
+| Test | Change | Why | Verdict |
+|---|---|---|---|
+| `SalvageTest.CopiesOnlyRefusedVolumeToNewName` | A repeated salvage must succeed before the target is attached, and fail with `kAlreadyExists` after it | It required success for a target with other contents | The test was wrong; the replacement is stricter |
+| `AbsentDeviceTest`, `InvariantsTest.I15ReadFailsWhenEveryReplicaWasEmptied`, `model_volume.cc` | A lost group gives `kRefused` instead of `kCorruption` | Salvage must distinguish a lost group from a bad block | As strict: one exact code, and the model accepts it only while group loss is allowed |
+| `restart_faults.cc` | The host is lost even if a lease changed | The exemption hid a bug | Stricter |
+| `fault_injector.cc`, `random_scenario.cc` | An unreadable image or unexplained corruption fails a seed. A tenth of the seeds also lose etcd | New checks and faults | Stricter. Seed numbers and counts are unchanged, but seeds draw other faults; unbounded wipes and duplicates each get a third of their seeds instead of half |
+| `simulated_cluster.cc` | One backend client for each back thread | Real hosts have that | As strict |
+| `message_script.cc` | Edits singular message fields instead of aborting | Requests now have such fields | As strict |
+| `test_upgrade.py`, `test_destroyed_storage.py`, `test_package.py`, `test_vhost_user.py` | More cases and assertions | New behaviour | Stricter. The new archive's cases skip without root |
+| `AdminTest`, `HostCapacityTest`, `ManagerTest`, `ImageTest`, `RestoreTest`, backend and etcd fixtures, `ScriptedGuest`, `LoadScenario`, `fault_scenario.py`, `test_security.py`, `test_torn_blocks.py` | Setup moved or gained parameters | Reuse | Same assertions, defaults and seeds |
+| `scripts/test` | ASan omits `TenantRateTest` and `RandomOverloadTest`; a hang saves stacks | Run time, diagnosis | As strict: both suites are new |
+| `abandoned_delete_after_binding.py` | Freezes the manager at the second request | The first is now `BindCommand` | Same check. A run's audit log showed the late `DeleteVolume` |
+| `rolled_back_record_discards_log_ported.py` | Also pauses the storage nodes | They now reveal the rollback during the setup | Same check. It failed on 200f777 and passed with the fix, one run each |
+| `unreadable_block_is_only_degraded.py` | Needs `--accept-rollback-risk` on `node remove` | The stopped node may hold the only intact copy | Same health check; the plain removal now waits by design |
+| `drain_faults.cc` | A volume may name a drained host if the test saw it attached without an open fragment for 5.8 s, or at the drain's start | A drained host may mirror after 6 s without another | **Weaker**, with the promise that it checks. After an objection, the exemption is per volume and independent of the product's counters |
+| `destructive_faults.cc` | `lose_host_after_seal` takes 30% of the drawn host faults | New fault | Accepted after an objection: it wipes the host if it does not apply, and `RecoveryCoverageTest` requires it |
+| `RecoveryCoverageTest`, `delay_copy_steadily` | A new fault, and five more required probes | Its 500 seeds no longer reached `mirror.slow_copy_detected` | The workload changed after a failure, but only gained a fault. Stricter |
+| `restore_faults.cc` (new) | Accepts the refusal "changed it after the rollback", with valid histories | Seed 3256 reached that documented refusal | Accepted. A first change narrowed the workload, and was reverted after an objection |
+| `RandomOverloadTest`, `TenantRateTest`, `VolumeEndTest` and two expected failures (new) | Regression limits, exact errors and nonzero data | They accepted any result or any error | Corrected after objections |
+| `backend_cluster.cc` | Lists recent deletions separately from confirmed ones | A new test of an unconfirmed one | As strict |
+
+Last commit read: 1dfcd47.
+
+Another second reader checked e06d5a4. Its test is as strict as the original, but the detection was incomplete
+([the bug](bug-k5-truncated-mapped-cache.md)).
+
 ## Accepted losses
 
 - Fixed seeds select other interleavings after each change of the random sequence, so

@@ -2,17 +2,21 @@
 
 ## Write latency
 
-`bench/performance.py --medium tmpfs --protocol vhost-user --duration 10 full-host`, alternately on a 32-core AMD EPYC
-virtual machine. 4 KiB writes in µs, as p50 / p99.
+`bench/performance.py --protocol vhost-user SCENARIO --medium MEDIUM`, for 8 s (`full-host`) or 3 s, alternately on a
+32-core AMD EPYC virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long the virtual CPUs waited
+for the hypervisor.
 
-| Run | 200f777 | 816e01f |
-|---|---|---|
-| 1 | 994,050 / 9,638,269 | 84 / 4,653 |
-| 2 | 2,315,256 / 7,985,955 | 131 / 708,837 |
-| 3 | 116 / 2,181,038 | 86 / 8,913 |
+| Commit | `full-host`, tmpfs | `depth-1`, tmpfs | `depth-1`, disk | Wait |
+|---|---|---|---|---|
+| 200f777 | 1,518,338 / 6,274,679 | 110 / 3,097 | 469 / 3,162 | 240 s |
+| 1dfcd47 | 78 / 250 | 94 / 171 | 362 / 766 | 72 s |
+| 200f777 | 77 / 9,765 | 103 / 198 | 371 / 537 | 31 s |
+| 1dfcd47 | 96 / 3,637 | 83 / 163 | 362 / 709 | 21 s |
+| 200f777 | 77 / 506 | 79 / 155 | 350 / 627 | 8 s |
+| 1dfcd47 | 65 / 206 | 77 / 153 | 313 / 578 | 0.4 s |
 
-These show no difference between the versions. The virtual CPUs waited 45 to 342 s in each run for the hypervisor, and
-the latencies follow that wait.
+The ranges overlap, so no cost is visible. The noise would hide one of a fifth in the median, and any in the p99.
+An earlier series of `full-host` with 816e01f had waits of 45 to 342 s, and a p99 of 5 ms to 10 s across both versions.
 
 ## Availability
 
