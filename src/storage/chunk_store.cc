@@ -248,7 +248,9 @@ void ChunkStore::stage_queued_updates(CommitRound& round) {
       submission.staged_count = submission.updates.size();
     }
     for (; submission.staged_count < submission.updates.size(); ++submission.staged_count) {
-      if (update_count++ == kMaxRoundUpdateCount || round.get_data_bytes() >= kMaxRoundDataBytes ||
+      if (update_count++ == kMaxRoundUpdateCount ||
+          round.get_data_bytes() >=
+              std::min(kMaxRoundDataBytes, get_index().get_layout().journal_half_bytes / 4) ||
           round.get_journal_bytes() >= kMaxRoundJournalBytes) {
         return;
       }
@@ -274,17 +276,39 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   if (!std::exchange(is_speed_probe_requested_, false) && round.is_empty()) {
     co_return Status();
   }
-  const std::vector<std::byte> payload = round.encode_journal_payload();
+  std::vector<std::byte> payload = round.encode_journal_payload();
+  std::vector<DataWrite> writes = round.list_data_writes();
+  const std::size_t metadata_bytes = payload.size();
+  for (const DataWrite& write : writes) {
+    const JournaledRecord header{
+        LittleUint32(kNoIndex),
+        LittleUint32(static_cast<std::uint32_t>(write.size_bytes / kBlockSize)),
+        0,
+        {}};
+    std::ranges::copy(get_object_bytes(header), std::back_inserter(payload));
+    std::ranges::copy(get_object_bytes(JournaledData{LittleUint64(write.offset)}),
+                      std::back_inserter(payload));
+    for (const Buffer& buffer : write.data) {
+      payload.insert(payload.end(), buffer.get_bytes().begin(), buffer.get_bytes().end());
+    }
+  }
+  // A round that exceeds a journal half stays unprotected.
+  const bool is_journaled =
+      payload.size() + kBlockSize <= get_index().get_layout().journal_half_bytes;
+  payload.resize(is_journaled ? payload.size() : metadata_bytes);
   Status status;
   if (!metadata_->journal.has_space(payload.size())) {
     status = co_await switch_journal_half();
     CO_RETURN_IF_ERROR(status);
   }
-  std::vector<DataWrite> writes = round.list_data_writes();
   round_start_time_ = loop_.get_time();
   round_operation_count_ = writes.size() + 2 + round.get_data_bytes() / kOperationBytes;
   for (const BlockRange& table : round.list_new_tables()) {
     co_await reclaimer_.claim_range(table.first * kBlockSize, table.get_size_bytes());
+  }
+  if (is_journaled) {
+    status = co_await metadata_->journal.append_entry(payload);
+    CO_RETURN_IF_ERROR(status);
   }
   if (!writes.empty()) {
     const TimePoint deadline =
@@ -303,8 +327,10 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
     status = co_await device_.sync();
     CO_RETURN_IF_ERROR(status);
   }
-  status = co_await metadata_->journal.append_entry(payload);
-  CO_RETURN_IF_ERROR(status);
+  if (!is_journaled) {
+    status = co_await metadata_->journal.append_entry(payload);
+    CO_RETURN_IF_ERROR(status);
+  }
   for (const BlockRange& range : round.list_freed_ranges()) {
     reclaimer_.add_free_range(range.first * kBlockSize, range.get_size_bytes());
   }

@@ -27,6 +27,11 @@ struct JournaledBlock {
   BlockEntry entry;
 };
 
+// Follows a JournaledRecord with record_index kNoIndex, and precedes block_count blocks.
+struct JournaledData {
+  LittleUint64 offset;
+};
+
 struct DataWrite {
   std::uint64_t offset;
   std::uint64_t size_bytes;

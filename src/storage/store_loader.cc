@@ -42,12 +42,22 @@ Future<Status> load_records(Device& device, StoreMetadata& metadata) {
 }
 
 Result<std::vector<JournaledChange>> parse_changes(const std::vector<Buffer>& payloads,
-                                                   const DeviceLayout& layout) {
+                                                   const DeviceLayout& layout,
+                                                   std::vector<DataWrite>& last_writes) {
   std::vector<JournaledChange> changes;
   for (const Buffer& payload : payloads) {
+    last_writes.clear();
     for (std::span<const std::byte> input = payload.get_bytes(); !input.empty();) {
       JournaledRecord header{};
       const bool has_header = read_object(input, header);
+      if (JournaledData data{};
+          has_header && header.record_index.value() == kNoIndex && read_object(input, data)) {
+        Buffer bytes = Buffer::allocate(header.block_count.value() * kBlockSize);
+        std::ranges::copy(input.first(bytes.get_size()), bytes.get_mutable_bytes().begin());
+        input = input.subspan(bytes.get_size());
+        last_writes.push_back({data.offset.value(), bytes.get_size(), {bytes}});
+        continue;
+      }
       const std::size_t block_bytes = header.block_count.value() * sizeof(JournaledBlock);
       if (!has_header || block_bytes > input.size() ||
           header.record_index.value() >= layout.record_capacity ||
@@ -163,8 +173,13 @@ Future<Result<std::unique_ptr<StoreMetadata>>> load_store(Device& device, Superb
   CO_RETURN_IF_ERROR(status);
   const Result<std::vector<Buffer>> payloads = co_await metadata->journal.replay_entries();
   CO_RETURN_IF_ERROR(payloads);
-  Result<std::vector<JournaledChange>> changes = parse_changes(*payloads, *layout);
+  std::vector<DataWrite> last_writes;
+  Result<std::vector<JournaledChange>> changes = parse_changes(*payloads, *layout, last_writes);
   CO_RETURN_IF_ERROR(changes);
+  for (DataWrite& write : last_writes) {
+    status = co_await device.write(write.offset, std::move(write.data), Durability::kSynced);
+    CO_RETURN_IF_ERROR(status);
+  }
   Future<Status> replay = replay_changes(*metadata, *std::move(changes));
   status = co_await replay;
   CO_RETURN_IF_ERROR(status);
