@@ -11,7 +11,8 @@ retry timed out too. Raising their concurrency from 4 to 16 groups moved the thr
 ## Fix
 
 An urgent copy waits while its source answers pings, as reads do (I28). The cost is that it also waits for a source
-whose device hangs, until that device is failed.
+whose device hangs. I assumed that the failure of that device would end the wait, but
+[it does not](bug-urgent-copy-waits-for-hung-source.md).
 
 ## Test
 

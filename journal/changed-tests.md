@@ -144,6 +144,9 @@ A second reader (a model that wrote none of the changes) compared the tests with
 
 Last commit read: 1dfcd47.
 
+A later reader accepted that `NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply` became an expected failure,
+because its fix was undone.
+
 Another second reader checked e06d5a4. Its test is as strict as the original, but the detection was incomplete
 ([the bug](bug-k5-truncated-mapped-cache.md)).
 
