@@ -1,22 +1,30 @@
-# Writes waited although a drained host could mirror
+# Writes wait if only a drained host could mirror
 
 The documents already had this limit. The script is `k13_drained_last_mirror.py`. With three hosts, one
-drained and one dead, writes waited for `node undrain`.
+drained and one dead, writes wait for `node undrain`. It is still open, because its fix breaks a promise
+that protects data.
 
-## Cause
+## The fix that was undone
 
-No new copy could name a draining host, so that it could be switched off.
+An owner that had had no mirror for 6 s used a drained host. `node drain` had then said that a host could be
+switched off which later held acknowledged writes. Switching it off left them with one copy, and the owner's
+next crash refused the volume. The random injector's check of a completed drain had been weakened to match.
 
-## Fix
+## Why both cannot hold
 
-An owner that has had no mirror for 6 s may use a draining host that answers and is not removed. It leaves
-that host as soon as another can mirror.
+A write is acknowledged only when two hosts have it (I2), and only the owner and the drained host run. So
+either the write waits, or the volume depends on the drained host. The command has returned by then, and
+nothing tells the cluster when the operator will act on its answer.
 
-## Cost
+| Variant | Why it fails |
+|---|---|
+| Destage each write before its acknowledgement | A restarted owner still needs the other copy to end the open fragment (I9) |
+| End the drain automatically | The operator has already been told that the host can be switched off |
+| Refuse a drain that leaves one possible mirror | A cluster of three hosts could never drain one, which the documents permit |
 
-A completed drain can become incomplete. Switching that host off is then the failure of a mirror, which loses
-nothing by itself. The random injector's check of a completed drain permits this one case.
+Waiting loses nothing. The volume's `problem` now names `node undrain`, which ends the wait within 3 s.
 
-## Test
+## Tests
 
-`LogLivenessTest.DrainedHostMirrorsOnlyWhileNoOtherHostCan`.
+`DrainedLastMirrorTest.HostStaysUnusedUntilUndrain` checks the promise, and `WriteCompletesWithoutUndrain` is
+an expected failure. `tests/simulation/drain_faults.cc` has no exemption again.

@@ -139,8 +139,6 @@ void VolumeRegistry::apply_sync_response(const proto::SyncHostResponse& response
     registration_.observe_node(*node);
   }
   directory.set_partners({response.partners().begin(), response.partners().end()});
-  directory.set_fallback_partners(
-      {response.fallback_partners().begin(), response.fallback_partners().end()});
   for (const std::uint64_t id : response.deleted_volume_ids()) {
     if (VolumeController* controller = find_controller(VolumeId{id})) {
       controller->get_metadata().mark_deleted();

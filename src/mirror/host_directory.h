@@ -17,13 +17,8 @@ class HostDirectory {
   // Keeps the record with the higher revision.
   void update_host(const proto::NodeRecord& record);
   void set_partners(std::vector<std::string> partners) { partners_ = std::move(partners); }
-  void set_fallback_partners(std::vector<std::string> hosts) {
-    fallback_partners_ = std::move(hosts);
-  }
 
   const std::vector<std::string>& get_partners() const { return partners_; }
-  // See proto::SyncHostResponse.
-  const std::vector<std::string>& get_fallback_partners() const { return fallback_partners_; }
   const proto::NodeRecord* find_host(const std::string& name) const;
   // The shard of host `name` that the key selects, if it has registered.
   std::optional<Endpoint> find_endpoint(const std::string& name, std::uint32_t shard_key) const;
@@ -34,7 +29,6 @@ class HostDirectory {
  private:
   std::map<std::string, proto::NodeRecord> hosts_;
   std::vector<std::string> partners_;
-  std::vector<std::string> fallback_partners_;
 };
 
 }  // namespace twinblk

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "manager/store/records.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/fault_injector.h"
-#include "simulation/volume_records.h"
 
 namespace twinblk {
 namespace {
@@ -26,30 +26,12 @@ Future<> repeat_until_success(SimulatedCluster& cluster,
   }
 }
 
-// Adds the volumes that may use a drained host, because they have had no open fragment for about 6
-// s, or since before this call.
-Future<> collect_volumes_without_mirror(SimulatedCluster& cluster, std::set<std::uint64_t>& ids) {
-  constexpr Duration kMinShortage = 5800ms;
-  EventLoop& loop = cluster.get_operator_loop();
-  std::map<std::uint64_t, TimePoint> last_open_times;
-  for (bool is_first_poll = true;; is_first_poll = false) {
-    const TimePoint now = loop.get_time();
-    for (const proto::VolumeRecord& volume : read_volume_records(cluster)) {
-      TimePoint& last_open_time = last_open_times.try_emplace(volume.id(), now).first->second;
-      if (find_open_fragment(volume) != nullptr || volume.attachment().host().empty()) {
-        last_open_time = now;
-      } else if (is_first_poll || now - last_open_time >= kMinShortage) {
-        ids.insert(volume.id());
-      }
-    }
-    co_await loop.sleep_for(50ms);
-  }
-}
-
-Status validate_host_unused(SimulatedCluster& cluster, const std::string& host,
-                            const std::set<std::uint64_t>& exempt_ids) {
-  for (const proto::VolumeRecord& volume : read_volume_records(cluster)) {
-    if (list_volume_hosts(volume).contains(host) && !exempt_ids.contains(volume.id())) {
+Status validate_host_unused(SimulatedCluster& cluster, const std::string& host) {
+  const KeyValueList list =
+      cluster.get_metadata_server().read_prefix(std::string(kVolumeKeyPrefix));
+  for (const KeyValue& entry : list.entries) {
+    const proto::VolumeRecord volume = *parse_record<proto::VolumeRecord>(entry);
+    if (list_volume_hosts(volume).contains(host)) {
       return make_error(ErrorCode::kInternal, "volume={} names the drained host={}", volume.name(),
                         host);
     }
@@ -65,8 +47,6 @@ Future<> FaultInjector::drain_host() {
     co_return;
   }
   COUNT_PROBE("fault.drain_host");
-  std::set<std::uint64_t> exempt_ids;
-  const Future<> collection = collect_volumes_without_mirror(cluster_, exempt_ids);
   admin::v1::DrainNodeRequest request;
   request.set_name(choose_node(NodeType::kHost).name);
   spdlog::info("operator: draining {}", request.name());
@@ -78,7 +58,7 @@ Future<> FaultInjector::drain_host() {
   co_await sleep_for_fault_duration();
   if (node.is_ok()) {
     COUNT_PROBE("fault.drain_completed");
-    cluster_.record_violation(validate_host_unused(cluster_, request.name(), exempt_ids));
+    cluster_.record_violation(validate_host_unused(cluster_, request.name()));
   }
   spdlog::info("operator: undraining {}", request.name());
   admin::v1::UndrainNodeRequest undrain_request;

@@ -26,8 +26,6 @@ constexpr Duration kFailureMemory = seconds(10);
 constexpr Duration kMinLocalRetryInterval = seconds(2);
 constexpr Duration kMaxLocalRetryInterval = seconds(30);
 constexpr Duration kDrainSearchInterval = seconds(1);
-// How long writes wait for another mirror before a drained host is used.
-constexpr Duration kDrainedHostDelay = seconds(6);
 
 template <typename Copies>
 std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& copies) {
@@ -91,10 +89,6 @@ bool FragmentSupervisor::is_local_retry_due() const {
 bool FragmentSupervisor::has_draining_mirror() const {
   const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
   return open != nullptr && count_draining_mirrors(scope_.copies, open->copies()) > 0;
-}
-
-bool FragmentSupervisor::needs_drained_host() const {
-  return shortage_start_time_ && loop_.get_time() - *shortage_start_time_ >= kDrainedHostDelay;
 }
 
 bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
@@ -186,10 +180,6 @@ CopySelection FragmentSupervisor::make_selection() {
       selection.fallback_hosts.insert(host);
     }
   }
-  if (needs_drained_host()) {
-    const std::vector<std::string>& hosts = scope_.copies.get_directory().get_fallback_partners();
-    selection.fallback_hosts.insert(hosts.begin(), hosts.end());
-  }
   return selection;
 }
 
@@ -232,10 +222,6 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     if (tail) {
       *transition.mutable_tail() = *tail;
     }
-    if (needs_drained_host() && count_draining_mirrors(scope_.copies, copies) > 0) {
-      COUNT_PROBE("host.drained_host_chosen");
-      transition.set_allows_draining_copy(true);
-    }
   }
   if (scope_.metadata.get_local_generation() != attachment_generation_) {
     co_return make_error(ErrorCode::kFenced, "the attachment has ended");
@@ -250,9 +236,9 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     }
   }
   COUNT_PROBE("host.no_mirror_available");
-  shortage_start_time_ = shortage_start_time_.value_or(loop_.get_time());
   co_return make_error(ErrorCode::kUnavailable,
-                       "fewer than two hosts in different racks can store a copy");
+                       "fewer than two hosts in different racks can store a copy; start a host, or "
+                       "end a drain with `twinblk node undrain`");
 }
 
 void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
@@ -281,7 +267,6 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                fragment.copies(1).host());
   writer_epoch_ = Epoch{fragment.epoch()};
   open_time_ = loop_.get_time();
-  shortage_start_time_.reset();
   has_local_copy_ = has_copy_on_host(fragment, scope_.copies.get_local_host());
   if (!has_local_copy_) {
     const bool is_repeated = open_time_ < local_backoff_end_time_;

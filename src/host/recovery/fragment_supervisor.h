@@ -44,7 +44,6 @@ class FragmentSupervisor {
   bool is_drain_target(const std::vector<proto::Copy>& copies,
                        const CopySelection& selection) const;
   bool has_draining_mirror() const;
-  bool needs_drained_host() const;
   Future<> search_drain_target();
   CopySelection make_selection();
   Future<Status> replace_fragment();
@@ -67,8 +66,6 @@ class FragmentSupervisor {
   Duration local_retry_interval_{};
   // A fragment that opens without a local copy before this time doubles local_retry_interval_.
   TimePoint local_backoff_end_time_;
-  // Since when no two hosts could store a copy.
-  std::optional<TimePoint> shortage_start_time_;
   bool has_drain_target_ = false;
   bool is_closing_ = false;
   Status status_;

@@ -61,21 +61,6 @@ bool is_revision_new(const Map& known_revisions, const Key& key, Revision revisi
   return entry == known_revisions.end() || entry->second < revision;
 }
 
-// A host with more partners does not run out of them, so a large fleet is not scanned.
-void add_fallback_partners(const MetadataCache& cache, const proto::NodeRecord& host,
-                           proto::SyncHostResponse& response) {
-  constexpr int kSufficientPartnerCount = 4;
-  if (response.partners_size() >= kSufficientPartnerCount) {
-    return;
-  }
-  for (const auto& [name, node] : cache.get_nodes()) {
-    if (node.role() == proto::NODE_ROLE_HOST && node.is_draining() && !node.is_removed() &&
-        node.rack() != host.rack() && response.fallback_partners_size() < kSufficientPartnerCount) {
-      response.add_fallback_partners(name);
-    }
-  }
-}
-
 proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::NodeRecord& host,
                                            const proto::SyncHostRequest& request) {
   const auto& known_revisions = request.known_volume_revisions();
@@ -107,8 +92,6 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
     response.add_partners(partner);
     node_names.insert(partner);
   }
-  add_fallback_partners(cache, host, response);
-  node_names.insert(response.fallback_partners().begin(), response.fallback_partners().end());
   for (const auto& entry : request.known_node_revisions()) {
     node_names.insert(entry.first);
   }

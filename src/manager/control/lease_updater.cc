@@ -65,8 +65,7 @@ bool is_new_draining_host(const proto::VolumeView& view, const proto::Copy& copy
 Status validate_new_hosts(const proto::VolumeView& view, const proto::UpdateLeaseRequest& request) {
   for (const auto* copies : {&request.reconfigure().copies(), &request.replace_copies().copies()}) {
     for (const proto::Copy& copy : *copies) {
-      if (is_new_draining_host(view, copy) && (!request.reconfigure().allows_draining_copy() ||
-                                               find_view_node(view, copy.host())->is_removed())) {
+      if (is_new_draining_host(view, copy)) {
         COUNT_PROBE("manager.draining_mirror_refused");
         return make_error(ErrorCode::kFailedPrecondition,
                           "volume={}: host={} is draining and accepts no new copy",
@@ -106,8 +105,7 @@ Status apply_request(proto::VolumeView& view, proto::UpdateLeaseRequest request)
   }
   RETURN_IF_ERROR(validate_new_hosts(view, request));
   // The seal still commits, and the holder copies the tail again before a read can see it.
-  if (!request.reconfigure().allows_draining_copy() &&
-      std::ranges::any_of(request.reconfigure().tail().copies(),
+  if (std::ranges::any_of(request.reconfigure().tail().copies(),
                           std::bind_front(is_new_draining_host, std::cref(view)))) {
     request.mutable_reconfigure()->mutable_tail()->clear_copies();
     request.mutable_reconfigure()->clear_copies();
