@@ -112,6 +112,17 @@ Future<> DeviceScheduler::start_waiters_later(TimePoint time) {
   }
 }
 
+Future<> DeviceScheduler::record_poll_times() {
+  while (active_count_ > 0) {
+    // A timer that fires late shows only that the thread ran when it was set.
+    const TimePoint time = loop_.get_time() + kPollInterval;
+    co_await loop_.sleep_until(time);
+    for (Direction& direction : directions_) {
+      direction.quota.set_poll_time(time + kPollInterval);
+    }
+  }
+}
+
 void DeviceScheduler::record_completion(std::uint64_t cost) {
   --active_count_;
   completed_cost_ += cost;
@@ -124,6 +135,9 @@ Future<> DeviceScheduler::run_operation(TimePoint deadline, Operation operation,
   const bool was_unloaded = co_await wait_for_start(deadline, operation);
   const TimePoint start_time = loop_.get_time();
   Future<T> completion = start_operation();
+  if (!poll_timer_.is_pending()) {
+    poll_timer_ = record_poll_times();
+  }
   co_await wait_for_any(completion);
   const TimePoint now = advance_time();
   record_completion(operation.cost);

@@ -53,6 +53,7 @@ class DeviceScheduler final : public Device {
  private:
   static constexpr double kMinMetadataShare = 0.05;
   static constexpr double kMinMetadataIops = 200;
+  static constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
   using Operation = DepthController::Operation;
   struct Waiter {
@@ -92,6 +93,7 @@ class DeviceScheduler final : public Device {
   TimePoint start_waiters(TimePoint now);
   void dispatch_waiters(TimePoint now);
   Future<> start_waiters_later(TimePoint time);
+  Future<> record_poll_times();
   Future<> write_later(TimePoint start_time, std::uint64_t offset, BufferList data,
                        Promise<Status> result);
   Future<> await_sync(Future<Status> sync, std::uint64_t written_cost, Promise<Status> result);
@@ -116,6 +118,7 @@ class DeviceScheduler final : public Device {
   Future<> next_poll_;
   TimePoint quota_timer_time_;
   Future<> quota_timer_;
+  Future<> poll_timer_;
   TaskSet operations_;
 };
 

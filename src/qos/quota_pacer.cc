@@ -58,7 +58,8 @@ void QuotaPacer::record_start(std::uint64_t cost, bool is_oversubscribed, TimePo
 
 void QuotaPacer::record_completion(std::uint64_t cost, TimePoint start_time, bool is_sync_pending,
                                    TimePoint now) {
-  const Duration stall_duration = now - std::max(start_time, completion_time_);
+  const Duration stall_duration =
+      std::min(now, poll_time_) - std::max(start_time, completion_time_);
   completion_time_ = now;
   // The operation's own share of the cycle is no stall.
   const double own_fraction = static_cast<double>(cost) / (cycle_cost_ + static_cast<double>(cost));

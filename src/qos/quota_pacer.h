@@ -26,6 +26,9 @@ class QuotaPacer {
 
   // `is_oversubscribed` makes the probe faster, in case the limit is too low.
   void record_start(std::uint64_t cost, bool is_oversubscribed, TimePoint now);
+  // The thread polls the device until `time`. The rest of a longer wait for a completion is a stall
+  // of the thread, which says nothing about the device.
+  void set_poll_time(TimePoint time) { poll_time_ = time; }
   // `is_sync_pending` means that a sync may explain the operation's latency.
   void record_completion(std::uint64_t cost, TimePoint start_time, bool is_sync_pending,
                          TimePoint now);
@@ -52,6 +55,7 @@ class QuotaPacer {
   double probe_scale_seconds_ = 0;
   TimePoint clock_;  // The time at which the started operations are paid for.
   TimePoint completion_time_;
+  TimePoint poll_time_ = TimePoint::max();
   TimePoint cycle_start_time_;
   double cycle_cost_ = 0;
   std::uint64_t active_cost_ = 0;

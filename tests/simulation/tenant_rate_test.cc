@@ -231,20 +231,14 @@ TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {
   EXPECT_EQ(seal_count, 0U);
 }
 
-// The failing seeds change with the code. About one in fifteen fails.
+// These seeds saturate the storage nodes' CPUs.
 TEST(RandomOverloadTest, GoodputReturnsAfterFaults) {
   spdlog::set_level(spdlog::level::off);
-  double failure_count = 0;
   for (const std::uint64_t seed : {19U, 22U, 32U}) {
-    if (const Status status = run_random_overload(seed).status; !status.is_ok()) {
-      EXPECT_THAT(std::string(status.get_message()),
-                  testing::HasSubstr("a rate is below min_fraction"))
-          << seed;
-      ++failure_count;
-    }
+    SCOPED_TRACE(seed);
+    const Status status = run_random_overload(seed).status;
+    ASSERT_OK(status);
   }
-  expect_at_most("overload_seeds", failure_count, 0,
-                 ExpectedFailure{.regression_limit = 2, .is_deterministic = false});
 }
 
 }  // namespace
