@@ -62,7 +62,7 @@ void SimulatedDevice::schedule_completion(Quota& quota, std::uint64_t size_bytes
   const Duration service_time =
       options_.service_time * std::max<std::uint64_t>(divide_rounding_up(size_bytes, 16 * kKiB), 1);
   counters_.service_time += service_time;
-  busy_until_ = std::max(busy_until_, now) + service_time;
+  busy_until_ = std::max({busy_until_, now, options_.hang_end_time}) + service_time;
   simulator_.schedule_event(
       std::max(busy_until_, reserve_quota(quota)) - now + extra_latency +
           simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency),

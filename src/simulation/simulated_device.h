@@ -32,7 +32,8 @@ struct SimulatedDeviceOptions {
   Duration max_latency = std::chrono::microseconds(200);
   // Before that latency, operations queue for one server that takes this long for each 16 KiB.
   Duration service_time{};
-  Duration sync_latency{};  // Added to that of each sync and synced write.
+  Duration sync_latency{};   // Added to that of each sync and synced write.
+  Duration hang_end_time{};  // Until this elapsed time, no new operation starts.
   // If positive, at most this many reads, and as many other operations, start in each quota_period.
   std::uint64_t quota_count = 0;
   Duration quota_period = std::chrono::milliseconds(100);
@@ -101,7 +102,10 @@ class SimulatedDevice final : public Device {
   Snapshot take_snapshot() const { return durable_blocks_; }
   // These imply a crash.
   void restore_snapshot(Snapshot snapshot);
-  void wipe_contents() { restore_snapshot({}); }
+  void wipe_contents() {
+    restore_snapshot({});
+    unreadable_blocks_.clear();
+  }
 
  private:
   struct UnsyncedVersion {

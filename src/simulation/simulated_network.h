@@ -86,6 +86,8 @@ class SimulatedFabric {
   void set_powered(const std::string& node, bool is_powered);
   void restore_power_to_all_nodes();
 
+  bool is_reachable(const std::string& source, const std::string& destination) const;
+
  private:
   friend class SimulatedConnection;
   friend class SimulatedListener;
@@ -97,7 +99,6 @@ class SimulatedFabric {
     SimulatedCallback on_arrival;
   };
 
-  bool is_reachable(const std::string& source, const std::string& destination) const;
   Duration generate_latency(const std::string& source, const std::string& destination);
   // Occupies both links, and returns the time until the data has passed them.
   Duration reserve_links(SimulatedLink& source, SimulatedLink& destination,

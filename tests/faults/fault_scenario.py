@@ -56,6 +56,7 @@ class FaultScenario:
         self.volumes: list[RecordedVolume] = []
         self.paused_nodes: set[str] = set()
         self.removed_nodes: set[str] = set()
+        self.failed_nodes: set[str] = set()  # Those that were ever paused or killed.
 
     def start(
         self, *options: object, volume_hosts: Iterable[str] = ("host0",),
@@ -83,6 +84,7 @@ class FaultScenario:
     def pause_nodes(self, names: Iterable[str]) -> None:
         paused_names = list(names)
         self.paused_nodes.update(paused_names)
+        self.failed_nodes.update(paused_names)
         pause_and_wait(self.cluster, paused_names)
 
     def resume_nodes(self, names: Iterable[str]) -> None:
@@ -94,6 +96,7 @@ class FaultScenario:
         killed_names = set(names)
         self.cluster.kill_nodes(killed_names)
         self.paused_nodes -= killed_names
+        self.failed_nodes |= killed_names
 
     def fail_nodes(self, names: Iterable[str], fault: str) -> None:
         {"killed": self.kill_nodes, "paused": self.pause_nodes}[fault](names)

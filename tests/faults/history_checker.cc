@@ -256,7 +256,12 @@ class VolumeChecker {
   void fail_request(const Request& request) {
     ++summary_.error_count;
     const Session& session = sessions_[request.session_index];
-    if (!session.may_be_detached && !options_.are_errors_allowed && first_error_reply_.is_ok()) {
+    const bool is_allowed =
+        options_.are_errors_allowed ||
+        std::ranges::any_of(options_.error_intervals, [this](const auto& interval) {
+          return interval.first <= time_ns_ && time_ns_ <= interval.second;
+        });
+    if (!session.may_be_detached && !is_allowed && first_error_reply_.is_ok()) {
       first_error_reply_ =
           make_error(ErrorCode::kIoError, "host={} is attached but replied with an error to {}",
                      session.host, format_event(*request.event));

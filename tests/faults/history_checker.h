@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -13,6 +14,8 @@ struct CheckOptions {
   std::int64_t clock_uncertainty_ns = 0;
   // Accepts error replies of the attached host, for histories in which the volume was refused.
   bool are_errors_allowed = false;
+  // The same, only between the first and the last time_ns of each interval.
+  std::vector<std::pair<std::int64_t, std::int64_t>> error_intervals;
 };
 
 struct CheckSummary {

@@ -52,6 +52,14 @@ TEST(HistoryCheckerTest, ErrorBeforeAnAttachElsewhereFails) {
   EXPECT_EQ(check_handoff("20 read 2 0 4096\n150 error 2\n"), "ok");
 }
 
+TEST(HistoryCheckerTest, ErrorOutsideEveryErrorIntervalFails) {
+  const std::vector<std::string> texts{
+      kAttachToB, kWriteOnA + std::string("20 read 2 0 4096\n30 error 2\n"), kReadOnB};
+  EXPECT_EQ(check_texts(texts, {.error_intervals = {{1, 2}, {25, 35}}}), "ok");
+  EXPECT_THAT(check_texts(texts, {.error_intervals = {{1, 29}, {31, 40}}}),
+              HasSubstr("replied with an error"));
+}
+
 TEST(HistoryCheckerTest, WriteWithoutALaterReadFails) {
   EXPECT_THAT(check_handoff("20 write 2 4096 512\n21 success 2\n"), HasSubstr("block=1 was not"));
 }

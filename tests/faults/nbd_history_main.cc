@@ -95,6 +95,10 @@ int run_program(int argument_count, char** arguments) {
                    "The largest difference between two machines' clocks");
   check.add_flag("--allow-errors", check_options.are_errors_allowed,
                  "Accept error replies of the attached host");
+  check
+      .add_option("--error-interval", check_options.error_intervals,
+                  "Accept them only between these two times, in nanoseconds")
+      ->allow_extra_args(false);
   CLI11_PARSE(app, argument_count, arguments);
 
   record_options.size_bytes = size_mib * kMiB;

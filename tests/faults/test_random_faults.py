@@ -12,6 +12,8 @@ pytest_plugins = ["fault_scenario"]
 
 SEEDS = [int(word) for word in os.environ.get("TWINBLK_FAULT_SEEDS", "1 2").split()]
 DURATION_SECONDS = float(os.environ.get("TWINBLK_FAULT_SECONDS", 30))
+# A host refuses a volume once its copies have been missing for this long.
+REFUSAL_DELAY_NS = 8 * 10**9
 
 
 def log_fault(description: str) -> None:
@@ -65,7 +67,10 @@ def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int
         volume_hosts=["host0", "host0", "host1"],
     )
     deadline = time.monotonic() + DURATION_SECONDS
+    check_options: list[str] = []
     while time.monotonic() < deadline:
+        start_time_ns = time.monotonic_ns()
+        scenario.failed_nodes.clear()
         inject_fault = generator.choices(
             [inject_transient_faults, move_volume, replace_one_disk], [5, 2, 1]
         )[0]
@@ -73,6 +78,8 @@ def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int
         log_fault("all nodes are restored")
         scenario.restore_nodes()
         scenario.wait_for_progress()
+        if len(scenario.failed_nodes & set(scenario.cluster.get_nodes("host"))) >= 2:
+            check_options += ["--error-interval", str(start_time_ns + REFUSAL_DELAY_NS),
+                              str(time.monotonic_ns())]
         scenario.cluster.wait_until_healthy()
-    # Both copies can be unreachable for long enough that the volume is refused.
-    scenario.verify_recovery("--allow-errors")
+    scenario.verify_recovery(*check_options)

@@ -13,11 +13,11 @@ using namespace std::chrono_literals;
 Future<> FaultInjector::run_destructive_faults() {
   using DestructiveFault = Future<> (FaultInjector::*)(SimulatedNode&);
   // The last applies only to storage nodes.
-  constexpr std::array<DestructiveFault, 7> kFaults{
-      &FaultInjector::wipe_device,         &FaultInjector::roll_back_device,
-      &FaultInjector::fail_device,         &FaultInjector::corrupt_device,
-      &FaultInjector::replace_machine,     &FaultInjector::unmount_device,
-      &FaultInjector::replace_storage_node};
+  constexpr std::array<DestructiveFault, 8> kFaults{
+      &FaultInjector::wipe_device,     &FaultInjector::roll_back_device,
+      &FaultInjector::fail_device,     &FaultInjector::corrupt_device,
+      &FaultInjector::replace_machine, &FaultInjector::unmount_device,
+      &FaultInjector::lose_sectors,    &FaultInjector::replace_storage_node};
   while (is_injecting_) {
     const bool is_host = random_.generate_bool(0.5);
     SimulatedNode& node = choose_node(is_host ? NodeType::kHost : NodeType::kStorage);
@@ -35,7 +35,8 @@ Future<> FaultInjector::run_destructive_faults() {
     if (!is_redundant) {
       co_return;
     }
-    damaged_host_ = is_host ? &node : nullptr;
+    damaged_host_ = is_host && data_loss_ == DataLoss::kNone ? &node : nullptr;
+    error_checker_.set_damaged_node(&node);
     if (is_host && random_.generate_bool(0.3)) {
       fault = &FaultInjector::lose_host_during_planned_restart;
     } else if (is_host && random_.generate_bool(0.3)) {
@@ -50,6 +51,7 @@ Future<> FaultInjector::run_destructive_faults() {
     const bool is_repaired = co_await wait_for_full_redundancy();
     if (is_repaired) {
       damaged_host_ = nullptr;
+      error_checker_.set_damaged_node(nullptr);
     }
   }
 }
@@ -142,27 +144,6 @@ Future<> FaultInjector::fail_device(SimulatedNode& node) {
     device.wipe_contents();
   }
   co_await restart_after_delay(node);
-}
-
-Future<> FaultInjector::corrupt_device(SimulatedNode& node) {
-  COUNT_PROBE("fault.corrupt_device");
-  SimulatedDevice& device = *random_.choose_element(node.devices);
-  const std::vector<std::uint64_t> blocks = device.get_written_blocks();
-  const std::uint64_t max_count = random_.generate_bool(0.5) ? 3 : 40;
-  for (std::uint64_t count = random_.generate_between(1, max_count); count > 0 && !blocks.empty();
-       --count) {
-    const std::uint64_t size_bytes = random_.generate_bool(0.5) ? 1 : kSectorSize;
-    const std::uint64_t offset = random_.choose_element(blocks) * kBlockSize +
-                                 random_.generate_below(kBlockSize / size_bytes) * size_bytes;
-    spdlog::info("fault: corrupting {} at offset={} size_bytes={}", node.name, offset, size_bytes);
-    device.corrupt_bytes(offset, size_bytes);
-  }
-  node.has_corrupt_device = true;
-  if (random_.generate_bool(0.5)) {
-    co_await sleep_for_fault_duration();
-    cluster_.crash_node(node, choose_crash_mode());
-    co_await restart_after_delay(node);
-  }
 }
 
 Future<> FaultInjector::replace_storage_node(SimulatedNode& node) {

@@ -32,6 +32,9 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
       {&FaultInjector::delay_network, 3},
       {&FaultInjector::delay_device, 3},
       {&FaultInjector::delay_copy_steadily, 2},
+      {&FaultInjector::hang_device, 3},
+      {&FaultInjector::fill_storage, 3},
+      {&FaultInjector::send_late_calls, 3},
       {&FaultInjector::disable_metadata, 2},
       {&FaultInjector::disconnect_manager_from_metadata, 2},
       {&FaultInjector::degrade_metadata, 3},
@@ -62,22 +65,31 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
   }
 }
 
-Status FaultInjector::inject_faults(Duration duration) {
-  const Duration end_time = simulator_.get_elapsed_time() + duration;
-  is_injecting_ = true;
-  bool has_device_faults = true;
+void FaultInjector::start_data_faults() {
   if (data_loss_ == DataLoss::kUnbounded) {
-    constexpr std::array kFaults{&FaultInjector::run_unbounded_wipes,
-                                 &FaultInjector::run_unbounded_duplicates,
-                                 &FaultInjector::run_unbounded_corruption};
-    tasks_.add_task((this->*random_.choose_element(kFaults))());
+    // The destructive faults then coincide with crashes of other hosts.
+    constexpr std::array kFaults{
+        &FaultInjector::run_unbounded_wipes, &FaultInjector::run_unbounded_duplicates,
+        &FaultInjector::run_unbounded_corruption, &FaultInjector::run_destructive_faults,
+        &FaultInjector::run_storage_destruction};
+    const Fault fault = random_.choose_element(kFaults);
+    if (fault != &FaultInjector::run_storage_destruction) {
+      error_checker_.permit_log_loss();
+    }
+    error_checker_.permit_group_loss();
+    tasks_.add_task((this->*fault)());
   } else if (random_.generate_bool(0.6)) {
     tasks_.add_task(run_destructive_faults());
   } else if (random_.generate_bool(0.5)) {
+    error_checker_.permit_group_loss();
     tasks_.add_task(exchange_storage_devices());
-  } else {
-    has_device_faults = false;
   }
+}
+
+Status FaultInjector::inject_faults(Duration duration) {
+  const Duration end_time = simulator_.get_elapsed_time() + duration;
+  is_injecting_ = true;
+  start_data_faults();
   while (simulator_.get_elapsed_time() < end_time && cluster_.get_violation().is_ok()) {
     wait_for_next_fault();
     tasks_.add_task(run_after_delay(random_.choose_element(enabled_faults_)));
@@ -85,13 +97,7 @@ Status FaultInjector::inject_faults(Duration duration) {
   is_injecting_ = false;
   RETURN_IF_ERROR(scenario_.run_until("end of faults", [this] { return tasks_.is_empty(); }));
   if (data_loss_ == DataLoss::kUnbounded) {
-    return {};
-  }
-  // Otherwise the only reachable copy may have been damaged or absent for a while.
-  if (!has_device_faults) {
-    for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
-      RETURN_IF_ERROR(volume->get_statistics().last_corruption_error);
-    }
+    return destroyed_node_names_.empty() ? Status() : verify_abandonment();
   }
   return scenario_.run_step("read of images", images_.read_unchecked_images());
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/task_set.h"
+#include "simulation/error_checker.h"
 #include "simulation/foreign_state.h"
 #include "simulation/image_operator.h"
 #include "simulation/scenario.h"
@@ -29,6 +30,7 @@ class FaultInjector {
  private:
   using Fault = Future<> (FaultInjector::*)();
 
+  void start_data_faults();
   void wait_for_next_fault();
   Future<> sleep_for_fault_duration();
   SimulatedNode& choose_node();
@@ -92,8 +94,21 @@ class FaultInjector {
   Future<> wipe_device(SimulatedNode& node);
   Future<> roll_back_device(SimulatedNode& node);
   Future<> fail_device(SimulatedNode& node);
-  Future<> corrupt_device(SimulatedNode& node);
   Future<> replace_storage_node(SimulatedNode& node);
+
+  // device_faults.cc
+  Future<> hang_device();
+  Future<> fill_storage();
+  Future<> corrupt_device(SimulatedNode& node);
+  Future<> lose_sectors(SimulatedNode& node);
+  Future<> damage_blocks(SimulatedNode& node,
+                         std::function<void(SimulatedDevice&, std::uint64_t)> damage_block);
+
+  // command_faults.cc
+  Future<> send_late_calls();
+  Future<> run_storage_destruction();
+  Future<Status> abandon_lost_groups(Duration timeout);
+  Status verify_abandonment();
 
   // log_faults.cc
   Future<> lose_host_after_seal(SimulatedNode& node);
@@ -139,6 +154,8 @@ class FaultInjector {
   // It is not one of the scenario's volumes, so only returning guests send it requests.
   VolumeWorkload reused_name_volume_{cluster_, "reused", {}};
   bool is_reusing_name_ = false;
+  std::set<std::string> destroyed_node_names_;
+  ErrorChecker error_checker_{cluster_};
   TaskSet tasks_;
 };
 

@@ -183,6 +183,7 @@ TEST_P(CorruptionAndCrashTest, CorruptCopyIsNotServedWhileTheOtherIsDown) {
   options.cluster.destage_delay = 30s;
   options.cluster.recent_data_bytes = 0;
   start_scenario();
+  cluster->permit_data_errors();
   const auto [is_owner_corrupt, byte_offset] = GetParam();
   SimulatedNode& corrupt_host = is_owner_corrupt ? *owner : *mirror;
   inject_fault(corrupt_host, NodeFault::kPowerLoss);
@@ -229,6 +230,7 @@ TEST_F(CacheDeviceTest, FullLogDelaysWritesUntilBackendReturns) {
 TEST_F(BothCopiesLostTest, AttachIsRefusedWithHostNamesUntilOneReturns) {
   options.cluster.destage_delay = 30s;
   start_scenario();
+  cluster->permit_data_errors();
   inject_fault(*owner, NodeFault::kPowerLoss);
   inject_fault(*mirror, NodeFault::kIsolation);
   const std::string& host = find_spare_host().name;
@@ -245,6 +247,7 @@ TEST_F(BothCopiesLostTest, AttachIsRefusedWithHostNamesUntilOneReturns) {
 TEST_F(BothCopiesLostTest, VolumeStaysRefusedAfterBothDevicesAreReplaced) {
   options.cluster.destage_delay = 30s;
   start_scenario();
+  cluster->permit_data_errors();
   volume->set_enabled(false);
   simulator->run_for(100ms);
   cluster->wipe_node(*owner);

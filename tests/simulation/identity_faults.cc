@@ -39,14 +39,6 @@ void set_silent(SimulatedCluster& cluster, SimulatedNode& node, Silence silence,
   }
 }
 
-bool is_displaced(SimulatedCluster& cluster, const SimulatedNode& node) {
-  const proto::NodeRecord record = *parse_record<proto::NodeRecord>(
-      cluster.get_metadata_server().read_key(make_node_key(node.name)));
-  return std::ranges::any_of(record.shards(), [&](const proto::ShardRecord& shard) {
-    return !shard.address().starts_with(node.name + ":");
-  });
-}
-
 }  // namespace
 
 SimulatedNode& FaultInjector::choose_node_with_devices() {
@@ -73,7 +65,7 @@ Future<> FaultInjector::run_beside_original(SimulatedNode& original, SimulatedNo
   cluster_.crash_node(original, CrashMode::kProcessKill);
   cluster_.start_node(original);
   // The managers first probe the duplicate's address.
-  while (!original.is_decommissioned && !original.is_rejected && is_displaced(cluster_, original)) {
+  while (!original.is_decommissioned && !original.is_rejected && cluster_.is_displaced(original)) {
     co_await loop_.sleep_for(100ms);
   }
 }

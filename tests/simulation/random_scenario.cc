@@ -40,7 +40,8 @@ ScenarioOptions generate_options(RandomSource& random) {
           .rack_count = random.generate_between(3, 4),
           .max_shard_count = choose_value<std::uint32_t>(random, {1, 1, 2}),
           .cache_size_bytes = choose_value<std::uint64_t>(random, {4, 8, 16}) * kMiB,
-          .max_clock_drift_ppm = choose_value<std::int64_t>(random, {0, 10'000}),
+          // The rates 1.047 and 0.953 differ by just under the promised 10%.
+          .max_clock_drift_ppm = choose_value<std::int64_t>(random, {0, 47'000}),
           .destage_delay = choose_value<Duration>(random, {1ms, 200ms, 200ms, 2s, 20s}),
           .recent_data_bytes = choose_value<std::uint64_t>(random, {0, 64 * kKiB, 8 * kMiB}),
           .scrub_interval = choose_value<Duration>(random, {10s, 60s}),
@@ -86,7 +87,7 @@ ScenarioOptions generate_options(RandomSource& random) {
 Status run_phases(Scenario& scenario) {
   RETURN_IF_ERROR(scenario.start_volumes());
   RandomSource& random = scenario.get_simulator().get_random();
-  const DataLoss data_loss = random.generate_bool(0.1) ? DataLoss::kUnbounded : DataLoss::kNone;
+  const DataLoss data_loss = random.generate_bool(1.0 / 6) ? DataLoss::kUnbounded : DataLoss::kNone;
   FaultInjector injector(scenario, data_loss);
   // The long seeds reach the timers that run for tens of seconds.
   const Duration max_duration = random.generate_bool(0.04) ? 100s : 20s;

@@ -346,6 +346,7 @@ TEST_F(RestoreFaultTest, NodesThatRegisteredWithTheEmptyEtcdRegisterAgain) {
 
 TEST_F(RestoreFaultTest, EmptyDevicesThatRegisteredWithTheEmptyEtcdAreNotTheLostCopies) {
   const std::string mirror_name = show_volume("volume0")->mirror_host();
+  cluster.permit_data_errors();
   reinstall_with_etcd({"host0", mirror_name}, 2);
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());

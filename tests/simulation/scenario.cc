@@ -144,7 +144,8 @@ Status Scenario::read_whole_volume(VolumeWorkload& volume) {
   return run_step(fmt::format("read-back of {}", volume.get_name()), guest->read_whole_volume());
 }
 
-// Corruption of all of a device's superblocks is the one fault that needs an operator.
+// Only corruption of all of a device's superblocks, or a failed read at its start, needs an
+// operator.
 void Scenario::replace_unusable_devices() {
   for (SimulatedNode* node : cluster_.list_nodes(NodeType::kHost)) {
     if (!node->has_corrupt_device) {
@@ -155,7 +156,8 @@ void Scenario::replace_unusable_devices() {
         simulator_.run_until_ready(cluster_.get_status());
     const auto is_missing_checkpoint = [node](const std::string& problem) {
       return absl::StrContains(problem, node->name) &&
-             absl::StrContains(problem, "no valid write log checkpoint");
+             (absl::StrContains(problem, "no valid write log checkpoint") ||
+              absl::StrContains(problem, "failed cache device: injected read error"));
     };
     if (status.is_ok() && std::ranges::any_of(status->problems(), is_missing_checkpoint)) {
       cluster_.wipe_node(*node);

@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/synchronization.h"
 #include "host/host_shard.h"
+#include "manager/store/records.h"
 #include "metadata/incarnation.h"
 #include "simulation/simulated_channel.h"
 #include "simulation/simulated_journal_file.h"
@@ -156,6 +157,20 @@ SimulatedNode& SimulatedCluster::get_node(const std::string& name) {
   return **node;
 }
 
+bool SimulatedCluster::is_running(const SimulatedNode& node) {
+  return node.process && !node.process->loop.is_paused() && !node.is_rejected &&
+         !node.foreign_device && !node.foreign_journal;
+}
+
+bool SimulatedCluster::is_displaced(const SimulatedNode& node) {
+  const Result<proto::NodeRecord> record =
+      parse_record<proto::NodeRecord>(metadata_server_.read_key(make_node_key(node.name)));
+  return record.is_ok() &&
+         std::ranges::any_of(record->shards(), [&](const proto::ShardRecord& shard) {
+           return !shard.address().starts_with(node.name + ":");
+         });
+}
+
 Manager& SimulatedCluster::get_manager(const SimulatedNode& node) const {
   return *node.process->manager;
 }
@@ -262,6 +277,9 @@ Future<> SimulatedCluster::run_process(SimulatedNode& node) {
                  options.sync_error_probability >
              0;
     });
+    const bool has_empty_device = std::ranges::any_of(node.devices, [](const auto& device) {
+      return device->get_options().file_system_bytes && device->get_written_blocks().size() < 2;
+    });
     const Status status = co_await start_shards(node);
     if (status.is_ok()) {
       co_return;
@@ -270,7 +288,12 @@ Future<> SimulatedCluster::run_process(SimulatedNode& node) {
     process.rejections.clear();
     process.host_shards.clear();
     process.storage_shards.clear();
-    const bool is_device_error = has_device_errors || status.get_code() == ErrorCode::kIoError;
+    // The second label is read last, and an empty device needs space for its labels.
+    const bool has_no_label =
+        !has_device_errors && status.get_message().ends_with("read error at offset=4096");
+    const bool is_device_error = has_device_errors ||
+                                 (status.get_code() == ErrorCode::kIoError && !has_no_label) ||
+                                 (status.get_code() == ErrorCode::kNoSpace && has_empty_device);
     if (!is_device_error && !node.has_corrupt_device) {
       record_violation(make_error(status.get_code(), "{} failed to start: {}", node.name, status));
     }

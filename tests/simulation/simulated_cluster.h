@@ -96,6 +96,10 @@ class SimulatedCluster {
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
 
   SimulatedNode& get_node(const std::string& name);
+  // False if it is stopped, paused or rejected, or has the state of another cluster.
+  static bool is_running(const SimulatedNode& node);
+  // True while the managers list another machine under its name.
+  bool is_displaced(const SimulatedNode& node);
   // These require that the node is running.
   Manager& get_manager(const SimulatedNode& node) const;
   SimulatedProcess& get_process(const SimulatedNode& node) const;
@@ -164,6 +168,18 @@ class SimulatedCluster {
   // After `timeout`, the error lists the reported problems.
   Future<Status> wait_for_health(std::string expected_health, Duration timeout);
 
+  // Decides which kRefused and kCorruption a guest may receive. Without a filter it may receive
+  // none.
+  void set_error_filter(std::function<bool(const Status&)> filter) {
+    error_filter_ = std::move(filter);
+  }
+  void permit_data_errors() {
+    set_error_filter([](const Status&) { return true; });
+  }
+  bool is_error_permitted(const Status& error) const {
+    return error_filter_ && error_filter_(error);
+  }
+
   // Keeps the first error.
   void record_violation(Status violation);
   const Status& get_violation() const { return violation_; }
@@ -198,6 +214,7 @@ class SimulatedCluster {
   SimulatedMetadataServer metadata_server_;
   std::vector<Endpoint> manager_endpoints_;
   Status violation_;
+  std::function<bool(const Status&)> error_filter_;
   std::array<std::vector<SimulatedNode*>, 3> nodes_by_type_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   std::vector<std::unique_ptr<SimulatedNode>> duplicates_;

@@ -164,14 +164,13 @@ void VolumeWorkload::record_error(const SimulatedGuest& guest, const Status& sta
   ++statistics_.error_count;
   statistics_.last_error = status;
   const ErrorCode code = status.get_code();
-  if (code == ErrorCode::kCorruption) {
-    statistics_.last_corruption_error = status;
-  }
   if (code == ErrorCode::kFenced && &guest == find_newest_guest(guest.get_host())) {
     fenced_hosts_.insert(guest.get_host());
   }
-  const bool is_permitted = code == ErrorCode::kRefused || code == ErrorCode::kCorruption ||
-                            (code == ErrorCode::kFenced && &guest != find_attached_guest());
+  const bool is_data_error = code == ErrorCode::kRefused || code == ErrorCode::kCorruption;
+  const bool is_permitted = is_data_error
+                                ? cluster_.is_error_permitted(status)
+                                : code == ErrorCode::kFenced && &guest != find_attached_guest();
   if (!is_permitted) {
     cluster_.record_violation(make_error(code, "a request to {} on {} failed with code={}: {}",
                                          name_, guest.get_host(), to_integer(code), status));

@@ -37,7 +37,6 @@ struct WorkloadStatistics {
   RequestStatistics writes;
   std::uint64_t error_count = 0;
   Status last_error;
-  Status last_corruption_error;
 };
 
 // One volume: its operator's commands, its guests and their history.
