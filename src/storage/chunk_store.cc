@@ -19,7 +19,6 @@ constexpr std::uint64_t kMaxRoundDataBytes = 16 * kMiB;
 // With the one update that exceeds it, a round still fits in the smallest journal half.
 constexpr std::uint64_t kMaxRoundJournalBytes = 64 * kKiB;
 constexpr int kMaxConsecutiveReadErrorCount = 32;
-constexpr Duration kMaxReadStall = 5s;
 // On a full file system, the journal stays in this part of each half instead of filling holes.
 constexpr std::uint64_t kFullJournalBytes = 128 * kKiB;
 constexpr Duration kStatusWindow = 2s;

@@ -25,6 +25,8 @@ class CommitRound;
 // those keep their old version and fail their checksum. It knows nothing of other replicas.
 class ChunkStore {
  public:
+  static constexpr Duration kMaxReadStall = std::chrono::seconds(5);
+
   // `on_loss` runs when the store finds that it has lost a chunk of the group. The updates that
   // erase the chunk and the group's marker are queued by then.
   ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,

@@ -25,6 +25,18 @@ std::size_t count_suspended_nodes(const proto::PlacementMap& map) {
   return names.size();
 }
 
+// Completes with the error once the device has failed or hangs. A long queue is no error (I28).
+Future<Status> wait_for_device_stall(EventLoop& loop, ChunkStore& store) {
+  std::uint64_t completed_cost = 0;
+  do {
+    completed_cost = store.get_scheduler().get_completed_cost();
+    co_await loop.sleep_for(ChunkStore::kMaxReadStall);
+    CO_RETURN_IF_ERROR(store.check_device());
+  } while (completed_cost != store.get_scheduler().get_completed_cost());
+  co_return make_error(ErrorCode::kIoError, "the device completed no operation for duration_s={}",
+                       ChunkStore::kMaxReadStall / std::chrono::seconds(1));
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(ShardContext context, placement::DeviceId device_id,
@@ -412,9 +424,16 @@ Future<Result<Message<proto::CopyChunkResponse>>> ReplicaSet::copy_chunk(
   }
   CO_RETURN_IF_ERROR(validate_history(key.group_index, request.loss_version()));
   const std::uint64_t loss_version = request.loss_version();
+  // The caller holds a permit that its other groups need, and an urgent copy has no timeout.
+  CO_RETURN_IF_ERROR(context_.store.check_device());
+  Future<Status> stall = wait_for_device_stall(context_.loop, context_.store);
   Future<Result<Message<proto::CopyChunkResponse>>> read =
       serve_chunk_copy(context_.store, key, std::move(request));
-  Result<Message<proto::CopyChunkResponse>> response = co_await read;
+  co_await wait_for_any(read, stall);
+  if (!read.is_ready()) {
+    co_return stall.take_value();
+  }
+  Result<Message<proto::CopyChunkResponse>> response = read.take_value();
   CO_RETURN_IF_ERROR(response);
   // Versions only increase, and the caller's listing saw this one before the read.
   CO_RETURN_IF_ERROR(validate_group_version(key.group_index, group_version));

@@ -27,6 +27,58 @@ TEST_F(RecoveryProgressTest, UrgentCopiesCompleteFromASlowSource) {
   EXPECT_TRUE(write.get_value().is_ok());
 }
 
+TEST_F(RecoveryProgressTest, UrgentCopiesLeaveAHungSource) {
+  start_cluster({.node_count = 3,
+                 .device_size_bytes = 64 * kMiB,
+                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 32}});
+  write_blocks({0, 256 * kChunkBlockCount}, 7);
+  get_device(2).get_options().service_time = 8ms;
+  cluster_->stop_node(get_node(1));
+  restart_with_contents(0, {});
+  get_simulator().run_for(3s);
+  ASSERT_GT(cluster_->get_shard_status(get_node(0))->copied_bytes(), 0U);
+  get_device(2).get_options() = {.min_latency = 1h, .max_latency = 1h};
+  // The new session changes the groups' versions while the other source is unreachable.
+  cluster_->get_fabric().set_partitioned("storage0", "storage1", true);
+  cluster_->start_node(get_node(1));
+  get_simulator().run_for(10s);
+  cluster_->get_fabric().heal_partitions();
+  Future<Status> write = start_scattered_write(256, 8);
+  ASSERT_TRUE(completes_within(write, 15s));
+  EXPECT_TRUE(write.get_value().is_ok());
+}
+
+TEST_F(RecoveryProgressTest, HungSourceBlocksNoComparisonOfOtherGroups) {
+  constexpr std::uint64_t kChunkCount = 128;
+  start_cluster({.node_count = 6, .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 64}});
+  const auto has_replica = [&](std::size_t node_index, std::uint64_t block) {
+    return std::ranges::count(cluster_->find_replica_nodes(kVolumeId, block),
+                              &get_node(node_index)) > 0;
+  };
+  // Nodes 1 and 4 share a rack. Each gets writes that node 0 must copy after the restart.
+  std::uint64_t unaffected_block = 0;
+  for (std::uint64_t block = 0; block < kChunkCount * kChunkBlockCount; block += kChunkBlockCount) {
+    if (has_replica(0, block)) {
+      const std::size_t source_index = has_replica(1, block) ? 1 : 4;
+      unaffected_block = source_index == 4 ? block : unaffected_block;
+      const Extent extent = make_extent({block, 1}, 8);
+      ASSERT_TRUE(send_write(source_index, cluster_->get_map().version(), 9, extent).is_ok());
+    }
+  }
+  // Without a third complete replica, no eviction ends the copies from node 1.
+  for (const std::size_t index : {2U, 5U}) {
+    restart_with_contents(index, {});
+  }
+  restart_all_nodes();
+  cluster_->get_fabric().set_partitioned("storage0", "storage4", true);
+  ASSERT_TRUE(completes_within(get_node(1).process->shards.front(), 1s));
+  get_device(1).get_options() = {.min_latency = 1h, .max_latency = 1h};
+  get_simulator().run_for(8s);
+  cluster_->get_fabric().heal_partitions();
+  get_simulator().run_for(10s);
+  EXPECT_EQ(read_replica(0, {unaffected_block, 1}), Stamps{8});
+}
+
 TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
   start_cluster({.node_count = 9,
                  .device_size_bytes = kGiB,
