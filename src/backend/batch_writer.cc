@@ -95,7 +95,7 @@ class PieceWriter {
       return is_outdated(*delivery.piece, delivery.group_version);
     });
   }
-  void record_acknowledgement(const std::vector<Delivery>& deliveries);
+  void record_acknowledgement(const std::vector<Delivery>& deliveries, std::uint32_t session_index);
   void report_slow_shards();
 
   ClientContext context_;
@@ -226,6 +226,7 @@ void PieceWriter::send_pieces(std::span<Piece* const> pieces,
     const proto::PlacementGroup& group = context_.placement.get_group(piece.group_index);
     piece.group_version = group.version();
     piece.send_time = now;
+    piece.session_indexes = {};
     const auto in_sync_count = std::ranges::count_if(group.replicas(), placement::is_in_sync);
     piece.pending_mask = in_sync_count < placement::kMinInSyncCount ? kTooFewReplicasBit : 0;
     const std::uint64_t data_block_count = piece.extent->is_zero() ? 0 : piece.range.count;
@@ -334,7 +335,8 @@ Future<Status> PieceWriter::attempt_delivery(std::uint32_t shard_id,
   max_latency = std::max(max_latency, latency);
   context_.congestion.record_response(
       {shard_id, congestion, qos::Traffic::kWrite, pacing_.cost, latency}, pacer_, now);
-  record_acknowledgement(deliveries);
+  record_acknowledgement(deliveries,
+                         context_.completed_writes.record_response(response->body, send_time));
   co_return Status();
 }
 
@@ -367,12 +369,22 @@ Future<Result<Message<proto::WriteBlocksResponse>>> PieceWriter::send_message(
       {.timeout = kWriteTimeout, .channel = Channel::kBulk}, std::move(payload));
 }
 
-void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries) {
+void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries,
+                                         std::uint32_t session_index) {
+  const TimePoint now = context_.loop.get_time();
   for (const Delivery& delivery : deliveries) {
     Piece& piece = *delivery.piece;
-    if (piece.group_version == delivery.group_version) {
-      piece.pending_mask &= ~delivery.replica_bit;
-      pending_piece_count_ -= piece.pending_mask == 0 ? 1 : 0;
+    if (piece.group_version != delivery.group_version) {
+      continue;
+    }
+    piece.pending_mask &= ~delivery.replica_bit;
+    piece.session_indexes.at(static_cast<std::size_t>(std::countr_zero(delivery.replica_bit))) =
+        session_index;
+    if (piece.pending_mask == 0) {
+      --pending_piece_count_;
+      context_.completed_writes.add_write(batch_id_.volume_id, piece.range,
+                                          {batch_id_.epoch, batch_id_.batch_number, now,
+                                           piece.session_indexes, !piece.extent->is_zero()});
     }
   }
   if (pending_piece_count_ == 0) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "backend/backend.h"
+#include "backend/completed_writes.h"
 #include "backend/congestion_table.h"
 #include "backend/write_router.h"
 #include "base/synchronization.h"
@@ -21,6 +22,7 @@ struct ClientContext {
   placement::PlacementCache& placement;
   CongestionTable& congestion;
   WriteRouter& router;
+  CompletedWrites& completed_writes;
 };
 
 struct BatchId {

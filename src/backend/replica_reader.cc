@@ -390,6 +390,7 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
   request.set_volume_id(to_integer(volume.id));
   request.set_first_block(range.first);
   request.set_block_count(static_cast<std::uint32_t>(range.count));
+  context_.completed_writes.add_completed_runs(context_.placement.get_geometry(), request);
   const CallOptions options{.timeout = kReadTimeout, .waits_while_peer_answers = true};
   ++histories_[shard_id].outstanding_count;
   volume.pacer.start_read();
@@ -430,6 +431,7 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
                   [range](BlockRange part) { return part.count == 0 || !part.overlaps(range); });
     *list = clip_ranges(merge_ranges(std::move(*list)), range);
   }
+  context_.completed_writes.add_missing_ranges(volume.id, range, includes_zeroed, ranges);
   co_return std::move(ranges);
 }
 

@@ -164,7 +164,8 @@ class ReplicatedBackend final : public Backend {
       : capability_fetcher_(capability_fetcher),
         placement_(loop, rpc_client, manager_client),
         router_(loop, placement_, options),
-        context_{loop, rpc_client, manager_client, placement_, congestion_, router_},
+        context_{loop,        rpc_client, manager_client,   placement_,
+                 congestion_, router_,    completed_writes_},
         reader_(context_) {}
 
   Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
@@ -182,6 +183,7 @@ class ReplicatedBackend final : public Backend {
   placement::PlacementCache placement_;
   backend::CongestionTable congestion_;
   backend::WriteRouter router_;
+  backend::CompletedWrites completed_writes_;
   backend::ClientContext context_;
   backend::ReplicaReader reader_;
   PacerTable pacers_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "backend/backend.h"
+#include "backend/completed_writes.h"
 #include "base/paid_io.h"
 #include "placement/discard_cost.h"
 #include "placement/placement_map.h"
@@ -27,6 +28,7 @@ struct Piece {
   std::uint64_t group_version = 0;                  // The version under which it was last sent.
   std::uint32_t pending_mask = kTooFewReplicasBit;  // By position in the group.
   TimePoint send_time;
+  SessionIndexes session_indexes{};
 
   double compute_cost() const {
     if (!extent->is_zero()) {

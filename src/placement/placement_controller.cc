@@ -38,7 +38,7 @@ constexpr int kFastPollCount = 4;
 // A longer eviction_delay does not slow the polls, because they are the witness of a rollback.
 constexpr Duration kMaxPollPeriod = 1s;
 constexpr Duration kMaxPollTimeout = 2s;
-// In multiples of the poll period.
+// In multiples of the poll period. backend::CompletedWrites::kMarkDelay depends on it.
 constexpr int kMarkIntervalFactor = 10;
 constexpr std::size_t kMaxEncodedDeltaCount = 64;
 constexpr std::size_t kMaxComparedNodeCount = 90;  // etcd limits the size of a transaction.

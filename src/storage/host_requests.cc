@@ -53,6 +53,36 @@ BlockState get_default_state(BlockVersion zero_version) {
   return zero_version == BlockVersion() ? BlockState::kUnwritten : BlockState::kZeroed;
 }
 
+// `contents` were read from `selection`.
+Status validate_completed_runs(const proto::ReadBlocksRequest& request,
+                               const ChunkSelection& selection, const ChunkContents& contents) {
+  auto run = contents.runs.begin();
+  std::uint32_t block = selection.first_block;
+  for (const proto::VersionRun& completed : request.completed_runs()) {
+    const std::uint64_t end_block =
+        std::uint64_t{completed.first_block()} + completed.block_count();
+    if (completed.first_block() < block || end_block > selection.end_block) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the completed run at first_block={} is out of order or outside the read",
+                        completed.first_block());
+    }
+    for (block = completed.first_block(); block < end_block; ++block) {
+      while (run != contents.runs.end() && run->get_end_block() <= block) {
+        ++run;
+      }
+      const bool is_in_run = run != contents.runs.end() && run->first_block <= block;
+      if ((is_in_run ? run->version : contents.zero_version) <
+          BlockVersion{completed.epoch(), completed.batch_number()}) {
+        return make_error(ErrorCode::kRefused,
+                          "the replica was rolled back: it lacks the completed write with epoch={} "
+                          "batch_number={}",
+                          completed.epoch(), completed.batch_number());
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<ChunkKey> locate_range(const Geometry& geometry, std::uint64_t volume_id, BlockRange range) {
@@ -120,6 +150,7 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
                          "volume_id={} first_block={} block_count={} was lost with group_index={}",
                          key->volume_id, range.first, range.count, key->group_index);
   }
+  CO_RETURN_IF_ERROR(validate_completed_runs(request.body, selection, result->contents));
   store.get_scheduler().make_congestion(arrival_time).encode(response.body);
   co_return response;
 }

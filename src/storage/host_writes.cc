@@ -210,6 +210,9 @@ Future<Result<Message<proto::WriteBlocksResponse>>> HostWrites::write_blocks(
   const Status status = co_await commit;
   CO_RETURN_IF_ERROR(status);
   scheduler.make_congestion(arrival_time).encode(response.body);
+  response.body.set_session_id(session_id_);
+  response.body.set_poll_age_ms(static_cast<std::uint64_t>((context_.loop.get_time() - poll_time_) /
+                                                           std::chrono::milliseconds(1)));
   co_return response;
 }
 

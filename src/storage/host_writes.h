@@ -9,9 +9,13 @@ namespace twinblk::storage {
 // Executes the hosts' writes on one shard. It validates the requests.
 class HostWrites {
  public:
-  HostWrites(ShardContext context, ReplicaSet& replicas)
+  // `session_id` is the shard's, and `poll_time` is when a manager last asked for its status.
+  HostWrites(ShardContext context, ReplicaSet& replicas, const std::uint64_t& session_id,
+             const TimePoint& poll_time)
       : context_(context),
         replicas_(replicas),
+        session_id_(session_id),
+        poll_time_(poll_time),
         forwarded_blocks_(context.loop),
         pending_writes_(context.loop) {}
 
@@ -27,6 +31,8 @@ class HostWrites {
 
   ShardContext context_;
   ReplicaSet& replicas_;
+  const std::uint64_t& session_id_;
+  const TimePoint& poll_time_;
   ForwardedBlocks forwarded_blocks_;
   PendingWrites pending_writes_;
 };

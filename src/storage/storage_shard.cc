@@ -97,6 +97,7 @@ class RunningShard final : public StorageShard {
   std::uint32_t shard_id_ = storage::kNoIndex;
   bool is_registered_ = false;
   bool was_polled_ = false;
+  TimePoint poll_time_ = loop_.get_time();
   std::map<std::string, std::pair<TimePoint, proto::PollSummary>>
       polls_;  // By manager, with its start.
   Status startup_error_;
@@ -265,6 +266,7 @@ ResponseFuture<proto::ShardStatus> RunningShard::report_status(
   was_polled_ = true;
   observe_map_version(request.map_version());
   const TimePoint now = loop_.get_time();
+  poll_time_ = now;
   if (request.has_previous_poll()) {
     const proto::PollSummary& poll = request.previous_poll();
     polls_[manager] = {now - milliseconds(std::min(poll.age_ms(), placement::kMaxPollAgeMs)), poll};
@@ -356,7 +358,7 @@ Future<> RunningShard::join_cluster() {
                                       placement_, *store_,     shard_id_};
   replicas_ = std::make_unique<ReplicaSet>(
       context, placement::DeviceId::make(superblock_.format_id, get_sequence()), session_id_);
-  host_writes_.emplace(context, *replicas_);
+  host_writes_.emplace(context, *replicas_, session_id_, poll_time_);
   tasks_.add_task(storage::scrub_chunks(context, options_.scrub_interval));
   tasks_.add_task(storage::repair_bad_blocks(context, *replicas_));
   tasks_.add_task(storage::release_moved_groups(context, *replicas_));

@@ -70,22 +70,6 @@ TEST_F(KnownLimitsTest, LostWriteOfFirstReleaseIsDetected) {
   expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
 }
 
-// journal/bug-eviction-delay-widens-rollback-window.md
-TEST_F(KnownLimitsTest, JointRollbackWithinOnePollIsDetected) {
-  start_three_nodes();
-  std::vector<SimulatedDevice::Snapshot> old_images;
-  for (const TestStorageNode& node : cluster_->get_nodes()) {
-    old_images.push_back(node.devices.front()->take_snapshot());
-  }
-  write_blocks({0, 1}, 7);
-  for (std::size_t index = 0; index < 3; ++index) {
-    restart_with_contents(index, old_images[index]);
-  }
-  const auto extents = get_simulator().run_until_ready(volume_->read({0, 1}));
-  const bool is_stale = extents.is_ok() && decode_stamps(*extents) != Stamps{7};
-  expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
-}
-
 // journal/bug-k13-slow-disk-during-rebuild.md
 TEST_F(KnownLimitsTest, SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction) {
   constexpr BlockRange kRange{0, 512 * kChunkBlockCount};

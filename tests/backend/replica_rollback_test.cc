@@ -39,7 +39,11 @@ class ReplicaRollbackTest : public BackendFixture {
     }
   }
 
-  bool is_readable() { return get_simulator().run_until_ready(volume_->read({1, 1})).is_ok(); }
+  ErrorCode get_read_code(BlockRange range) {
+    return get_simulator().run_until_ready(volume_->read(range)).get_status().get_code();
+  }
+
+  bool is_readable() { return get_read_code({1, 1}) == ErrorCode::kOk; }
 
   void expect_overwrite_on_every_replica() {
     ASSERT_TRUE(cluster_->wait_until_healthy());
@@ -63,13 +67,58 @@ TEST_F(ReplicaRollbackTest, LateReplicaPassesItsNewerBlocksToTheOthers) {
   expect_overwrite_on_every_replica();
 }
 
-// journal/bug-old-disks-evict-current-replica.md
 TEST_F(ReplicaRollbackTest, OldReplicasServeNoStaleDataWhileTheCurrentOneIsDown) {
   start_and_overwrite();
   stop_nodes_and_restart_manager();
   start_on_old_images(2);
   get_simulator().run_for(3s);
-  const bool is_stale = read_replica(0, {0, 1}) == Stamps{7};
+  EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kRefused);
+  cluster_->start_node(get_node(2));
+  ASSERT_TRUE(cluster_->wait_until_healthy());
+  EXPECT_THAT(read_blocks({0, 2}), ElementsAre(8, 8));
+}
+
+TEST_F(ReplicaRollbackTest, JointRollbackWithinOnePollIsDetected) {
+  start_and_overwrite();
+  start_on_old_images(3);
+  EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kRefused);
+  EXPECT_EQ(get_read_code({1, 1}), ErrorCode::kRefused);
+  EXPECT_THAT(*get_simulator().run_until_ready(volume_->find_allocated_ranges({0, 4})),
+              ElementsAre(BlockRange{0, 2}));
+}
+
+TEST_F(ReplicaRollbackTest, LostWriteFailsAcrossLaterWritesRestartsAndLeasesUntilItIsReplaced) {
+  start_and_overwrite();
+  start_on_old_images(3);
+  for (int count = 0; count < 3; ++count) {
+    write_blocks({2, 64 * kChunkBlockCount}, 9);
+    get_simulator().run_for(15s);
+  }
+  restart_all_nodes();
+  volume_ = open_volume(*host_, Epoch{2});
+  write_blocks({0, 1}, 10);
+  EXPECT_THAT(read_blocks({0, 1}), ElementsAre(10));
+  EXPECT_EQ(get_read_code({1, 1}), ErrorCode::kRefused);
+  EXPECT_THAT(read_blocks({2, 1}), ElementsAre(9));
+}
+
+TEST_F(ReplicaRollbackTest, LostDiscardShowsNeitherOldDataNorTheImage) {
+  start_and_overwrite();
+  ASSERT_TRUE(get_simulator().run_until_ready(volume_->write({Extent{{0, 3}}})).is_ok());
+  start_on_old_images(3);
+  EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kRefused);
+  EXPECT_THAT(get_simulator().run_until_ready(volume_->find_written_ranges({0, 4}))->allocated,
+              ElementsAre(BlockRange{0, 3}));
+}
+
+// journal/bug-k1-joint-replica-rollback.md
+TEST_F(ReplicaRollbackTest, JointRollbackWithinOnePollIsDetectedByAnotherHost) {
+  start_and_overwrite();
+  start_on_old_images(3);
+  const std::unique_ptr<TestHost> host = cluster_->create_host("host1");
+  const std::unique_ptr<BackendVolume> volume = open_volume(*host, Epoch{2});
+  const auto extents = get_simulator().run_until_ready(volume->read({0, 1}));
+  const bool is_stale = extents.is_ok() && decode_stamps(*extents) != Stamps{8};
   expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
 }
 
