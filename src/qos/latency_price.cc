@@ -51,7 +51,8 @@ void LatencyPrice::finish_interval(double other_price, TimePoint now) {
   double reduction = -seconds * (kGrowth + kGrowthAcceleration * to_seconds(now - pressure_time_));
   if (pressure > 1 && is_delayed) {
     if (now - pressure_time_ > kEpisodeGap) {
-      reduction_sum_ = 0;
+      // What the previous episode has not undone yet must not become lasting.
+      reduction_sum_ = std::max(reduction_sum_ - kLastingReduction, 0.0);
     }
     pressure_time_ = now;
     price_ = std::max({price_, other_price, traffic.get_ineffective_price()});

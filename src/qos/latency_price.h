@@ -26,7 +26,7 @@ class LatencyPrice {
   double delayed_cost_ = 0;
   double pressure_ = 0;  // The interval's highest.
   double previous_pressure_ = 0;
-  double reduction_sum_ = 0;  // Since the latest episode of pressure began.
+  double reduction_sum_ = 0;  // What remains to be undone, and one lasting reduction.
   TimePoint pressure_time_;   // The end of the latest interval with a pressure above one.
 };
 
