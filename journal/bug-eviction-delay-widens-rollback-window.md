@@ -17,11 +17,9 @@ shard stops answering while others do.
 managers restarted too. A poll takes longer while another shard is silent. The devices and etcd then hold
 exactly what a power loss at the time of the images leaves, so neither managers nor shards can tell. Only
 the host knew of the writes, and it has trimmed them. A durable witness for every write would put etcd on
-the destage path, which must work without it. A running host could be a further witness; that was not
-built.
+the destage path, which must work without it. The writing host is [a further witness](bug-k1-joint-replica-rollback.md).
 
 **Cost.** A joint rollback by 0.25 to 10 s now makes its groups lost instead of stale.
 
 **Tests.** `ReplicaRollbackTest.StoredMarksDoNotDependOnEvictionDelay` and
 `RunningManagerDetectsJointRollbackOfOnePollInterval`.
-`KnownLimitsTest.JointRollbackWithinOnePollIsDetected` is an expected failure.

@@ -19,9 +19,8 @@ rollbacks](bug-eviction-delay-widens-rollback-window.md).
 **Rejected.** Not evicting until the third replica returns would stop a group after a power loss with one
 dead node.
 
-**Still open.** If no manager saw the lost writes, the old replicas serve until the witness has returned and
-is merged.
-`ReplicaRollbackTest.OldReplicasServeNoStaleDataWhileTheCurrentOneIsDown` is an expected failure.
+If no manager saw the lost writes, [only the writing host](bug-k1-joint-replica-rollback.md) can tell
+until the current replica has returned.
 
 **Cost.** After a node restarts, its peers list its groups once. A start reads up to 1 MiB more of the
 journal.

@@ -1,16 +1,23 @@
-# Urgent copies wait for a hung source although another has returned
+# Urgent copies waited for a hung source although another had returned
 
-Found by an independent tester (a model), whose part was the latest fixes. The script is
-`urgent_copy_waits_for_hung_source.py`.
-The rebuild and destage stalled for all of 90 s. It is a regression of [another fix](bug-urgent-copy-livelock.md).
+**Found by.** An independent tester (a model) whose part was the latest fixes. Script:
+`urgent_copy_waits_for_hung_source`.
 
-## Cause
+**Symptom.** The rebuild and destage stalled for all of 90 s. It was a regression of
+[another fix](bug-urgent-copy-livelock.md).
 
-By reading: the source answers pings, so the copy never times out, and the group's version does not change, so
-`apply_map` does not restart the catch-up.
+**Cause.** The source answers pings, so an urgent copy never timed out, and nothing restarted the catch-up.
+The copies also kept their permits. Four such comparisons after a restart therefore stopped the reads of
+groups that had no replica on the hung node.
 
-## State
+**Fix.** The source ends a copy request once its device has completed no operation, or no read, for 5 s,
+and refuses further ones while that lasts. The catch-up then frees its permit and tries the next source.
+This needs no manager.
 
-Open; no fix was tried. A catch-up could restart when its set of suspended sources changes. The other fix stays,
-since a slow source is likelier than one that hangs while it is the last.
-`test_urgent_copy_waits_for_hung_source.py` is an expected failure.
+**Rejected.** Restarting a catch-up when the suspended sources change, and a timeout at the caller. Neither
+can tell a hung source from a slow one, whose abandoned reads caused the earlier bug.
+
+**Limit.** A source that still runs the previous release does not end such a request. Its upgrade does.
+
+**Tests.** `RecoveryProgressTest.UrgentCopiesLeaveAHungSource` and
+`HungSourceBlocksNoComparisonOfOtherGroups`. Both failed before the fix.
