@@ -58,6 +58,8 @@ struct ChunkUpdate {
   ChunkContents contents;
   Compaction compaction;  // For kCompact.
   ZeroRange range;        // For kMergeZeroRange.
+  // It discards blocks over an image, so no compaction frees a block table that it creates.
+  bool hides_image = false;
 };
 
 bool is_merge(const ChunkUpdate& update);

@@ -205,6 +205,9 @@ Status CommitRound::validate_merge(const ChunkUpdate& update, const TableReferen
       update.contents.runs, [](const BlockRun& run) { return run.kind != BlockRun::Kind::kZero; });
   const bool keeps_table =
       record.has_table() && !replaces_all_blocks(record, update.contents.zero_version);
+  const bool adds_lasting_table =
+      has_runs && !keeps_table && update.hides_image &&
+      std::max(record.zero_version.decode(), range_version) == BlockVersion();
   const Allocators& allocators = index_.get_allocators();
   const char* exhausted_resource = nullptr;
   if (existing_record == nullptr && count_available_records(update) == 0) {
@@ -213,7 +216,8 @@ Status CommitRound::validate_merge(const ChunkUpdate& update, const TableReferen
     exhausted_resource = "block table";
   } else if (has_data && !record.has_slot() && allocators.slots.get_free_count() == 0) {
     exhausted_resource = "data slot";
-  } else if (data_bytes_ >= available_bytes_ && adds_data_blocks(update.contents, table)) {
+  } else if (data_bytes_ >= available_bytes_ &&
+             (adds_lasting_table || adds_data_blocks(update.contents, table))) {
     COUNT_PROBE("storage.file_system_full");
     exhausted_resource = "block in its file system";
   } else {

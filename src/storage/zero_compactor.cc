@@ -73,6 +73,7 @@ void ZeroCompactor::add_compactions(const ReplicaSet& replicas,
     for (ChunkUpdate& update : std::span(remaining).subspan(
              first, std::min(kMaxZeroBatchSize, remaining.size() - first))) {
       const ChunkKey key = update.key;
+      update.hides_image = key.chunk_index < get_image_chunk_count(replicas, key);
       updates.push_back(std::move(update));
       if (compactions.empty() || compactions.back().key.group_index != key.group_index) {
         Compaction compaction{.image_chunk_count = get_image_chunk_count(replicas, key)};

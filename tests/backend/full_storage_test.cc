@@ -76,6 +76,15 @@ TEST_F(FullStorageTest, BlockTablesLeaveSpaceForDeletion) {
   expect_space_for_another_volume();
 }
 
+TEST_F(FullStorageTest, PartialDiscardsOverAnImageLeaveSpaceForDeletion) {
+  start_cluster({.node_count = 3, .device_size_bytes = 64 * kGiB, .placement = {}});
+  set_file_system_sizes(24 * kMiB);
+  volume_->set_image_size(kGiB);
+  write_until_full({0, 1}, 4 * kMiB / kBlockSize, /*stamp=*/0);
+  cluster_->delete_volume(kVolumeId);
+  expect_space_for_another_volume();
+}
+
 TEST_F(FullStorageTest, JournalOfOverwritesLeavesSpaceForDeletion) {
   start_cluster({.node_count = 3, .device_size_bytes = 4 * kGiB});
   set_file_system_sizes(8 * kMiB);
