@@ -12,7 +12,8 @@ groups that had no replica on the hung node.
 
 **Fix.** The source ends a copy request once its device has completed no operation, or no read, for 5 s,
 and refuses further ones while that lasts. The catch-up then frees its permit and tries the next source.
-This needs no manager.
+This needs no manager. My first version had a fixed limit, under which a device with a latency above 5 s would
+never complete a copy. It is now at least twice the latest read's latency.
 
 **Rejected.** Restarting a catch-up when the suspended sources change, and a timeout at the caller. Neither
 can tell a hung source from a slow one, whose abandoned reads caused the earlier bug.
@@ -21,3 +22,4 @@ can tell a hung source from a slow one, whose abandoned reads caused the earlier
 
 **Tests.** `RecoveryProgressTest.UrgentCopiesLeaveAHungSource` and
 `HungSourceBlocksNoComparisonOfOtherGroups`. Both failed before the fix.
+`CopiesCompleteFromASourceWhoseReadsTakeSeconds` covers the slow device.

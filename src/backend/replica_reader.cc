@@ -158,7 +158,8 @@ class ReplicaReader::HedgedRead {
     for (const std::uint32_t shard_id : shard_ids) {
       if (free_call != nullptr && std::ranges::count(excluded_ids, shard_id) == 0) {
         const bool is_hedge = excluded_ids.size() > failed_ids_.size();
-        const bool is_charged = !tag_ || (is_hedge && reader_.hedge_budget_ < 1);
+        const bool is_first_call = !tag_;
+        const bool is_charged = is_first_call || (is_hedge && reader_.hedge_budget_ < 1);
         reader_.hedge_budget_ = std::clamp(
             reader_.hedge_budget_ + (is_hedge ? -1 : kHedgeBudgetPerRead), 0.0, kMaxHedgeBudget);
         if (is_charged) {
@@ -166,8 +167,9 @@ class ReplicaReader::HedgedRead {
               qos::Traffic::kRead, static_cast<double>(count_paid_ios(range_.get_size_bytes())),
               context_.congestion.get_congestion(shard_id, now), now);
         }
-        *free_call = {shard_id, now,
-                      reader_.read_from_shard(shard_id, volume_, range_, *tag_, now)};
+        *free_call = {
+            shard_id, now,
+            reader_.read_from_shard(shard_id, volume_, range_, *tag_, now, is_first_call)};
         return true;
       }
     }
@@ -377,11 +379,9 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(PacedVolume volume, 
   co_return co_await read_pieces(volume, range, divide_rounding_up(range.count, 4));
 }
 
-Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t shard_id,
-                                                                 PacedVolume volume,
-                                                                 BlockRange range,
-                                                                 qos::RequestTag tag,
-                                                                 TimePoint start_time) {
+Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(
+    std::uint32_t shard_id, PacedVolume volume, BlockRange range, qos::RequestTag tag,
+    TimePoint start_time, bool is_first_call) {
   const auto cost = static_cast<double>(count_paid_ios(range.get_size_bytes()));
   CongestionTable& congestion = context_.congestion;
   proto::ReadBlocksRequest request;
@@ -390,6 +390,9 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_from_shard(std::uint32_t s
   request.set_volume_id(to_integer(volume.id));
   request.set_first_block(range.first);
   request.set_block_count(static_cast<std::uint32_t>(range.count));
+  // A high mean latency delays the hedge. Later calls wait, since every device may be that slow.
+  request.set_fails_if_stalled(is_first_call &&
+                               kHedgeLatencyFactor * average_latency_ > kMinQueueDelay / 2);
   context_.completed_writes.add_completed_runs(context_.placement.get_geometry(), request);
   const CallOptions options{.timeout = kReadTimeout, .waits_while_peer_answers = true};
   ++histories_[shard_id].outstanding_count;

@@ -59,7 +59,7 @@ class ReplicaReader {
                                  std::uint64_t max_block_count);
   Future<ReadResult> read_piece(PacedVolume volume, BlockRange range);
   Future<ReadResult> read_from_shard(std::uint32_t shard_id, PacedVolume volume, BlockRange range,
-                                     qos::RequestTag tag, TimePoint start_time);
+                                     qos::RequestTag tag, TimePoint start_time, bool is_first_call);
   Future<> find_in_chunks(PacedVolume volume, std::vector<std::uint32_t> chunk_indexes,
                           bool includes_zeroed, WrittenRanges& ranges);
 

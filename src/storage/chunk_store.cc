@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxRoundDataBytes = 16 * kMiB;
 // With the one update that exceeds it, a round still fits in the smallest journal half.
 constexpr std::uint64_t kMaxRoundJournalBytes = 64 * kKiB;
 constexpr int kMaxConsecutiveReadErrorCount = 32;
+constexpr Duration kMaxReadStall = 5s;
+constexpr int kStallCheckCount = 10;
 // On a full file system, the journal stays in this part of each half instead of filling holes.
 constexpr std::uint64_t kFullJournalBytes = 128 * kKiB;
 constexpr Duration kStatusWindow = 2s;
@@ -424,6 +426,21 @@ Status ChunkStore::check_device() const {
                       stall / 1s);
   }
   return failure_;
+}
+
+Future<Status> ChunkStore::wait_for_stall(Duration limit) {
+  int idle_count = 0;
+  while (idle_count < kStallCheckCount && unscheduled_device_.get_read_stall() < limit) {
+    const std::uint64_t completed_cost = device_.get_completed_cost();
+    co_await loop_.sleep_for(limit / kStallCheckCount);
+    idle_count = completed_cost == device_.get_completed_cost() ? idle_count + 1 : 0;
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the device is stalled for duration_ms={}",
+                       limit / 1ms);
+}
+
+Duration ChunkStore::get_copy_stall_limit() const {
+  return std::max(kMaxReadStall, 2 * unscheduled_device_.get_last_read_latency());
 }
 
 void ChunkStore::fill_space_status(proto::ShardStatus& status) const {

@@ -25,8 +25,6 @@ class CommitRound;
 // those keep their old version and fail their checksum. It knows nothing of other replicas.
 class ChunkStore {
  public:
-  static constexpr Duration kMaxReadStall = std::chrono::seconds(5);
-
   // `on_loss` runs when the store finds that it has lost a chunk of the group. The updates that
   // erase the chunk and the group's marker are queued by then.
   ChunkStore(EventLoop& loop, Device& device, std::unique_ptr<StoreMetadata> metadata,
@@ -67,6 +65,11 @@ class ChunkStore {
   const Status& get_failure() const { return failure_; }
   // Also fails while the device completes no read.
   Status check_device() const;
+  // Completes with an error once the device has completed none of its reads, or no operation since
+  // the call, for `limit`. A long queue is no stall (I28).
+  Future<Status> wait_for_stall(Duration limit);
+  // It exceeds the device's latency, so that copies from a very slow device complete.
+  Duration get_copy_stall_limit() const;
   // Counts the data received from other replicas.
   void add_copied_bytes(std::uint64_t size_bytes) { copied_bytes_ += size_bytes; }
   std::uint64_t get_copied_bytes() const { return copied_bytes_; }

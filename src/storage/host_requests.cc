@@ -6,6 +6,7 @@ namespace twinblk::storage {
 namespace {
 
 constexpr std::size_t kMaxExactChunkCount = 256;
+constexpr Duration kMaxFirstReadStall = std::chrono::milliseconds(900);
 
 enum class BlockState : std::uint8_t { kUnwritten, kZeroed, kData };
 
@@ -116,7 +117,15 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
       store.get_scheduler().admit_request(count_paid_ios(range.get_size_bytes()), tag);
   const TimePoint arrival_time = selection.deadline - tag.slack;
   const std::uint64_t catch_up_id = replicas.get_catch_up_id(key->group_index);
-  Result<ChunkReadResult> result = co_await read_chunk(store, selection);
+  Future<Result<ChunkReadResult>> read = read_chunk(store, selection);
+  if (request.body.fails_if_stalled() && !read.is_ready()) {
+    Future<Status> stall = store.wait_for_stall(kMaxFirstReadStall);
+    co_await wait_for_any(read, stall);
+    if (!read.is_ready()) {
+      co_return stall.take_value();
+    }
+  }
+  Result<ChunkReadResult> result = co_await read;
   CO_RETURN_IF_ERROR(result);
   CO_RETURN_IF_ERROR(replicas.validate_catch_up_id(key->group_index, catch_up_id));
   if (replicas.get_missing_blocks(key->group_index)

@@ -25,18 +25,6 @@ std::size_t count_suspended_nodes(const proto::PlacementMap& map) {
   return names.size();
 }
 
-// Completes with the error once the device has failed or hangs. A long queue is no error (I28).
-Future<Status> wait_for_device_stall(EventLoop& loop, ChunkStore& store) {
-  std::uint64_t completed_cost = 0;
-  do {
-    completed_cost = store.get_scheduler().get_completed_cost();
-    co_await loop.sleep_for(ChunkStore::kMaxReadStall);
-    CO_RETURN_IF_ERROR(store.check_device());
-  } while (completed_cost != store.get_scheduler().get_completed_cost());
-  co_return make_error(ErrorCode::kIoError, "the device completed no operation for duration_s={}",
-                       ChunkStore::kMaxReadStall / std::chrono::seconds(1));
-}
-
 }  // namespace
 
 ReplicaSet::ReplicaSet(ShardContext context, placement::DeviceId device_id,
@@ -425,8 +413,10 @@ Future<Result<Message<proto::CopyChunkResponse>>> ReplicaSet::copy_chunk(
   CO_RETURN_IF_ERROR(validate_history(key.group_index, request.loss_version()));
   const std::uint64_t loss_version = request.loss_version();
   // The caller holds a permit that its other groups need, and an urgent copy has no timeout.
-  CO_RETURN_IF_ERROR(context_.store.check_device());
-  Future<Status> stall = wait_for_device_stall(context_.loop, context_.store);
+  Future<Status> stall = context_.store.wait_for_stall(context_.store.get_copy_stall_limit());
+  if (stall.is_ready()) {
+    co_return stall.take_value();
+  }
   Future<Result<Message<proto::CopyChunkResponse>>> read =
       serve_chunk_copy(context_.store, key, std::move(request));
   co_await wait_for_any(read, stall);

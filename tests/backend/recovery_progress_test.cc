@@ -48,6 +48,16 @@ TEST_F(RecoveryProgressTest, UrgentCopiesLeaveAHungSource) {
   EXPECT_TRUE(write.get_value().is_ok());
 }
 
+TEST_F(RecoveryProgressTest, CopiesCompleteFromASourceWhoseReadsTakeSeconds) {
+  start_three_nodes();
+  write_blocks({0, 1}, 7);
+  get_device(2).get_options() = {.min_latency = 8s, .max_latency = 8s};
+  cluster_->stop_node(get_node(1));
+  restart_with_contents(0, {});
+  get_simulator().run_for(30s);
+  EXPECT_EQ(read_replica(0, {0, 1}), Stamps{7});
+}
+
 TEST_F(RecoveryProgressTest, HungSourceBlocksNoComparisonOfOtherGroups) {
   constexpr std::uint64_t kChunkCount = 128;
   start_cluster({.node_count = 6, .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 64}});
@@ -77,6 +87,33 @@ TEST_F(RecoveryProgressTest, HungSourceBlocksNoComparisonOfOtherGroups) {
   cluster_->get_fabric().heal_partitions();
   get_simulator().run_for(10s);
   EXPECT_EQ(read_replica(0, {unaffected_block, 1}), Stamps{8});
+}
+
+TEST_F(RecoveryProgressTest, ReadsLeaveAHungDeviceWhateverTheEarlierLatency) {
+  start_three_nodes();
+  write_blocks({0, 30 * kChunkBlockCount}, 7);
+  const auto read_chunks = [&] { return volume_->read({0, 30 * kChunkBlockCount}); };
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).get_options() = {.min_latency = 600ms, .max_latency = 600ms};
+  }
+  ASSERT_TRUE(get_simulator().run_until_ready(read_chunks()).is_ok());
+  get_device(0).get_options() = {.min_latency = 1h, .max_latency = 1h};
+  get_device(1).get_options() = get_device(2).get_options() = {};
+  get_simulator().run_for(3s);  // The host no longer avoids any shard.
+  auto read = read_chunks();
+  ASSERT_TRUE(completes_within(read, 1100ms));
+  EXPECT_TRUE(read.get_value().is_ok());
+}
+
+TEST_F(RecoveryProgressTest, ReadCompletesIfEveryDeviceTakesSeconds) {
+  start_three_nodes();
+  write_blocks({0, 1}, 7);
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).get_options() = {.min_latency = 8s, .max_latency = 8s};
+  }
+  auto read = volume_->read({0, 1});
+  ASSERT_TRUE(completes_within(read, 10s));
+  EXPECT_TRUE(read.get_value().is_ok());
 }
 
 TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
