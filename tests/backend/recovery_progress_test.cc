@@ -92,17 +92,22 @@ TEST_F(RecoveryProgressTest, HungSourceBlocksNoComparisonOfOtherGroups) {
 TEST_F(RecoveryProgressTest, ReadsLeaveAHungDeviceWhateverTheEarlierLatency) {
   start_three_nodes();
   write_blocks({0, 30 * kChunkBlockCount}, 7);
-  const auto read_chunks = [&] { return volume_->read({0, 30 * kChunkBlockCount}); };
   for (std::size_t index = 0; index < 3; ++index) {
     get_device(index).get_options() = {.min_latency = 600ms, .max_latency = 600ms};
   }
-  ASSERT_TRUE(get_simulator().run_until_ready(read_chunks()).is_ok());
+  ASSERT_TRUE(get_simulator().run_until_ready(volume_->read({0, 30 * kChunkBlockCount})).is_ok());
   get_device(0).get_options() = {.min_latency = 1h, .max_latency = 1h};
   get_device(1).get_options() = get_device(2).get_options() = {};
   get_simulator().run_for(3s);  // The host no longer avoids any shard.
-  auto read = read_chunks();
-  ASSERT_TRUE(completes_within(read, 1100ms));
-  EXPECT_TRUE(read.get_value().is_ok());
+  std::array<Future<Result<std::vector<Extent>>>, 30> reads;  // They fit in the read window.
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    reads.at(index) = volume_->read({index * kChunkBlockCount, 1});
+  }
+  get_simulator().run_for(1100ms);
+  for (auto& read : reads) {
+    ASSERT_TRUE(read.is_ready());
+    EXPECT_TRUE(read.get_value().is_ok());
+  }
 }
 
 TEST_F(RecoveryProgressTest, ReadCompletesIfEveryDeviceTakesSeconds) {
