@@ -9,8 +9,8 @@ Found by an independent tester (a model), whose part was the repairs of earlier 
 
 ## Fix
 
-They are cancelled like those of a closed one. The cost is that the earlier bug returns, and that a request of an
-open connection now causes it too.
+They were cancelled like those of a closed one, which brought the earlier bug back. Now
+[only an overlapping request](bug-half-closed-unread-write-changes-block.md) cancels them.
 
 ## Test
 

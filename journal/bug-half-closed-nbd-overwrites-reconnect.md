@@ -21,5 +21,5 @@ that. Submitted writes keep their order and complete.
 
 ## Costs and alternatives
 
-A client that shuts down with more than its budget outstanding loses the excess, unacknowledged, if another
-client is active.
+A client that shut down with more than its budget outstanding lost the excess, unacknowledged, if another
+client was active. [An exact rule](bug-half-closed-unread-write-changes-block.md) has replaced this fix and its cost.

@@ -12,10 +12,18 @@ writes after 2 s.
 
 The server cancelled nothing of such a client. But a relay forwards its client's exit in the same way, so a dead
 client's write [overwrote a later one](bug-half-closed-nbd-overwrites-reconnect.md), and then
-[changed a block between two reads](bug-half-closed-nbd-changes-read-block.md). An error for an unacknowledged write
-is less harmful, so the attempt is undone and the bug is open. Cancelling only the writes that a later request
-overlaps was not tried.
+[changed a block between two reads](bug-half-closed-nbd-changes-read-block.md). That attempt was undone.
+
+## Fix
+
+A half-closed connection loses only the modifications that
+[a later request overlaps](bug-half-closed-unread-write-changes-block.md). Those must fail: the client may be dead, and on a
+full backend the later request would wait for ever.
+
+For the same reason its writes are cancelled if they have kept the volume's budget from another request for 5 s without
+any progress. Before, two such connections blocked the discards of an open one without a bound.
 
 ## Test
 
-`ConnectionGroupTest.NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply` is an expected failure.
+`ConnectionGroupTest.NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply`,
+`WaitingWritesOfHalfClosedConnectionsDoNotKeepTheBudgetFromADiscard` and `ConnectionGroupModelTest`.

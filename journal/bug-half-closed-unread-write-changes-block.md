@@ -6,9 +6,24 @@ The client is behind a relay, and the reader was already connected. Commit 200f7
 
 ## Cause
 
-`admit_request` compares a half-closed connection's write only with later modifications, and not with later reads.
+`admit_request` compared a half-closed connection's write only with later modifications, and not with later reads.
+More generally, a connection learned of its own close only when it submitted a write, and guessed from a ring of 256
+ranges what had happened since.
 
-## State
+## Fix
 
-Open; no fix was tried. The group's history could record reads too.
-`test_half_closed_unread_write_changes_block.py` is an expected failure.
+One rule replaces the three earlier mechanisms: once a peer has closed its sending side, each of its modifications finishes
+or is dropped before an overlapping request of another connection begins. Before each request, `ConnectionGroup` asks an
+epoll instance for hangups, so it knows exactly which connections had closed. A half-closed one cancels its overlapping
+modifications, and records the range for those that it has not read yet.
+
+## Test
+
+`ConnectionGroupTest.UnreadWriteOfHalfClosedConnectionDoesNotFollowALaterRead`, and `ConnectionGroupModelTest`, which
+checks 20,000 random steps of both protocols for late writes and for errors without a conflict.
+
+## Costs and alternatives
+
+An export with several connections makes one `epoll_wait` for each request, and each used export has one more descriptor.
+Recording reads in the ring would have dropped a write that was sent after the read, because the ring cannot tell when
+the connection closed.

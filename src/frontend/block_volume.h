@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -19,7 +20,13 @@ struct ByteRange {
   std::uint64_t size_bytes = 0;
 
   bool operator==(const ByteRange&) const = default;
+  bool overlaps(ByteRange other) const {
+    return std::max(offset, other.offset) <
+           std::min(offset + size_bytes, other.offset + other.size_bytes);
+  }
 };
+
+inline constexpr ByteRange kWholeVolume{.size_bytes = kMaxVolumeSizeBytes};
 
 // The blocks that a non-empty byte range touches.
 inline BlockRange get_covering_blocks(ByteRange range) {
@@ -56,9 +63,9 @@ class BlockVolume {
   virtual Future<Status> modify_range(ByteRange range, Buffer data, SubmitterId /*submitter_id*/) {
     return data.is_empty() ? write_zeroes(range) : write(range.offset, std::move(data));
   }
-  // Drops the blocks of the submitter's modifications that backpressure has not admitted yet. Such
-  // a modification fails with kUnavailable once its admitted blocks have taken effect.
-  virtual void cancel_waiting_modifications(SubmitterId /*submitter_id*/) {}
+  // Of the submitter's modifications that overlap `range`, drops all blocks that backpressure has
+  // not admitted yet. They fail with kUnavailable once their admitted blocks have taken effect.
+  virtual void cancel_waiting_modifications(SubmitterId /*submitter_id*/, ByteRange /*range*/) {}
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
   virtual Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) = 0;
 

@@ -1,55 +1,9 @@
-// I11 across connections and protocols, on real sockets. The server runs only while a test waits.
+// I11 across connections and protocols.
 
-#include <sys/socket.h>
-#include <sys/un.h>
-
-#include "frontend/nbd/test_client.h"
-#include "frontend/vhost_user/test_fixture.h"
-#include "io/unix_socket.h"
-#include "targets/target_check.h"
+#include "frontend/connection_group_fixture.h"
 
 namespace twinblk::vhost_user {
 namespace {
-
-class ConnectionGroupTest : public VhostUserTest {
- protected:
-  static void send_bytes(const FileDescriptor& socket, const std::string& bytes) {
-    ASSERT_EQ(send(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT), std::ssize(bytes));
-  }
-
-  static void send_write(const FileDescriptor& socket, std::uint32_t size_bytes, char value) {
-    const nbd::RequestHeader header{.type = nbd::kCommandWrite, .length = size_bytes};
-    send_bytes(socket, nbd::encode_string(header, std::string(size_bytes, value)));
-  }
-
-  FileDescriptor connect_nbd_client() {
-    using namespace nbd;
-    FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM, 0));
-    sockaddr_un address{.sun_family = AF_UNIX};
-    nbd_path_.native().copy(address.sun_path, sizeof(address.sun_path) - 1);
-    EXPECT_EQ(connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
-    send_bytes(socket,
-               encode_string(Uint32(kHandshakeFixedNewstyle),
-                             OptionHeader{.option = kOptionGo, .length = 6}, Uint32(0), Uint16(0)));
-    server.run_iterations();
-    return socket;
-  }
-
-  void submit_guest_write(char value) {
-    client.get_memory().front() = static_cast<std::byte>(value);
-    submit_request(0, VIRTIO_BLK_T_OUT);
-  }
-
-  char read_first_byte() {
-    server.run_iterations(5000);
-    return static_cast<char>(read_volume({0, 1}).get_bytes().front());
-  }
-
- private:
-  const std::filesystem::path nbd_path_ = directory.get_path() / "disk.nbd";
-  std::unique_ptr<Export> nbd_server_ = create_nbd_server(
-      *loop, *listen_on_unix_socket(*loop, nbd_path_), "disk", server.volume, server.group);
-};
 
 TEST_F(ConnectionGroupTest, UnreadWriteOfClosedNbdConnectionDoesNotOverwriteGuestWrite) {
   FileDescriptor closed = connect_nbd_client();
@@ -86,24 +40,38 @@ TEST_F(ConnectionGroupTest, ClientThatClosesOnlyItsSendingSideLosesNoWrite) {
 
 TEST_F(ConnectionGroupTest, NewConnectionDoesNotFailTheWriteOfAClientThatAwaitsItsReply) {
   const FileDescriptor socket = connect_nbd_client();
-  std::array<char, kBlockSize> handshake{};
-  ASSERT_GT(recv(socket.get(), handshake.data(), handshake.size(), MSG_DONTWAIT), 0);
   server.volume.set_full(true);
   send_write(socket, kBlockSize, 'N');
   ASSERT_EQ(shutdown(socket.get(), SHUT_WR), 0);
   const FileDescriptor other = connect_nbd_client();
+  send_bytes(other, nbd::encode_string(nbd::RequestHeader{
+                        .type = nbd::kCommandRead, .offset = kBlockSize, .length = 1}));
   // The new connection's timer of 2 s expires first.
   wait_for(loop->sleep_for(std::chrono::milliseconds(2100)));
   server.run_iterations();
-  expect_at_most("failed_write_count", TestServer::is_readable(socket.get()) ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_TRUE(TestServer::is_readable(other.get()));
+  EXPECT_FALSE(TestServer::is_readable(socket.get()));
+}
+
+TEST_F(ConnectionGroupTest, UnreadWriteOfHalfClosedConnectionDoesNotFollowALaterRead) {
+  const FileDescriptor half_closed = connect_nbd_client();
+  const FileDescriptor open = connect_nbd_client();
+  const auto read_block = [&] {
+    send_bytes(open, nbd::encode_string(
+                         nbd::RequestHeader{.type = nbd::kCommandRead, .length = kBlockSize}));
+    server.run_iterations();
+    return receive_available_bytes(open);
+  };
+  send_write(half_closed, 128 * kKiB, 'O');
+  ASSERT_EQ(shutdown(half_closed.get(), SHUT_WR), 0);
+  const std::string first_reply = read_block();
+  ASSERT_EQ(first_reply.size(), sizeof(nbd::SimpleReply) + kBlockSize);
+  EXPECT_TRUE(read_block() == first_reply);
 }
 
 TEST_F(ConnectionGroupTest, WaitingWriteOfHalfClosedConnectionEndsBeforeALaterRead) {
   const FileDescriptor half_closed = connect_nbd_client();
   const FileDescriptor open = connect_nbd_client();
-  std::array<char, kBlockSize> handshake{};
-  ASSERT_GT(recv(half_closed.get(), handshake.data(), handshake.size(), MSG_DONTWAIT), 0);
   server.volume.set_full(true);
   send_write(half_closed, kBlockSize, 'O');
   ASSERT_EQ(shutdown(half_closed.get(), SHUT_WR), 0);
@@ -138,6 +106,32 @@ TEST_F(ConnectionGroupTest, UnreadWriteOfHalfClosedConnectionDoesNotOverwriteLat
     }));
     EXPECT_EQ(read_first_byte(), 'N') << "is_blocked=" << is_blocked;
   }
+}
+
+TEST_F(ConnectionGroupTest, WaitingWritesOfHalfClosedConnectionsDoNotKeepTheBudgetFromADiscard) {
+  server.volume.set_full(true);
+  const std::array sockets{connect_nbd_client(), connect_nbd_client()};
+  const FileDescriptor open = connect_nbd_client();
+  std::string writes;
+  for (int count = 0; count < 2048; ++count) {
+    writes += nbd::encode_string(nbd::RequestHeader{.type = nbd::kCommandWrite, .length = 1}) + 'O';
+  }
+  for (const FileDescriptor& socket : sockets) {
+    send_bytes(socket, writes);
+    server.run_iterations();
+  }
+  for (const FileDescriptor& socket : sockets) {
+    ASSERT_EQ(shutdown(socket.get(), SHUT_WR), 0);
+  }
+  send_bytes(open, nbd::encode_string(nbd::RequestHeader{
+                       .type = nbd::kCommandTrim, .offset = kMiB, .length = kMiB}));
+  server.run_iterations();
+  ASSERT_FALSE(TestServer::is_readable(open.get()));
+  // The server counts intervals of 500 ms, so this bound does not depend on the machine's speed.
+  for (int count = 0; count < 20 && !TestServer::is_readable(open.get()); ++count) {
+    wait_for(loop->sleep_for(std::chrono::milliseconds(500)));
+  }
+  EXPECT_TRUE(TestServer::is_readable(open.get()));
 }
 
 TEST_F(ConnectionGroupTest, NbdRequestWaitsForSubmittedWriteOfClosedGuest) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -59,15 +60,38 @@ class MemoryVolume final : public BlockVolume {
 
   Future<Status> modify_range(ByteRange range, Buffer data, SubmitterId submitter_id) override {
     if (is_full_ && !data.is_empty()) {
-      return waiting_writes_[submitter_id].emplace_back().get_future();
+      waiting_writes_.push_back({range, std::move(data), submitter_id});
+      return waiting_writes_.back().completion.get_future();
     }
     return BlockVolume::modify_range(range, std::move(data), submitter_id);
   }
 
-  void cancel_waiting_modifications(SubmitterId submitter_id) override {
-    for (Promise<Status>& write : std::exchange(waiting_writes_[submitter_id], {})) {
-      write.set_value(Status(ErrorCode::kUnavailable, "the write was cancelled"));
+  void cancel_waiting_modifications(SubmitterId submitter_id, ByteRange range) override {
+    waiting_writes_.remove_if([&](WaitingWrite& waiting) {
+      if (waiting.submitter_id != submitter_id || !waiting.range.overlaps(range)) {
+        return false;
+      }
+      waiting.completion.set_value(Status(ErrorCode::kUnavailable, "the write was cancelled"));
+      return true;
+    });
+  }
+
+  // The oldest write that set_full() has delayed can no longer be cancelled.
+  void admit_waiting_write() {
+    if (!waiting_writes_.empty()) {
+      admitted_writes_.splice(admitted_writes_.end(), waiting_writes_, waiting_writes_.begin());
     }
+  }
+
+  // The oldest admitted write takes effect and completes. Returns false if there is none.
+  bool commit_admitted_write() {
+    if (admitted_writes_.empty()) {
+      return false;
+    }
+    WaitingWrite& admitted = admitted_writes_.front();
+    admitted.completion.set_value(write(admitted.range.offset, admitted.data).take_value());
+    admitted_writes_.pop_front();
+    return true;
   }
 
   Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override {
@@ -92,7 +116,7 @@ class MemoryVolume final : public BlockVolume {
     is_stalled_ = is_stalled;
     stall_changed_.notify_all();
   }
-  // While set, a write through modify_range() has no effect and waits until it is cancelled.
+  // While set, a write through modify_range() waits until it is cancelled or committed.
   void set_full(bool is_full) { is_full_ = is_full; }
   // Requests that complete later return `error`, unless it is success.
   void set_error(Status error) { error_ = std::move(error); }
@@ -101,6 +125,13 @@ class MemoryVolume final : public BlockVolume {
   std::uint64_t get_guest_start_count() const { return guest_start_count_; }
 
  private:
+  struct WaitingWrite {
+    ByteRange range;
+    Buffer data;
+    SubmitterId submitter_id = SubmitterId::kNone;
+    Promise<Status> completion;
+  };
+
   void validate_range(ByteRange range, std::uint64_t max_size_bytes) const {
     CHECK(range.size_bytes > 0 && range.size_bytes <= max_size_bytes &&
               range.offset < size_bytes_ && range.size_bytes <= size_bytes_ - range.offset,
@@ -143,7 +174,8 @@ class MemoryVolume final : public BlockVolume {
   Status error_;
   bool is_stalled_ = false;
   bool is_full_ = false;
-  std::map<SubmitterId, std::vector<Promise<Status>>> waiting_writes_;
+  std::list<WaitingWrite> waiting_writes_;
+  std::list<WaitingWrite> admitted_writes_;
   Condition stall_changed_;
   Condition grown_;
 };

@@ -44,8 +44,8 @@ class AttachedVolume final : public BlockVolume {
   Future<Status> write(std::uint64_t offset, Buffer data) override;
   Future<Status> write_zeroes(ByteRange range) override;
   Future<Status> modify_range(ByteRange range, Buffer data, SubmitterId submitter_id) override;
-  void cancel_waiting_modifications(SubmitterId submitter_id) override {
-    scheduler_.cancel_waiting_pieces(submitter_id);
+  void cancel_waiting_modifications(SubmitterId submitter_id, ByteRange range) override {
+    scheduler_.cancel_waiting_pieces(submitter_id, range);
   }
   Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override;
   void notify_guest_start() override { on_guest_start_(); }

@@ -64,6 +64,8 @@ class Stream {
   virtual bool is_peer_closed() const = 0;
   // The same, but false if the peer is known to be still receiving.
   virtual bool is_peer_disconnected() const { return is_peer_closed(); }
+  // The socket whose POLLRDHUP is is_peer_closed(), or -1.
+  virtual int get_descriptor() const { return -1; }
 };
 
 // Destruction stops listening.

@@ -35,6 +35,7 @@ class SocketStream final : public Stream {
   Future<> wait_until_sent(std::size_t limit_bytes) override;
   bool is_peer_closed() const override;
   bool is_peer_disconnected() const override;
+  int get_descriptor() const override { return socket_->get_descriptor(); }
 
  private:
   struct SendWaiter {

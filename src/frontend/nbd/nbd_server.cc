@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/icl/interval_set.hpp>
 #include <chrono>
 #include <list>
 #include <optional>
@@ -26,56 +27,58 @@ constexpr std::uint64_t kConnectionBudgetBytes = kMaxRequestBytes;
 constexpr std::uint64_t kVolumeBudgetBytes = 2 * kConnectionBudgetBytes;
 // Charging small requests this much also bounds the number of requests.
 constexpr std::uint64_t kMinRequestCostBytes = 16 * kKiB;
-// How long a new connection waits for closed ones to submit their remaining requests, and for the
-// volume to admit those.
+// How long a new connection waits for closed ones to finish their modifications.
 constexpr Duration kDrainTimeout = std::chrono::seconds(2);
 // The requests of a connection without progress for this long leave the volume's budget.
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 // Beyond this many bytes they stay in it, and the connection is closed after the timeout.
 constexpr std::uint64_t kMaxHeldBytes = 8 * kConnectionBudgetBytes;
 constexpr Duration kStallTimeout = std::chrono::seconds(5);
+// Beyond this many, a connection's superseded ranges are joined into one.
+constexpr std::size_t kMaxSupersededRangeCount = 16384;
 
-struct Connection final : ConnectionGroup::ClosingConnection {
-  Connection(std::unique_ptr<Stream> accepted_stream, ConnectionGroup& group)
-      : stream(std::move(accepted_stream)), reader(*stream), cursor(group) {}
+using ByteSet = boost::icl::interval_set<std::uint64_t>;
 
-  bool check_order() {
-    return cursor.may_modify([this] { return stream->is_peer_closed(); });
+ByteSet::interval_type make_interval(ByteRange range) {
+  return ByteSet::interval_type::right_open(range.offset, range.offset + range.size_bytes);
+}
+
+struct Connection final : ConnectionGroup::Connection {
+  explicit Connection(std::unique_ptr<Stream> accepted_stream)
+      : stream(std::move(accepted_stream)), reader(*stream) {}
+
+  bool poll_hangup() override {
+    const bool is_closed = stream->is_peer_closed();
+    is_abandoned |= is_closed && stream->is_peer_disconnected();
+    return is_closed;
   }
 
   // A client that has closed only its sending side may await the replies, or be the relay of one
-  // that has exited. So its request is dropped only if it could overwrite a later one.
-  bool admit_request(const Request& request) {
-    const RequestHeader& header = request.header;
-    if (request.validation.is_ok() &&
-        (header.type == kCommandWrite || header.type == kCommandTrim ||
-         header.type == kCommandWriteZeroes)) {
-      const ByteRange range{header.offset, header.length};
-      if (!check_order() && (stream->is_peer_disconnected() ||
-                             cursor.may_overlap_later_modification(range))) [[unlikely]] {
-        return false;
+  // that has exited. So it loses only the modifications that overlap `range`.
+  bool abandon_modifications(ByteRange range) override {
+    if (is_abandoned) {
+      range = kWholeVolume;
+      if (receiver.is_pending()) {
+        COUNT_PROBE("nbd.blocked_closed_connection_dropped");
+        drop_unread_requests();
       }
-      cursor.record_modification(range);
+    } else if (receiver.is_pending()) {
+      superseded_bytes.add(make_interval(range));
+      if (superseded_bytes.iterative_size() > kMaxSupersededRangeCount) {
+        superseded_bytes = ByteSet(hull(superseded_bytes));
+      }
     }
-    cursor.record_request();
-    return true;
+    return handler && handler->cancel_modifications(range);
   }
 
-  bool abandon_if_closed() override {
-    if (!handler || !stream->is_peer_closed()) {
-      return false;
-    }
-    if (receiver.is_pending()) {
-      COUNT_PROBE("nbd.blocked_closed_connection_dropped");
-      drop_unread_requests();
-    }
-    handler->cancel_waiting_modifications();
-    return handler->is_modifying();
+  bool is_superseded(const Request& request) const {
+    return !superseded_bytes.empty() && request.is_modification() &&
+           intersects(superseded_bytes, make_interval(request.get_accessed_range()));
   }
 
-  // A new connection waits for a client that has only sent NBD_CMD_DISC until the timeout.
-  bool has_left(bool has_timed_out) const {
-    return stream->is_peer_closed() || (!has_timed_out && !receiver.is_pending());
+  // True if the client has closed or sent NBD_CMD_DISC, and a modification may be unfinished.
+  bool is_draining() const {
+    return receiver.is_pending() ? stream->is_peer_closed() : handler && handler->is_modifying();
   }
 
   // The memory that only the client can free, by reading replies or completing a payload.
@@ -104,7 +107,8 @@ struct Connection final : ConnectionGroup::ClosingConnection {
 
   std::unique_ptr<Stream> stream;
   StreamReader reader;
-  ConnectionGroup::Cursor cursor;
+  bool is_abandoned = false;  // No client awaits its replies.
+  ByteSet superseded_bytes;   // What other connections have accessed since its peer closed.
   Semaphore budget{kConnectionBudgetBytes};
   std::optional<RequestHandler> handler;
   bool is_waiting_for_volume_budget = false;
@@ -135,11 +139,11 @@ class Server final : public Export {
   Future<> serve_connection(std::unique_ptr<Stream> stream);
   Future<Status> run_session(Connection& connection);
   Future<Status> receive_requests(Connection& connection);
-  Future<> drain_earlier_connections(const Connection& connection, Future<>& timer);
-  Future<> wait_for_abandoned_modifications(const Connection& connection, Future<>& timer);
+  Future<> drain_earlier_connections(const Connection& connection);
   Future<> finish_requests(Connection& connection);
   Future<Semaphore::Permit> acquire_volume_permit(Connection& connection, std::uint64_t cost_bytes);
   Future<> release_stalled_requests();
+  void release_closed_connections();
   void log_error(std::string_view action, const Status& error);
 
   EventLoop& loop_;
@@ -147,7 +151,9 @@ class Server final : public Export {
   BlockVolume& volume_;
   const std::shared_ptr<ConnectionGroup> group_;
   Semaphore budget_{kVolumeBudgetBytes};
-  Condition receiver_stopped_;
+  // For how long no waiting request has got its budget and no modification has finished.
+  Duration budget_stall_duration_{};
+  Condition drained_;
   std::uint64_t error_count_ = 0;
   std::list<Connection> connections_;  // In the order of acceptance.
   Future<> stall_check_;
@@ -175,15 +181,16 @@ Future<> Server::accept_connections(std::unique_ptr<Listener> listener) {
 }
 
 Future<> Server::serve_connection(std::unique_ptr<Stream> stream) {
-  const auto connection = connections_.emplace(connections_.end(), std::move(stream), *group_);
-  // The requests so far precede this connection's close.
-  connection->check_order();
+  const auto connection = connections_.emplace(connections_.end(), std::move(stream));
+  group_->add_connection(*connection, connection->stream->get_descriptor());
+  // A peer that has closed before it was accepted may have done so before any request.
+  if (group_->has_started_request() && connection->poll_hangup()) {
+    connection->superseded_bytes.add(make_interval(kWholeVolume));
+  }
   Future<> dropped = connection->dropped.get_future();
   connection->receiver = run_session(*connection);
   co_await wait_for_any(connection->receiver, dropped);
-  receiver_stopped_.notify_all();
   connection->is_waiting_for_volume_budget = false;
-  group_->add_closing_connection(*connection);
   if (connection->receiver.is_ready() &&
       connection->receiver.get_value().get_code() == ErrorCode::kInvalidArgument) {
     log_error("closing", connection->receiver.get_value());
@@ -201,7 +208,7 @@ Future<> Server::finish_requests(Connection& connection) {
   if (connection.handler && connection.handler->is_modifying()) {
     co_await connection.handler->wait_for_modifications();
   }
-  group_->notify_progress();
+  drained_.notify_all();
   co_await connection.budget.acquire(kConnectionBudgetBytes);
   co_await connection.stream->wait_until_sent(0);
 }
@@ -211,11 +218,11 @@ Future<Status> Server::run_session(Connection& connection) {
       *connection.stream, connection.reader, export_name_, volume_.get_size_bytes());
   const Result<SessionOptions> options = co_await handshake;
   CO_RETURN_IF_ERROR(options);
-  connection.handler.emplace(*connection.stream, volume_, export_name_, *options);
-  Future<> timer = loop_.sleep_for(kDrainTimeout);
-  co_await drain_earlier_connections(connection, timer);
-  co_await wait_for_abandoned_modifications(connection, timer);
-  timer = {};
+  connection.handler.emplace(*connection.stream, volume_, export_name_, *options, [this] {
+    budget_stall_duration_ = {};
+    group_->notify_progress();
+  });
+  co_await drain_earlier_connections(connection);
   co_return co_await receive_requests(connection);
 }
 
@@ -251,12 +258,10 @@ Future<Status> Server::receive_requests(Connection& connection) {
     const bool is_valid = request.validation.is_ok();
     const std::uint64_t cost_bytes =
         std::max(kMinRequestCostBytes, is_valid ? RequestHandler::get_buffer_bytes(header) : 0);
-    // While it waits, this coroutine would not notice that the client has left.
-    group_->add_closing_connection(connection);
     request.connection_permit = co_await connection.budget.acquire(cost_bytes);
     request.volume_permit = co_await acquire_volume_permit(connection, cost_bytes);
     connection.is_waiting_for_volume_budget = false;
-    connection.unlink();
+    budget_stall_duration_ = {};
 
     // A run of large requests is background work. A single one holds up the small ones behind it.
     const bool is_small = cost_bytes <= kMaxSmallBytes;
@@ -276,70 +281,56 @@ Future<Status> Server::receive_requests(Connection& connection) {
       status = co_await connection.reader.skip_bytes(header.length);
       CO_RETURN_IF_ERROR(status);
     }
-    while (!group_->may_start_request()) {
-      group_->add_closing_connection(connection);
+    while (!connection.is_superseded(request) &&
+           !group_->may_start_request(connection, request.get_accessed_range())) {
       co_await group_->wait_for_progress();
-      connection.unlink();
     }
-    if (!connection.admit_request(request)) [[unlikely]] {
-      co_return Status(ErrorCode::kUnavailable, "the client has left");
+    if (connection.is_superseded(request)) [[unlikely]] {
+      request.validation = Status(ErrorCode::kUnavailable,
+                                  "another connection accessed the range after this one closed");
     }
     connection.handler->start_request(std::move(request));
   }
 }
 
-// I11: a client that reconnects resends its writes and then issues newer ones. A write that is
-// still unread in its old socket must not be submitted after those.
-Future<> Server::drain_earlier_connections(const Connection& connection, Future<>& timer) {
-  while (true) {
+// A client that exits without awaiting its replies still expects the next one to read its writes.
+Future<> Server::drain_earlier_connections(const Connection& connection) {
+  Future<> timer = loop_.sleep_for(kDrainTimeout);
+  while (!timer.is_ready()) {
     const auto earlier = std::ranges::find_if(connections_, [&](const Connection& candidate) {
-      return &candidate == &connection ||
-             (candidate.receiver.is_pending() && candidate.stream->is_peer_closed());
+      return &candidate == &connection || candidate.is_draining();
     });
     if (&*earlier == &connection) {
       co_return;
     }
-    if (timer.is_ready()) {
-      COUNT_PROBE("nbd.drain_timed_out");
-      earlier->drop_unread_requests();
-    } else {
-      COUNT_PROBE("nbd.waited_for_closed_connection");
-      Future<> receiver_stopped = receiver_stopped_.wait();
-      co_await wait_for_any(receiver_stopped, timer);
-    }
+    COUNT_PROBE("nbd.waited_for_closed_connection");
+    Future<> drained = drained_.wait();
+    co_await wait_for_any(drained, timer);
   }
+  COUNT_PROBE("nbd.drain_timed_out");
 }
 
-// I11: a read does not wait for a write in progress, so the new client could otherwise see a block
-// change between two reads although it has not written it. On a full backend, a write that
-// is not admitted may wait for this client's discard, so it is dropped after the timeout.
-Future<> Server::wait_for_abandoned_modifications(const Connection& connection, Future<>& timer) {
-  while (true) {
-    const auto earlier = std::ranges::find_if(connections_, [&](const Connection& candidate) {
-      return &candidate == &connection || (candidate.handler && candidate.handler->is_modifying() &&
-                                           candidate.has_left(timer.is_ready()));
-    });
-    if (&*earlier == &connection) {
-      co_return;
+// On a full backend, their waiting writes could otherwise keep the budget from the discard that
+// they wait for.
+void Server::release_closed_connections() {
+  for (Connection& connection : connections_) {
+    if (connection.handler && connection.handler->is_modifying() && connection.poll_hangup()) {
+      connection.is_abandoned |= budget_stall_duration_ >= kStallTimeout;
+      connection.abandon_modifications({});
     }
-    COUNT_PROBE("nbd.waited_for_abandoned_modification");
-    Future<> finished = earlier->handler->wait_for_modifications();
-    if (!timer.is_ready()) {
-      co_await wait_for_any(finished, timer);
-      continue;
-    }
-    earlier->abandon_if_closed();
-    co_await finished;
   }
 }
 
 // A stopped client with several connections could otherwise hold the whole budget.
 Future<> Server::release_stalled_requests() {
+  budget_stall_duration_ = {};
   while (std::ranges::any_of(connections_, &Connection::is_waiting_for_volume_budget)) {
     for (Connection& connection : connections_) {
       connection.checked_progress = connection.get_progress();
     }
+    budget_stall_duration_ += kStallCheckInterval;
     co_await loop_.sleep_for(kStallCheckInterval);
+    release_closed_connections();
     std::uint64_t total_bytes = 0;
     for (const Connection& connection : connections_) {
       total_bytes += connection.get_held_bytes();

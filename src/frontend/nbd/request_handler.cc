@@ -169,12 +169,28 @@ void RequestHandler::start_request(Request&& request) {
   release_request(std::move(request));
 }
 
+bool RequestHandler::cancel_modifications(ByteRange range) {
+  bool has_overlap = false;
+  bool needs_cancellation = false;
+  for (Modification& modification : modifications_) {
+    if (modification.request.get_accessed_range().overlaps(range)) {
+      has_overlap = true;
+      needs_cancellation |= !std::exchange(modification.is_cancelled, true);
+    }
+  }
+  if (needs_cancellation) {
+    volume_.cancel_waiting_modifications(make_submitter_id(this), range);
+  }
+  return has_overlap;
+}
+
 void RequestHandler::finish_modification(Modification& modification) {
   const std::unique_ptr<Modification> owner(&modification);
   modifications_.erase(modifications_.iterator_to(modification));
   if (modifications_.empty()) {
     modifications_finished_.notify_all();
   }
+  on_modification_end_();
   const RequestHeader& header = modification.request.header;
   if (const Status& status = modification.result.get_value(); status.is_ok()) {
     stream_.send(encode_message(SimpleReply{.cookie = header.cookie}));

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/synchronization.h"
@@ -14,6 +15,16 @@
 namespace twinblk::nbd {
 
 struct Request {
+  bool is_modification() const {
+    return header.type == kCommandWrite || header.type == kCommandTrim ||
+           header.type == kCommandWriteZeroes;
+  }
+  ByteRange get_accessed_range() const {
+    return validation.is_ok() && header.type != kCommandFlush
+               ? ByteRange{header.offset, header.length}
+               : ByteRange();
+  }
+
   RequestHeader header;
   Status validation;  // If it is an error, the request is only answered with it.
   Buffer data;        // The payload of a valid write.
@@ -27,8 +38,12 @@ class RequestHandler {
  public:
   // The arguments must outlive the handler.
   RequestHandler(Stream& stream, BlockVolume& volume, const std::string& export_name,
-                 SessionOptions options)
-      : stream_(stream), volume_(volume), export_name_(export_name), options_(options) {}
+                 SessionOptions options, std::function<void()> on_modification_end)
+      : stream_(stream),
+        volume_(volume),
+        export_name_(export_name),
+        options_(options),
+        on_modification_end_(std::move(on_modification_end)) {}
   RequestHandler(const RequestHandler&) = delete;
   RequestHandler& operator=(const RequestHandler&) = delete;
   ~RequestHandler();
@@ -46,9 +61,9 @@ class RequestHandler {
   bool is_modifying() const { return !modifications_.empty(); }
   // Completes when is_modifying() next becomes false.
   Future<> wait_for_modifications() { return modifications_finished_.wait(); }
-  void cancel_waiting_modifications() {
-    volume_.cancel_waiting_modifications(make_submitter_id(this));
-  }
+  // Drops what the volume has not admitted of the modifications that overlap `range`. Returns true
+  // while one of those has not completed.
+  bool cancel_modifications(ByteRange range);
   // Returns to the volume's budget what the requests with unsent replies hold.
   void release_volume_permits();
 
@@ -65,6 +80,7 @@ class RequestHandler {
     RequestHandler& handler;
     Request request;
     Future<Status> result;
+    bool is_cancelled = false;
     boost::intrusive::list_member_hook<> hook;
   };
 
@@ -81,6 +97,7 @@ class RequestHandler {
   BlockVolume& volume_;
   const std::string& export_name_;
   const SessionOptions options_;
+  const std::function<void()> on_modification_end_;
   std::uint64_t error_count_ = 0;
   boost::intrusive::list<
       Modification, boost::intrusive::member_hook<

@@ -10,7 +10,7 @@ namespace {
 
 Future<> wait_for_modification(ExportState& shared, Future<Status> modification) {
   ++shared.closed_connections.modification_count;
-  shared.group->add_closing_connection(shared.closed_connections);
+  shared.group->add_closed_connection(shared.closed_connections);
   co_await wait_for_any(modification);
   if (--shared.closed_connections.modification_count == 0) {
     shared.closed_connections.unlink();
@@ -30,15 +30,20 @@ void ExportState::log_error(std::string_view context, const Status& error) {
 void ExportState::abandon_modification(Future<Status> modification, SubmitterId submitter_id) {
   COUNT_PROBE("vhost_user.modification_abandoned");
   abandoned_modifications.add_task(wait_for_modification(*this, std::move(modification)));
-  volume.cancel_waiting_modifications(submitter_id);
+  volume.cancel_waiting_modifications(submitter_id, kWholeVolume);
 }
 
-bool DeviceState::may_modify(ByteRange range) {
-  if (!cursor.may_modify([this] { return socket.has_poll_event(POLLRDHUP); })) [[unlikely]] {
-    fail_device({ErrorCode::kUnavailable, "the frontend closed the connection"});
+DeviceState::DeviceState(ExportState& export_state, const Socket& connection_socket)
+    : shared(export_state), socket(connection_socket) {
+  shared.group->add_connection(*this, socket.get_descriptor());
+}
+
+bool DeviceState::poll_hangup() {
+  if (!socket.has_poll_event(POLLRDHUP)) {
+    return false;
   }
-  cursor.record_modification(range);
-  return failure.is_ok();
+  fail_device({ErrorCode::kUnavailable, "the frontend closed the connection"});
+  return true;
 }
 
 }  // namespace twinblk::vhost_user

@@ -17,8 +17,9 @@
 namespace twinblk::vhost_user {
 
 // Stands for all closed connections, while they have unfinished modifications.
-struct ClosedConnections final : ConnectionGroup::ClosingConnection {
-  bool abandon_if_closed() override { return true; }
+struct ClosedConnections final : ConnectionGroup::Connection {
+  bool poll_hangup() override { return true; }
+  bool abandon_modifications(ByteRange /*range*/) override { return true; }
 
   std::size_t modification_count = 0;
 };
@@ -49,7 +50,14 @@ struct ExportState {
 };
 
 // What the queues of one connection share.
-struct DeviceState {
+struct DeviceState final : ConnectionGroup::Connection {
+  DeviceState(ExportState& export_state, const Socket& connection_socket);
+  ~DeviceState() { shared.group->notify_progress(); }
+
+  bool poll_hangup() override;
+  // The hangup has failed the device. The destruction of its queues abandons the modifications.
+  bool abandon_modifications(ByteRange /*range*/) override { return true; }
+
   // After this, nothing accesses guest memory, and the connection closes.
   void fail_device(Status error) {
     if (failure.is_ok()) {
@@ -57,9 +65,6 @@ struct DeviceState {
       failed.set_value();
     }
   }
-
-  // Call it immediately before submitting a modification. After false, the device has failed.
-  bool may_modify(ByteRange range);
 
   // Calls `function`, which may access shared memory. Returns false if the device has failed before
   // or during the call; what `function` has read is then meaningless.
@@ -80,7 +85,6 @@ struct DeviceState {
   ExportState& shared;
   const Socket& socket;
   Frontend frontend;
-  ConnectionGroup::Cursor cursor{*shared.group};
   std::uint64_t features = 0;
   std::shared_ptr<const GuestMemory> memory = std::make_shared<GuestMemory>();
   DirtyLog log;

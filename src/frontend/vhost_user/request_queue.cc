@@ -250,11 +250,6 @@ bool RequestQueue::fetch_requests() {
     }
     return false;
   }
-  if (!shared_.group->may_start_request()) [[unlikely]] {
-    COUNT_PROBE("vhost_user.waited_for_abandoned_modification");
-    pause_ = pause_fetching(shared_.group->wait_for_progress());
-    return true;
-  }
   is_fetching_ = true;
   std::uint64_t cost_bytes = 0;
   do {
@@ -285,11 +280,16 @@ std::uint64_t RequestQueue::fetch_request() {
     pause_ = pause_fetching(shared_.volume.refresh_size());
     return 0;
   }
+  const ByteRange range{request.range.offset, request.range.size_bytes + request.remaining_bytes};
+  if (!shared_.group->may_start_request(device_, range)) [[unlikely]] {
+    COUNT_PROBE("vhost_user.waited_for_abandoned_modification");
+    pause_ = pause_fetching(shared_.group->wait_for_progress());
+    return 0;
+  }
   has_refreshed_size_ = false;
   if (!device_.access_memory([&] { ring_->consume_request(request.chain.head); })) {
     return 0;
   }
-  device_.cursor.record_request();
   charge_unpaid_work(request);
   ++inflight_count_;
   const std::uint64_t cost_bytes = get_cost_bytes(request);
@@ -313,7 +313,7 @@ void RequestQueue::FetchedRequest::start_request() {
     result = &read;
   } else {
     Buffer data = copy_small_write(queue.device_, request);
-    if (!queue.device_.may_modify(request.range)) [[unlikely]] {
+    if (!queue.device_.failure.is_ok()) [[unlikely]] {
       return;
     }
     write = volume.modify_range(request.range, std::move(data), make_submitter_id(&queue));
@@ -364,7 +364,7 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
         data.push_back(Buffer::allocate(request.range.size_bytes));
         co_await copy_from_guest(device_, request.chain.readable, data);
       }
-      if (!device_.may_modify(request.range)) {
+      if (!device_.failure.is_ok()) {
         co_return;
       }
       Future<Status> modification = shared_.volume.modify_range(

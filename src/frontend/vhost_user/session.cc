@@ -40,7 +40,7 @@ Result<std::uint64_t> decode_features(const Message& message, std::uint64_t offe
 class Session {
  public:
   Session(ExportState& shared, std::unique_ptr<Socket> socket)
-      : socket_(std::move(socket)), device_{.shared = shared, .socket = *socket_} {
+      : socket_(std::move(socket)), device_(shared, *socket_) {
     device_.frontend.record = identify_frontend(socket_->get_descriptor());
     shared.arbiter.add_frontend(device_.frontend);
     socket_->set_event_callback([this](std::uint32_t epoll_events) {

@@ -59,6 +59,7 @@ WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, Reque
 
 Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data,
                                             SubmitterId submitter_id) {
+  const Origin origin{submitter_id, range};
   const bool is_zero = data.is_empty();
   const TimePoint now = loop_.get_time();
   admission_.record_write_arrival(data.get_size(), now);
@@ -76,23 +77,23 @@ Future<Status> WriteScheduler::modify_range(ByteRange range, Buffer data,
     }
   }
   if (get_first_piece_size(range, is_zero) == range.size_bytes) {
-    return enqueue_piece(range, std::move(data), submitter_id, now, std::move(timer));
+    return enqueue_piece(range, std::move(data), origin, now, std::move(timer));
   }
   std::vector<Future<Status>> completions;
   for (std::uint64_t position = 0; position < range.size_bytes;) {
     ByteRange piece{range.offset + position, range.size_bytes - position};
     piece.size_bytes = get_first_piece_size(piece, is_zero);
     completions.push_back(enqueue_piece(
-        piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), submitter_id, now));
+        piece, is_zero ? Buffer() : data.get_slice(position, piece.size_bytes), origin, now));
     position += piece.size_bytes;
   }
   return wait_for_all(std::move(completions), std::move(timer));
 }
 
-Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, SubmitterId submitter_id,
+Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, Origin origin,
                                              TimePoint now, RequestTimer timer) {
   const std::uint64_t limit_position = admission_.reserve_position(data.get_size());
-  Piece piece{range, std::move(data), limit_position, submitter_id, std::move(timer)};
+  Piece piece{range, std::move(data), limit_position, origin, std::move(timer)};
   if (piece.data.is_empty() && piece.is_partial()) {
     piece.data = Buffer::allocate_zeroed(range.size_bytes);
     piece.is_discard_edge = true;
@@ -105,14 +106,17 @@ Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, Submi
   return completion;
 }
 
-void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id) {
-  if (std::ranges::find(waiting_, submitter_id, &Piece::submitter_id) == waiting_.end()) {
+void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange range) {
+  const auto is_cancelled = [&](const Piece& piece) {
+    return piece.origin.submitter_id == submitter_id && piece.origin.range.overlaps(range);
+  };
+  if (std::ranges::none_of(waiting_, is_cancelled)) {
     return;
   }
   const Status error(ErrorCode::kUnavailable,
                      "the connection closed before the modification was admitted");
   for (Piece& piece : std::exchange(waiting_, {})) {
-    if (piece.submitter_id == submitter_id) {
+    if (is_cancelled(piece)) {
       COUNT_PROBE("host.waiting_piece_cancelled");
       piece.completion.set_value(error);
     } else {
@@ -221,7 +225,7 @@ void WriteScheduler::admit_discards_early() {
     const auto make_part = [&](BlockRange range) {
       Piece part{.range = {range.first * kBlockSize, range.get_size_bytes()},
                  .limit_position = piece.limit_position,
-                 .submitter_id = piece.submitter_id};
+                 .origin = piece.origin};
       completions.push_back(part.completion.get_future());
       return part;
     };

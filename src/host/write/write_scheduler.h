@@ -40,7 +40,7 @@ class WriteScheduler {
   Future<Status> modify_range(ByteRange range, Buffer data,
                               SubmitterId submitter_id = SubmitterId::kNone);
   // See BlockVolume::cancel_waiting_modifications().
-  void cancel_waiting_pieces(SubmitterId submitter_id);
+  void cancel_waiting_pieces(SubmitterId submitter_id, ByteRange range = kWholeVolume);
   // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
   bool has_waiting_writes() const { return !waiting_.empty() || !blocked_ranges_.empty(); }
@@ -50,12 +50,17 @@ class WriteScheduler {
   }
 
  private:
+  // The modification that a piece belongs to.
+  struct Origin {
+    SubmitterId submitter_id = SubmitterId::kNone;
+    ByteRange range;
+  };
   // The part of a modification that becomes one record.
   struct Piece {
     ByteRange range;
     Buffer data;  // Empty for zeroes, which cover whole blocks.
     std::uint64_t limit_position = 0;
-    SubmitterId submitter_id = SubmitterId::kNone;
+    Origin origin;
     RequestTimer timer;  // Set if the piece is a whole request.
     Promise<Status> completion;
     bool is_discard_edge = false;  // The partial first or last block of a discard.
@@ -70,8 +75,8 @@ class WriteScheduler {
   };
   using BlockedRanges = std::list<BlockedRange>;
 
-  Future<Status> enqueue_piece(ByteRange range, Buffer data, SubmitterId submitter_id,
-                               TimePoint now, RequestTimer timer = {});
+  Future<Status> enqueue_piece(ByteRange range, Buffer data, Origin origin, TimePoint now,
+                               RequestTimer timer = {});
   // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece, TimePoint now, bool has_waited);
   Future<> admit_waiting_pieces();

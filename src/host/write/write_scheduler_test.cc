@@ -135,6 +135,17 @@ TEST_F(WriteSchedulerTest, CancellationDropsOnlyWaitingPiecesOfItsSubmitter) {
   EXPECT_EQ(get_byte(2 * kBlockSize), 1);
 }
 
+TEST_F(WriteSchedulerTest, CancellationDropsEveryPieceOfTheModificationsThatOverlapItsRange) {
+  usage.cost_bytes = 2 * kGiB;
+  const Buffer data = create_filled_buffer(kMiB, 1);
+  Future<Status> cancelled_write = scheduler.modify_range({0, kMiB}, data, SubmitterId{1});
+  const Future<Status> other_write = scheduler.modify_range({kMiB, kMiB}, data, SubmitterId{1});
+  scheduler.cancel_waiting_pieces(SubmitterId{1}, {kMiB - 1, 1});
+  run_ready_coroutines();
+  EXPECT_EQ(cancelled_write.get_value().get_code(), ErrorCode::kUnavailable);
+  EXPECT_FALSE(other_write.is_ready());
+}
+
 TEST_F(WriteSchedulerTest, CancelledDiscardCompletesOnlyAfterItsAdmittedPiece) {
   usage = {.budget_bytes = kMiB, .cost_bytes = 2 * kMiB, .is_backend_full = true};
   // Its partial first block waits like a write, and its second block passes that.
