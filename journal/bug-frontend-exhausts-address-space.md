@@ -15,9 +15,10 @@ counts until it is really unmapped.
 
 ## Test
 
-`VhostUserIsolationTest.ConnectionsOfOneVolumeShareItsAddressSpaceLimit`.
+`VhostUserIsolationTest.ConnectionsOfOneVolumeShareItsAddressSpaceLimit`, and `MappingBudgetTest`.
 
 ## Costs and alternatives
 
-The frontends of six volumes together can still use the host's limit. Further vhost-user guests are then
-refused, but the host keeps running.
+With one limit for the process, the frontends of six volumes could have every further guest refused. The limit now falls
+as a volume's usage rises, which reserves a part for each volume. Volumes above 1 TiB share 48 TiB instead of 96.
+Revoking the largest user's mappings would guarantee an equal share, but lets one tenant end another's running disk.

@@ -5,7 +5,6 @@
 #include <future>
 
 #include "frontend/vhost_user/test_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -77,26 +76,29 @@ TEST_F(VhostUserIsolationTest, ConnectionsOfOneVolumeShareItsAddressSpaceLimit) 
   EXPECT_EQ(accepted_count, 5U);
 }
 
-TEST(MappingBudgetTest, FrontendsOfSixVolumesLeaveAddressSpaceForAnother) {
-  // It takes whatever is free, since an earlier test's memory may still be mapped.
-  std::array<MappingBudget, 6> budgets;
-  std::vector<MappingBudget*> reservations;
-  constexpr std::uint64_t kSizeBytes = 16 * kGiB;
-  for (MappingBudget& budget : budgets) {
-    while (budget.reserve_mapping(kSizeBytes).is_ok()) {
-      reservations.push_back(&budget);
+TEST(MappingBudgetTest, LargeFrontendsLeaveAddressSpaceAndMappingsForOtherVolumes) {
+  struct Case {
+    std::size_t volume_count;
+    std::uint64_t mapping_bytes;
+    std::size_t guaranteed_count;
+  };
+  for (const Case& test : {Case{32, 16 * kGiB, 64}, Case{512, 16 * kGiB, 4},
+                           Case{32, kBlockSize, 512}, Case{512, kBlockSize, 32}}) {
+    std::vector<MappingBudget> budgets(test.volume_count);
+    std::vector<MappingBudget*> reservations;
+    for (MappingBudget& budget : budgets) {
+      const std::size_t initial_count = reservations.size();
+      while (budget.reserve_mapping(test.mapping_bytes).is_ok()) {
+        reservations.push_back(&budget);
+      }
+      EXPECT_GE(reservations.size() - initial_count, test.guaranteed_count);
+    }
+    EXPECT_LE(reservations.size(), 40960U);
+    EXPECT_LE(reservations.size() * test.mapping_bytes, 112 * kTiB);
+    for (MappingBudget* budget : reservations) {
+      budget->release_mapping(test.mapping_bytes);
     }
   }
-  MappingBudget other;
-  const bool is_accepted = other.reserve_mapping(kSizeBytes).is_ok();
-  if (is_accepted) {
-    reservations.push_back(&other);
-  }
-  for (MappingBudget* budget : reservations) {
-    budget->release_mapping(kSizeBytes);
-  }
-  expect_at_least("accepted_count", is_accepted ? 1 : 0, 1,
-                  ExpectedFailure{.regression_limit = 0, .is_deterministic = false});
 }
 
 // Both times are this thread's CPU time, so the machine's speed and load cancel out.

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -18,10 +19,18 @@ namespace {
 
 using Usage = MappingBudget::Usage;
 
-// Two memory tables of the maximum size coexist while one replaces the other.
-constexpr Usage kExportLimit{.size_bytes = 17 * kTiB, .mapping_count = 2048};
-// Of 128 TiB, and of the default vm.max_map_count of 65,530.
-constexpr Usage kProcessLimit{.size_bytes = 96 * kTiB, .mapping_count = 32768};
+// An export may grow up to `export_limit` while the process stays within `process_limit`. The
+// difference to the next tier's process limit is therefore reserved: for 512 and for 32 exports.
+struct Tier {
+  std::uint64_t export_limit;
+  std::uint64_t process_limit;
+};
+using Tiers = std::array<Tier, 3>;
+
+// Of 128 TiB. Two memory tables of the maximum size coexist while one replaces the other.
+constexpr Tiers kSizeTiers{{{64 * kGiB, 112 * kTiB}, {kTiB, 80 * kTiB}, {17 * kTiB, 48 * kTiB}}};
+// Of the default vm.max_map_count of 65,530.
+constexpr Tiers kCountTiers{{{32, 40960}, {512, 24576}, {2048, 8192}}};
 // Each call holds the process's mmap lock, which a shard's allocation may need.
 constexpr std::uint64_t kUnmapSliceBytes = 16 * kMiB;
 
@@ -34,7 +43,7 @@ struct Unmapping {
 struct ProcessState {
   std::mutex mutex;
   std::condition_variable queue_changed;
-  std::deque<Unmapping> queue;  // Bounded by kProcessLimit.
+  std::deque<Unmapping> queue;  // Bounded by kCountTiers.
   Usage usage;
   bool has_thread = false;
 };
@@ -64,15 +73,21 @@ void run_unmappings() {
   }
 }
 
-Status check_limit(Usage usage, Usage limit, std::uint64_t size_bytes, std::string_view owner) {
-  if (usage.mapping_count < limit.mapping_count &&
-      size_bytes <= limit.size_bytes - usage.size_bytes) {
-    return {};
+Status check_limits(const Tiers& tiers, std::string_view name, std::uint64_t export_total,
+                    std::uint64_t process_total) {
+  const auto* tier = std::ranges::lower_bound(tiers, export_total, {}, &Tier::export_limit);
+  if (tier == tiers.end()) {
+    return make_error(ErrorCode::kNoSpace,
+                      "shared memory with {}={} exceeds the volume's limit of {}", name,
+                      export_total, tiers.back().export_limit);
   }
-  return make_error(ErrorCode::kNoSpace,
-                    "size_bytes={} more of shared memory exceeds the {}'s limit of {} TiB in {} "
-                    "mappings",
-                    size_bytes, owner, limit.size_bytes / kTiB, limit.mapping_count);
+  if (process_total > tier->process_limit) {
+    return make_error(
+        ErrorCode::kNoSpace,
+        "the host's shared memory with {0}={1} exceeds {2}, its limit for a volume with {0}={3}",
+        name, process_total, tier->process_limit, export_total);
+  }
+  return {};
 }
 
 }  // namespace
@@ -95,8 +110,10 @@ Status start_unmapping_thread() {
 Status MappingBudget::reserve_mapping(std::uint64_t size_bytes) {
   ProcessState& state = get_process_state();
   const std::scoped_lock lock(state.mutex);
-  RETURN_IF_ERROR(check_limit(usage_, kExportLimit, size_bytes, "volume"));
-  RETURN_IF_ERROR(check_limit(state.usage, kProcessLimit, size_bytes, "host"));
+  RETURN_IF_ERROR(check_limits(kSizeTiers, "size_bytes", usage_.size_bytes + size_bytes,
+                               state.usage.size_bytes + size_bytes));
+  RETURN_IF_ERROR(check_limits(kCountTiers, "mapping_count", usage_.mapping_count + 1,
+                               state.usage.mapping_count + 1));
   for (Usage* usage : {&usage_, &state.usage}) {
     usage->size_bytes += size_bytes;
     ++usage->mapping_count;

@@ -13,6 +13,7 @@ namespace twinblk::vhost_user {
 Status start_unmapping_thread();
 
 // Limits the address space and the mappings of one export's frontends, and those of all exports.
+// Large exports cannot take the part that is reserved for smaller ones.
 class MappingBudget : public std::enable_shared_from_this<MappingBudget> {
  public:
   struct Usage {
