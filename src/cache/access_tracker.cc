@@ -33,20 +33,38 @@ bool AccessTracker::is_continuation(const Stream& stream, BlockRange range) {
          range.first <= last.get_end() + kMaxGapBlockCount;
 }
 
+// Each read of a descending stream replaces the previous one.
+AccessPattern AccessTracker::start_stream(BlockRange range, TimePoint time) {
+  auto* stream = std::ranges::find_if(streams_, [&](const Stream& candidate) {
+    const std::uint64_t max_gap_count = candidate.descended_count >= kSequentialBlockCount
+                                            ? kMaxSequentialGapBlockCount
+                                            : kMaxGapBlockCount;
+    return candidate.block_count == 0 && range.get_end() <= candidate.last_range.first &&
+           candidate.last_range.first - range.get_end() <= max_gap_count;
+  });
+  std::uint64_t descended_count = 0;
+  if (stream == streams_.end()) {
+    stream = std::ranges::min_element(streams_, {}, &Stream::expiry);
+  } else {
+    descended_count = stream->descended_count + stream->last_range.count;
+  }
+  last_stream_index_ = static_cast<std::size_t>(stream - streams_.begin());
+  *stream = {.last_range = range,
+             .last_time = time,
+             .descended_count = descended_count,
+             .expiry = read_count_ + std::min(descended_count * 8, kStreamLifetimeReadCount)};
+  return {.is_descending = descended_count >= kSequentialBlockCount};
+}
+
 AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
                                          std::uint64_t cache_slot_count) {
   ++read_count_;
   auto* stream = std::ranges::find_if(
       streams_, [&](const Stream& candidate) { return is_continuation(candidate, range); });
-  const bool is_new = stream == streams_.end();
-  if (is_new) {
-    stream = std::ranges::min_element(streams_, {}, &Stream::expiry);
+  if (stream == streams_.end()) {
+    return start_stream(range, time);
   }
   last_stream_index_ = static_cast<std::size_t>(stream - streams_.begin());
-  if (is_new) {
-    *stream = {.last_range = range, .last_time = time, .expiry = read_count_};
-    return {};
-  }
   const BlockRange last = stream->last_range;
   const bool is_recent = time - stream->last_time < kRepetitionWindow;
   if (range.get_end() <= last.get_end()) {

@@ -4,11 +4,20 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "cache/cache_index.h"
 
 namespace twinblk {
 
 struct AccessPattern {
+  FillCause get_fill_cause() const {
+    if (is_descending) {
+      return FillCause::kDescendingRead;
+    }
+    return is_sequential ? FillCause::kSequentialRead : FillCause::kRandomRead;
+  }
+
   bool is_sequential = false;
+  bool is_descending = false;
   // Earlier blocks were part of a recent read, as with unaligned or 512-byte reads of a stream.
   // They are not new hits.
   std::uint64_t first_counted_block = 0;
@@ -27,7 +36,8 @@ class AccessTracker {
   struct Stream {
     BlockRange last_range;
     TimePoint last_time;
-    std::uint64_t block_count = 0;  // Read before `last_range`.
+    std::uint64_t block_count = 0;      // Read before `last_range`.
+    std::uint64_t descended_count = 0;  // Read before `last_range`, in descending order.
     std::uint64_t read_ahead_end = 0;
     std::uint64_t skipped_count = 0;  // Recent blocks that it passed without reading them.
     std::uint64_t expiry = 0;         // The stream with the lowest value is replaced.
@@ -35,6 +45,7 @@ class AccessTracker {
   };
 
   static bool is_continuation(const Stream& stream, BlockRange range);
+  AccessPattern start_stream(BlockRange range, TimePoint time);
 
   std::array<Stream, 16> streams_;
   std::size_t last_stream_index_ = 0;

@@ -361,7 +361,10 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
   const bool is_sequential = cause != FillCause::kRandomRead;
   const bool is_confirmed =
       !is_sequential || std::exchange(tenant.was_ghost_hit, ghost.has_value());
-  if (ghost && is_confirmed) {
+  // A descending stream meets the ghosts of an ascending one however long the two are.
+  const bool is_reversal =
+      cause == FillCause::kDescendingRead && ghost == GhostLists::List::kProbation;
+  if (ghost && is_confirmed && !is_reversal) {
     if (!is_sequential || ghost == GhostLists::List::kMain) {
       adapt_probation_fraction(set, *ghost);
     }
@@ -369,7 +372,8 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
     return Insertion{kMain, ghost == GhostLists::List::kMain};
   }
   if (is_sequential) {
-    return Insertion{kStream, cause == FillCause::kSequentialRead};
+    return Insertion{kStream,
+                     cause == FillCause::kSequentialRead || cause == FillCause::kDescendingRead};
   }
   const bool is_sampled =
       is_full && set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&

@@ -21,6 +21,7 @@ inline constexpr std::uint64_t kNoSlot = std::numeric_limits<std::uint64_t>::max
 enum class FillCause : std::uint8_t {
   kRandomRead,
   kSequentialRead,
+  kDescendingRead,
   kReadAhead,
   kWrite,
   kFrequentImport

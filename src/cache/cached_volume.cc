@@ -178,8 +178,7 @@ void CachedVolume::start_parts(BlockRange range, AccessPattern pattern, ReadPart
     cache_.index.find_blocks(*tenant_id_, range, pattern.first_counted_block, locations);
   }
   discard_separating_hits(locations);
-  const FillCause cause =
-      pattern.is_sequential ? FillCause::kSequentialRead : FillCause::kRandomRead;
+  const FillCause cause = pattern.get_fill_cause();
   for (std::uint64_t offset = 0; offset < range.count;) {
     const auto remaining = std::span(locations).subspan(offset);
     const BlockRange run{range.first + offset, get_run_length(remaining)};

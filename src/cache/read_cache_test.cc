@@ -4,7 +4,6 @@
 
 #include "cache/model_backend.h"
 #include "simulation/simulated_device.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -279,7 +278,7 @@ TEST_F(ReadCacheTest, ForwardAndBackwardScanKeepHotSet) {
   for (std::uint64_t end_block = kRange.get_end(); end_block > kRange.first; end_block -= 16) {
     read_stream(*view, {end_block - 16, 16}, 16);
   }
-  expect_at_least("hit_ratio", read_hot_set(3500), 0.9, ExpectedFailure{.regression_limit = 0.05});
+  EXPECT_GE(read_hot_set(3500), 0.9);
 }
 
 TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {

@@ -180,8 +180,7 @@ class IndexReplay {
     const AccessPattern pattern =
         tracker_.record_read(range, time_, is_complete_ ? index_.get_slot_count() : 0);
     const auto miss_count =
-        fill_range(range, pattern.first_counted_block,
-                   pattern.is_sequential ? FillCause::kSequentialRead : FillCause::kRandomRead);
+        fill_range(range, pattern.first_counted_block, pattern.get_fill_cause());
     counts_.miss_count += miss_count;
     if (miss_count > 0) {
       tracker_.record_miss();
