@@ -8,11 +8,12 @@ node that reused a removed name gave no message. The printed XML always said `vd
 JSON has `id_string` beside `id`, whose type programs rely on. Both silent cases are logged, and the XML's
 heading says to choose the device name.
 
-Still open: `--check` validates only the file, which lets it run on another machine, so it accepts absent
-devices and CPUs. `host_saturated` on a healthy host and the missing oversubscription with slow syncs are
+`--check` read only the file, and accepted absent devices and CPUs. It now looks for them, so it must run on the node's machine.
+
+Still open: `host_saturated` on a healthy host and the missing oversubscription with slow syncs are
 reproduced by two expected failures of `StormTest`, and were not fixed.
 
 ## Test
 
-`test_ids_survive_a_parser_with_only_doubles`, `test_unreadable_key_and_removed_name_are_logged`, and the
-expected failure `test_check_rejects_an_absent_cpu`.
+`test_ids_survive_a_parser_with_only_doubles`, `test_unreadable_key_and_removed_name_are_logged`, and two
+cases of `test_invalid_file_is_rejected_with_line_and_key`.

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "daemon/daemons.h"
+#include "daemon/hardware_check.h"
 #include "daemon/process_restart.h"
 
 namespace twinblk {
@@ -17,7 +18,15 @@ void add_daemon_command(Command root, const std::string& name, const std::string
     }
     const Result<Config> config = load_config(invocation.config_path);
     RETURN_IF_ERROR(config);
-    return *is_check_only ? Status{} : run_restartable_daemon([&] { return run_daemon(*config); });
+    if (!*is_check_only) {
+      return run_restartable_daemon([&] { return run_daemon(*config); });
+    }
+    if constexpr (requires { config->node.device; }) {
+      if (const Status status = check_hardware(config->node); !status.is_ok()) {
+        return make_error(status.get_code(), "{}: {}", invocation.config_path, status);
+      }
+    }
+    return {};
   };
   root.add_command({name, description, fmt::format("{0} --config /etc/twinblk/{0}.toml", name), {}},
                    run)

@@ -66,15 +66,20 @@ Status run_shard(StopCoordinator& coordinator, const ShardThreadOptions& options
 
 }  // namespace
 
+Status validate_cpu_count(const CpuList& cpus, std::uint32_t shard_count) {
+  if (!cpus.empty() && cpus.size() < shard_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cpus lists {} CPUs, but each of shard_count={} needs its own", cpus.size(),
+                      shard_count);
+  }
+  return {};
+}
+
 Status run_shard_threads(std::uint32_t shard_count, const ShardThreadOptions& options,
                          const std::function<Status()>& start_services, const ShardMain& shard_main,
                          const ShardStop& shard_stop) {
+  RETURN_IF_ERROR(validate_cpu_count(options.cpus, shard_count));
   if (const std::span cpus(options.cpus); !cpus.empty()) {
-    if (cpus.size() < shard_count) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "cpus lists {} CPUs, but each of shard_count={} needs its own", cpus.size(),
-                        shard_count);
-    }
     const std::size_t pinned_count = shard_count + options.service_thread_count;
     const std::size_t first_shared_index = cpus.size() > pinned_count  ? pinned_count
                                            : cpus.size() > shard_count ? shard_count

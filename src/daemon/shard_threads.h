@@ -30,6 +30,8 @@ struct ShardThreadOptions {
   std::uint32_t service_thread_count = 0;
 };
 
+Status validate_cpu_count(const CpuList& cpus, std::uint32_t shard_count);
+
 // Runs each shard on its own thread and loop, until SIGTERM or SIGINT arrives or a shard fails.
 // A shard that is still running then calls `shard_stop`, if there is one, and waits for it.
 // Earlier threads must block the stop signals. `start_services` may start some: it runs first,

@@ -1,4 +1,4 @@
-"""Expected failures of `--check` and of the exports that release 0.1.0 created."""
+"""The expected failure of the exports that release 0.1.0 created."""
 
 from pathlib import Path
 
@@ -6,18 +6,6 @@ from known_bugs import expect_known_bug
 from local_cluster import LocalCluster, Volume
 from nbd_client import get_socket_path
 from upgrade_fixture import RELEASES_DIRECTORY, extract_fixture
-
-
-def test_check_rejects_an_absent_cpu(shared_cluster: LocalCluster) -> None:
-    directory = shared_cluster.directory / "host0"
-    path = directory / "changed.toml"
-    path.write_text('cpus = "1023"\n' + (directory / "node.toml").read_text())
-
-    result = shared_cluster.run("host", "--config", path, "--check", expected_exit_code=None)
-
-    assert result.returncode in (0, 2)
-    with expect_known_bug("check_accepts_absent_hardware"):
-        assert result.returncode == 2
 
 
 def test_guest_fenced_by_first_release_reaches_no_export(unstarted_cluster: LocalCluster) -> None:

@@ -52,6 +52,8 @@ def verify_examples(root: Path, directory: Path) -> None:
         path = Path(shutil.copy(root / f"usr/share/doc/twinblk/examples/{role}.toml", directory))
         run_program(binary, "certificate", "issue", tomllib.loads(path.read_text())["name"],
                     "--role", role, "--address", "192.0.2.10", cwd=directory)
+        # An existing file replaces the example's device.
+        path.write_text(path.read_text().replace("/dev/disk/by-id/nvme-example", str(path)))
         run_program(binary, role, "--config", path, "--check")
 
 
