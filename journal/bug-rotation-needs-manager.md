@@ -9,8 +9,8 @@ A host kept capabilities that the old authority's manager had signed, and replac
 
 ## Fix
 
-A host renews all its capabilities when it loads changed TLS files. The managers' certificates are replaced first
-in step 3, so that happens before any server drops the old authority, and again in step 4.
+A host renews all its capabilities when it loads changed TLS files. The last change is in step 4, when every
+manager has its new certificate, so the steps work in any order of machines.
 
 ## Test
 

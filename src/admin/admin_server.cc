@@ -151,8 +151,10 @@ Future<Result<api::GetLivenessResponse>> answer_liveness_probe(
 
 class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackService {
  public:
-  GrpcAdminServer(UringEventLoop& loop, Manager& manager)
-      : manager_(manager), calls_(std::make_shared<CallTable>(loop)) {}
+  GrpcAdminServer(UringEventLoop& loop, Manager& manager, LogFlush flush_log)
+      : manager_(manager),
+        flush_log_(std::move(flush_log)),
+        calls_(std::make_shared<CallTable>(loop)) {}
 
   ~GrpcAdminServer() override {
     listener_.reset();
@@ -177,23 +179,50 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   }
 
  private:
+  // A call that cannot be audited adds no line, which bounds the backlog. The client repeats it on
+  // another manager.
+  Status check_log() const {
+    return flush_log_()
+               ? Status()
+               : Status(
+                     ErrorCode::kUnavailable,
+                     "the call cannot be audited, because the manager's standard error is blocked");
+  }
+
+  Status write_start_line(const AuditRecord& audit) const {
+    if (audit.is_query()) {
+      return {};
+    }
+    RETURN_IF_ERROR(check_log());
+    audit.log_start();
+    Status status = check_log();
+    if (!status.is_ok()) {
+      audit.log_result(status);
+    }
+    return status;
+  }
+
   template <typename Method, typename Request, typename Response>
   UnaryReactor* dispatch_call(Method method, Context* context, const Request* request,
                               Response* response) {
     const PeerIdentity peer = get_grpc_peer(*context);
     AuditRecord audit(peer, context->peer(), *request);
     if (peer.role != "admin") {
-      const Status denial =
-          make_error(ErrorCode::kPermissionDenied,
-                     "the certificate of {} has role={}; the operator API needs role=admin",
-                     peer.name, peer.role);
-      audit.log_result(denial);
+      Status denial = check_log();
+      if (denial.is_ok()) {
+        denial = make_error(ErrorCode::kPermissionDenied,
+                            "the certificate of {} has role={}; the operator API needs role=admin",
+                            peer.name, peer.role);
+        audit.log_result(denial);
+      }
       UnaryReactor* reactor = context->DefaultReactor();
       reactor->Finish(encode_admin_status(denial));
       return reactor;
     }
     return calls_->start_call([this, method, context, request, response, audit = std::move(audit)] {
-      audit.log_start();
+      if (Status status = write_start_line(audit); !status.is_ok()) {
+        return Future<Status>::make_ready(std::move(status));
+      }
       return store_response(
           std::invoke(method, manager_, *request, get_operation_timeout(*context)), response,
           audit);
@@ -237,6 +266,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   }
 
   Manager& manager_;
+  LogFlush flush_log_;
   std::shared_ptr<CallTable> calls_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<GrpcListener> listener_ = std::make_unique<GrpcListener>();
@@ -246,10 +276,10 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
 
 Result<std::unique_ptr<AdminServer>> start_admin_server(UringEventLoop& loop, Manager& manager,
                                                         const std::string& listen_address,
-                                                        const TlsOptions& tls) {
+                                                        const TlsOptions& tls, LogFlush flush_log) {
   const Result<GrpcCredentials> credentials = load_grpc_credentials(tls);
   RETURN_IF_ERROR(credentials);
-  auto server = std::make_unique<GrpcAdminServer>(loop, manager);
+  auto server = std::make_unique<GrpcAdminServer>(loop, manager, std::move(flush_log));
   RETURN_IF_ERROR(server->start(*credentials, listen_address));
   return server;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -17,10 +18,13 @@ class AdminServer {
   virtual ~AdminServer() = default;
 };
 
+// Returns false if lines of the process's log stay unwritten. Any thread may call it.
+using LogFlush = std::function<bool()>;
+
 // `listen_address` is HOST:PORT. The certificate must have the manager's name as a DNS alternative
 // name. `loop` and `manager` outlive the result.
-Result<std::unique_ptr<AdminServer>> start_admin_server(UringEventLoop& loop, Manager& manager,
-                                                        const std::string& listen_address,
-                                                        const TlsOptions& tls);
+Result<std::unique_ptr<AdminServer>> start_admin_server(
+    UringEventLoop& loop, Manager& manager, const std::string& listen_address,
+    const TlsOptions& tls, LogFlush flush_log = [] { return true; });
 
 }  // namespace twinblk

@@ -43,11 +43,7 @@ AuditRecord::AuditRecord(const PeerIdentity& caller, const std::string& address,
                   address, method, format_request(request));
 }
 
-void AuditRecord::log_start() const {
-  if (!is_query_) {
-    write_line("started");
-  }
-}
+void AuditRecord::log_start() const { write_line("started"); }
 
 void AuditRecord::log_result(const Status& status) const {
   if (!is_query_ || status.get_code() == ErrorCode::kPermissionDenied) {
@@ -58,7 +54,8 @@ void AuditRecord::log_result(const Status& status) const {
 void AuditRecord::write_line(std::string_view result) const {
   const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
   logger->set_level(spdlog::level::info);
-  logger->info(R"(audit: {} result="{}")", description_, absl::CEscape(std::string(result)));
+  logger->info(R"({}{} result="{}")", kAuditLinePrefix, description_,
+               absl::CEscape(std::string(result)));
   logger->flush();
 }
 

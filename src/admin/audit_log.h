@@ -10,6 +10,8 @@
 
 namespace twinblk {
 
+inline constexpr std::string_view kAuditLinePrefix = "audit: ";
+
 // Writes the lines of one operator call to the process's log, whatever its level. Calls that change
 // nothing and reveal no more than a listing are logged only if they are denied.
 class AuditRecord {
@@ -17,6 +19,7 @@ class AuditRecord {
   AuditRecord(const PeerIdentity& caller, const std::string& address,
               const google::protobuf::Message& request);
 
+  bool is_query() const { return is_query_; }
   void log_start() const;
   void log_result(const Status& status) const;
 

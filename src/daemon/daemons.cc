@@ -287,8 +287,8 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
                                .placement = config.placement};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
-  const auto admin_server =
-      start_admin_server(loop, **manager, config.admin_listen_address.format_address(), node.tls);
+  const auto admin_server = start_admin_server(
+      loop, **manager, config.admin_listen_address.format_address(), node.tls, flush_log);
   CO_RETURN_IF_ERROR(admin_server);
   const Future<> scrapes =
       metrics.serve_shard(loop, **network, 0, [&] { return collect_manager_metrics(**manager); });

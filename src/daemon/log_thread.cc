@@ -11,6 +11,7 @@
 #include <string>
 #include <utility>
 
+#include "admin/audit_log.h"
 #include "base/types.h"
 #include "daemon/detached_thread.h"
 
@@ -40,6 +41,8 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
       changed_.wait(lock, [this] { return !backlog_.empty(); });
       const std::string text = std::exchange(backlog_, {});
       const std::uint64_t dropped_count = std::exchange(dropped_count_, 0);
+      writing_deadline_ = std::exchange(backlog_deadline_, std::nullopt);
+      const std::uint64_t line_count = queued_line_count_;
       lock.unlock();
       write_to_standard_error(text);
       if (dropped_count > 0) {
@@ -47,40 +50,53 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
             fmt::format("dropped line_count={} while standard error was blocked\n", dropped_count));
       }
       lock.lock();
-      if (backlog_.empty()) {
-        flush_deadline_.reset();
-        changed_.notify_all();
-      }
+      writing_deadline_.reset();
+      written_line_count_ = line_count;
+      changed_.notify_all();
     }
+  }
+
+  bool try_flush() {
+    const std::scoped_lock lock(mutex_);
+    return wait_for_queued_lines();
   }
 
  private:
   // The base class calls these two with mutex_ locked.
   void sink_it_(const spdlog::details::log_msg& message) override {
-    if (backlog_.size() >= kMaxBacklogBytes) {
+    if (backlog_.size() >= kMaxBacklogBytes &&
+        !std::string_view(message.payload.data(), message.payload.size())
+             .starts_with(kAuditLinePrefix)) {
       ++dropped_count_;
       return;
     }
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
     backlog_.append(line.data(), line.size());
-    if (!flush_deadline_) {
-      flush_deadline_ = std::chrono::steady_clock::now() + kFlushTimeout;
+    ++queued_line_count_;
+    if (!backlog_deadline_) {
+      backlog_deadline_ = std::chrono::steady_clock::now() + kFlushTimeout;
     }
     changed_.notify_all();
   }
 
-  void flush_() override {
-    if (const auto deadline = flush_deadline_) {
-      changed_.wait_until(mutex_, *deadline, [&] { return flush_deadline_ != deadline; });
-    }
+  void flush_() override { wait_for_queued_lines(); }
+
+  bool wait_for_queued_lines() {
+    const std::uint64_t line_count = queued_line_count_;
+    const auto deadline = writing_deadline_ ? writing_deadline_ : backlog_deadline_;
+    return !deadline || changed_.wait_until(mutex_, *deadline,
+                                            [&] { return written_line_count_ >= line_count; });
   }
 
   std::condition_variable_any changed_;
   std::string backlog_;
   std::uint64_t dropped_count_ = 0;
-  // Set while a line is unwritten.
-  std::optional<std::chrono::steady_clock::time_point> flush_deadline_;
+  std::uint64_t queued_line_count_ = 0;
+  std::uint64_t written_line_count_ = 0;
+  // When the oldest line that is being written, and that of the backlog, is kFlushTimeout old.
+  std::optional<std::chrono::steady_clock::time_point> writing_deadline_;
+  std::optional<std::chrono::steady_clock::time_point> backlog_deadline_;
 };
 
 }  // namespace
@@ -94,6 +110,10 @@ void start_log_thread() {
   spdlog::default_logger()->sinks() = {sink};
   set_log_pattern();
   start_detached_thread([sink] { sink->write_lines(); });
+}
+
+bool flush_log() {
+  return dynamic_cast<QueuedSink&>(*spdlog::default_logger()->sinks().front()).try_flush();
 }
 
 }  // namespace twinblk

@@ -6,8 +6,13 @@ namespace twinblk {
 void set_log_pattern();
 
 // Lets a new thread write the default logger's lines to standard error, so that logging never
-// blocks. Lines beyond a backlog of 4 MiB are dropped and counted. A flush of the logger waits for
-// the backlog only until that is a second old. No other thread may log during the call.
+// blocks. Beyond a backlog of 4 MiB, all but audit lines are dropped and counted. A flush of the
+// logger waits for the backlog only until that is a second old. No other thread may log during the
+// call.
 void start_log_thread();
+
+// Flushes the logger, and returns false if a line is a second old and unwritten. Thread-safe. It
+// requires start_log_thread().
+bool flush_log();
 
 }  // namespace twinblk

@@ -1,28 +1,48 @@
-"""A daemon does not depend on the reader of its standard error."""
+"""Only audited commands depend on the reader of a daemon's standard error."""
 
 import fcntl
 import os
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 
-from local_cluster import BINARY, MIB, LocalCluster
+from local_cluster import BINARY, MIB, LocalCluster, wait_until
 from nbd_client import verify_bytes, write_bytes
 
 
-def test_host_serves_and_stops_while_its_log_pipe_is_full(cluster: LocalCluster) -> None:
-    config_path = cluster.get_nodes()["host0"]["config_file"]
-    cluster.kill_nodes(["host0"])
+@contextmanager
+def restart_with_full_pipe(cluster: LocalCluster, name: str) -> Iterator[subprocess.Popen[bytes]]:
+    node = cluster.get_nodes()[name]
+    cluster.kill_nodes([name])
     read_end, write_end = os.pipe()
     os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
-    host = subprocess.Popen([BINARY, "host", "--config", config_path], stderr=write_end)
+    process = subprocess.Popen([BINARY, node["role"], "--config", node["config_file"]],
+                               stderr=write_end)
     try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+        os.close(read_end)
+        os.close(write_end)
+
+
+def test_host_serves_and_stops_while_its_log_pipe_is_full(cluster: LocalCluster) -> None:
+    with restart_with_full_pipe(cluster, "host0") as host:
         cluster.wait_until_healthy()
         volume = cluster.create_volume(MIB).attach()
         write_bytes(volume.nbd_uri, b"data")
         verify_bytes(volume.nbd_uri, b"data")
         host.terminate()
         assert host.wait(timeout=120) == 0
-    finally:
-        host.kill()
-        host.wait()
-        os.close(read_end)
-        os.close(write_end)
+
+
+def test_manager_with_a_full_log_pipe_runs_no_command(cluster: LocalCluster) -> None:
+    with restart_with_full_pipe(cluster, "manager0"):
+        def is_refused() -> bool:
+            result = cluster.run("volume", "create", "unaudited", "--size", MIB, "--iops", 500,
+                                 "--timeout", 2, expected_exit_code=1)
+            return "cannot be audited" in result.stderr
+
+        wait_until(is_refused, "the manager names the cause")
+        assert cluster.run_json("status")["volume_count"] == 0
