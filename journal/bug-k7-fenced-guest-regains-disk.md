@@ -13,17 +13,28 @@ rebooted, or its clone had rebooted 16 times.
 A host lists its boots in its state directory and sends the list when it registers. After a reboot the list
 has the registered boot. An original that returns after its clone lacks it, and gets new socket paths.
 
+That list cannot tell a clone's first start from a reboot, and it took a reboot with an older state directory for
+another machine. The first guess was that nothing could tell them apart, but the hardware does. A host now also registers its
+network adapters' permanent addresses, and a new boot that shares none is another machine. The list decides only if one of
+the two boots saw no adapter.
+
 ## Test
 
-`MachineHistoryTest.OriginalThatReturnsAfterItsCloneGetsNewPathsDespiteReboots`.
+`test_cloned_machine.py`, and `MachineHistoryTest.OriginalThatReturnsAfterItsCloneGetsNewPathsDespiteReboots`.
 
 ## Costs and alternatives
 
-A reboot with an older or another state directory now changes the paths too. A host that has recorded only one
-boot is judged as before. Two cases have no fix:
+Replacing all adapters at once changes the socket paths. The DMI product UUID would survive that, but only root can read it.
 
-- The first start of a clone presents the same bytes as a reboot of the original, whose VMs must keep their
-  paths. A saved VM that was cloned with the disk therefore reaches the volume there.
-- 0.1.0 gave a fenced guest and its successor on the same host one path and one export name, and neither
-  protocol carries anything else. Refusing that path refuses both, so the running VM would lose its disk in
-  the upgrade. A detach or a migration ends the path for good.
+## Exports of 0.1.0 have no fix
+
+Take two histories under 0.1.0 that end with volume V attached to host H.
+
+1. Guest A is started on H, V is forced to another host and back, and A has exited. Guest B is then started.
+2. The same, but A still runs and B has exited.
+
+0.1.0 printed the same path and export name for A and B, and it recorded nothing about its clients. So etcd, the devices and
+the bytes that the surviving guest sends are equal in both. The upgrade must serve B in the first history, since VMs keep their
+disks and paths, so it serves A in the second. The process's start time does not help: 0.1.0 stored no time of attachment, and A
+may have been saved and resumed. `test_upgrade.py` requires the very path whose absence the expected failure
+`test_guest_fenced_by_first_release_reaches_no_export` asks for. A detach or a migration ends that path for good.

@@ -188,6 +188,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   options.shard.machine_id = machine.machine_id();
   options.shard.boot_id = machine.boot_id();
   options.shard.earlier_boot_ids = record_boot_id(node.get_state_directory(), machine.boot_id());
+  options.shard.hardware_ids = read_hardware_ids();
   options.shard.max_paid_iops = config.max_paid_iops;
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
   const std::unique_ptr<Backend> backend =

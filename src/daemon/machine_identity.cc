@@ -17,7 +17,7 @@ namespace twinblk {
 namespace {
 
 // Empty if the file is missing, as /etc/machine-id is in many containers.
-std::string read_identifier(const char* path) {
+std::string read_identifier(const std::filesystem::path& path) {
   std::string identifier;
   std::ifstream(path) >> identifier;
   return identifier;
@@ -44,6 +44,29 @@ proto::MachineIdentity read_machine_identity(const std::filesystem::path& socket
   machine.set_machine_id(hash_identifier(read_identifier("/etc/machine-id") + " " + directory));
   machine.set_boot_id(hash_identifier(read_identifier("/proc/sys/kernel/random/boot_id")));
   return machine;
+}
+
+std::vector<std::uint64_t> read_hardware_ids() {
+  constexpr std::size_t kMaxIdCount = 16;
+  std::vector<std::uint64_t> hardware_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/sys/class/net", error), end; entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path& path = entry->path();
+    // A bond changes its members' addresses. Type 0 is NET_ADDR_PERM.
+    const std::string address = read_identifier(
+        path / (read_identifier(path / "addr_assign_type") == "0" ? "address"
+                                                                  : "bonding_slave/perm_hwaddr"));
+    // The USB adapter of a management controller can have one address in all machines of a model.
+    const std::filesystem::path bus =
+        std::filesystem::read_symlink(path / "device/subsystem", error);
+    if (!address.empty() && !error && bus.filename() != "usb") {
+      hardware_ids.push_back(hash_identifier(address));
+    }
+  }
+  std::ranges::sort(hardware_ids);
+  hardware_ids.resize(std::min(hardware_ids.size(), kMaxIdCount));
+  return hardware_ids;
 }
 
 std::vector<std::uint64_t> record_boot_id(const std::filesystem::path& state_directory,

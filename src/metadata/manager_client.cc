@@ -36,6 +36,8 @@ proto::RegisterShardRequest make_registration(const ShardOptions& shard, proto::
   request.mutable_machine()->set_boot_id(shard.boot_id);
   request.mutable_machine()->mutable_earlier_boot_ids()->Assign(shard.earlier_boot_ids.begin(),
                                                                 shard.earlier_boot_ids.end());
+  request.mutable_machine()->mutable_hardware_ids()->Assign(shard.hardware_ids.begin(),
+                                                            shard.hardware_ids.end());
   request.mutable_shard()->set_max_paid_iops(shard.max_paid_iops);
   request.mutable_shard()->set_address(shard.advertised_address);
   request.mutable_shard()->set_incarnation(shard.incarnation);

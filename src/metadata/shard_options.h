@@ -21,6 +21,7 @@ struct ShardOptions {
   std::uint64_t machine_id = 0;   // Of a host; see proto::MachineIdentity.
   std::uint64_t boot_id = 0;
   std::vector<std::uint64_t> earlier_boot_ids;
+  std::vector<std::uint64_t> hardware_ids;
   std::string listen_address;
   std::string advertised_address;
   std::string metrics_url;

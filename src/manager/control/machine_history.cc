@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace twinblk {
+namespace {
+
+// A clone of the system disk has the same machine_id. Unlike a reboot, it keeps no network adapter,
+// and it may not know the previous boot.
+bool is_clone(const proto::MachineIdentity& previous, const proto::MachineIdentity& machine) {
+  if (!previous.hardware_ids().empty() && !machine.hardware_ids().empty()) {
+    return std::ranges::find_first_of(machine.hardware_ids(), previous.hardware_ids()) ==
+           machine.hardware_ids().end();
+  }
+  return !machine.earlier_boot_ids().empty() &&
+         std::ranges::count(machine.earlier_boot_ids(), previous.boot_id()) == 0;
+}
+
+}  // namespace
 
 void apply_machine(proto::NodeRecord& node, const proto::MachineIdentity& machine) {
   if (machine.machine_id() == 0) {
@@ -10,20 +24,16 @@ void apply_machine(proto::NodeRecord& node, const proto::MachineIdentity& machin
   }
   const proto::MachineIdentity& previous = node.machine();
   auto& former_boot_ids = *node.mutable_former_boot_ids();
-  // A clone of the system disk has the same machine_id and looks like a reboot. The boot that it
-  // replaced can return, which no reboot allows. Nor does a reboot forget the previous boot.
-  const bool has_other_history =
-      previous.boot_id() != 0 && previous.boot_id() != machine.boot_id() &&
-      !machine.earlier_boot_ids().empty() &&
-      std::ranges::count(machine.earlier_boot_ids(), previous.boot_id()) == 0;
+  const bool is_new_boot = previous.boot_id() != 0 && previous.boot_id() != machine.boot_id();
+  // A boot that was replaced can return only on another machine.
   const bool is_replaced =
-      has_other_history ||
+      (is_new_boot && is_clone(previous, machine)) ||
       (previous.machine_id() != 0 && previous.machine_id() != machine.machine_id()) ||
       std::ranges::count(former_boot_ids, machine.boot_id()) != 0;
   if (is_replaced) {
     node.set_machine_generation(node.machine_generation() + 1);
     former_boot_ids.Clear();
-  } else if (previous.boot_id() != 0 && previous.boot_id() != machine.boot_id()) {
+  } else if (is_new_boot) {
     if (former_boot_ids.size() >= kMaxFormerBootCount) {
       former_boot_ids.erase(former_boot_ids.begin());
     }
