@@ -40,6 +40,10 @@ constexpr int kAvoidanceFactor = 8;
 constexpr Duration kInitialFindTimeout = 200ms;
 constexpr std::size_t kMaxConcurrentPieceCount = 32;
 constexpr std::uint32_t kMaxFindChunkCount = 8192;
+// A shard reads the tables of this many chunks for one request, and reports the rest as data.
+constexpr std::uint32_t kMaxExactChunkCount = 256;
+// Covers a guest's block status request of 4 GiB at any alignment.
+constexpr std::uint64_t kMaxExactBlockCount = 4 * kGiB / kBlockSize + 1;
 
 // Falls with the share of the volume's rate that the shard offers above the floor, and further once
 // the shard cannot serve the floors. The constant bounds the loop gain at high prices.
@@ -422,9 +426,11 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
   }
   const placement::Geometry geometry = context_.placement.get_geometry();
   const std::uint32_t end_index = geometry.get_chunk_index(range.get_end() - 1) + 1;
+  const std::uint32_t step_count =
+      range.count <= kMaxExactBlockCount ? kMaxExactChunkCount : kMaxFindChunkCount;
   for (std::uint32_t index = geometry.get_chunk_index(range.first); index < end_index;
-       index += kMaxFindChunkCount) {
-    std::vector<std::uint32_t> chunk_indexes(std::min(kMaxFindChunkCount, end_index - index));
+       index += step_count) {
+    std::vector<std::uint32_t> chunk_indexes(std::min(step_count, end_index - index));
     std::iota(chunk_indexes.begin(), chunk_indexes.end(), index);
     Future<> search = find_in_chunks(volume, std::move(chunk_indexes), includes_zeroed, ranges);
     co_await search;
