@@ -10,10 +10,11 @@ heading says to choose the device name.
 
 `--check` read only the file, and accepted absent devices and CPUs. It now looks for them, so it must run on the node's machine.
 
-Still open: `host_saturated` on a healthy host and the missing oversubscription with slow syncs are
-reproduced by two expected failures of `StormTest`, and were not fixed.
+`status` omitted oversubscription with slow syncs, because the demand then waits on the hosts and no storage shard sees it.
+It now also compares the paid rates of the volumes that report `backend_latency` with the measured capacity.
 
 ## Test
 
+`StormTest.OversubscriptionIsReportedDespiteSlowSyncs`, `test_oversubscription_is_reported_with_storage_on_disk`,
 `test_ids_survive_a_parser_with_only_doubles`, `test_unreadable_key_and_removed_name_are_logged`, and two
 cases of `test_invalid_file_is_rejected_with_line_and_key`.

@@ -62,6 +62,7 @@ def test_host_refuses_more_paid_iops_than_its_capacity(unstarted_cluster: LocalC
     hosts = {node["name"]: node for node in cluster.run_json("status")["nodes"]}
     assert (hosts["host0"]["attached_paid_iops"], hosts["host0"]["max_paid_iops"]) == (
         150_000, 200_000)
+    assert "host0 has attached_paid_iops=150000" in str(cluster.run_json("status")["warnings"])
 
     result = cluster.run("volume", "attach", volume.name, "--host", "host0", expected_exit_code=1)
     assert "max_paid_iops=200000" in result.stderr
@@ -69,6 +70,15 @@ def test_host_refuses_more_paid_iops_than_its_capacity(unstarted_cluster: LocalC
     result = cluster.run("volume", "update", volume.name, "--iops", 200_001, expected_exit_code=1)
     assert "max_paid_iops=200000" in result.stderr
     cluster.run("volume", "update", volume.name, "--iops", 200_000)
+
+
+def test_oversubscription_is_reported_with_storage_on_disk(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-nodes", 3, "--storage-iops", 1000)
+    volume = cluster.create_volume("256MiB", paid_iops=3000).attach()
+
+    with run_load(volume, "randwrite"):
+        wait_until(lambda: cluster.run_json("status")["is_oversubscribed"], "status reports it")
 
 
 def test_oversubscription_is_reported_until_paid_rate_fits(

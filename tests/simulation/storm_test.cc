@@ -171,8 +171,7 @@ TEST_F(StormTest, OversubscriptionIsReportedDespiteSlowSyncs) {
     scenario->run_for(700ms);
     report_count += get_status().is_oversubscribed() ? 1 : 0;
   }
-  expect_at_least("reported_fraction", report_count / 20.0, 0.9,
-                  ExpectedFailure{.regression_limit = 0});
+  expect_at_least("reported_fraction", report_count / 20.0, 0.9);
 }
 
 TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {

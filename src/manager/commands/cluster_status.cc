@@ -12,6 +12,7 @@
 #include "manager/commands/manager_visibility.h"
 #include "manager/commands/node_commands.h"
 #include "manager/commands/volume_health.h"
+#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 constexpr int kMaxGuestWarningCount = 100;
 constexpr Duration kStoreTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxListedProblemCount = 100;
+// One shard was CPU-bound at 62,000 mixed I/Os a second.
+constexpr std::uint64_t kHostShardIops = 60'000;
 
 struct Problem {
   RedundancyLevel level = RedundancyLevel::kDegraded;
@@ -78,6 +81,13 @@ void add_nodes(const MetadataCache& cache, const FleetSurvey& survey, const Stat
     admin::v1::Node& node = *status.add_nodes() = describe_node(record);
     node.set_attached_paid_iops(sum_attached_paid_iops(cache, name));
     node.set_max_paid_iops(get_max_paid_iops(record));
+    if (node.attached_paid_iops() >
+        kHostShardIops * static_cast<std::uint64_t>(record.shards_size())) {
+      status.add_warnings(
+          fmt::format("host {} has attached_paid_iops={} and shard_count={}, but a shard's CPU "
+                      "serves about {}; move volumes to other hosts",
+                      name, node.attached_paid_iops(), record.shards_size(), kHostShardIops));
+    }
     if (const std::optional<NodeDefect> defect = find_node_defect(survey, visibility, record)) {
       node.set_state(defect->state);
       problems.push_back(
@@ -119,6 +129,7 @@ std::set<ShardId> list_critical_shards(const MetadataCache& cache, const FleetSu
 void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const Status& visibility,
                  admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
   status.set_volume_count(cache.get_volumes().size());
+  std::uint64_t unserved_write_iops = 0;
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
     if (!volume.attachment().host().empty()) {
       status.set_attached_volume_count(status.attached_volume_count() + 1);
@@ -129,6 +140,9 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     status.set_single_copy_bytes(status.single_copy_bytes() +
                                  health.holder_report.single_copy_bytes());
     status.set_refused_volume_count(status.refused_volume_count() + (health.is_refused ? 1 : 0));
+    if (std::ranges::count(health.holder_report.throttle_reasons(), "backend_latency") > 0) {
+      unserved_write_iops += volume.paid_iops();
+    }
     // A tenant can cause it, so it must not change the health.
     if (!health.holder_report.guest_problem().empty() &&
         status.warnings_size() < kMaxGuestWarningCount) {
@@ -140,6 +154,11 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
           {health.level, fmt::format("volume {}{}: {}", volume.name(),
                                      health.is_refused ? " is refused" : "", health.problem)});
     }
+  }
+  // Slow syncs keep these writes on their hosts, so no storage shard sees the whole demand.
+  if (status.backend_capacity_iops() > 0 &&
+      placement::kReplicaCount * unserved_write_iops > status.backend_capacity_iops()) {
+    status.set_is_oversubscribed(true);
   }
 }
 
