@@ -7,4 +7,4 @@ volume within its reservation had a hit ratio of 0.08.
 
 **Fix.** The weight is cleared after 10 s without a read.
 
-**Test.** `ImageCacheTest.IdleImageDoesNotCancelReservationOfVolume`. The script's hit ratio is 1.00.
+**Test.** `CacheReservationTest.IdleImageDoesNotCancelReservationOfVolume`. The script's hit ratio is 1.00.

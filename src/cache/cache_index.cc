@@ -17,8 +17,6 @@ constexpr std::uint64_t kGroupsPerStep = 128;
 
 // The share of the slots that is divided into reservations. The rest follows the policy alone.
 constexpr double kReservedFraction = 0.8;
-// An idle volume would otherwise keep its reservation full of unused data.
-constexpr Duration kReservationTimeout = std::chrono::minutes(10);
 
 constexpr double kInitialProbationFraction = 0.1;
 constexpr double kMinProbationFraction = 0.05;

@@ -16,6 +16,8 @@ enum class TenantId : std::uint32_t {};
 
 // A slot is a block of the device, identified by its offset divided by kBlockSize.
 inline constexpr std::uint64_t kNoSlot = std::numeric_limits<std::uint64_t>::max();
+// An idle volume would otherwise keep its reservation full of unused data.
+inline constexpr Duration kReservationTimeout = std::chrono::minutes(10);
 
 // Why a block is inserted.
 enum class FillCause : std::uint8_t {

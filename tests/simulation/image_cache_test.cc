@@ -63,29 +63,51 @@ TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {
             50ms);
 }
 
-TEST(ImageCacheTest, IdleImageDoesNotCancelReservationOfVolume) {
-  spdlog::set_level(spdlog::level::off);
-  LoadScenario scenario(get_test_seed(),
+class CacheReservationTest : public testing::Test {
+ protected:
+  CacheReservationTest() { spdlog::set_level(spdlog::level::off); }
+
+  void run_reads(LoadedVolume& volume, Duration duration) {
+    volume.load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 20'000};
+    scenario.run_for(duration);
+    volume.load = {};
+  }
+
+  void expect_cache_hits(LoadedVolume* volume) {
+    volume->load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 1000};
+    EXPECT_LT(find_median_latency({&volume, 1}, scenario.run_for(300ms)) / 1us, 1000);
+  }
+
+  LoadScenario scenario{get_test_seed(),
                         {.cache_size_bytes = 64 * kMiB,
                          .storage_size_bytes = 512 * kMiB,
-                         .storage_device = {.min_latency = 2ms, .max_latency = 2ms}});
+                         .storage_device = {.min_latency = 2ms, .max_latency = 2ms}}};
+};
+
+TEST_F(CacheReservationTest, IdleImageDoesNotCancelReservationOfVolume) {
   scenario.create_image("base", scenario.add_volume("host1", kMiB, 1000));
   LoadedVolume& clone = scenario.add_volume("host0", kMiB, 160'000, /*fill_bytes=*/0, "base");
   clone.load = {.write_fraction = 0, .queue_depth = 1, .requests_per_second = 100};
   scenario.run_for(100ms);
   clone.load = {};
   scenario.attach_volume(clone, "host1");
-  LoadedVolume* small = &scenario.add_volume("host0", 12 * kMiB, 5000);
-  LoadedVolume* large = &scenario.add_volume("host0", 72 * kMiB, 5000);
+  LoadedVolume& small = scenario.add_volume("host0", 12 * kMiB, 5000);
+  LoadedVolume& large = scenario.add_volume("host0", 72 * kMiB, 5000);
   // The log also returns the space that the initial writes took from the cache.
   scenario.run_for(45s);
-  for (LoadedVolume* volume : {small, large}) {
-    volume->load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 20'000};
-    scenario.run_for(volume == small ? 2s : 8s);
-    volume->load = {};
-  }
-  small->load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 1000};
-  EXPECT_LT(find_median_latency({&small, 1}, scenario.run_for(300ms)) / 1us, 1000);
+  run_reads(small, 2s);
+  run_reads(large, 8s);
+  expect_cache_hits(&small);
+}
+
+TEST_F(CacheReservationTest, IdleCloneKeepsItsReservation) {
+  scenario.create_image("base", scenario.add_volume("host1", 12 * kMiB, 1000));
+  LoadedVolume& clone = scenario.add_volume("host0", 12 * kMiB, 20'000, /*fill_bytes=*/0, "base");
+  LoadedVolume& large = scenario.add_volume("host0", 72 * kMiB, 5000);
+  run_reads(clone, 2s);
+  scenario.run_for(45s);
+  run_reads(large, 8s);
+  expect_cache_hits(&clone);
 }
 
 }  // namespace

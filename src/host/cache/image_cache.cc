@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
+#include "cache/cache_index.h"
 #include "image/clone_volume.h"
 #include "image/image_layout.h"
 #include "image/read_only_volume.h"
@@ -27,10 +28,12 @@ constexpr CallOptions kCallOptions{
 // Opening needs a manager. Without one, the caller uses the image that it has open.
 constexpr Duration kOpenTimeout = 1s;
 constexpr Duration kAvoidanceDuration = 5s;
-// A clone's rate counts towards the image's for this long after its last read.
-constexpr Duration kRateLifetime = 1s;
-// An image without reads gives up its share of the cache after this long.
+// A clone's rate counts towards the image's share of the cache for this long after its last
+// request.
 constexpr Duration kIdleTimeout = 10s;
+// So an attached clone sends empty requests, for as long as the cache reserves space for a volume.
+constexpr Duration kRateRenewalInterval = 3s;
+constexpr Duration kRateUpdateInterval = 1s;
 constexpr std::size_t kMaxUnusedImageCount = 64;
 
 BlockRange get_image_range(const proto::ImageReference& image) {
@@ -98,12 +101,15 @@ class ImageCache::OpenImage {
     record_rate(request);
     ++read_count_;
     const absl::Cleanup end_read = [this] { --read_count_; };
-    if (!rate_expiry_.is_pending()) {
-      rate_expiry_ = clear_rate_when_idle();
-    }
     const BlockRange range{request.first_block(), request.block_count()};
     const ReadPayer payer{VolumeId{request.volume_id()}, request.paid_iops(), request.weight()};
     co_return co_await partition.read_blocks(range, payer);
+  }
+
+  void renew_rate(const proto::ReadImageRequest& request) {
+    if (request.volume_id() != 0) {
+      record_rate(request);
+    }
   }
 
   void keep_cached_blocks() {
@@ -145,7 +151,7 @@ class ImageCache::OpenImage {
 
   Future<> clear_rate_when_idle() {
     while (read_count_ > 0 || cache_.loop_.get_time() < use_time_ + kIdleTimeout) {
-      co_await cache_.loop_.sleep_for(kRateLifetime);
+      co_await cache_.loop_.sleep_for(kRateUpdateInterval);
     }
     clone_rates_.clear();
     apply_rates();
@@ -167,14 +173,17 @@ class ImageCache::OpenImage {
   // The image's share of the cache is the sum over the clones that are reading it.
   void record_rate(const proto::ReadImageRequest& request) {
     use_time_ = cache_.loop_.get_time();
+    if (!rate_expiry_.is_pending()) {
+      rate_expiry_ = clear_rate_when_idle();
+    }
     const VolumeRate rate{request.paid_iops(), request.weight()};
     const CloneRate previous = std::exchange(clone_rates_[request.volume_id()], {rate, use_time_});
     if (previous.rate == rate && use_time_ < rate_update_time_) {
       return;
     }
-    rate_update_time_ = use_time_ + kRateLifetime / 4;
+    rate_update_time_ = use_time_ + kRateUpdateInterval;
     std::erase_if(clone_rates_, [this](const auto& entry) {
-      return use_time_ - entry.second.read_time > kRateLifetime;
+      return use_time_ - entry.second.read_time > kIdleTimeout;
     });
     apply_rates();
   }
@@ -217,6 +226,10 @@ class ImageCache::View final : public ReadOnlyVolume {
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    read_time_ = cache_.loop_.get_time();
+    if (!rate_renewal_.is_pending()) {
+      rate_renewal_ = renew_rate_periodically();
+    }
     std::vector<std::pair<ImagePartition, Future<Result<PartitionRead>>>> reads;
     for (ImagePartition partition{0, cache_.shard_.shard_count}; partition.index < partition.count;
          ++partition.index) {
@@ -257,10 +270,31 @@ class ImageCache::View final : public ReadOnlyVolume {
   }
 
  private:
+  Future<> renew_rate_periodically() {
+    std::vector<Future<Result<Message<proto::ReadImageResponse>>>> calls;
+    while (cache_.loop_.get_time() < read_time_ + kReservationTimeout) {
+      co_await cache_.loop_.sleep_for(kRateRenewalInterval);
+      calls.clear();
+      request_.clear_first_block();
+      request_.clear_block_count();
+      image_->renew_rate(request_);
+      for (std::uint32_t index = 0; index < cache_.shard_.shard_count; ++index) {
+        const auto endpoint = cache_.directory_.find_endpoint(cache_.shard_.node_name, index);
+        if (endpoint && index != cache_.shard_.shard_index) {
+          request_.set_partition_index(index);
+          calls.push_back(
+              cache_.rpc_client_.call<proto::ReadImageResponse>(*endpoint, request_, kCallOptions));
+        }
+      }
+    }
+  }
+
   ImageCache& cache_;
   std::shared_ptr<OpenImage> image_;
   ReadStatistics& statistics_;
   proto::ReadImageRequest request_;
+  TimePoint read_time_;
+  Future<> rate_renewal_;
 };
 
 ImageCache::ImageCache(EventLoop& loop, const ShardOptions& shard, RpcClient& rpc_client,
@@ -362,6 +396,7 @@ Future<Result<Message<proto::ReadImageResponse>>> ImageCache::serve_read(
   }
   const std::shared_ptr<OpenImage> image = find_or_open_image(request.image());
   if (request.block_count() == 0) {
+    image->renew_rate(request);
     co_return Message<proto::ReadImageResponse>();
   }
   if (!image->is_open()) {
