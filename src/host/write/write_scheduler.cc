@@ -244,6 +244,7 @@ void WriteScheduler::admit_discards_early() {
 bool WriteScheduler::admit_edge_early(Piece& piece, std::vector<BlockRange>& earlier_ranges) {
   const BlockRange block = piece.get_blocks();
   if (commit_queue_.get_record_count() + blocked_ranges_.size() >= kMaxUncommittedRecords ||
+      commit_queue_.get_cost_bytes() + blocked_cost_bytes_ >= kMaxUncommittedBytes ||
       std::ranges::any_of(earlier_ranges, std::bind_front(&BlockRange::overlaps, block))) {
     return false;
   }

@@ -146,6 +146,21 @@ TEST_F(WriteSchedulerTest, CancellationDropsEveryPieceOfTheModificationsThatOver
   EXPECT_FALSE(other_write.is_ready());
 }
 
+// Recovery takes a record for committed if more data follows it.
+TEST_F(WriteSchedulerTest, EdgeOfEarlyDiscardWaitsAtLimitOfUncommittedBytes) {
+  usage.is_backend_full = true;
+  while (commit_queue.get_cost_bytes() < kMaxUncommittedBytes) {
+    commit_queue.push_record({.header = {{0, kMaxRecordDataBlocks}}}, {}, loop.get_time());
+  }
+  const Future<Status> discard = scheduler.modify_range({kMiB, 512}, {});
+  run_ready_coroutines();
+  ASSERT_TRUE(edge_reads.empty());
+  usage.cost_bytes = 2 * kGiB;
+  commit_queue.pop_record();
+  run_ready_coroutines();
+  EXPECT_EQ(edge_reads.size(), 1U);
+}
+
 TEST_F(WriteSchedulerTest, CancelledDiscardCompletesOnlyAfterItsAdmittedPiece) {
   usage = {.budget_bytes = kMiB, .cost_bytes = 2 * kMiB, .is_backend_full = true};
   // Its partial first block waits like a write, and its second block passes that.
