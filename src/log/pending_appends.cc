@@ -180,6 +180,12 @@ void PendingAppends::release_volume(VolumeId volume_id) {
   }
 }
 
+bool PendingAppends::has_record(const RecordKey& key) const {
+  const auto volume = volumes_.find(key.volume_id);
+  return volume != volumes_.end() &&
+         volume->second->appends.count(Position{key.epoch, key.sequence}) > 0;
+}
+
 std::uint64_t PendingAppends::get_cost_bytes(VolumeId volume_id) const {
   const auto volume = volumes_.find(volume_id);
   return volume == volumes_.end() ? 0 : volume->second->cost_bytes;

@@ -24,6 +24,7 @@ class PendingAppends {
   void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept);
   void remove_volume(VolumeId volume_id);
 
+  bool has_record(const RecordKey& key) const;
   std::uint64_t get_cost_bytes(VolumeId volume_id) const;
   std::uint64_t get_total_cost_bytes() const { return total_cost_bytes_; }
 

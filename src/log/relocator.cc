@@ -22,8 +22,10 @@ constexpr std::size_t kSliceEntryCount = 128;
 
 }  // namespace
 
-Relocator::Relocator(LogState& state, CommitStream& small_stream, CommitStream& bulk_stream)
+Relocator::Relocator(LogState& state, const PendingAppends& appends, CommitStream& small_stream,
+                     CommitStream& bulk_stream)
     : state_(state),
+      appends_(appends),
       append_streams_{&small_stream, &bulk_stream},
       stream_(state, kRelocationStreamOptions),
       task_(run()) {}
@@ -228,8 +230,9 @@ Future<Result<BlockData>> Relocator::read_with_retries(LogEntry entry) {
       co_await read_record_data(state_.loop, state_.device, source_, slot, range);
   for (int attempt = 1; !data.is_ok(); ++attempt) {
     if (attempt >= kReadAttemptCount) {
+      // I12: the record's repair from another copy may be waiting for this relocation.
       if (data.get_status().get_code() != ErrorCode::kIoError || !is_live(entry) ||
-          attempt * kReadRetryDelay >= kMaxReadErrorDuration) {
+          appends_.has_record(entry.key) || attempt * kReadRetryDelay >= kMaxReadErrorDuration) {
         break;
       }
       // The lease holder then rewrites it from the other copy, if there is one.

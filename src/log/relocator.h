@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/commit_stream.h"
+#include "log/pending_appends.h"
 
 namespace twinblk::log_internal {
 
@@ -15,7 +16,8 @@ namespace twinblk::log_internal {
 // fails the waiting appends with kNoSpace.
 class Relocator {
  public:
-  Relocator(LogState& state, CommitStream& small_stream, CommitStream& bulk_stream);
+  Relocator(LogState& state, const PendingAppends& appends, CommitStream& small_stream,
+            CommitStream& bulk_stream);
 
  private:
   // The result of one pass over the segment table.
@@ -40,6 +42,7 @@ class Relocator {
   void complete_entry(const LogEntry& entry, const Status& status);
 
   LogState& state_;
+  const PendingAppends& appends_;
   const std::array<CommitStream*, 2> append_streams_;
   SegmentIdentity source_;
   std::uint64_t pending_count_ = 0;

@@ -75,6 +75,12 @@ TEST_F(LogSpaceTest, FullLogRefusesAppendsButAcceptsTrimsAndAHigherLimit) {
   expect_records(2, sequence);
 }
 
+TEST_F(LogSpaceTest, TrimBeyondLargestSequenceIsRejectedAndFreesNothing) {
+  ASSERT_TRUE(is_ok(append_record(make_key(1, 1))));
+  EXPECT_TRUE(has_code(trim_volume(1, UINT64_MAX), ErrorCode::kInvalidArgument));
+  expect_records(1, 1);
+}
+
 TEST_F(LogSpaceTest, UsedEndFallsToALoweredLimitAndTheRestMayBeOverwritten) {
   log->set_space_limit(12 * kMiB);
   scatter_records(35);
@@ -125,6 +131,27 @@ TEST_F(LogSpaceTest, RelocationOutlastsTransientReadErrors) {
   interceptor.unreadable_pages.clear();
   simulator.run_for(std::chrono::seconds(1));
   expect_records(1, 35);
+}
+
+TEST_F(LogSpaceTest, RepairOfUnreadableRecordUnblocksAppendsToFullLog) {
+  ASSERT_TRUE(is_ok(append_record(make_key(1, 1))));
+  interceptor.unreadable_pages.insert(find_data_page(make_key(1, 1)));
+  // Each later segment keeps more records than the first, which is therefore compacted.
+  Future<Status> append;
+  for (std::uint64_t sequence = 1; !append.is_pending(); ++sequence) {
+    ASSERT_LT(sequence, 1000U);
+    const bool is_kept = sequence > 64 && sequence % 8 == 0;
+    append = log->append(make_record(make_key(is_kept ? 3 : 2, sequence), kMaxSmallBlockCount));
+    simulator.run_for(std::chrono::milliseconds(10));
+    ASSERT_TRUE(is_ok(trim_volume(2, sequence)));
+  }
+  simulator.run_for(std::chrono::seconds(1));
+  ASSERT_FALSE(append.is_ready());
+  Future<Status> repair = log->append(make_record(make_key(1, 1), 1));
+  simulator.run_for(std::chrono::milliseconds(200));
+  ASSERT_TRUE(append.is_ready() && repair.is_ready());
+  interceptor.unreadable_pages.clear();
+  expect_records(1, 1);
 }
 
 TEST_F(LogSpaceTest, CompactionResumesAfterACrashWithACorruptRelocationSource) {

@@ -58,7 +58,7 @@ class SegmentedWriteLog final : public WriteLog {
     state_->segments.set_target_limit(std::min(limit + 1, state_->geometry.segment_count));
     state_->segments.set_target_limit(limit);
     co_await take_checkpoint();
-    relocator_.emplace(*state_, small_stream_, bulk_stream_);
+    relocator_.emplace(*state_, appends_, small_stream_, bulk_stream_);
     tasks_.add_task(run_checkpoints());
     co_return state_->device_status;
   }
@@ -92,7 +92,7 @@ class SegmentedWriteLog final : public WriteLog {
     if (!state_->device_status.is_ok() || sequence <= get_trim_sequence(volume_id)) {
       return Future<Status>::make_ready(state_->device_status);
     }
-    if (const Status status = check_trim_capacity(volume_id); !status.is_ok()) {
+    if (const Status status = validate_trim(volume_id, sequence); !status.is_ok()) {
       return Future<Status>::make_ready(status);
     }
     const auto pending = pending_trims_.emplace(std::pair(volume_id, sequence), PendingTrim());
@@ -248,7 +248,8 @@ class SegmentedWriteLog final : public WriteLog {
     }
   }
 
-  Status check_trim_capacity(VolumeId volume_id) const {
+  Status validate_trim(VolumeId volume_id, Sequence sequence) const {
+    RETURN_IF_ERROR(validate_record_header({volume_id, Epoch{}, sequence}, {.is_zero = true}));
     if (pending_trims_.size() >= kMaxPendingTrimCount) {
       return make_error(ErrorCode::kUnavailable, "pending_trim_count={} is at its limit",
                         pending_trims_.size());
