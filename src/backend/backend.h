@@ -110,6 +110,11 @@ class BackendVolume {
   virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) {
     return Future<Result<WrittenRanges>>::make_ready(WrittenRanges{.allocated = {range}});
   }
+  // Returns the highest version in the chunks of the sorted `ranges`. It waits for silent nodes,
+  // and omits only chunks whose reads fail. The default claims nothing.
+  virtual Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> /*ranges*/) {
+    return Future<CommitEvidence>::make_ready();
+  }
 
   // States that the caller does not distinguish unwritten blocks from zeroed ones from
   // `block_count` on, under any epoch. Reads may then report those unwritten blocks as zeroed,

@@ -38,6 +38,7 @@ constexpr Duration kMinAvoidanceAfterDelay = 30ms;
 constexpr Duration kMaxAvoidanceAfterDelay = 2s;
 constexpr int kAvoidanceFactor = 8;
 constexpr Duration kInitialFindTimeout = 200ms;
+constexpr Duration kMaxFindTimeout = 2s;
 constexpr std::size_t kMaxConcurrentPieceCount = 32;
 constexpr std::uint32_t kMaxFindChunkCount = 8192;
 // A shard reads the tables of this many chunks for one request, and reports the rest as data.
@@ -432,8 +433,15 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
        index += step_count) {
     std::vector<std::uint32_t> chunk_indexes(std::min(step_count, end_index - index));
     std::iota(chunk_indexes.begin(), chunk_indexes.end(), index);
-    Future<> search = find_in_chunks(volume, std::move(chunk_indexes), includes_zeroed, ranges);
-    co_await search;
+    proto::FindAllocatedRequest query;
+    query.set_includes_zeroed(includes_zeroed);
+    auto search =
+        find_in_chunks(volume, std::move(chunk_indexes), query, kInitialFindTimeout, ranges);
+    const std::vector<std::uint32_t> unanswered = co_await search;
+    // "May hold data" is always a correct answer.
+    for (const std::uint32_t chunk_index : unanswered) {
+      ranges.allocated.push_back(geometry.get_chunk_range(chunk_index));
+    }
   }
   for (std::vector<BlockRange>* list : {&ranges.allocated, &ranges.zeroed}) {
     std::erase_if(*list,
@@ -444,10 +452,55 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
   co_return std::move(ranges);
 }
 
-// "May hold data" is always a correct answer, so chunks whose replicas do not answer get that.
-Future<> ReplicaReader::find_in_chunks(PacedVolume volume, std::vector<std::uint32_t> chunk_indexes,
-                                       bool includes_zeroed, WrittenRanges& ranges) {
-  CallOptions options{.timeout = kInitialFindTimeout};
+Future<CommitEvidence> ReplicaReader::find_latest_commit(PacedVolume volume,
+                                                         std::vector<BlockRange> ranges) {
+  const placement::Geometry geometry = context_.placement.get_geometry();
+  std::vector<std::uint32_t> remaining;
+  for (const BlockRange& range : ranges) {
+    for (std::uint32_t index = std::max(geometry.get_chunk_index(range.first),
+                                        remaining.empty() ? 0 : remaining.back() + 1);
+         geometry.get_chunk_range(index).first < range.get_end(); ++index) {
+      remaining.push_back(index);
+    }
+  }
+  proto::FindAllocatedRequest query;
+  query.set_is_version_only(true);
+  CommitEvidence latest_commit;
+  for (Duration timeout = kInitialFindTimeout; !remaining.empty();) {
+    const auto batch_begin =
+        remaining.end() - std::min<std::ptrdiff_t>(std::ssize(remaining), kMaxFindChunkCount);
+    WrittenRanges found;
+    auto search = find_in_chunks(volume, {batch_begin, remaining.end()}, query, timeout, found);
+    remaining.erase(batch_begin, remaining.end());
+    const std::vector<std::uint32_t> unanswered = co_await search;
+    latest_commit = std::max(latest_commit, found.latest_commit);
+    if (unanswered.empty()) {
+      continue;
+    }
+    remaining.insert(remaining.end(), unanswered.begin(), unanswered.end());
+    timeout = std::min(2 * timeout, kMaxFindTimeout);
+    // A read waits while a node is down, and fails if the group has lost its devices.
+    const std::uint32_t probed_index = unanswered.back();
+    Future<ReadResult> probe = read(volume, {geometry.get_chunk_range(probed_index).first, 1});
+    const ReadResult result = co_await probe;
+    if (result.get_status().get_code() == ErrorCode::kRefused) {
+      std::erase_if(remaining, [&](std::uint32_t index) {
+        return geometry.get_group_index(volume.id, index) ==
+               geometry.get_group_index(volume.id, probed_index);
+      });
+    } else if (!result.is_ok()) {
+      remaining.pop_back();
+    } else {
+      co_await context_.loop.sleep_for(kInitialFindTimeout);
+    }
+  }
+  co_return latest_commit;
+}
+
+Future<std::vector<std::uint32_t>> ReplicaReader::find_in_chunks(
+    PacedVolume volume, std::vector<std::uint32_t> chunk_indexes, proto::FindAllocatedRequest query,
+    Duration timeout, WrittenRanges& ranges) {
+  CallOptions options{.timeout = timeout};
   for (int attempt = 0; attempt < placement::kReplicaCount && !chunk_indexes.empty(); ++attempt) {
     std::map<std::uint32_t, proto::FindAllocatedRequest> requests;
     const TimePoint now = context_.loop.get_time();
@@ -463,7 +516,7 @@ Future<> ReplicaReader::find_in_chunks(PacedVolume volume, std::vector<std::uint
     for (auto& [shard_id, request] : requests) {
       request.set_map_version(context_.placement.get_version());
       request.set_volume_id(to_integer(volume.id));
-      request.set_includes_zeroed(includes_zeroed);
+      request.MergeFrom(query);
       calls[shard_id] = context_.rpc_client.call<proto::FindAllocatedResponse>(
           context_.placement.get_endpoint(shard_id), request, options);
     }
@@ -485,9 +538,7 @@ Future<> ReplicaReader::find_in_chunks(PacedVolume volume, std::vector<std::uint
     }
     options.timeout *= 2;
   }
-  for (const std::uint32_t chunk_index : chunk_indexes) {
-    ranges.allocated.push_back(context_.placement.get_geometry().get_chunk_range(chunk_index));
-  }
+  co_return std::move(chunk_indexes);
 }
 
 }  // namespace twinblk::backend

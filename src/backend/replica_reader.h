@@ -9,6 +9,7 @@
 
 #include "backend/batch_writer.h"
 #include "base/task_set.h"
+#include "proto/storage.pb.h"
 
 namespace twinblk::backend {
 
@@ -27,6 +28,7 @@ class ReplicaReader {
   Future<Result<std::vector<Extent>>> read(PacedVolume volume, BlockRange range);
   Future<Result<WrittenRanges>> find_ranges(PacedVolume volume, BlockRange range,
                                             bool includes_zeroed);
+  Future<CommitEvidence> find_latest_commit(PacedVolume volume, std::vector<BlockRange> ranges);
 
  private:
   using ShardList = absl::InlinedVector<std::uint32_t, placement::kMaxReplicaCount>;
@@ -60,8 +62,11 @@ class ReplicaReader {
   Future<ReadResult> read_piece(PacedVolume volume, BlockRange range);
   Future<ReadResult> read_from_shard(std::uint32_t shard_id, PacedVolume volume, BlockRange range,
                                      qos::RequestTag tag, TimePoint start_time, bool is_first_call);
-  Future<> find_in_chunks(PacedVolume volume, std::vector<std::uint32_t> chunk_indexes,
-                          bool includes_zeroed, WrittenRanges& ranges);
+  // Sends requests with the flags of `query`. Returns the chunks whose replicas did not answer.
+  Future<std::vector<std::uint32_t>> find_in_chunks(PacedVolume volume,
+                                                    std::vector<std::uint32_t> chunk_indexes,
+                                                    proto::FindAllocatedRequest query,
+                                                    Duration timeout, WrittenRanges& ranges);
 
   ClientContext context_;
   absl::flat_hash_map<std::uint32_t, ShardHistory> histories_;  // By shard id.

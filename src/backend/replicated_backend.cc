@@ -77,6 +77,11 @@ class ReplicatedVolume final : public BackendVolume {
     return find_ranges(range, /*includes_zeroed=*/true);
   }
 
+  Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> ranges) override {
+    return reader_.find_latest_commit({last_batch_id_.volume_id, pacer_, replica_salt_},
+                                      std::move(ranges));
+  }
+
   void set_image_size(std::uint64_t block_count) override {
     last_batch_id_.image_block_count = block_count;
   }

@@ -49,6 +49,12 @@ class ThreadedVolume final : public BackendVolume {
         [range, slot = volume_.get_slot()] { return (*slot)->find_written_ranges(range); });
   }
 
+  Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> ranges) override {
+    return channel_.call<CommitEvidence>([ranges = std::move(ranges), slot = volume_.get_slot()] {
+      return (*slot)->find_latest_commit(ranges);
+    });
+  }
+
   void set_image_size(std::uint64_t block_count) override {
     channel_.post(
         [block_count, slot = volume_.get_slot()] { (*slot)->set_image_size(block_count); });

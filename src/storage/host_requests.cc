@@ -205,7 +205,7 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
     }
     if (!record->has_slot() && record->zero_version.decode() != BlockVersion()) {
       append_range(response.body, BlockState::kZeroed, range);
-    } else if (record->data_block_count.value() == range.count ||
+    } else if (record->data_block_count.value() == range.count || request.body.is_version_only() ||
                reads.size() == kMaxExactChunkCount) {
       append_range(response.body, BlockState::kData, range);
     } else {
