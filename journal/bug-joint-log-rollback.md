@@ -24,18 +24,32 @@ need. They now keep it while their fragment is open.
 
 `JointRollbackTest` has a case for each witness.
 
+## Silent storage nodes
+
+The first version went on without storage nodes that did not answer, and served old data although they held
+the evidence. Recovery now waits for them. The seal still commits after 2 s, with a mark that makes every later
+holder repeat the check. Otherwise a detach would hang, and the loss of a host meanwhile would need an operator.
+So after a crash of both hosts, a volume with dirty data also needs the placement groups of that data.
+
+Removing the timeout changed nothing at first: the query for block status reports success when no replica
+answers. The check now has [its own query](bug-scattered-dirty-blocks-delay-recovery.md).
+
 ## What remains
 
-A write that no witness has seen leaves a state that equals a power loss at the time of the images, so no fix
-is possible. `WriteWithoutAnyWitnessIsNotServedStale` is an expected failure.
+No fix is possible for a write that has no witness. Take two runs that are equal until images of both caches
+are taken. In the first, every machine loses power at that moment. In the second, one more write is
+acknowledged, the power fails before any message about it has left the two hosts, and the images are restored.
+Every device then has the same bytes in both runs, so recovery does the same in both. It must serve the first
+(G7), and so it serves the second. Only a third machine in the path of every write would tell them apart.
+`WriteWithoutAnyWitnessIsNotServedStale` is an expected failure.
 
-Recovery waits 2 s for a storage node, because a volume must serve while the backend is down. A batch records
-the sequence at its start, although a streaming writer adds parts to it later. A manager does not know the
-unstored marks of the others.
+Three weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
+parts to it later. A manager does not know the unstored marks of the others. And a group whose nodes all run
+without their devices is skipped, because the volume's other blocks must stay readable.
 
 ## Costs
 
-One etcd commit for each `volume destage`, and one query for each dirty region after both hosts have crashed.
+One etcd commit for each `volume destage`, and one query of each storage shard with a dirty chunk after both hosts have crashed.
 
 The script's control, in which both hosts crash and only one is rolled back, is now refused. The manager
 detects that rollback after 1 s instead of 10 s, which makes it [a loss with a crash](bug-loss-and-crash-refuse.md).

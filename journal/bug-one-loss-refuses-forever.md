@@ -37,3 +37,5 @@ discarded the second one's records.
 
 The first version let a tail name a drained host, which seed 1945 found. It also copied the tail and the
 backlog to different hosts, and an empty record corrupted the dirty index.
+
+[A later fix](bug-lost-pending-tail-needs-operator.md) replaced the handling of a tail that no second host takes.

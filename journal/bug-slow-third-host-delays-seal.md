@@ -18,12 +18,9 @@ after 500 ms each.
 
 `SealedTailTest.SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource`.
 
-## What remains
+## Second fix
 
-If every other host is slow, the guest still waits up to 10 s for the tail's second copy, because no read may
-see the tail before. The script's default case therefore serves again but fails its limit of 5 s, with 11.2 s.
-`SealedTailTest.AttachIsPromptIfEveryThirdHostIsSlow` is an expected failure.
-
-A planned stop does not wait for a pending tail. If its source is lost and the survivor restarts before the
-holder has dropped it, the volume needs `--accept-rollback-risk`.
-`PendingTailTest.VolumeServesAfterPlannedRestartOfSurvivor` is an expected failure.
+If every other host was slow, the attach still waited 11 s for the tail's second copy, because the next
+fragment opened only after it. Now [only reads of the tail's blocks wait](bug-lost-pending-tail-needs-operator.md),
+and the repairer copies the tail ahead of the backlog. `SealedTailTest.AttachIsPromptIfEveryThirdHostIsSlow`
+was an expected failure until then.

@@ -78,7 +78,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
       layers_.wrap_backend(scope_.context, record, recovered.index.get_committed_sequence(),
                            std::move(recovered.backend),
                            handover ? std::move(handover->cache_view) : nullptr, statistics_.reads);
-  contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index),
+  contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index), record,
                     std::move(backend), statistics_.reads);
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
   if (commit_queue_ != nullptr) {
@@ -97,11 +97,11 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   }
   scope_.context.recovery_durations.record_duration(scope_.context.loop.get_time() - start_time);
   start_background_work();
-  Future<> rate_updates = follow_rate();
+  Future<> record_updates = follow_record();
   if (commit_queue_ == nullptr) {
     co_await release_when_empty();
   }
-  co_await rate_updates;
+  co_await record_updates;
 }
 
 bool LeaseSession::has_unsealed_recovered_fragment() const {
@@ -165,9 +165,13 @@ void LeaseSession::start_background_work() {
   scope_.metadata.notify_changed();
 }
 
-Future<> LeaseSession::follow_rate() {
+Future<> LeaseSession::follow_record() {
   while (true) {
     destager_->handle_new_work();
+    // A later holder may have dropped a tail that this index has.
+    if (!is_over()) {
+      contents_->get_hidden_blocks().apply_record(scope_.metadata.get_record());
+    }
     co_await scope_.metadata.wait_for_change();
   }
 }
@@ -274,7 +278,8 @@ bool LeaseSession::can_open_fragment() const {
 }
 
 void LeaseSession::keep_cached_blocks() {
-  if (destager_ && commit_queue_ != nullptr && !is_over()) {
+  if (destager_ && commit_queue_ != nullptr && !is_over() &&
+      contents_->get_hidden_blocks().is_empty()) {
     layers_.keep_cached_blocks(scope_.metadata.get_record(), contents_->get_index(),
                                *commit_queue_);
   }
@@ -283,6 +288,9 @@ void LeaseSession::keep_cached_blocks() {
 std::string LeaseSession::describe_problem() const {
   if (const Status& status = refusal_tracker_.get_availability(); !status.is_ok()) {
     return std::string(status.get_message());
+  }
+  if (!contents_ && scope_.metadata.get_record().unverified_lease_epoch() != 0) {
+    return "both copies of the write log restarted; its recovery waits for the storage nodes";
   }
   if (!destager_) {
     return "the lease holder is recovering the write log";

@@ -82,7 +82,7 @@ class LeaseSession {
   Future<> confirm_lease();
   Future<> refresh_until_success();
   void start_background_work();
-  Future<> follow_rate();
+  Future<> follow_record();
   Future<> release_when_empty();
   void handle_commit();
   const FragmentWriter* get_writer() const;

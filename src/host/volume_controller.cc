@@ -282,7 +282,8 @@ Future<> VolumeController::acquire_lease_when_due() {
 
 Future<Status> VolumeController::acquire_lease() {
   const std::uint64_t generation = metadata_.get_local_generation();
-  const std::string previous_holder = metadata_.get_record().lease().host();
+  const proto::Lease previous_lease = metadata_.get_record().lease();
+  const std::string& previous_holder = previous_lease.host();
   proto::UpdateLeaseRequest request;
   request.mutable_acquire()->set_expected_epoch(metadata_.get_record().epoch());
   const auto record = co_await metadata_.update_lease(std::move(request));
@@ -298,6 +299,13 @@ Future<Status> VolumeController::acquire_lease() {
   if (generation == 0 && previous_holder != context_.identity.host()) {
     COUNT_PROBE("host.lease_taken_over");
     spdlog::warn("volume={}: took the lease from silent host={}", record->name(), previous_holder);
+    // Only the copies of the open fragment have had a notice of a planned stop.
+    const proto::NodeRecord* node = context_.transport.directory.find_host(previous_holder);
+    CopyService& service = context_.transport.local_service;
+    if (node != nullptr && node->stopping_incarnation() == previous_lease.incarnation() &&
+        !service.is_restart_expected(metadata_.get_id(), previous_holder)) {
+      service.record_stop_notice(metadata_.get_id(), previous_holder);
+    }
   }
   start_session(std::nullopt);
   co_return Status();

@@ -17,8 +17,10 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 // How long the source leaves a released lease to the destination. It exceeds the interval at which
-// the source learns of the move, and an etcd election.
-constexpr Duration kReleaseDuration = seconds(3);
+// the source learns of the move.
+constexpr Duration kReleaseDuration = seconds(2);
+// A destination that still runs may be waiting for an etcd election.
+constexpr Duration kReleaseExtension = seconds(1);
 // Keeps the transaction that completes a migration out of the pauses of simultaneous ones.
 constexpr Duration kCompletionDelay = milliseconds(200);
 // A destination whose guest is writing gets this long to commit a record before it yields.
@@ -54,7 +56,25 @@ TimePoint VolumeMigration::get_earliest_acquisition_time() const {
   if (is_moving_) {
     return TimePoint::max();
   }
-  return has_released_lease() ? release_time_ + kReleaseDuration : TimePoint::min();
+  return has_released_lease() ? release_deadline_ : TimePoint::min();
+}
+
+Future<> VolumeMigration::extend_release_if_destination_runs() {
+  const std::string destination = get_migration().destination();
+  const proto::NodeRecord* node = context_.transport.directory.find_host(destination);
+  const std::uint64_t incarnation = node != nullptr ? node->incarnation() : 0;
+  co_await context_.loop.sleep_until(release_deadline_ - kNotificationCall.timeout);
+  if (!has_released_lease()) {
+    co_return;
+  }
+  const CopyClient client(context_.transport, metadata_.get_record(), Epoch{0});
+  const std::set<std::string> hosts{destination};
+  CopyClient::Predicate is_sufficient = [](const CopyReports&) { return true; };
+  const CopyReports reports =
+      co_await client.probe_hosts(hosts, std::move(is_sufficient), kNotificationCall.timeout);
+  if (!reports.empty() && reports.at(destination).body.incarnation() == incarnation) {
+    release_deadline_ += kReleaseExtension;
+  }
 }
 
 void VolumeMigration::handle_guest_start() {
@@ -137,6 +157,7 @@ Future<> VolumeMigration::move_volume() {
     transition.set_expected_epoch(handover->released_epoch);
     transition.set_last_sequence(to_integer(handover->index.get_committed_sequence()));
     transition.mutable_tail()->set_first_sequence(transition.last_sequence() + 1);
+    transition.set_hides_pending_tails(true);
     transition.mutable_copies()->Add(handover->copies.begin(), handover->copies.end());
     request.set_trim_sequence(to_integer(handover->index.get_destaged_sequence()));
   }
@@ -247,7 +268,8 @@ Result<Message<proto::PullChangesResponse>> VolumeMigration::pull_changes(
   if (request.should_release() && is_complete) {
     // I8: no write is acknowledged and no read is served from here on.
     released_migration_id_ = get_migration().id();
-    release_time_ = context_.loop.get_time();
+    release_deadline_ = context_.loop.get_time() + kReleaseDuration;
+    release_extension_ = extend_release_if_destination_runs();
     controller_.retire_session();
     response.body.set_released_epoch(metadata_.get_record().epoch());
   }

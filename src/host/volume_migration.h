@@ -51,6 +51,7 @@ class VolumeMigration {
   Future<> move_volume();
   Future<> decide_outcome();
   Future<> reclaim_volume();
+  Future<> extend_release_if_destination_runs();
 
   ShardContext& context_;
   VolumeController& controller_;
@@ -60,10 +61,11 @@ class VolumeMigration {
   // The migrations in which the respective event happened.
   std::uint64_t demanded_migration_id_ = 0;
   std::uint64_t released_migration_id_ = 0;
-  TimePoint release_time_;
+  TimePoint release_deadline_;
   Backoff backoff_{std::chrono::milliseconds(10), std::chrono::milliseconds(500)};
   bool is_moving_ = false;
   std::unique_ptr<MigrationReplica> replica_;
+  Future<> release_extension_;
   Future<> task_;
 };
 

@@ -115,24 +115,27 @@ Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_seque
   return {};
 }
 
-// A repeated seal of an empty fragment, which the first one removed, is not for its predecessor.
-bool accepts_later_tail(const proto::VolumeRecord& record, const proto::FragmentTail& tail) {
-  if (record.fragments().empty()) {
-    return false;
-  }
-  const proto::Fragment& last = *record.fragments().rbegin();
-  return has_unresolved_tail(last) && last.tail().copies().empty() &&
-         (last.epoch() == record.last_fragment_epoch() || !tail.copies().empty());
+// Two hosts of one rack still survive the loss of a machine.
+Status validate_tail_copies(const Copies& copies, const RackLookup& find_rack) {
+  return validate_copies(copies, [&](const std::string& host) {
+    return find_rack(host) ? std::optional(host) : std::nullopt;
+  });
 }
 
 Status record_tail(proto::VolumeRecord& record, const proto::FragmentTail& tail,
                    const RackLookup& find_rack) {
-  // Two hosts of one rack still survive the loss of a machine.
-  const RackLookup find_machine = [&](const std::string& host) {
-    return find_rack(host) ? std::optional(host) : std::nullopt;
-  };
   if (!tail.copies().empty()) {
-    RETURN_IF_ERROR(validate_copies(tail.copies(), find_machine));
+    RETURN_IF_ERROR(validate_tail_copies(tail.copies(), find_rack));
+  }
+  constexpr std::uint64_t kMaxBlockCount = kMaxVolumeSizeBytes / kBlockSize;
+  const proto::BlockSet& blocks = tail.blocks();
+  for (int index = 0; index < blocks.first_blocks_size(); ++index) {
+    const std::uint64_t first = blocks.first_blocks(index);
+    const std::uint64_t count = index < blocks.block_counts_size() ? blocks.block_counts(index) : 0;
+    if (count == 0 || count > kMaxBlockCount || first > kMaxBlockCount - count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a tail cannot have first_block={} with block_count={}", first, count);
+    }
   }
   *record.mutable_fragments()->rbegin()->mutable_tail() = tail;
   return {};
@@ -143,9 +146,11 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   const Request::Reconfigure& transition = request.reconfigure();
   const proto::Fragment* previous = find_open_fragment(record);
   RETURN_IF_ERROR(seal_open_fragment(record, transition.last_sequence()));
-  if (transition.has_tail() &&
-      (previous != nullptr || accepts_later_tail(record, transition.tail()))) {
+  if (previous != nullptr && transition.has_tail()) {
     RETURN_IF_ERROR(record_tail(record, transition.tail(), find_rack));
+  }
+  if (previous != nullptr && transition.is_end_unverified()) {
+    record.set_unverified_lease_epoch(previous->lease_epoch());
   }
   const bool has_returned = previous != nullptr && decide_migration_by_seal(record, *previous);
   remove_trimmed_fragments(record);
@@ -162,6 +167,12 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
                       record.name(), record.fragments_size());
   }
   RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
+  for (proto::Fragment& sealed : *record.mutable_fragments()) {
+    if (transition.hides_pending_tails() && has_pending_tail(record, sealed)) {
+      sealed.mutable_tail()->set_hidden_through_epoch(record.epoch());
+    }
+  }
+  record.clear_unverified_lease_epoch();
   proto::Fragment& fragment = *record.add_fragments();
   fragment.set_epoch(record.epoch());
   record.set_last_fragment_epoch(record.epoch());
@@ -203,10 +214,44 @@ Status resolve_tail(proto::VolumeRecord& record, const Request::ResolveTail& tra
                         "fragment_epoch={}",
                         record.name(), last_kept, fragment.epoch());
     }
+    if (last_kept < fragment.last_sequence() && fragment.tail().has_blocks()) {
+      *fragment.mutable_dropped_blocks() = fragment.tail().blocks();
+    }
     fragment.set_dropped_record_count(fragment.last_sequence() - last_kept);
     set_empty_tail(fragment);
   }
   return {};
+}
+
+Status set_tail_copies(proto::VolumeRecord& record, const Request::SetTailCopies& transition,
+                       const RackLookup& find_rack) {
+  RETURN_IF_ERROR(validate_tail_copies(transition.copies(), find_rack));
+  for (proto::Fragment& fragment : *record.mutable_fragments()) {
+    if (fragment.epoch() == transition.fragment_epoch() && has_single_copy_tail(fragment)) {
+      proto::FragmentTail tail;
+      tail.set_first_sequence(fragment.tail().first_sequence());
+      *tail.mutable_copies() = transition.copies();
+      *fragment.mutable_tail() = std::move(tail);
+    }
+  }
+  return {};
+}
+
+// I9. Only a process that has run since the fragment opened has every committed record.
+void record_copy_end(proto::VolumeRecord& record, const Request& request) {
+  const Request::ReportCopyEnd& report = request.report_copy_end();
+  const auto is_caller = [&](const proto::Copy& copy) {
+    return copy.host() == request.caller().host() &&
+           copy.incarnation() == request.caller().incarnation();
+  };
+  for (proto::Fragment& fragment : *record.mutable_fragments()) {
+    if (fragment.epoch() == report.fragment_epoch() && has_pending_tail(record, fragment) &&
+        std::ranges::any_of(fragment.copies(), is_caller) &&
+        (!fragment.tail().has_max_committed_sequence() ||
+         report.last_sequence() < fragment.tail().max_committed_sequence())) {
+      fragment.mutable_tail()->set_max_committed_sequence(report.last_sequence());
+    }
+  }
 }
 
 // I9.
@@ -296,6 +341,17 @@ Sequence get_last_kept_sequence(const proto::Fragment& fragment) {
 
 bool has_unresolved_tail(const proto::Fragment& fragment) {
   return fragment.has_tail() && fragment.tail().first_sequence() <= fragment.last_sequence();
+}
+
+bool has_single_copy_tail(const proto::Fragment& fragment) {
+  return has_unresolved_tail(fragment) && fragment.tail().copies().empty();
+}
+
+// A read needs an open fragment.
+bool has_pending_tail(const proto::VolumeRecord& record, const proto::Fragment& fragment) {
+  const proto::FragmentTail& tail = fragment.tail();
+  return has_single_copy_tail(fragment) && tail.is_copy_pending() &&
+         std::max(fragment.epoch(), tail.hidden_through_epoch()) == record.last_fragment_epoch();
 }
 
 const Copies& get_record_copies(const proto::Fragment& fragment, Sequence sequence) {
@@ -409,6 +465,10 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   if (request.has_acquire()) {
     return acquire_lease(record, request);
   }
+  if (request.has_report_copy_end()) {
+    record_copy_end(record, request);
+    return {};
+  }
   RETURN_IF_ERROR(validate_holder(record, request));
   RETURN_IF_ERROR(raise_trim_sequence(record, request.trim_sequence()));
   if (request.has_reconfigure()) {
@@ -420,6 +480,9 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   }
   if (request.has_resolve_tail()) {
     return resolve_tail(record, request.resolve_tail());
+  }
+  if (request.has_set_tail_copies()) {
+    return set_tail_copies(record, request.set_tail_copies(), find_rack);
   }
   if (request.has_release()) {
     return release_lease(record);

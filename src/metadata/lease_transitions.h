@@ -36,6 +36,10 @@ Sequence get_last_sealed_sequence(const proto::VolumeRecord& record);
 Sequence get_last_kept_sequence(const proto::Fragment& fragment);
 // True if the fragment ends in records that one of its copies may never have had.
 bool has_unresolved_tail(const proto::Fragment& fragment);
+// True if the fragment has an unresolved tail that no second host has taken.
+bool has_single_copy_tail(const proto::Fragment& fragment);
+// True if, in addition, no read can have seen that tail.
+bool has_pending_tail(const proto::VolumeRecord& record, const proto::Fragment& fragment);
 // The two hosts that count for one record of the fragment.
 const google::protobuf::RepeatedPtrField<proto::Copy>& get_record_copies(
     const proto::Fragment& fragment, Sequence sequence);

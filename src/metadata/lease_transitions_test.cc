@@ -184,6 +184,30 @@ TEST_F(MigrationTransitionsTest, SealWithARecordOfTheDestinationEndsTheExportOfT
   EXPECT_EQ(get_export_id(record_, "a1"), 0);
 }
 
+TEST(FragmentTailTest, TailIsNotPendingAfterOwnerOfEarlierReleaseCouldReadIt) {
+  proto::VolumeRecord record;
+  proto::Fragment& sealed = *record.add_fragments();
+  sealed.set_last_sequence(9);
+  sealed.set_is_sealed(true);
+  sealed.mutable_tail()->set_first_sequence(8);
+  sealed.mutable_tail()->set_is_copy_pending(true);
+  const auto open_fragment = [&](bool hides_pending_tails) {
+    proto::UpdateLeaseRequest request;
+    proto::UpdateLeaseRequest::Reconfigure& transition = *request.mutable_reconfigure();
+    transition.set_expected_epoch(record.epoch());
+    transition.set_last_sequence(9);
+    transition.add_copies()->set_host("host0");
+    transition.add_copies()->set_host("host1");
+    transition.set_hides_pending_tails(hides_pending_tails);
+    EXPECT_TRUE(
+        apply_lease_update(record, request, [](const std::string& host) { return host; }).is_ok());
+    return has_pending_tail(record, record.fragments(0));
+  };
+  EXPECT_TRUE(open_fragment(true));
+  EXPECT_FALSE(open_fragment(false));
+  EXPECT_FALSE(open_fragment(true));
+}
+
 TEST(FragmentTailTest, RepeatedSealOfEmptyFragmentKeepsTailOfPredecessor) {
   proto::VolumeRecord record;
   proto::Fragment& sealed = *record.add_fragments();

@@ -84,15 +84,6 @@ Future<> CopyService::announce_stop() {
   if (has_lease) {
     co_await loop_.sleep_for(kRenewalInterval * 3 / 2);
   }
-  const auto awaits_inspection = [&](const auto& entry) {
-    const TimePoint contact_time = entry.second.last_contact_time;
-    return contact_time > entry.second.lease_expiry && contact_time < start_time &&
-           loop_.get_time() < contact_time + kInspectionInterval + kRenewalInterval &&
-           log_.is_ok() && (*log_)->get_cost_bytes(entry.first) > 0;
-  };
-  while (std::ranges::any_of(volumes_, awaits_inspection)) {
-    co_await loop_.sleep_for(kRenewalInterval / 10);
-  }
 }
 
 void CopyService::record_stop_notice(VolumeId volume_id, const std::string& host) {

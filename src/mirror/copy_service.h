@@ -22,8 +22,6 @@ namespace twinblk {
 // How long a copy's grant lasts, on the grantor's clock.
 inline constexpr Duration kLeasePeriod = std::chrono::seconds(1);
 inline constexpr Duration kRenewalInterval = kLeasePeriod / 4;
-// Inspections also tell the copies of sealed fragments that the holder is alive.
-inline constexpr Duration kInspectionInterval = std::chrono::seconds(1);
 
 // An owner admits no write while its uncommitted records cost this much. Recovery depends on it.
 inline constexpr std::uint64_t kMaxUncommittedBytes = 4 * kMiB;
@@ -89,7 +87,7 @@ class CopyService {
   std::uint64_t claim_transfer_window(VolumeId volume_id, std::uint64_t weight);
 
   // Makes the renewals that this shard sends and answers announce a planned stop. Completes when
-  // every open fragment has had one, and every other copy an inspection.
+  // every open fragment has had one.
   Future<> announce_stop();
   bool is_stopping() const { return is_stopping_; }
   void record_stop_notice(VolumeId volume_id, const std::string& host);

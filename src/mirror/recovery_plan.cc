@@ -59,6 +59,16 @@ Status make_refusal(const proto::VolumeRecord& record, const proto::Fragment& fr
                     record.name(), fragment.epoch(), fmt::join(causes, "; "));
 }
 
+Status make_rollback_refusal(const proto::VolumeRecord& record, Sequence end, Sequence committed) {
+  const proto::Fragment& last = *record.fragments().rbegin();
+  return make_error(
+      ErrorCode::kRefused,
+      "volume {0} is refused because its log of epoch {1} ends at sequence={2} "
+      "on {3}, before committed_sequence={4}. The copies are corrupt or rolled back; `twinblk "
+      "volume salvage {0}` copies the destaged data",
+      record.name(), last.epoch(), end, fmt::join(list_copy_hosts(last), " and "), committed);
+}
+
 // I9. A process that has run since the fragment opened holds every acknowledged record. A restarted
 // one may run on a rolled-back or corrupt device, so it is believed only together with the other.
 std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, Sequence start,
@@ -160,7 +170,7 @@ bool is_range_available(const proto::Fragment& fragment, SequenceRange range,
 }
 
 bool may_drop_tail(const proto::VolumeRecord& record, const proto::Fragment& fragment,
-                   const proto::Copy& survivor, const CopyReports& reports) {
+                   const proto::Copy& survivor, Sequence survivor_end, const CopyReports& reports) {
   const auto is_decided = [&](const proto::Copy& copy) {
     return (copy.host() == survivor.host()) != copy.is_abandoned();
   };
@@ -168,16 +178,12 @@ bool may_drop_tail(const proto::VolumeRecord& record, const proto::Fragment& fra
       std::ranges::all_of(fragment.tail().copies(), is_decided)) {
     return true;
   }
-  // The owner's CommitQueue lasts as long as its attachment, and overwrites a partial destage.
-  const bool is_resent =
-      fragment.attachment_generation() == record.attachment().generation() &&
-      survivor.host() == fragment.owner().host() &&
-      reports.at(survivor.host()).body.incarnation() == fragment.owner().incarnation();
-  const bool is_unused = fragment.tail().is_copy_pending() &&
-                         reports.at(survivor.host()).body.incarnation() == survivor.incarnation();
-  // A read needs an open fragment.
-  return fragment.tail().copies().empty() && fragment.epoch() == record.last_fragment_epoch() &&
-         (is_resent || is_unused);
+  const proto::FragmentTail& tail = fragment.tail();
+  const bool has_every_committed_record =
+      reports.at(survivor.host()).body.incarnation() == survivor.incarnation() ||
+      (tail.has_max_committed_sequence() &&
+       survivor_end >= Sequence{tail.max_committed_sequence()});
+  return has_every_committed_record && has_pending_tail(record, fragment);
 }
 
 }  // namespace
@@ -222,7 +228,7 @@ std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::Volum
       if (end == range.last
               ? std::ranges::count(get_record_copies(fragment, end), copy.host(),
                                    &proto::Copy::host) == 0
-              : end + 1 >= tail_start && may_drop_tail(record, fragment, copy, reports)) {
+              : end + 1 >= tail_start && may_drop_tail(record, fragment, copy, end, reports)) {
         return make_tail_resolution(record, fragment, end);
       }
     }
@@ -269,13 +275,7 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
     }
     const Sequence committed = std::max(known_committed, find_committed_sequence(*open, reports));
     if (*end < committed) {
-      return make_error(
-          ErrorCode::kRefused,
-          "volume {0} is refused because its log of epoch {1} ends at sequence={2} "
-          "on {3}, before committed_sequence={4}. The copies are corrupt or rolled back; `twinblk "
-          "volume salvage {0}` copies the destaged data",
-          record.name(), open->epoch(), *end, fmt::join(list_copy_hosts(*open), " and "),
-          committed);
+      return make_rollback_refusal(record, *end, committed);
     }
     plan.last_sequence = *end;
     plan.may_be_rolled_back = std::ranges::none_of(open->copies(), [&](const proto::Copy& copy) {
@@ -283,6 +283,8 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
       return report != nullptr && report->body.incarnation() == copy.incarnation();
     });
     plan.earliest_seal_time = find_lease_end(*open, reports);
+  } else if (plan.last_sequence < known_committed && !record.fragments().empty()) {
+    return make_rollback_refusal(record, plan.last_sequence, known_committed);
   }
   plan.trim_sequence = std::min(plan.trim_sequence, plan.last_sequence);
   for (const proto::Fragment& fragment : record.fragments()) {

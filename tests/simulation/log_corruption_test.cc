@@ -122,12 +122,6 @@ class JointRollbackTest : public LogCorruptionTest {
     }
   }
 
-  void expect_known_stale_read() {
-    const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-    expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
-                   ExpectedFailure{.regression_limit = 1});
-  }
-
   std::map<std::string, SimulatedDevice::Snapshot> snapshots;
 };
 
@@ -164,14 +158,70 @@ TEST_F(JointRollbackTest, DestagedWriteIsNotServedStaleWhileStorageIsSilent) {
   simulator->run_for(1s);
   set_storage_paused(true);
   roll_back_both_hosts(/*should_restart_managers=*/true);
-  expect_known_stale_read();
+  Future<Result<int>> read = get_guest(*owner).read_block(0);
+  simulator->run_for(20s);
+  ASSERT_FALSE(read.is_ready());
+  set_storage_paused(false);
+  EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, LaterHolderVerifiesSealThatCommittedWhileStorageWasSilent) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  set_storage_paused(true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  ASSERT_TRUE(simulator->run_until([this] { return read_record().fragments(0).is_sealed(); }, 10s));
+  restart_both_hosts();
+  set_storage_paused(false);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, CheckOfScatteredChunksReadsNoStorageDevice) {
+  constexpr std::uint64_t kChunkCount = 32;
+  constexpr std::uint64_t kStrideBlockCount = 2048;
+  volume_size_bytes = kChunkCount * kStrideBlockCount * kBlockSize;
+  start_cluster();
+  for (const int value : {1, 2}) {
+    ASSERT_OK(run_operation(destage_volume()));
+    for (std::uint64_t index = 0; index < kChunkCount; ++index) {
+      ASSERT_OK(write_block(*owner, index * kStrideBlockCount, value));
+    }
+  }
+  // The restart empties the caches of block tables.
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+    cluster->start_node(*node);
+  }
+  simulator->run_for(5s);
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    node->devices.front()->get_options().service_time = 500ms;
+  }
+  restart_both_hosts();
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 3), 1500ms));
+}
+
+TEST_F(JointRollbackTest, LossOfOneCopyWhileStorageIsSilentNeedsNoOperator) {
+  start_and_overwrite_after_snapshots();
+  set_storage_paused(true);
+  restart_both_hosts();
+  simulator->run_for(5s);
+  cluster->wipe_node(*mirror);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->start_node(*owner);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
 // The remaining state equals that after a power loss at the time of the snapshots.
 TEST_F(JointRollbackTest, WriteWithoutAnyWitnessIsNotServedStale) {
   start_and_overwrite_after_snapshots();
   roll_back_both_hosts(/*should_restart_managers=*/true);
-  expect_known_stale_read();
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

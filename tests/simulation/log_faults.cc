@@ -66,7 +66,7 @@ void corrupt_committed_records(SimulatedDevice& device, std::uint64_t stride) {
 }  // namespace
 
 // The volume's mirror or owner, `node`, is the only copy that a forced attach fences. It is lost
-// when the fragment has been sealed, unless no other host could take the tail.
+// when the fragment has been sealed.
 Future<> FaultInjector::lose_host_after_seal(SimulatedNode& node) {
   VolumeWorkload& volume = choose_volume();
   const auto read_open_fragment = [&] {
@@ -84,7 +84,6 @@ Future<> FaultInjector::lose_host_after_seal(SimulatedNode& node) {
     co_return;
   }
   const std::string peer = *hosts.begin();
-  const std::uint64_t single_copy_count = get_probe_counter("host.tail_has_one_copy");
   volume.start_burst();
   co_await loop_.sleep_for(random_.generate_duration(0s, 1ms));
   spdlog::info("fault: isolating {}", peer);
@@ -95,10 +94,8 @@ Future<> FaultInjector::lose_host_after_seal(SimulatedNode& node) {
   while (!attach.is_ready() && read_open_fragment().epoch() == fragment.epoch()) {
     co_await loop_.sleep_for(2ms);
   }
-  if (get_probe_counter("host.tail_has_one_copy") == single_copy_count) {
-    COUNT_PROBE("fault.lose_host_after_seal");
-    cluster_.wipe_node(node);
-  }
+  COUNT_PROBE("fault.lose_host_after_seal");
+  cluster_.wipe_node(node);
   spdlog::info("fault: reconnecting {}", peer);
   cluster_.get_fabric().set_isolated(peer, false);
   co_await restart_after_delay(node);

@@ -273,9 +273,22 @@ TEST_F(MigrationTest, SourceResumesIfDestinationDiesAfterRelease) {
   const Future<Status> write = get_guest(*destination).write_blocks({0, 1}, 2);
   simulator->run_for(100ms);
   cluster->crash_node(*destination, CrashMode::kPowerLoss);
-  ASSERT_OK(write_block(*owner, 1, 3));
+  Future<Status> source_write = get_guest(*owner).write_blocks({1, 1}, 3);
+  simulator->run_for(2s);
   EXPECT_GT(read_record().lease().epoch(), lease_epoch);
+  ASSERT_OK(run_operation(std::move(source_write)));
   EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(MigrationTest, SourceLeavesReleasedLeaseToDestinationThatWaitsForManager) {
+  start_prepared();
+  set_managers_reachable(*destination, false);
+  const std::uint64_t lease_epoch = read_record().lease().epoch();
+  const Future<Status> write = get_guest(*destination).write_blocks({0, 1}, 2);
+  simulator->run_for(2900ms);
+  ASSERT_EQ(read_record().lease().epoch(), lease_epoch);
+  simulator->run_for(200ms);
+  EXPECT_GT(read_record().lease().epoch(), lease_epoch);
 }
 
 TEST_F(MigrationTest, DelayedHandoverDoesNotSealBeforeLaterWritesOfSource) {

@@ -83,7 +83,13 @@ TEST_P(ReportedFaultSweepTest, CrashDuringRemirroringKeepsCompleteCopy) {
   for (SimulatedNode* host : {&target, owner, mirror}) {
     cluster->start_node(*host);
   }
+  // Recovery from two restarted copies needs the backend's versions.
+  const std::uint64_t epoch = read_record().last_fragment_epoch();
+  set_backend_reachable(*owner, true);
+  ASSERT_TRUE(simulator->run_until([&] { return read_record().last_fragment_epoch() > epoch; }));
+  set_backend_reachable(*owner, false);
   expect_blocks(*owner, 1);
+  ASSERT_EQ(query_trim_sequence(*owner), 0U);
   set_backend_reachable(*owner, true);
   ASSERT_OK(wait_for_full_health());
   cluster->wipe_node(*owner);

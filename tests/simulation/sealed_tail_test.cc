@@ -180,8 +180,16 @@ TEST_F(PendingTailTest, VolumeServesAfterPlannedRestartOfSurvivor) {
   cluster->start_node(*mirror);
   cluster->set_paused(cluster->get_node(new_owner->name), false);
   simulator->run_for(30s);
-  expect_at_most("refused_volume_count", read_record().refusal().empty() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
+  ASSERT_EQ(read_record().refusal(), "");
+  expect_contents(*new_owner, 1);
+}
+
+TEST_F(PendingTailTest, CrashedSurvivorDoesNotDropTail) {
+  cluster->crash_node(*mirror, CrashMode::kProcessKill);
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  cluster->start_node(*mirror);
+  simulator->run_for(30s);
+  EXPECT_NE(read_record().refusal(), "");
 }
 
 TEST_F(SealedTailTest, AttachIsPromptIfEveryThirdHostIsSlow) {
@@ -197,7 +205,8 @@ TEST_F(SealedTailTest, AttachIsPromptIfEveryThirdHostIsSlow) {
   ASSERT_OK(run_operation(attach_volume(*mirror)));
   expect_at_most("slow_third_host_delays_seal",
                  std::chrono::duration<double>(simulator->get_elapsed_time() - start_time).count(),
-                 5, ExpectedFailure{.regression_limit = 25, .is_deterministic = false});
+                 5);
+  expect_contents(*mirror, 1);
 }
 
 TEST_F(SealedTailTest, OwnerRepeatsTailThatNoSecondHostCouldTake) {
@@ -221,10 +230,58 @@ TEST_F(SealedTailTest, DetachedVolumeOfTwoHostsSurvivesLossOfMirrorAfterTakeover
   cluster->wipe_node(*mirror);
   cluster->set_paused(*owner, false);
   cluster->start_node(*mirror);
-  const Status status = run_operation(attach_volume(*owner));
-  ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
-  expect_at_most("refused_volume_count", status.is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(run_operation(attach_volume(*owner)));
+  expect_contents(*owner, 1);
+}
+
+// The mirror has taken the lease and destaged the tail to all replicas but one when it is lost.
+TEST_F(SealedTailTest, DroppedTailThatWasPartlyDestagedHasEqualReplicas) {
+  options.host_count = 2;
+  options.storage_count = 3;
+  start_cluster();
+  write_tail_to_mirror_only();
+  const std::vector<SimulatedNode*> storage_nodes = cluster->list_nodes(NodeType::kStorage);
+  cluster->get_fabric().set_partitioned(mirror->name, storage_nodes.front()->name, true);
+  cluster->set_paused(*owner, true);
+  ASSERT_OK(run_operation(detach_volume()));
+  simulator->run_for(300ms);
+  ASSERT_EQ(read_record().fragments_size(), 1);
+  cluster->wipe_node(*mirror);
+  cluster->get_fabric().heal_partitions();
+  cluster->set_paused(*owner, false);
+  cluster->start_node(*mirror);
+  ASSERT_OK(run_operation(attach_volume(*owner)));
+  const int value = read_block(*owner, kTailBlock);
+  for (const SimulatedNode* replica : storage_nodes) {
+    for (const SimulatedNode* node : storage_nodes) {
+      cluster->get_fabric().set_partitioned("observer", node->name, node != replica);
+    }
+    EXPECT_EQ(read_backend_block(kTailBlock), value) << replica->name;
+  }
+}
+
+TEST_F(SealedTailTest, ReadOfTailWaitsForItsSecondCopy) {
+  start_with_backlog();
+  write_tail_to_mirror_only();
+  cluster->set_paused(*owner, true);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_device_latency(*host, host == mirror ? 100us : 1500ms);
+  }
+  ASSERT_OK(run_operation(attach_volume(*mirror), 2s));
+  ASSERT_EQ(read_block(*mirror, 0), 1);
+  ASSERT_TRUE(has_single_copy_tail(read_record().fragments(0)));
+  ASSERT_EQ(read_block(*mirror, kTailBlock), 2);
+  EXPECT_FALSE(has_single_copy_tail(read_record().fragments(0)));
+}
+
+TEST_F(SealedTailTest, EmptiedOwnerOfTwoHostsStoresTailBeforeBacklog) {
+  options.host_count = 2;
+  start_with_backlog();
+  write_tail_to_mirror_only();
+  cluster->wipe_node(*owner);
+  cluster->start_node(*owner);
+  ASSERT_EQ(read_block(*owner, kTailBlock), 2);
+  EXPECT_EQ(read_record().fragments(0).tail().copies_size(), 2);
 }
 
 // An earlier release has sealed a tail with one copy, whose host an operator has then removed.

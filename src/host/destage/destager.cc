@@ -9,6 +9,7 @@
 #include "backend/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
+#include "host/destage/dropped_blocks.h"
 #include "qos/admission/volume_admission.h"
 
 namespace twinblk {
@@ -209,7 +210,12 @@ Future<> Destager::destage_continuously() {
       co_await wait_at_most(loop_, due_time - loop_.get_time(), became_urgent_.wait());
       continue;
     }
-    status_ = co_await run_rounds(target);
+    ExtentWriter writer = std::bind_front(&Destager::write_extents, this);
+    Status status = co_await rewrite_dropped_blocks(contents_, std::move(writer));
+    if (status.is_ok()) {
+      status = co_await run_rounds(target);
+    }
+    status_ = status;
     is_backend_full_ = status_.get_code() == ErrorCode::kNoSpace;
     if (is_backend_full_) {
       co_await write_discards_early();

@@ -60,6 +60,8 @@ class ImageBuilder::Build {
     std::unique_ptr<BackendVolume> image = co_await image_opening;
     stored_->set_rate(metadata.get_rate());
     image->set_rate(metadata.get_rate());
+    const BlockRange all_blocks{0, kMaxVolumeSizeBytes / kBlockSize};
+    co_await builder_.contents_.get_hidden_blocks().wait_until_visible(all_blocks);
 
     // I18: these steps take the cut, without a suspension between them.
     view_.emplace(context.loop, builder_.contents_, *stored_);

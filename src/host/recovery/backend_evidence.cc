@@ -2,16 +2,12 @@
 
 #include <absl/container/btree_set.h>
 
-#include <algorithm>
-#include <deque>
+#include <vector>
 
 namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kRegionBlockCount = 4 * kMiB / kBlockSize;
-constexpr std::uint64_t kMaxQueryRegionCount = 256;
-constexpr std::size_t kMaxConcurrentQueries = 16;
-constexpr Duration kQueryTimeout = std::chrono::seconds(2);
 constexpr std::uint64_t kRecordsPerSlice = 512;
 
 Future<absl::btree_set<std::uint64_t>> list_dirty_regions(EventLoop& loop,
@@ -35,30 +31,12 @@ Future<absl::btree_set<std::uint64_t>> list_dirty_regions(EventLoop& loop,
 Future<Sequence> find_commit_on_backend(EventLoop& loop, BackendVolume& backend,
                                         const DirtyIndex& index, Epoch lease_epoch) {
   const absl::btree_set<std::uint64_t> regions = co_await list_dirty_regions(loop, index);
-  Sequence committed{};
-  std::deque<Future<Result<WrittenRanges>>> queries;
-  for (auto next = regions.begin(); next != regions.end() || !queries.empty();) {
-    if (next != regions.end() && queries.size() < kMaxConcurrentQueries) {
-      const std::uint64_t first = *next;
-      std::uint64_t count = 0;
-      for (; next != regions.end() && *next == first + count && count < kMaxQueryRegionCount;
-           ++next) {
-        ++count;
-      }
-      queries.push_back(
-          backend.find_written_ranges({first * kRegionBlockCount, count * kRegionBlockCount}));
-      continue;
-    }
-    const auto ranges = co_await limit_duration(loop, kQueryTimeout, std::move(queries.front()));
-    queries.pop_front();
-    if (!ranges.is_ok()) {
-      break;
-    }
-    if (ranges->latest_commit.epoch == lease_epoch) {
-      committed = std::max(committed, ranges->latest_commit.sequence);
-    }
+  std::vector<BlockRange> ranges;
+  for (const std::uint64_t region : regions) {
+    ranges.push_back({region * kRegionBlockCount, kRegionBlockCount});
   }
-  co_return committed;
+  const CommitEvidence evidence = co_await backend.find_latest_commit(std::move(ranges));
+  co_return evidence.epoch == lease_epoch ? evidence.sequence : Sequence{0};
 }
 
 }  // namespace twinblk

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "host/recovery/tail_replication.h"
 #include "metadata/lease_transitions.h"
 #include "mirror/copy_selection.h"
 #include "mirror/recovery_plan.h"
@@ -15,6 +16,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
+// Inspections also tell the copies of sealed fragments that the holder is alive.
+constexpr Duration kInspectionInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = milliseconds(100);
 constexpr Duration kInspectionGracePeriod = milliseconds(200);
 
@@ -86,11 +89,7 @@ Future<bool> FragmentRepairer::run_round() {
   const CopyReports reports = co_await scope_.copies.inspect_copies(hosts, std::move(is_sufficient),
                                                                     kInspectionGracePeriod);
   scope_.log_reader.record_silent_hosts(hosts, reports);
-  for (const auto& [host, report] : reports) {
-    if (report.body.is_stopping()) {
-      scope_.context.transport.local_service.record_stop_notice(scope_.metadata.get_id(), host);
-    }
-  }
+  co_await record_planned_stops(hosts, reports);
   if (find_highest_trim_sequence(record, reports) > index_.get_destaged_sequence()) {
     // An earlier holder destaged more than this lease knew, so the read cache may be out of date.
     COUNT_PROBE("host.higher_trim_point_found");
@@ -116,12 +115,9 @@ Future<bool> FragmentRepairer::run_round() {
     }
   }
   co_await refusal_tracker_.record_availability(availability);
-  for (const proto::Fragment& fragment : record.fragments()) {
-    // The resolution also stores the trim point, below which a copy need not be complete.
-    if (has_unresolved_tail(fragment) && is_redundant(fragment)) {
-      const auto request = make_tail_resolution(record, fragment, get_last_kept_sequence(fragment));
-      std::ignore = co_await scope_.update_lease(request, index_.get_destaged_sequence());
-    }
+  const bool should_restart = co_await repair_tails(record, reports);
+  if (should_restart) {
+    co_return false;
   }
 
   Status round_status;
@@ -134,12 +130,117 @@ Future<bool> FragmentRepairer::run_round() {
   status_ = round_status;
   const bool is_healthy = degraded.empty();
   if (is_healthy) {
+    if (!relisting_.is_pending()) {
+      relisting_ = relist_restarted_copies(record, reports);
+    }
     for (const proto::Fragment& fragment : record.fragments()) {
       co_await move_draining_copies(fragment);
     }
   }
   const bool has_merged = co_await merge_smallest_fragment();
   co_return is_healthy && !has_merged;
+}
+
+Future<> FragmentRepairer::record_planned_stops(const std::set<std::string>& hosts,
+                                                const CopyReports& reports) {
+  CopyService& service = scope_.context.transport.local_service;
+  // The hosts that have become silent since the previous round remain.
+  std::map<std::string, std::uint64_t> incarnations = std::exchange(inspected_incarnations_, {});
+  std::erase_if(incarnations, [&](const auto& entry) {
+    return !hosts.contains(entry.first) || reports.contains(entry.first);
+  });
+  for (const auto& [host, report] : reports) {
+    if (report.body.is_stopping()) {
+      service.record_stop_notice(scope_.metadata.get_id(), host);
+    } else if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+               open == nullptr || !has_copy_on_host(*open, host)) {
+      inspected_incarnations_[host] = report.body.incarnation();
+    }
+  }
+  if (incarnations.empty()) {
+    co_return;
+  }
+  // A planned stop can begin and end between two inspections, but the node's record shows it.
+  std::ignore = co_await scope_.metadata.refresh_record();
+  for (const auto& [host, incarnation] : incarnations) {
+    const proto::NodeRecord* node = scope_.copies.get_directory().find_host(host);
+    if (node != nullptr && node->stopping_incarnation() == incarnation) {
+      service.record_stop_notice(scope_.metadata.get_id(), host);
+    }
+  }
+}
+
+// The health counts a copy as verified only if it is listed with its host's present process.
+Future<> FragmentRepairer::relist_restarted_copies(const proto::VolumeRecord& record,
+                                                   const CopyReports& reports) {
+  std::vector<proto::UpdateLeaseRequest> requests;
+  for (const proto::Fragment& fragment : record.fragments()) {
+    if (!fragment.is_sealed() || get_required_range(fragment, {}).is_empty()) {
+      continue;
+    }
+    proto::UpdateLeaseRequest request;
+    request.mutable_replace_copies()->set_fragment_epoch(fragment.epoch());
+    bool has_restarted_copy = false;
+    for (proto::Copy copy : fragment.copies()) {
+      const proto::CopyReport& report = reports.at(copy.host()).body;
+      has_restarted_copy |= report.incarnation() != copy.incarnation();
+      copy.set_incarnation(report.incarnation());
+      copy.set_device_generation(report.device_generation());
+      *request.mutable_replace_copies()->add_copies() = std::move(copy);
+    }
+    if (has_restarted_copy) {
+      requests.push_back(std::move(request));
+    }
+  }
+  std::int64_t revision = record.revision();
+  for (proto::UpdateLeaseRequest& request : requests) {
+    request.mutable_replace_copies()->set_expected_revision(revision);
+    const auto result = co_await scope_.update_lease(request, index_.get_destaged_sequence());
+    if (!result.is_ok()) {
+      co_return;
+    }
+    COUNT_PROBE("host.restarted_copy_relisted");
+    revision = result->revision();
+  }
+}
+
+Future<bool> FragmentRepairer::repair_tails(const proto::VolumeRecord& record,
+                                            const CopyReports& reports) {
+  for (const proto::Fragment& fragment : record.fragments()) {
+    SequenceRange range = get_required_range(fragment, {});
+    range.first = std::max(range.first, Sequence{fragment.tail().first_sequence()});
+    Result<proto::FragmentTail> tail = proto::FragmentTail();
+    if (has_single_copy_tail(fragment) && !is_redundant(fragment) &&
+        validate_fragment_available(record, fragment, range, reports).is_ok()) {
+      CopySelection selection = make_selection(fragment);
+      selection.fallback_hosts = list_volume_hosts(record);
+      tail = co_await replicate_tail(scope_, fragment, range, selection, reports);
+      if (!tail.is_ok() && selection.avoided_hosts != failed_targets_) {
+        failed_targets_ = std::move(selection.avoided_hosts);
+        co_return true;
+      }
+    } else if (!has_unresolved_tail(fragment) || !is_redundant(fragment)) {
+      continue;
+    }
+    if (!tail.is_ok()) {
+      COUNT_PROBE("host.tail_has_one_copy");
+      continue;
+    }
+    proto::UpdateLeaseRequest request;
+    if (tail->copies().empty()) {
+      request = make_tail_resolution(scope_.metadata.get_record(), fragment,
+                                     get_last_kept_sequence(fragment));
+    } else {
+      request.mutable_set_tail_copies()->set_fragment_epoch(fragment.epoch());
+      *request.mutable_set_tail_copies()->mutable_copies() = tail->copies();
+    }
+    // It also stores the trim point, below which a copy need not be complete.
+    const auto result = co_await scope_.update_lease(request, index_.get_destaged_sequence());
+    if (has_single_copy_tail(fragment) && (!result.is_ok() || has_pending_tail(record, fragment))) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 // Its records are copied under its successor's epoch, in which their sequences were never used.
@@ -222,12 +323,18 @@ Future<> FragmentRepairer::move_draining_copies(const proto::Fragment& fragment)
 Future<Status> FragmentRepairer::complete_copies(const proto::Fragment& fragment,
                                                  Sequence committed, const CopyReports& reports) {
   Status first_error;
+  statistics_.remirrored_bytes += scope_.log_reader.take_copied_bytes();  // Of a tail.
   for (const auto& [host, report] : reports) {
     const Status status = co_await scope_.log_reader.copy_records(
         Epoch{fragment.epoch()}, find_missing_records(fragment, committed, report), host,
         index_.get_destaged_sequence());
-    statistics_.remirrored_bytes += scope_.log_reader.take_copied_bytes();
-    if (status.is_ok()) {
+    const std::uint64_t copied_bytes = scope_.log_reader.take_copied_bytes();
+    statistics_.remirrored_bytes += copied_bytes;
+    // The next attempt continues after any progress, since another host would start from zero.
+    if (!status.is_ok() && copied_bytes > 0) {
+      interrupted_target_ = host;
+    }
+    if (status.is_ok() || copied_bytes > 0) {
       failed_targets_.erase(host);
     } else {
       failed_targets_.insert(host);
@@ -257,19 +364,26 @@ Future<> FragmentRepairer::advance_revision() {
   }
 }
 
-Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
-                                                std::vector<std::string> retained,
-                                                bool absorbs_predecessor) {
-  const Sequence last{fragment.last_sequence()};
+CopySelection FragmentRepairer::make_selection(const proto::Fragment& fragment) const {
   CopySelection selection{.destaged_sequence = index_.get_destaged_sequence(),
-                          .retained_hosts = std::move(retained),
                           .avoided_hosts = failed_targets_};
-  if (!fragment.tail().copies().empty()) {
+  if (!interrupted_target_.empty()) {
+    selection.preferred_hosts = {interrupted_target_};
+  } else if (!fragment.tail().copies().empty()) {
     selection.preferred_hosts = {fragment.tail().copies(0).host(),
                                  fragment.tail().copies(1).host()};
   } else if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record())) {
     selection.preferred_hosts = {open->copies(0).host(), open->copies(1).host()};
   }
+  return selection;
+}
+
+Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
+                                                std::vector<std::string> retained,
+                                                bool absorbs_predecessor) {
+  const Sequence last{fragment.last_sequence()};
+  CopySelection selection = make_selection(fragment);
+  selection.retained_hosts = std::move(retained);
   const std::vector<proto::Copy> targets =
       co_await select_copies(scope_.copies, std::move(selection));
   if (targets.empty()) {
@@ -299,6 +413,7 @@ Future<Status> FragmentRepairer::replace_copies(const proto::Fragment& fragment,
     co_return record.get_status();
   }
   COUNT_PROBE("host.fragment_remirrored");
+  interrupted_target_.clear();
   spdlog::info("volume={}: fragment epoch={} now has copies on {} and {}", record->name(),
                fragment.epoch(), targets.front().host(), targets.back().host());
   co_return Status();

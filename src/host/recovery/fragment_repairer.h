@@ -7,6 +7,7 @@
 #include "host/recovery/refusal_tracker.h"
 #include "host/state/dirty_index.h"
 #include "host/state/lease_scope.h"
+#include "mirror/copy_selection.h"
 
 namespace twinblk {
 
@@ -28,6 +29,7 @@ class FragmentRepairer {
   Future<> repair_continuously();
   // Returns true if nothing needed repair.
   Future<bool> run_round();
+  Future<> record_planned_stops(const std::set<std::string>& hosts, const CopyReports& reports);
   SequenceRange get_required_range(const proto::Fragment& fragment, Sequence committed) const;
   SequenceSet find_missing_records(const proto::Fragment& fragment, Sequence committed,
                                    const CopyReport& report) const;
@@ -38,6 +40,12 @@ class FragmentRepairer {
   Future<CopyReports> inspect_targets(const std::vector<proto::Copy>& targets);
   Future<Status> complete_copies(const proto::Fragment& fragment, Sequence committed,
                                  const CopyReports& reports);
+  // Gives each tail a second copy ahead of the backlog, since reads may wait for it. Returns true
+  // if the round must start again.
+  Future<bool> repair_tails(const proto::VolumeRecord& record, const CopyReports& reports);
+  // Requires that `reports` show every fragment to be redundant.
+  Future<> relist_restarted_copies(const proto::VolumeRecord& record, const CopyReports& reports);
+  CopySelection make_selection(const proto::Fragment& fragment) const;
   Future<Status> repair_fragment(const proto::Fragment& fragment, Sequence committed,
                                  const CopyReports& reports);
   Future<> move_draining_copies(const proto::Fragment& fragment);
@@ -54,7 +62,11 @@ class FragmentRepairer {
   // By fragment epoch and whether it was sealed at the inspection.
   std::map<std::pair<std::uint64_t, bool>, bool> redundancy_;
   std::set<std::string> failed_targets_;  // The hosts whose last copy of records failed.
+  std::string interrupted_target_;  // It has a part of a fragment that it does not count for yet.
+  // Of the hosts that answered the last inspection and get no renewals, which announce a stop.
+  std::map<std::string, std::uint64_t> inspected_incarnations_;
   Status status_;
+  Future<> relisting_;  // It runs beside the rounds, so a silent manager delays no inspection.
   Future<> task_;
 };
 

@@ -6,7 +6,6 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
-#include "host/recovery/tail_replication.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -44,18 +43,15 @@ bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::C
 
 }  // namespace
 
-Future<Result<proto::VolumeRecord>> reconfigure_log(
-    LeaseScope& scope, const DirtyIndex& index, const std::vector<proto::Copy>& copies,
-    const proto::UpdateLeaseRequest::Reconfigure& transition) {
+Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
+                                                    const std::vector<proto::Copy>& copies) {
   proto::UpdateLeaseRequest request;
-  auto& reconfigure = *request.mutable_reconfigure() = transition;
+  auto& reconfigure = *request.mutable_reconfigure();
+  reconfigure.set_hides_pending_tails(true);
   reconfigure.set_expected_epoch(scope.metadata.get_record().epoch());
   reconfigure.set_last_sequence(to_integer(index.get_committed_sequence()));
   reconfigure.mutable_copies()->Add(copies.begin(), copies.end());
-  if (find_open_fragment(scope.metadata.get_record()) != nullptr) {
-    reconfigure.mutable_tail()->Clear();
-    reconfigure.mutable_tail()->set_first_sequence(reconfigure.last_sequence() + 1);
-  }
+  reconfigure.mutable_tail()->set_first_sequence(reconfigure.last_sequence() + 1);
   return scope.update_lease(std::move(request), index.get_destaged_sequence());
 }
 
@@ -214,21 +210,12 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     record_failure(selection.avoided_hosts);
     stop_writer();
   }
-  proto::UpdateLeaseRequest::Reconfigure transition;
-  if (!copies.empty()) {
-    // I7: reads see the tail once the next fragment is open.
-    const std::optional<proto::FragmentTail> tail =
-        co_await replicate_sealed_tail(scope_, selection);
-    if (tail) {
-      *transition.mutable_tail() = *tail;
-    }
-  }
   if (scope_.metadata.get_local_generation() != attachment_generation_) {
     co_return make_error(ErrorCode::kFenced, "the attachment has ended");
   }
   if (!copies.empty() || find_open_fragment(scope_.metadata.get_record()) != nullptr) {
     // Sealing alone lets the records be destaged and recovered from one copy.
-    const auto record = co_await reconfigure_log(scope_, index_, copies, transition);
+    const auto record = co_await reconfigure_log(scope_, index_, copies);
     CO_RETURN_IF_ERROR(record);
     if (const proto::Fragment* open = find_open_fragment(*record)) {
       start_writer(*open);

@@ -75,11 +75,8 @@ class FragmentSupervisor {
 };
 
 // Commits one Reconfigure transition that seals the open fragment, if any, at the index's last
-// record, and opens the next one on `copies` unless that is empty. `transition` may have other
-// fields set.
-Future<Result<proto::VolumeRecord>> reconfigure_log(
-    LeaseScope& scope, const DirtyIndex& index, const std::vector<proto::Copy>& copies,
-    const proto::UpdateLeaseRequest::Reconfigure& transition =
-        proto::UpdateLeaseRequest::Reconfigure::default_instance());
+// record, and opens the next one on `copies` unless that is empty.
+Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const DirtyIndex& index,
+                                                    const std::vector<proto::Copy>& copies);
 
 }  // namespace twinblk

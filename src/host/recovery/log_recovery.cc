@@ -20,6 +20,7 @@ constexpr Duration kRetryInterval = milliseconds(200);
 // If the index loads within this time, the seal can share a transaction with the next fragment.
 constexpr Duration kIndexGracePeriod = milliseconds(100);
 constexpr Duration kTailGracePeriod = milliseconds(200);
+constexpr Duration kBackendGracePeriod = std::chrono::seconds(2);
 constexpr std::size_t kRecordsPerSlice = 512;
 
 // As LogReader::list_records(). A dropped record zeroes no block.
@@ -81,80 +82,118 @@ Future<CopyReports> fence_hosts(LeaseScope& scope, const proto::VolumeRecord& re
   co_return reports;
 }
 
-// Seals the last fragment, unless it is sealed, and sets its tail.
-Future<> commit_tail(LeaseScope& scope, const RecoveryPlan& plan, proto::FragmentTail tail) {
+// Fails if a host of the tail has begun to drain.
+Future<Status> commit_seal(LeaseScope& scope, const RecoveryPlan& plan, proto::FragmentTail tail) {
   proto::UpdateLeaseRequest request;
   request.mutable_reconfigure()->set_last_sequence(to_integer(plan.last_sequence));
+  request.mutable_reconfigure()->set_is_end_unverified(plan.may_be_rolled_back);
   *request.mutable_reconfigure()->mutable_tail() = std::move(tail);
   while (true) {
     request.mutable_reconfigure()->set_expected_epoch(scope.metadata.get_record().epoch());
     const auto record = co_await scope.update_lease(request, plan.trim_sequence);
-    if (record.is_ok()) {
-      co_return;
+    if (record.is_ok() || (record.get_status().get_code() == ErrorCode::kFailedPrecondition &&
+                           !request.reconfigure().tail().copies().empty())) {
+      co_return record.get_status();
     }
     co_await scope.context.loop.sleep_for(kRetryInterval);
   }
 }
 
-// Fails if the replication has failed because its only source was lost.
-Future<Status> commit_available_tail(LeaseScope& scope, const proto::Fragment& fragment,
-                                     const RecoveryPlan& plan, proto::FragmentTail tail) {
-  const SequenceRange range{std::max(Sequence{tail.first_sequence()}, plan.trim_sequence + 1),
-                            plan.last_sequence};
-  if (!range.is_empty() && tail.copies().empty()) {
-    const proto::VolumeRecord& record = scope.metadata.get_record();
-    const CopyReports reports = co_await fence_hosts(scope, record);
-    CO_RETURN_IF_ERROR(validate_fragment_available(record, fragment, range, reports));
-  }
-  co_await commit_tail(scope, plan, std::move(tail));
-  co_return Status();
-}
-
 // The seal waits neither for a slow copy of the tail nor for a large index. It is left to the
-// session if it needs no tail and the index is ready.
+// session if it needs no tail, its end is verified and the index is ready.
 Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
                                  const RecoveryPlan& plan, const CopyReports& reports,
                                  Future<Result<DirtyIndex>>& index) {
   EventLoop& loop = scope.context.loop;
   const SequenceRange range = find_tail(open, plan, reports);
-  const CopySelection selection{.destaged_sequence = plan.trim_sequence};
-  Future<proto::FragmentTail> replication = replicate_tail(scope, open, range, selection, reports);
+  CopySelection selection{.destaged_sequence = plan.trim_sequence};
+  auto replication = replicate_tail(scope, open, range, selection, reports);
   Future<> timer = loop.sleep_for(kTailGracePeriod);
   if (loop.get_time() < plan.earliest_seal_time) {
     COUNT_PROBE("host.waited_for_lease_expiry");
     co_await loop.sleep_until(plan.earliest_seal_time);
   }
   co_await wait_for_any(replication, timer);
-  proto::FragmentTail tail;
-  if (!replication.is_ready()) {
-    COUNT_PROBE("host.sealed_before_tail_copy");
-    tail.set_first_sequence(to_integer(range.first));
-    tail.set_is_copy_pending(true);
-    co_await commit_tail(scope, plan, tail);
-  } else if (Sequence{replication.get_value().first_sequence()} > plan.last_sequence) {
-    timer = loop.sleep_for(kIndexGracePeriod);
-    co_await wait_for_any(index, timer);
-    if (index.is_ready()) {
-      co_return Status();
+  if (replication.is_ready() && replication.get_value().is_ok()) {
+    if (replication.get_value()->copies().empty() && !plan.may_be_rolled_back) {
+      timer = loop.sleep_for(kIndexGracePeriod);
+      co_await wait_for_any(index, timer);
+      if (index.is_ready()) {
+        co_return Status();
+      }
+    }
+    const Status status = co_await commit_seal(scope, plan, *replication.get_value());
+    if (status.is_ok()) {
+      co_return status;
     }
   }
-  tail = co_await replication;
-  co_return co_await commit_available_tail(scope, open, plan, std::move(tail));
+  // The FragmentRepairer copies the tail.
+  replication = {};
+  const Result<proto::FragmentTail> tail = co_await make_pending_tail(scope, range);
+  CO_RETURN_IF_ERROR(tail);
+  COUNT_PROBE("host.sealed_before_tail_copy");
+  co_return co_await commit_seal(scope, plan, *tail);
 }
 
-// Continues the copy of a tail that an earlier attempt has sealed.
-Future<Status> finish_pending_tail(LeaseScope& scope, const proto::VolumeRecord& record,
-                                   const RecoveryPlan& plan) {
-  if (record.fragments().empty() || !record.fragments().rbegin()->tail().is_copy_pending() ||
-      !has_unresolved_tail(*record.fragments().rbegin())) {
-    co_return Status();
+Future<Sequence> find_commit_after_open(EventLoop& loop,
+                                        Future<std::unique_ptr<BackendVolume>>& backend,
+                                        const DirtyIndex& index, Epoch lease_epoch) {
+  co_await wait_for_any(backend);
+  co_return co_await find_commit_on_backend(loop, *backend.get_value(), index, lease_epoch);
+}
+
+// Returns nothing if the recovery must start again. That is also the case if the backend shows a
+// record beyond the plan's end to be committed, which is then stored in `known_committed`.
+Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
+                                                 const proto::VolumeRecord& record,
+                                                 RecoveryPlan plan, const CopyReports& reports,
+                                                 Sequence& known_committed) {
+  EventLoop& loop = scope.context.loop;
+  // I16: the placement map is read after fencing.
+  Future<std::unique_ptr<BackendVolume>> backend =
+      scope.context.backend.open_volume(scope.metadata.get_id(), scope.copies.get_lease_epoch());
+  const proto::Fragment* open = find_open_fragment(record);
+  if (open != nullptr) {
+    COUNT_PROBE("host.open_fragment_recovered");
+    drop_uncommitted_tail(scope.metadata, *open, plan);
   }
-  const CopySelection selection{.destaged_sequence = plan.trim_sequence};
-  const std::optional<proto::FragmentTail> tail = co_await replicate_sealed_tail(scope, selection);
-  if (!tail) {
-    co_return Status(ErrorCode::kConflict, "the tail has changed");
+  Future<Result<DirtyIndex>> index_load = load_index(scope, plan);
+  const Epoch unverified_epoch{open != nullptr && plan.may_be_rolled_back
+                                   ? open->lease_epoch()
+                                   : record.unverified_lease_epoch()};
+  auto backend_commit = Future<Sequence>::make_ready();
+  if (unverified_epoch != Epoch{0} && plan.trim_sequence < plan.last_sequence) {
+    co_await wait_for_any(index_load);
+    if (index_load.get_value().is_ok()) {
+      backend_commit =
+          find_commit_after_open(loop, backend, *index_load.get_value(), unverified_epoch);
+      Future<> timer = loop.sleep_for(kBackendGracePeriod);
+      co_await wait_for_any(backend_commit, timer);
+    }
   }
-  co_return co_await commit_available_tail(scope, *record.fragments().rbegin(), plan, *tail);
+  // A detach, a planned stop and the loss of a copy need the seal while the backend is silent.
+  plan.may_be_rolled_back = !backend_commit.is_ready();
+  if (open != nullptr && (!index_load.is_ready() || index_load.get_value().is_ok()) &&
+      (plan.may_be_rolled_back || backend_commit.get_value() <= plan.last_sequence)) {
+    const Status status = co_await end_open_fragment(scope, *open, plan, reports, index_load);
+    if (!status.is_ok()) {
+      co_return std::nullopt;
+    }
+  }
+  known_committed = co_await backend_commit;
+  if (known_committed > plan.last_sequence) {
+    COUNT_PROBE("host.rollback_found_on_backend");
+    co_return std::nullopt;
+  }
+  Result<DirtyIndex> index = co_await index_load;
+  if (!index.is_ok()) {
+    COUNT_PROBE("host.index_load_failed");
+    spdlog::warn("volume={}: cannot load the index: {}", record.name(), index.get_status());
+    co_return std::nullopt;
+  }
+  RecoveredLog recovered{.index = std::move(*index)};
+  recovered.backend = co_await backend;
+  co_return std::move(recovered);
 }
 
 }  // namespace
@@ -165,59 +204,22 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
-    Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
+    const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
     co_await refusal_tracker.record_availability(plan.get_status());
-    if (!plan.is_ok()) {
-      if (const auto request = find_tail_resolution(record, reports)) {
-        COUNT_PROBE("host.tail_resolved_by_survivor");
-        spdlog::warn("volume={}: ending fragment epoch={} at last_kept_sequence={}", record.name(),
-                     request->resolve_tail().fragment_epoch(),
-                     request->resolve_tail().last_kept_sequence());
-        std::ignore = co_await scope.update_lease(*request, Sequence{0});
+    if (plan.is_ok()) {
+      std::optional<RecoveredLog> recovered =
+          co_await execute_plan(scope, record, *plan, reports, known_committed);
+      if (recovered) {
+        co_return *std::move(recovered);
       }
-      co_await loop.sleep_for(kRetryInterval);
-      continue;
+    } else if (const auto request = find_tail_resolution(record, reports)) {
+      COUNT_PROBE("host.tail_resolved_by_survivor");
+      spdlog::warn("volume={}: ending fragment epoch={} at last_kept_sequence={}", record.name(),
+                   request->resolve_tail().fragment_epoch(),
+                   request->resolve_tail().last_kept_sequence());
+      std::ignore = co_await scope.update_lease(*request, Sequence{0});
     }
-    // I16: the placement map is read after fencing.
-    Future<std::unique_ptr<BackendVolume>> backend =
-        scope.context.backend.open_volume(scope.metadata.get_id(), scope.copies.get_lease_epoch());
-    const proto::Fragment* open = find_open_fragment(record);
-    if (open != nullptr) {
-      COUNT_PROBE("host.open_fragment_recovered");
-      drop_uncommitted_tail(scope.metadata, *open, *plan);
-    }
-    Future<Result<DirtyIndex>> index_load = load_index(scope, *plan);
-    if (plan->may_be_rolled_back && plan->trim_sequence < plan->last_sequence) {
-      co_await wait_for_any(index_load);
-      co_await wait_for_any(backend);
-      if (index_load.get_value().is_ok()) {
-        known_committed = co_await find_commit_on_backend(
-            loop, *backend.get_value(), *index_load.get_value(), Epoch{open->lease_epoch()});
-      }
-    }
-    if (known_committed > plan->last_sequence && open != nullptr) {
-      COUNT_PROBE("host.rollback_found_on_backend");
-      continue;
-    }
-    if (!index_load.is_ready() || index_load.get_value().is_ok()) {
-      Future<Status> seal = open != nullptr
-                                ? end_open_fragment(scope, *open, *plan, reports, index_load)
-                                : finish_pending_tail(scope, record, *plan);
-      const Status status = co_await seal;
-      if (!status.is_ok()) {
-        continue;
-      }
-    }
-    Result<DirtyIndex> index = co_await index_load;
-    if (!index.is_ok()) {
-      COUNT_PROBE("host.index_load_failed");
-      spdlog::warn("volume={}: cannot load the index: {}", record.name(), index.get_status());
-      co_await loop.sleep_for(kRetryInterval);
-      continue;
-    }
-    RecoveredLog recovered{.index = std::move(*index)};
-    recovered.backend = co_await backend;
-    co_return recovered;
+    co_await loop.sleep_for(kRetryInterval);
   }
 }
 

@@ -17,7 +17,8 @@ struct RecoveredLog {
 
 // Fences the previous holder, finds the end of the log, loads the index and waits until the
 // previous read lease is over. It copies no dirty data except a short tail, and retries for as long
-// as copies are missing. A fragment that it leaves open has every record on both copies.
+// as copies are missing, or as storage nodes that could show a rollback of both are silent. A
+// fragment that it leaves open has every record on both copies.
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker);
 
 }  // namespace twinblk

@@ -2,16 +2,13 @@
 
 #include <algorithm>
 
+#include "base/block_ranges.h"
 #include "base/probe.h"
-#include "metadata/lease_transitions.h"
-#include "mirror/recovery_plan.h"
 
 namespace twinblk {
 namespace {
 
-constexpr Duration kInspectionGracePeriod = std::chrono::milliseconds(100);
 constexpr Duration kPromptCopyDuration = std::chrono::milliseconds(500);
-constexpr Duration kThirdHostTimeout = std::chrono::seconds(10);
 // If more targets are slow, the source probably is.
 constexpr int kMaxSlowHostCount = 2;
 
@@ -53,7 +50,7 @@ Future<std::vector<std::string>> complete_own_copies(LeaseScope& scope,
 
 Future<Result<std::vector<proto::Copy>>> copy_to_third_host(LeaseScope& scope, Epoch epoch,
                                                             SequenceRange range,
-                                                            CopySelection selection) {
+                                                            CopySelection& selection) {
   for (int slow_host_count = 0;;) {
     std::vector<proto::Copy> targets = co_await select_copies(scope.copies, selection);
     if (targets.empty()) {
@@ -81,59 +78,63 @@ Future<Result<std::vector<proto::Copy>>> copy_to_third_host(LeaseScope& scope, E
     }
     const Status status = co_await copied;
     if (!status.is_ok()) {
-      selection.excluded_hosts.insert(host);
-    } else if (selection.retained_hosts.empty()) {
-      selection.retained_hosts.push_back(host);
-    } else {
+      selection.avoided_hosts.insert(host);
+      co_return status;
+    }
+    if (!selection.retained_hosts.empty()) {
       co_return targets;
     }
+    selection.retained_hosts.push_back(host);
   }
 }
 
 }  // namespace
 
-Future<proto::FragmentTail> replicate_tail(LeaseScope& scope, proto::Fragment fragment,
-                                           SequenceRange range, CopySelection selection,
-                                           const CopyReports& reports) {
+Future<Result<proto::FragmentTail>> replicate_tail(LeaseScope& scope,
+                                                   const proto::Fragment& fragment,
+                                                   SequenceRange range, CopySelection& selection,
+                                                   const CopyReports& reports) {
   proto::FragmentTail tail;
   tail.set_first_sequence(to_integer(range.last + 1));
-  selection.excluded_hosts = list_copy_hosts(fragment);
   selection.retained_hosts =
       co_await complete_own_copies(scope, fragment, range, selection.destaged_sequence, reports);
   if (range.is_empty() || selection.retained_hosts.size() == 2) {
     co_return tail;
   }
-  tail.set_first_sequence(to_integer(range.first));
-  auto copied = copy_to_third_host(scope, Epoch{fragment.epoch()}, range, std::move(selection));
-  const auto copies =
-      co_await limit_duration(scope.context.loop, kThirdHostTimeout, std::move(copied));
-  if (copies.is_ok()) {
-    COUNT_PROBE("host.tail_copied_to_third_host");
-    tail.mutable_copies()->Add(copies->begin(), copies->end());
-  } else {
-    COUNT_PROBE("host.tail_has_one_copy");
+  for (const proto::Copy& copy : fragment.copies()) {
+    // A host that has returned with another device counts as a third one.
+    const auto report = reports.find(copy.host());
+    if (report == reports.end() ||
+        report->second.body.device_generation() == copy.device_generation()) {
+      selection.excluded_hosts.insert(copy.host());
+    }
   }
+  const auto copies = co_await copy_to_third_host(scope, Epoch{fragment.epoch()}, range, selection);
+  CO_RETURN_IF_ERROR(copies);
+  COUNT_PROBE("host.tail_copied_to_third_host");
+  tail.set_first_sequence(to_integer(range.first));
+  tail.mutable_copies()->Add(copies->begin(), copies->end());
   co_return tail;
 }
 
-Future<std::optional<proto::FragmentTail>> replicate_sealed_tail(LeaseScope& scope,
-                                                                 CopySelection selection) {
-  const proto::VolumeRecord& record = scope.metadata.get_record();
-  if (record.fragments().empty()) {
-    co_return std::nullopt;
+Future<Result<proto::FragmentTail>> make_pending_tail(LeaseScope& scope, SequenceRange range) {
+  proto::FragmentTail tail;
+  tail.set_first_sequence(to_integer(range.first));
+  tail.set_is_copy_pending(true);
+  std::vector<BlockRange> ranges;
+  while (!range.is_empty()) {
+    const Result<std::vector<RecordHeader>> headers = co_await scope.log_reader.list_records(range);
+    CO_RETURN_IF_ERROR(headers);
+    for (const RecordHeader& header : *headers) {
+      ranges.push_back(header.range);
+    }
+    range.first = range.first + headers->size();
   }
-  const proto::Fragment fragment = *record.fragments().rbegin();
-  if (!has_unresolved_tail(fragment) || !fragment.tail().copies().empty()) {
-    co_return std::nullopt;
+  for (const BlockRange& blocks : merge_ranges(std::move(ranges))) {
+    tail.mutable_blocks()->add_first_blocks(blocks.first);
+    tail.mutable_blocks()->add_block_counts(blocks.count);
   }
-  const Sequence start =
-      std::max(selection.destaged_sequence, Sequence{fragment.tail().first_sequence() - 1});
-  CopyClient::Predicate is_sufficient = [](const CopyReports& reports) { return !reports.empty(); };
-  Future<CopyReports> inspection = scope.copies.inspect_copies(
-      list_copy_hosts(fragment), std::move(is_sufficient), kInspectionGracePeriod);
-  const CopyReports reports = co_await inspection;
-  const SequenceRange range = get_untrimmed_range(fragment, start, {});
-  co_return co_await replicate_tail(scope, fragment, range, std::move(selection), reports);
+  co_return tail;
 }
 
 }  // namespace twinblk

@@ -38,10 +38,12 @@ Future<Result<BufferList>> wait_for_buffers(Future<Result<std::vector<Extent>>> 
 }  // namespace
 
 VolumeContents::VolumeContents(ShardContext& context, LogReader& log_reader, DirtyIndex index,
+                               const proto::VolumeRecord& record,
                                std::unique_ptr<BackendVolume> backend, ReadStatistics& statistics)
     : context_(context),
       log_reader_(log_reader),
       index_(std::move(index)),
+      hidden_blocks_(index_, record),
       backend_(std::move(backend)),
       statistics_(statistics) {}
 
@@ -128,8 +130,16 @@ Future<Result<Extent>> VolumeContents::read_from_log(DirtyExtent extent) {
   co_return Extent{extent.range, std::move(*data)};
 }
 
+Future<Result<BufferList>> VolumeContents::read_when_visible(BlockRange range) {
+  co_await hidden_blocks_.wait_until_visible(range);
+  co_return co_await read_blocks(range);
+}
+
 // A small hit completes without a coroutine frame.
 Future<Result<BufferList>> VolumeContents::read_blocks(BlockRange range) {
+  if (!hidden_blocks_.is_empty() && hidden_blocks_.has_block_in(range)) {
+    return read_when_visible(range);
+  }
   DirtyExtents dirty_extents = index_.find_extents(range);
   if (dirty_extents.empty()) {
     Future<Result<std::vector<Extent>>> read = backend_->read(range);
@@ -208,6 +218,7 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
 }
 
 Future<Result<std::vector<BlockRange>>> VolumeContents::find_allocated_ranges(BlockRange range) {
+  co_await hidden_blocks_.wait_until_visible(range);
   // The index is read first: a block that leaves it later is on the backend by then.
   BlockSet allocated;
   BlockSet zeroed;

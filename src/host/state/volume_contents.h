@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/state/dirty_index.h"
+#include "host/state/hidden_blocks.h"
 #include "host/state/shard_context.h"
 #include "mirror/log_reader.h"
 
@@ -16,13 +17,16 @@ namespace twinblk {
 class VolumeContents {
  public:
   VolumeContents(ShardContext& context, LogReader& log_reader, DirtyIndex index,
-                 std::unique_ptr<BackendVolume> backend, ReadStatistics& statistics);
+                 const proto::VolumeRecord& record, std::unique_ptr<BackendVolume> backend,
+                 ReadStatistics& statistics);
   VolumeContents(const VolumeContents&) = delete;
   VolumeContents& operator=(const VolumeContents&) = delete;
   ~VolumeContents();
 
   const DirtyIndex& get_index() const { return index_; }
   BackendVolume& get_backend() { return *backend_; }
+  // read_blocks() and find_allocated_ranges() wait for these.
+  HiddenBlocks& get_hidden_blocks() { return hidden_blocks_; }
 
   // These change the index as DirtyIndex describes.
   void add_record(const RecordHeader& header, BlockData data);
@@ -43,6 +47,7 @@ class VolumeContents {
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range);
 
  private:
+  Future<Result<BufferList>> read_when_visible(BlockRange range);
   Future<Result<BufferList>> read_parts(BlockRange range, DirtyExtents dirty_extents);
   Future<Result<Extent>> read_from_log(DirtyExtent extent);
   void evict_oldest_recent_data();
@@ -50,6 +55,7 @@ class VolumeContents {
   ShardContext& context_;
   LogReader& log_reader_;
   DirtyIndex index_;
+  HiddenBlocks hidden_blocks_;
   std::unique_ptr<BackendVolume> backend_;
   ReadStatistics& statistics_;
   std::deque<BlockData> recent_data_;  // Of the newest records, through the committed sequence.

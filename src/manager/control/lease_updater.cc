@@ -1,6 +1,7 @@
 #include "manager/control/lease_updater.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <optional>
 #include <set>
@@ -17,12 +18,15 @@ constexpr int kMaxAttemptCount = 8;
 // The caller has already found the holder silent for about 2 s; this is a second opinion.
 constexpr Duration kHolderPingTimeout = std::chrono::milliseconds(300);
 
+auto list_copy_fields(const proto::UpdateLeaseRequest& request) {
+  return std::array{&request.reconfigure().copies(), &request.reconfigure().tail().copies(),
+                    &request.replace_copies().copies(), &request.set_tail_copies().copies()};
+}
+
 // The hosts that the request can add to the record.
 Result<std::set<std::string>> list_request_hosts(const proto::UpdateLeaseRequest& request) {
   std::set<std::string> hosts{request.caller().host()};
-  for (const auto* copies :
-       {&request.reconfigure().copies(), &request.reconfigure().tail().copies(),
-        &request.replace_copies().copies()}) {
+  for (const auto* copies : list_copy_fields(request)) {
     if (copies->size() > 2) {
       return make_error(ErrorCode::kInvalidArgument, "copy_count={} exceeds 2", copies->size());
     }
@@ -63,7 +67,7 @@ bool is_new_draining_host(const proto::VolumeView& view, const proto::Copy& copy
 }
 
 Status validate_new_hosts(const proto::VolumeView& view, const proto::UpdateLeaseRequest& request) {
-  for (const auto* copies : {&request.reconfigure().copies(), &request.replace_copies().copies()}) {
+  for (const auto* copies : list_copy_fields(request)) {
     for (const proto::Copy& copy : *copies) {
       if (is_new_draining_host(view, copy)) {
         COUNT_PROBE("manager.draining_mirror_refused");
@@ -104,12 +108,6 @@ Status apply_request(proto::VolumeView& view, proto::UpdateLeaseRequest request)
     COUNT_PROBE("manager.outdated_copy_refused");
   }
   RETURN_IF_ERROR(validate_new_hosts(view, request));
-  // The seal still commits, and the holder copies the tail again before a read can see it.
-  if (std::ranges::any_of(request.reconfigure().tail().copies(),
-                          std::bind_front(is_new_draining_host, std::cref(view)))) {
-    request.mutable_reconfigure()->mutable_tail()->clear_copies();
-    request.mutable_reconfigure()->clear_copies();
-  }
   const RackLookup find_rack = [&view](const std::string& host) -> std::optional<std::string> {
     const proto::NodeRecord* node = find_view_node(view, host);
     if (node == nullptr || node->role() != proto::NODE_ROLE_HOST) {

@@ -1,0 +1,17 @@
+# A migration's source took its lease back after 3 s, not 2 s
+
+A model found this when it compared the code with the promises. There is no script.
+
+## Cause
+
+Commit 91d789d raised the delay, so that a handover outlasts an etcd election.
+
+## Fix
+
+The delay is 2 s again. Just before its end the source probes the destination, and adds 1 s only if the same
+process answers.
+
+## Tests
+
+`MigrationTest.SourceResumesIfDestinationDiesAfterRelease` now checks the time.
+`SourceLeavesReleasedLeaseToDestinationThatWaitsForManager` checks the extension.
