@@ -97,6 +97,7 @@ class SimulatedDevice final : public Device {
   void corrupt_bytes(std::uint64_t offset, std::uint64_t size_bytes = 1);
   // A latent sector error: reads that include the block fail until it is written.
   void make_block_unreadable(std::uint64_t block_index) { unreadable_blocks_.insert(block_index); }
+  std::size_t count_unreadable_blocks() const { return unreadable_blocks_.size(); }
 
   // Returns the durable contents.
   Snapshot take_snapshot() const { return durable_blocks_; }

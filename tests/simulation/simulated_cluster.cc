@@ -277,9 +277,6 @@ Future<> SimulatedCluster::run_process(SimulatedNode& node) {
                  options.sync_error_probability >
              0;
     });
-    const bool has_empty_device = std::ranges::any_of(node.devices, [](const auto& device) {
-      return device->get_options().file_system_bytes && device->get_written_blocks().size() < 2;
-    });
     const Status status = co_await start_shards(node);
     if (status.is_ok()) {
       co_return;
@@ -288,11 +285,17 @@ Future<> SimulatedCluster::run_process(SimulatedNode& node) {
     process.rejections.clear();
     process.host_shards.clear();
     process.storage_shards.clear();
-    // The second label is read last, and an empty device needs space for its labels.
-    const bool has_no_label =
-        !has_device_errors && status.get_message().ends_with("read error at offset=4096");
+    // The operator replaces a device without either superblock, or with many bad sectors.
+    const bool is_unusable =
+        !has_device_errors && (status.get_message().ends_with("read error at offset=4096") ||
+                               std::ranges::any_of(node.devices, [](const auto& device) {
+                                 return device->count_unreadable_blocks() > 16;
+                               }));
+    // An empty device needs space for its superblocks.
+    const bool has_empty_device = std::ranges::any_of(
+        node.devices, [](const auto& device) { return device->get_written_blocks().size() < 2; });
     const bool is_device_error = has_device_errors ||
-                                 (status.get_code() == ErrorCode::kIoError && !has_no_label) ||
+                                 (status.get_code() == ErrorCode::kIoError && !is_unusable) ||
                                  (status.get_code() == ErrorCode::kNoSpace && has_empty_device);
     if (!is_device_error && !node.has_corrupt_device) {
       record_violation(make_error(status.get_code(), "{} failed to start: {}", node.name, status));
