@@ -54,6 +54,7 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   const Sequence committed = index.get_committed_sequence();
   DirtyUsage usage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
                    committed - trimmed, destager_ && destager_->is_backend_full()};
+  usage.is_backend_saturated = destager_ && destager_->is_backend_saturated();
   usage.record_allowance =
       record_allowance_.update_allowance(usage, scope_.metadata.get_rate().paid_iops);
   return usage;

@@ -35,6 +35,11 @@ constexpr double kFloorGain = 0.25;
 constexpr double kMinFloorBacklog = 1;
 constexpr double kMinPriceBacklog = 0.5;
 constexpr double kMinSensitivity = 0.3;
+// Spare reads that were sent at a lower price leave a backlog. It lowers no floor unless it lasts
+// for kMinOverloadSeconds, and falls by less than this fraction of the capacity over kDrainSeconds.
+constexpr double kMinDrainFraction = 0.1;
+constexpr double kDrainSeconds = 0.15;
+constexpr double kMinOverloadSeconds = 0.3;
 
 }  // namespace
 
@@ -104,6 +109,11 @@ double PriceController::compute_step() {
   const double writes = interval_.write_backlog_integral / interval_.seconds;
   relative_backlog_ = reads / target + writes / std::max(target, write_target);
 
+  is_read_backlog_dominant_ = reads / target > relative_backlog_ / 2;
+  const double deviation = reads + writes - mean_backlog_;
+  mean_backlog_ += deviation * std::min(interval_.seconds / kDrainSeconds, 1.0);
+  is_backlog_draining_ = -deviation > kMinDrainFraction * kDrainSeconds * capacity_iops_;
+
   const double backlog = reads + kProportionalWriteFactor * writes;
   const double growth = backlog - std::exchange(previous_backlog_, backlog);
   const double excess =
@@ -114,6 +124,16 @@ double PriceController::compute_step() {
          kIdleGain * interval_.unsaturated_seconds / interval_.seconds;
 }
 
+// Returns true if the floors themselves exceed the capacity.
+bool PriceController::update_overload() {
+  const bool is_overloaded =
+      spare_fraction_ < 2 * kMinSpareFraction && relative_backlog_ > kMinFloorBacklog;
+  overload_seconds_ = std::clamp(overload_seconds_ + (is_overloaded ? 1 : -1) * interval_.seconds,
+                                 0.0, kMinOverloadSeconds);
+  const bool is_lasting = congestion_.floor_divisor > 1 || overload_seconds_ >= kMinOverloadSeconds;
+  return is_overloaded && (!is_read_backlog_dominant_ || (is_lasting && !is_backlog_draining_));
+}
+
 // Lowers the volumes' rates by about the fraction `step`.
 void PriceController::apply_step(double step) {
   double& price = congestion_.price;
@@ -121,8 +141,7 @@ void PriceController::apply_step(double step) {
   // Only paced spare traffic responds to the price, so a small share needs a larger change.
   double price_step = std::clamp(step / std::max(sensitivity_, kMinSensitivity), -kMaxStep,
                                  relative_backlog_ > kMinPriceBacklog ? kMaxStep : 0);
-  const bool may_reduce_floors =
-      spare_fraction_ < 2 * kMinSpareFraction && relative_backlog_ > kMinFloorBacklog;
+  const bool may_reduce_floors = update_overload();
   if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
     const double floor_step =

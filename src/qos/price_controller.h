@@ -54,6 +54,7 @@ class PriceController {
 
   void finish_interval();
   double compute_step();
+  bool update_overload();
   void apply_step(double step);
 
   Congestion congestion_;
@@ -67,6 +68,10 @@ class PriceController {
   double min_price_ = 0;
   TimePoint request_time_;  // The end of the latest interval with a volume's request.
   double previous_backlog_ = 0;
+  double mean_backlog_ = 0;
+  double overload_seconds_ = 0;  // The recent time with a long backlog and no spare traffic.
+  bool is_backlog_draining_ = false;
+  bool is_read_backlog_dominant_ = false;
   double relative_backlog_ = 0;  // One at the target.
 };
 

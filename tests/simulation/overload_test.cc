@@ -68,7 +68,13 @@ INSTANTIATE_TEST_SUITE_P(
                                  "fair_share",
                                  kLowGoodput},
                     OverloadCase{"CacheDevice", {Bottleneck::kCacheDevice}, "fair_share"},
-                    OverloadCase{"Backend", {Bottleneck::kBackend}, "backend_saturated"}),
+                    OverloadCase{"Backend", {Bottleneck::kBackend}, "backend_saturated"},
+                    OverloadCase{"BackendWithReadBurst",
+                                 {.bottleneck = Bottleneck::kBackend,
+                                  .large_count = 6,
+                                  .small_count = 2,
+                                  .large_load = {.write_fraction = 0.3, .queue_depth = 256}},
+                                 "backend_saturated"}),
     testing::PrintToStringParamName());
 
 TEST(GoodputCheckTest, FailsWhileOneStorageNodeInEachOfTwoRacksIsPaused) {

@@ -189,9 +189,7 @@ TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
   set_floor_fraction(0.42);
   simulator_.run_for(2s);
   set_floor_fraction(0.84);
-  // Most seeds reach the target. With the others, a window of the first second is near 0.87.
-  expect_at_least("worst_window", measure_worst_window(8s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
+  expect_at_least("worst_window", measure_worst_window(8s), kWindowTarget);
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {

@@ -51,7 +51,7 @@ class StormTest : public testing::Test {
     set_mover_load({.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 4});
     scenario->run_for(2s);
     EXPECT_GE(find_worst_window(bystanders, scenario->run_for(2s)), kWindowTarget);
-    EXPECT_GT(get_status().dirty_bytes(), 16 * kMiB);
+    EXPECT_GT(get_status().dirty_bytes(), 6 * kMiB);
     start_time = scenario->get_simulator().get_elapsed_time();
   }
 

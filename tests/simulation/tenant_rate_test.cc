@@ -211,7 +211,7 @@ TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNode
   scenario->run_for(5s);
   scenario->get_cluster().set_paused(scenario->get_cluster().get_node("storage0"), true);
   expect_at_least("small_budget_storage_failure", find_worst_window(writers, scenario->run_for(5s)),
-                  kWindowTarget, ExpectedFailure{.regression_limit = 0.1});
+                  kWindowTarget);
 }
 
 TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {

@@ -36,7 +36,14 @@ constexpr std::uint64_t kWriteReportsPerSecond = 200;
 constexpr double kMinBacklogFraction = 0.85;
 constexpr double kMaxBacklogFraction = 0.95;
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
+// Outlasts a stall of destage, during which the rate controller delays nothing.
+constexpr Duration kSaturationMemory = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+
+std::uint64_t get_burst_bytes(const DirtyUsage& usage, std::uint64_t paid_iops) {
+  return static_cast<std::uint64_t>(static_cast<double>(usage.budget_bytes) *
+                                    usage.get_burst_fraction(paid_iops));
+}
 
 }  // namespace
 
@@ -75,16 +82,20 @@ double Destager::get_fill_fraction() const {
 bool Destager::is_under_pressure() const {
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
-  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
-  return index_.get_cost_bytes(destaged, committed) > budget_bytes / kPressureDivisor ||
+  const DirtyUsage usage = callbacks_.get_usage();
+  return index_.get_cost_bytes(destaged, committed) >
+             get_burst_bytes(usage, rate_.paid_iops) / kPressureDivisor ||
          committed - destaged >
-             compute_record_limit(budget_bytes, rate_.paid_iops) / kPressureDivisor;
+             compute_record_limit(usage.budget_bytes, rate_.paid_iops) / kPressureDivisor;
 }
 
 Future<> Destager::follow_throttling() {
   while (true) {
     throttling_ = co_await contents_.get_backend().wait_for_throttling();
     throttling_expiry_ = loop_.get_time() + kThrottlingReportPeriod;
+    if (!throttling_.is_host_saturated) {
+      saturation_timer_ = loop_.sleep_for(kSaturationMemory);
+    }
     co_await loop_.sleep_for(kThrottledRoundDuration);
     // A guest whose writes wait for the budget has few new ones, whatever its demand.
     backlog_share_ = std::clamp(
@@ -167,7 +178,7 @@ void Destager::handle_new_work() {
     contents_.get_backend().set_rate(rate);
   }
   // A record costs at least two blocks.
-  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
+  const std::uint64_t budget_bytes = get_burst_bytes(callbacks_.get_usage(), rate.paid_iops);
   min_pressure_cost_bytes_ =
       rate.is_destage_urgent
           ? 0

@@ -40,6 +40,8 @@ class Destager {
 
   // Nothing unless the rate controller has recently delayed the volume.
   std::optional<BackendThrottling> get_throttling() const;
+  // True for some seconds after saturated storage nodes have delayed the volume.
+  bool is_backend_saturated() const { return saturation_timer_.is_pending(); }
   // True if the budget is nearly full because the backend's latency limits the rounds' rate.
   bool is_latency_bound() const { return loop_.get_time() < latency_bound_expiry_; }
   // An error if the last round failed, or if the present one has long waited for the backend.
@@ -106,6 +108,7 @@ class Destager {
   BackendThrottling throttling_;
   TimePoint throttling_expiry_;
   TimePoint latency_bound_expiry_;
+  Future<> saturation_timer_;
   Future<> throttling_updates_;
   Future<> task_;
 };

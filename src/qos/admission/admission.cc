@@ -14,11 +14,16 @@ constexpr std::uint64_t kMaxRecordLimit = 3 << 19;
 constexpr std::uint64_t kBudgetBytesPerRecord = 64 * kKiB;
 constexpr std::uint64_t kMinRecordLimit = 1 << 16;
 constexpr std::uint64_t kMinRecordsPerPaidIops = 10;
-// Fractions of the budget. At the second, a writer is paced to its destage rate.
+// Fractions of the budget's burst part. At the second, a writer is paced to its destage rate.
 constexpr double kPacingThreshold = 0.5;
 constexpr double kSteadyFraction = 0.7;
-// Up to this fraction a writer keeps its paid rate, even while a failed node stalls destage.
-constexpr double kReserveEndFraction = 0.9;
+constexpr double kBurstEndFraction = 0.9;
+// Up to this fraction of the budget a writer keeps its paid rate, even while a failed node stalls
+// destage.
+constexpr double kReserveEndFraction = 0.93;
+// A writer at its destage rate leaves this much of its paid rate free, as far as the budget allows.
+constexpr double kReserveSeconds = 3;
+constexpr double kMinBurstFraction = 0.2;
 // Reads keep a tenth of the backend rate, so writes at the whole paid rate would use up that
 // reserve.
 constexpr double kMaxReadShare = 0.2;
@@ -62,6 +67,18 @@ double DirtyUsage::get_fill_fraction(std::uint64_t paid_iops) const {
       static_cast<double>(record_count) / static_cast<double>(get_record_limit(paid_iops)));
 }
 
+double DirtyUsage::get_burst_fraction(std::uint64_t paid_iops) const {
+  if (!is_backend_saturated) {
+    return 1;
+  }
+  const std::uint64_t io_cost_bytes =
+      std::min(cost_bytes / std::max<std::uint64_t>(record_count, 1), kPaidIoBytes + kBlockSize);
+  const double reserve_bytes =
+      kReserveSeconds * static_cast<double>(paid_iops) * static_cast<double>(io_cost_bytes);
+  const double steady_fraction = 1 - reserve_bytes / static_cast<double>(budget_bytes + 1);
+  return std::clamp(steady_fraction / kSteadyFraction, kMinBurstFraction, 1.0);
+}
+
 std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
                                                         std::uint64_t paid_iops, Write write,
                                                         TimePoint now) {
@@ -70,8 +87,9 @@ std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
   }
   expected_cost_bytes_ = usage.cost_bytes;
   const double fill_fraction = usage.get_fill_fraction(paid_iops);
+  const double burst_fill_fraction = fill_fraction / usage.get_burst_fraction(paid_iops);
   // An empty log takes a record, so that even a budget smaller than one record makes progress.
-  if (fill_fraction <= kPacingThreshold) {
+  if (burst_fill_fraction <= kPacingThreshold) {
     entry_rate_.reset();
     return clock_;
   }
@@ -88,11 +106,12 @@ std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
   const double destage_rate = destage_meter_.get_rate(now) / cost_bytes;
   const double read_share = read_meter_.get_rate(now) / static_cast<double>(paid_iops + 1);
   const double reserve_rate = paid_rate * (1 - std::min(read_share, kMaxReadShare));
-  const double rate = std::max(
-      {paid_rate * (kReserveEndFraction - fill_fraction) / (fill_fraction - kPacingThreshold),
-       reserve_rate * std::min((1 - fill_fraction) / (1 - kReserveEndFraction), 1.0),
-       interpolate_rate(fill_fraction, *entry_rate_ / cost_bytes, destage_rate),
-       std::min(paid_rate, kDrainFactor * destage_rate)});
+  const double rate =
+      std::max({paid_rate * (kBurstEndFraction - burst_fill_fraction) /
+                    (burst_fill_fraction - kPacingThreshold),
+                reserve_rate * std::min((1 - fill_fraction) / (1 - kReserveEndFraction), 1.0),
+                interpolate_rate(burst_fill_fraction, *entry_rate_ / cost_bytes, destage_rate),
+                std::min(paid_rate, kDrainFactor * destage_rate)});
   return clock_ + qos::to_duration(std::min(1 / rate, kMaxIntervalSeconds));
 }
 

@@ -15,10 +15,14 @@ struct DirtyUsage {
   std::uint64_t record_count = 0;
   bool is_backend_full = false;
   std::uint64_t record_allowance = 0;  // See RecordAllowance.
+  bool is_backend_saturated = false;
 
   std::uint64_t get_record_limit(std::uint64_t paid_iops) const;
   // Of the budget or of the record limit, whichever is fuller.
   double get_fill_fraction(std::uint64_t paid_iops) const;
+  // The part of the budget that writes above the paid rate may use. On a saturated backend, the
+  // rest lets the paid rate continue while destage stalls.
+  double get_burst_fraction(std::uint64_t paid_iops) const;
 };
 
 // The number of records that fills a volume's budget, however small they are. It bounds the memory

@@ -17,9 +17,10 @@ constexpr TimePoint kStartTime(1h);
 // Returns the admitted writes of each second. Destage frees space every 50 ms.
 std::vector<double> simulate_writer(std::uint64_t budget_count, std::uint64_t offered_iops,
                                     const std::function<std::uint64_t(int)>& get_destage_iops,
-                                    int duration_seconds) {
+                                    int duration_seconds, bool is_backend_saturated = false) {
   WritePacer pacer;
-  DirtyUsage usage{.budget_bytes = budget_count * kWrite.cost_bytes};
+  DirtyUsage usage{.budget_bytes = budget_count * kWrite.cost_bytes,
+                   .is_backend_saturated = is_backend_saturated};
   std::vector<double> rates;
   TimePoint now = kStartTime;
   for (int second = 0; second < duration_seconds; ++second) {
@@ -71,6 +72,14 @@ TEST(WritePacerTest, BudgetOfTenSecondsKeepsPaidRateThroughStallOfTwoSeconds) {
   for (const double iops : simulate_writer(10 * kPaidIops, 100'000, get_destage_iops, 20)) {
     EXPECT_GE(iops, 0.95 * kPaidIops);
   }
+}
+
+TEST(WritePacerTest, BudgetOfThreeSecondsKeepsPaidRateThroughStallOfSaturatedBackend) {
+  const auto get_destage_iops = [](int second) { return second == 5 || second == 6 ? 0 : 2000; };
+  const std::vector<double> rates =
+      simulate_writer(3 * kPaidIops, 100'000, get_destage_iops, 12, /*is_backend_saturated=*/true);
+  EXPECT_GE(std::ranges::min(rates), 0.95 * kPaidIops);
+  EXPECT_NEAR(rates.back(), 2000, 100);
 }
 
 TEST(WritePacerTest, FirstRecordIsAdmittedWithoutBudget) {
