@@ -6,8 +6,9 @@
 namespace twinblk {
 namespace {
 
-// A small read's cost is mostly that of the request.
-constexpr std::uint64_t kMinCostBytes = 8 * kKiB;
+// A small read's cost is mostly that of the request. With 8 KiB, too few are in flight to be served
+// in batches, and a saturated CPU delivers under 90% of its peak.
+constexpr std::uint64_t kMinCostBytes = 5 * kKiB;
 
 }  // namespace
 
