@@ -39,6 +39,16 @@ std::uint64_t compute_cost(const std::vector<ChunkUpdate>& updates) {
   return cost;
 }
 
+// Keeps `running_time` at or above the time for which the process has run since the call. A pause
+// adds at most one step.
+Future<> count_running_time(EventLoop& loop, Duration& running_time) {
+  constexpr Duration kStep = 50ms;
+  while (true) {
+    running_time += kStep;
+    co_await loop.sleep_for(kStep);
+  }
+}
+
 void prefetch_entries(const BlockTable& table, const ChunkContents& contents) {
   for (const BlockRun& run : contents.runs) {
     if (run.first_block < table.entries.size()) {
@@ -283,6 +293,8 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   }
   std::vector<DataWrite> writes = round.list_data_writes();
   round_start_time_ = loop_.get_time();
+  Duration running_time{};
+  const Future<> counter = count_running_time(loop_, running_time);
   round_operation_count_ = writes.size() + 2 + round.get_data_bytes() / kOperationBytes;
   for (const BlockRange& table : round.list_new_tables()) {
     co_await reclaimer_.claim_range(table.first * kBlockSize, table.get_size_bytes());
@@ -310,7 +322,7 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
     reclaimer_.add_free_range(range.first * kBlockSize, range.get_size_bytes());
   }
   round.apply_changes();
-  const Duration round_time = loop_.get_time() - round_start_time_;
+  const Duration round_time = std::min(loop_.get_time() - round_start_time_, running_time);
   operation_time_ +=
       (round_time / static_cast<std::int64_t>(round_operation_count_) - operation_time_) / 2;
   co_return Status();

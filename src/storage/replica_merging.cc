@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxCopyingChunkCount = 8;  // For each group.
+constexpr std::uint64_t kMaxRoutineGroupsPerSource = 2;
 // A listing waits for the queued writes of the source, so each timeout doubles the next one.
 constexpr Duration kInitialListTimeout = 1s;
 constexpr Duration kMaxListTimeout = 32s;
@@ -215,7 +216,17 @@ Future<Status> ReplicaSet::copy_different_chunks(std::uint32_t group_index, Copy
   };
   Semaphore& rebuilding_groups = source.is_urgent ? copying_groups_ : routine_groups_;
   Semaphore& groups = options.blocks_reads ? comparing_groups_ : rebuilding_groups;
+  const bool is_routine = &groups == &routine_groups_;
+  Semaphore::Permit source_permit;
+  if (is_routine) {
+    const auto entry =
+        source_groups_.try_emplace(source.endpoint.address, kMaxRoutineGroupsPerSource).first;
+    source_permit = co_await entry->second.acquire();
+  }
   const Semaphore::Permit permit = co_await groups.acquire();
+  if (is_routine && context_.loop.get_time() < routine_start_time_) {
+    co_await context_.loop.sleep_until(routine_start_time_);
+  }
   Status error;
   std::deque<Future<Status>> copies;
   for (auto chunk = list.chunks().begin(); chunk != list.chunks().end() || !copies.empty();) {
@@ -228,7 +239,7 @@ Future<Status> ReplicaSet::copy_different_chunks(std::uint32_t group_index, Copy
       error = status.is_ok() ? error : status;
       continue;
     }
-    while (&groups == &routine_groups_ && urgent_copy_count_ > 0) {
+    while (is_routine && urgent_copy_count_ > 0) {
       co_await copy_ended_.wait();
     }
     if (needs_copy(*chunk)) {

@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t kMaxCopyingGroupCount = 4;
 // The listings of one source arrive together, so few groups would use one source at a time.
 constexpr std::uint64_t kMaxUrgentGroupCount = 16;
+constexpr Duration kUrgentListingDuration = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxListedChunkCount = 1024;
 
 std::size_t count_suspended_nodes(const proto::PlacementMap& map) {
@@ -65,6 +66,9 @@ void ReplicaSet::apply_map() {
     const bool may_be_urgent = is_blocked && is_one_node_suspended;
     const bool becomes_urgent = may_be_urgent && !was_blocked && replica.catch_up.is_pending();
     replica.is_urgent = may_be_urgent && (replica.is_urgent || becomes_urgent);
+    if (becomes_urgent) {
+      routine_start_time_ = context_.loop.get_time() + kUrgentListingDuration;
+    }
     if (replica.group_version == group.version()) {
       // It may be copying from the suspended shard, or waiting behind routine groups.
       if (becomes_urgent) {

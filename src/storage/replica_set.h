@@ -152,7 +152,10 @@ class ReplicaSet {
   Semaphore copying_groups_;    // For urgent rebuilds.
   Semaphore routine_groups_;    // For paced ones, which start no chunk during an urgent copy.
   Semaphore comparing_groups_;  // For merges that block reads.
+  // By the source's address. They keep a slow source from taking every routine permit.
+  std::map<std::string, Semaphore> source_groups_;
   int urgent_copy_count_ = 0;
+  TimePoint routine_start_time_;  // Urgent copies may be waiting for their listings until then.
   Condition copy_ended_;
   // The groups that were empty when they admitted a write ahead of the map.
   std::set<std::uint32_t> early_group_indexes_;

@@ -121,6 +121,31 @@ TEST_F(RecoveryProgressTest, ReadCompletesIfEveryDeviceTakesSeconds) {
   EXPECT_TRUE(read.get_value().is_ok());
 }
 
+TEST_F(RecoveryProgressTest, SlowSourceDoesNotStopCopiesFromAnother) {
+  start_cluster({.node_count = 3, .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 32}});
+  write_blocks({0, 128 * kChunkBlockCount}, 7);
+  get_device(2).get_options() = {.min_latency = 4s, .max_latency = 4s};
+  restart_with_contents(0, {});
+  cluster_->get_fabric().set_partitioned("storage0", "storage1", true);
+  get_simulator().run_for(600ms);
+  cluster_->get_fabric().heal_partitions();
+  get_simulator().run_for(3s);
+  EXPECT_GT(cluster_->get_shard_status(get_node(0))->copied_bytes(), kMiB);
+}
+
+TEST_F(RecoveryProgressTest, PauseDuringACommitRoundDoesNotMakeTheDeviceSeemSlow) {
+  start_three_nodes();
+  const std::uint64_t write_count = get_device(0).get_counters().write_count;
+  Future<Status> write = start_write({0, 1}, 7);
+  ASSERT_TRUE(get_simulator().run_until(
+      [&] { return get_device(0).get_counters().write_count > write_count; }, 1s));
+  get_node(0).process->loop.pause();
+  get_simulator().run_for(600ms);
+  get_node(0).process->loop.resume();
+  ASSERT_TRUE(completes_within(write, 1s));
+  EXPECT_LT(cluster_->get_shard_status(get_node(0))->operation_time_us(), 20'000U);
+}
+
 TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
   start_cluster({.node_count = 9,
                  .device_size_bytes = kGiB,

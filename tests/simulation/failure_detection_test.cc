@@ -162,6 +162,7 @@ class SlowStorageTest : public FailureDetectionTest {
       ASSERT_OK(scenario->wait_for_requests(*workload));
       workload->set_enabled(true);
     }
+    RecordProperty("max_write_latency_ms", std::to_string(get_max_write_latency() / 1ms));
     EXPECT_LT(get_max_write_latency() / 1ms, limit / 1ms);
   }
 };
