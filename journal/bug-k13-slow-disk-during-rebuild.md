@@ -18,5 +18,11 @@ urgent copies made that 4. Also pausing the other copies made it 2, and lowered 
 2.5 s. A trace then showed that the four urgent groups read one source at a time. With both changes and 16
 groups, which was kept, the worst seed fell from 4.1 to 3.54 s. An earlier deadline for them gained nothing.
 
+A later trace showed two more causes. Until the suspension, copies from the slow source held all four routine
+permits, so the target was idle. After it, four routine groups started just before the urgent ones had their
+listings. One source now gets at most two of those permits, and routine copies wait 250 ms when a group becomes
+urgent. Over 32 seeds, the worst stall fell from 3.58 to 3.03 s
+(`RecoveryProgressTest.SlowSourceDoesNotStopCopiesFromAnother` failed before).
+
 **Test.** `KnownLimitsTest.SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction` is an expected
 failure.

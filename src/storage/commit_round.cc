@@ -270,6 +270,7 @@ void CommitRound::stage_zero_version(StagedChunk& chunk, BlockVersion version) {
   ChunkRecord& record = chunk.record;
   const ChunkKey key = record.get_key();
   if (replaces_all_blocks(record, version)) {
+    chunk.is_slot_cleared = record.has_slot();
     release_table(chunk);
     record.digest = hash_chunk(key, version);
   } else {
@@ -446,6 +447,18 @@ std::vector<BlockRange> CommitRound::list_freed_ranges() const {
     ranges.push_back(get_table_range(table_index));
   }
   for (const auto& [key, chunk] : chunks_) {
+    if (chunk.is_slot_cleared && chunk.record.has_slot()) {
+      const std::uint64_t first_block = get_first_block(chunk.record.slot_index.value());
+      std::vector<BlockRange> data_blocks;
+      for (const auto& [block_index, block] : chunk.blocks) {
+        if (block.entry.has_data()) {
+          data_blocks.push_back({first_block + block_index, 1});
+        }
+      }
+      std::ranges::copy(
+          subtract_ranges({{first_block, layout.slot_bytes / kBlockSize}}, data_blocks),
+          std::back_inserter(ranges));
+    }
     for (const auto& [block_index, block] : chunk.blocks) {
       if (!block.entry.has_data() && chunk.record.has_slot() && chunk.table &&
           chunk.table->entries[block_index].has_data()) {

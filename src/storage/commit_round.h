@@ -77,6 +77,7 @@ class CommitRound {
     ChunkRecord record;
     TableReference table;  // Null if the table is new or was not needed.
     bool is_table_new = false;
+    bool is_slot_cleared = false;  // Of its slot's blocks, only those in `blocks` have data.
     absl::btree_map<std::uint32_t, StagedBlock> blocks;
 
     BlockEntry get_entry(std::uint32_t block_index) const;

@@ -109,6 +109,18 @@ TEST_F(FullStorageTest, RestartDoesNotForgetFreedSpace) {
   expect_space_for_another_volume();
 }
 
+TEST_F(FullStorageTest, CatchUpFreesTheDiscardedBlocksOfARewrittenChunk) {
+  start_three_nodes();
+  write_blocks({0, kChunkBlockCount}, 7);
+  cluster_->stop_node(get_node(0));
+  write_blocks({0, kChunkBlockCount}, 0);
+  write_blocks({3, 1}, 8);
+  cluster_->start_node(get_node(0));
+  get_simulator().run_for(20s);
+  EXPECT_THAT(find_stamp(0, 7), IsEmpty());
+  EXPECT_THAT(read_replica(0, {2, 3}), ElementsAre(0, 8, 0));
+}
+
 TEST_F(FullStorageTest, DeletionDoesNotWaitForScanOfAllVolumes) {
   constexpr std::uint64_t kVolumeCount = 10'000;
   start_cluster({.node_count = 3, .device_size_bytes = kGiB});
