@@ -103,6 +103,40 @@ TEST_F(EtcdMaintenanceTest, SilentLearnerDoesNotKeepARestartedMemberOut) {
   EXPECT_TRUE(wait_until([&] { return create_client(0).list_members().is_ok(); }));
 }
 
+TEST_F(EtcdMaintenanceTest, QuorumReturnsIfTheOthersRestartBeforeAPromotedMemberAnswers) {
+  start_cluster(3);
+  kill_member(0);
+  // The initializing etcd pauses its wrapper, and so publishes its name. The real one pauses
+  // itself.
+  const std::filesystem::path program = directory.get_path() / "etcd0-program";
+  std::ofstream(program) << "#!/bin/sh\n"
+                            "case \"$*\" in *127.0.0.1:0*) kill -STOP $PPID;;\n"
+                            "*) kill -STOP $$;; esac\n"
+                            "exec etcd \"$@\"\n";
+  std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+  start_member(0);
+  const auto wait_for_role = [this](bool is_learner) {
+    return wait_until([&] {
+      const Result<MemberList> members = create_client(1).list_members();
+      return members.is_ok() && std::ranges::any_of(*members, [&](const api::Member& member) {
+               return member.name() == "etcd0" && member.is_learner() == is_learner;
+             });
+    });
+  };
+  ASSERT_TRUE(wait_until_paused(0));
+  ASSERT_TRUE(wait_for_role(/*is_learner=*/true));
+  signal_member(0, SIGCONT);
+  ASSERT_TRUE(wait_until_paused(0));
+  ASSERT_TRUE(wait_for_role(/*is_learner=*/false));
+
+  kill_member(1);
+  kill_member(2);
+  start_member(1);
+  start_member(2);
+  signal_member(0, SIGCONT);
+  EXPECT_TRUE(wait_until_all_vote());
+}
+
 TEST_F(EtcdMaintenanceTest, OperatorRestoresTheQuorumAfterOneDeathAndOneRestart) {
   start_cluster(3);
   kill_member(2);

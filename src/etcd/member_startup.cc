@@ -365,7 +365,12 @@ Status promote_own_member(const EtcdMemberOptions& options) {
     if (own_member != nullptr && !own_member->name().empty() &&
         (!own_member->is_learner() || client.promote_member(own_member->id()).is_ok())) {
       const Status status = remove_replaced_members(client, *membership, options, *credentials);
-      if (status.is_ok() || status.get_code() == ErrorCode::kAlreadyExists) {
+      // The name may stem from initialize_learner(), and the quorum may end before etcd answers.
+      MemberClient own_client(*credentials,
+                              {options.name, find_own_address(options)->client_address});
+      if ((status.is_ok() || status.get_code() == ErrorCode::kAlreadyExists) &&
+          own_client.exchange_log_position(*position).get_status().get_code() ==
+              ErrorCode::kUnsupported) {
         return {};
       }
     }

@@ -128,6 +128,11 @@ class EtcdClusterTest : public LoopTest {
     return true;
   }
 
+  bool wait_until_paused(int index) {
+    return wait_until(
+        [&] { return ::waitpid(process_ids_.at(index), nullptr, WUNTRACED | WNOHANG) > 0; });
+  }
+
   bool wait_until_logged(int index, const std::string& text) {
     return wait_until([&] { return read_member_log(index).find(text) != std::string::npos; });
   }
