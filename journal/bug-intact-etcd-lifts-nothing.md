@@ -9,11 +9,12 @@ every volume. The next one, with the disk, kept the refusals and overwrote its r
 [A lift](bug-refusal-is-permanent.md) must know every deletion since the refusal, so it needs a majority of
 the refusing generation's replicas.
 
-## Status
+## Fix
 
-Open, and no fix was tried. Without that proof, a volume whose data was released could return and read as
-zeroes. The journals of the remaining storage nodes might replace it.
+Positions now show whether anything was deleted since the refusal, so [the merge](lift-by-merging.md) needs no such
+majority. A lift also stores its whole plan in etcd before it overwrites a source.
 
 ## Test
 
-`UnprovenRestoreTest.ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers` is an expected failure.
+`UnprovenRestoreTest.ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers` and
+`InterruptedLiftKeepsTheRecordsOfTheReturningEtcd` failed before the fix.

@@ -8,10 +8,10 @@ changed nothing until the healthy nodes were named too. No read was wrong.
 
 [A lift](bug-refusal-is-permanent.md) installs the placement map from before the refusal.
 
-## Status
+## Fix
 
-Open, and no fix was tried.
+[The merge](lift-by-merging.md) keeps the current map and node records.
 
 ## Test
 
-`UnprovenRestoreTest.LiftKeepsALossThatWasAcceptedMeanwhile` is an expected failure.
+`UnprovenRestoreTest.LiftKeepsALossThatWasAcceptedMeanwhile` failed before the fix.

@@ -7,19 +7,21 @@ a restore.
 
 Managers cannot verify a position that etcd lacks.
 
-## Status
+## Fix
 
-Open. Three designs were considered and none was built.
+Managers sign each position that they send, and nodes journal the signature. One node with a proof declares a rollback.
+One without is refused alone, and `status` says so; a second one within 5 s declares it.
 
-Two witnesses: one host can be the only running witness of a lost lease change, and ignoring it serves stale
-data. Refusing only that node has the same flaw.
-
-A key in etcd: it is lost with etcd, which is when it is needed.
-
-Positions that managers sign: existing journals have no signature, and certificates expire and authorities are
-replaced while a node is down. A true witness would then be ignored, which risks data to prevent an outage.
+The first attempt had rejected each half by itself. Two witnesses alone ignore the only running witness of a lost lease
+change. Signatures alone ignore journals from an earlier release or a replaced authority. Together they miss only a sole
+witness with such a journal, and a refused witness is no worse than one that is down. A secret in etcd would be lost with
+etcd, and the storage nodes replicate every key.
 
 ## Test
 
-`RestoreTest.OneHostWithAnInventedRevisionDoesNotStopCommands` is an expected failure. It also shows that a
-restore ends the outage and refuses no volume.
+`RollbackClaimTest`. `OneHostWithAnInventedRevisionDoesNotStopCommands` failed before the fix.
+
+## Costs and limits
+
+A manager signs once for each revision that it reports, and a position grows by a certificate and a signature. Two nodes
+together can still invent a rollback.

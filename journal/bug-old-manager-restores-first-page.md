@@ -14,4 +14,4 @@ The manager's request states that it accepts pages. Otherwise the keeper sends t
 
 ## Test
 
-Only the script shows it, because it needs the released binary.
+`ReplicaTransferTest.ManagerThatDoesNotAcceptPagesGetsTheWholeReplica` plays the old manager.

@@ -15,13 +15,13 @@ earlier state are refused until the next restore. That restore also plans from t
 the result if it is proven. Deletions since then remain, the volumes return detached (I24), and the placement
 map is checked against the devices.
 
-One case is open: a volume or image that was created meanwhile keeps the refusals, until it is deleted. Its
+Until [the histories were merged](lift-by-merging.md), a volume or image that was created meanwhile kept the refusals. Its
 record depends on device generations and a map from the other history, and equal generations there can name
 different devices. The refusal of a single volume cannot be lifted either.
 
 ## Test
 
-`UnprovenRestoreTest`. `VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted` is an expected failure.
+`UnprovenRestoreTest`. `VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted` failed until then.
 `ReturningEtcdLiftsTheRefusals` first failed because the witness, which was from the refusing generation,
 favoured the backup.
 

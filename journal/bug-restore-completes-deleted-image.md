@@ -8,7 +8,11 @@ New clones of the image read zeroes. Commit 200f777 has it too.
 
 `restore_images` takes any clone as proof of a complete image, even one whose record is unproven.
 
-## State
+## Fix
 
-Open; no fix was tried. It could skip unproven clones.
-`test_restore_completes_deleted_image.py` is an expected failure.
+Only a proven clone counts.
+
+## Test
+
+`DeletedCloneRestoreTest.RepeatedRestoreDoesNotCompleteADeletedImage` failed before the fix. So did the second restore of
+`UnlistedCloneRestoreTest.CloneOfAnImageThatWasDeletedMeanwhileIsRefused`, which is the variant `--lift`.

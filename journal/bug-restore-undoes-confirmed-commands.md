@@ -19,10 +19,22 @@ not wait; the hosts' journals cover it.
 
 ## Costs and alternatives
 
-A command takes two more round trips and a file sync. With half of the keepers silent it takes a second more
-and succeeds without that majority, so a loss of etcd at that time can still undo it. Waiting without a limit
-would stop `attach --force` and `node remove` during an outage of the storage nodes, when operators need them.
+A command takes two more round trips and a file sync.
 
-The first version also gave up on keepers that answered but needed more than 0.7 s, and an independent tester (a
+The first version gave up on keepers that answered but needed more than 0.7 s, and an independent tester (a
 model) saw one confirmed deletion undone, which 16 more runs did not repeat. A command now waits for such keepers
-until they lag by 10 s, when `status` reports them (`CommandWaitsForKeepersThatAnswerButLag`).
+(`CommandWaitsForKeepersThatAnswerButLag`).
+
+The second still succeeded when half of the keepers were silent, because operators need `attach --force` during an outage
+of the storage nodes. That command needs no keeper: its host's journal keeps it, and the host now syncs that before it
+answers. The other commands wait, and time out with a message that they are in effect but not safe.
+
+The position that came with that record was not enough: it preceded the manager's watch, and so also fitted a rolled-back
+etcd that had reached the same revision. Without a quorum, the manager therefore sends the record again once its watch has it.
+
+A majority would have stopped commands with one rack of a small cluster. Half of the keepers intersect every majority
+too, and all keepers outside one rack suffice if a restore's majority must span two racks.
+
+`CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas` replaces the expected failure.
+`UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt` and
+`RackWithMostKeepersNeitherStopsCommandsNorProvesARestore` cover the two exceptions.

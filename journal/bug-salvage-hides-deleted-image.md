@@ -6,9 +6,12 @@ The copy has zeroes for the image's data, and `unreadable_bytes` is 0.
 
 ## Cause
 
-Inferred: the image's released chunks read as holes, and the salvage does not check that the image exists.
+The image's released chunks read as holes, and the salvage did not check that the image exists.
 
-## State
+## Fix
 
-Open; no fix was tried. It could list the blocks that the clone has not written.
-`test_salvage_hides_deleted_image.py` is an expected failure.
+Every block that the clone would read from a deleted image is unreadable. Nobody knows any more which of them had data.
+
+## Test
+
+`UnlistedCloneRestoreTest.SalvageListsTheBlocksOfADeletedImage` failed before the fix.

@@ -21,7 +21,7 @@ struct ManagerContext {
       : node_name(std::move(manager_name)),
         loop(event_loop),
         network(node_network),
-        store(loop, metadata_store),
+        store(loop, network, metadata_store),
         rpc_client(loop, network),
         cache(loop, store),
         records(store, cache) {}
@@ -36,7 +36,7 @@ struct ManagerContext {
     BufferList position;
     // I21: a record is always accompanied by the position that it was read at.
     if (std::is_same_v<Request, proto::AdoptVolumeRequest> && store.check_state().is_ok()) {
-      position = encode_payload(store.get_position());
+      position = encode_payload(store.sign_position());
     }
     Result<Message<Response>> response =
         co_await rpc_client.call<Response>(endpoint, request, options, position);

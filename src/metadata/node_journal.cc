@@ -265,7 +265,12 @@ Status NodeJournal::accept_position(const proto::MetadataPosition& position) {
       map_version > position_.map_version()) {
     proto::JournalUpdate update;
     *update.mutable_position() = is_later ? position : position_;
-    update.mutable_position()->set_latest_revision(latest_revision);
+    if (update.position().latest_revision() < latest_revision) {
+      const proto::MetadataPosition& other = is_later ? position_ : position;
+      update.mutable_position()->set_latest_revision(latest_revision);
+      *update.mutable_position()->mutable_latest_proof() =
+          other.has_latest_proof() ? other.latest_proof() : other.proof();
+    }
     update.mutable_position()->set_map_version(map_version);
     record_update(std::move(update));
   }

@@ -47,6 +47,8 @@ class NodeJournal {
   // The same for a manager's request. Returns false unless the position in `payload` shows that the
   // manager's etcd has every revision that this shard has seen.
   bool accept_pushed_view(const proto::VolumeView& view, const BufferList& payload);
+  // Waits up to a second until the file has what was accepted so far.
+  Future<> wait_until_written();
 
   // `server` must be destroyed before this object.
   void register_methods(RpcServer& server);
@@ -67,7 +69,6 @@ class NodeJournal {
   proto::JournalUpdate make_complete_update() const;
   proto::RestoreReportRequest describe_contents() const;
   Future<> write_continuously();
-  Future<> wait_until_written();
 
   // node_journal_sync.cc
   Future<> sync_continuously();

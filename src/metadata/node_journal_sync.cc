@@ -63,6 +63,7 @@ Future<Status> NodeJournal::sync_with_manager(Endpoint manager) {
   if (response->body.is_restoring()) {
     // Otherwise the shard has meanwhile learned of a restore that may be a later one.
     if (position_.restore_id() == request.position().restore_id()) {
+      *position_.mutable_restore_proof() = response->body.position().proof();
       co_await join_restore(response->body.position().restore_id());
     }
     co_return make_error(ErrorCode::kUnavailable, "the metadata is being restored");
@@ -120,15 +121,16 @@ void NodeJournal::register_methods(RpcServer& server) {
 
 Future<Result<Message<proto::UpdateReplicaResponse>>> NodeJournal::update_replica(
     const PeerIdentity& peer, Message<proto::UpdateReplicaRequest> request) {
-  Message<proto::UpdateReplicaResponse> response;
-  if (sync_task_.is_pending() && options_.keeps_replica) {
-    co_await wait_at_most(loop_, kMaxUpdateDuration,
-                          fetch_revision(peer.name, request.body.revision()));
-    *response.body.mutable_position() = make_request_position();
-    response.body.set_durable_revision(durable_replica_revision_);
-    response.body.set_lag_ms(
-        static_cast<std::uint64_t>((loop_.get_time() - replica_sync_time_) / 1ms));
+  if (!sync_task_.is_pending() || !options_.keeps_replica) {
+    co_return make_error(ErrorCode::kUnsupported, "shard_index={} has no replica", shard_index_);
   }
+  Message<proto::UpdateReplicaResponse> response;
+  co_await wait_at_most(loop_, kMaxUpdateDuration,
+                        fetch_revision(peer.name, request.body.revision()));
+  *response.body.mutable_position() = make_request_position();
+  response.body.set_durable_revision(durable_replica_revision_);
+  response.body.set_lag_ms(
+      static_cast<std::uint64_t>((loop_.get_time() - replica_sync_time_) / 1ms));
   co_return response;
 }
 

@@ -21,6 +21,8 @@ constexpr Duration kMaxRepairBackoff = 4s;
 constexpr Duration kRepairTimeout = 2s;
 constexpr std::size_t kMaxConcurrentRepairCount = 8;
 constexpr Duration kManagerTimeout = 2s;
+// Every running node sends its position to a manager within this time.
+constexpr Duration kWitnessDelay = 5s;
 constexpr std::size_t kEraseBatchSize = 1024;
 constexpr int kMaxQueriedVolumeCount = 1024;
 
@@ -212,6 +214,14 @@ Future<> repair_bad_blocks(ShardContext context, ReplicaSet& replicas) {
 
 Future<> release_moved_groups(ShardContext context, const ReplicaSet& replicas) {
   const ChunkIndex& index = context.store.get_index();
+  // I27: etcd may have been rolled back with this node's journal. Other nodes then report that.
+  for (std::uint32_t group = 0; group < index.get_geometry().group_count; ++group) {
+    if (replicas.may_release_group(group) && index.has_records(group)) {
+      co_await context.loop.sleep_for(kWitnessDelay);
+      co_await context.placement.read_current_map();
+      break;
+    }
+  }
   while (true) {
     Future<> map_change = context.placement.wait_for_change();
     for (std::uint32_t group = 0; group < index.get_geometry().group_count; ++group) {

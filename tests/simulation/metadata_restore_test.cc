@@ -167,7 +167,7 @@ TEST_F(RestoreTest, CreationsAndDeletionsAfterTheBackupSurviveAndIdsAreNotReused
   const std::uint64_t second_id = create_spare_volume("reused");
   simulator.run_for(2s);
   freeze_replicas(true);
-  const std::uint64_t lost_id = create_spare_volume("lost");
+  const std::uint64_t lost_id = create_unconfirmed_volume("lost");
   replace_etcd(make_empty_etcd(), kAllTypes);
 
   ASSERT_OK(get_status(restore_backup()));

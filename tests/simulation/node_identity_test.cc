@@ -53,6 +53,14 @@ class NodeIdentityTest : public ScriptedFixture {
   }
 };
 
+TEST_F(NodeIdentityTest, DuplicateInAnotherRackIsRejected) {
+  SimulatedNode& duplicate = cluster->add_duplicate(*owner);
+  duplicate.rack = "another-rack";
+  cluster->start_node(duplicate);
+  EXPECT_TRUE(wait_until([&] { return duplicate.is_rejected; }));
+  EXPECT_TRUE(is_registered(*owner));
+}
+
 TEST_F(NodeIdentityTest, LogCountsAgainAfterManyStartsWithEmptyDevices) {
   cluster->crash_node(*owner, CrashMode::kPowerLoss);
   cluster->crash_node(*mirror, CrashMode::kPowerLoss);

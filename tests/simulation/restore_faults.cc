@@ -100,7 +100,7 @@ class RestoreFaults : RestoreOperator {
 
   void run_unconfirmed_commands() {
     for (std::uint64_t count = random_.generate_below(4); count > 0; --count) {
-      std::ignore = create_detached_volume(fmt::format("unconfirmed{}", count));
+      std::ignore = create_detached_volume(fmt::format("unconfirmed{}", count), 11s);
     }
     if (random_.generate_bool(0.5)) {
       std::ignore = simulator.run_until_ready(volume_.change_attachment(choose_host(), 3s));

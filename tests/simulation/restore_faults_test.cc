@@ -5,7 +5,6 @@
 #include "simulation/image_operator.h"
 #include "simulation/restore_fixture.h"
 #include "simulation/simulated_migration.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -144,14 +143,48 @@ TEST_F(RestoreFaultTest, CommandWaitsForKeepersThatAnswerButLag) {
   ASSERT_OK(simulator.run_until_ready(creation));
 }
 
-TEST_F(RestoreFaultTest, CommandThatWasConfirmedWithoutTheReplicasSurvives) {
+TEST_F(RestoreFaultTest, CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas) {
   freeze_replicas(true);
+  EXPECT_THAT(std::string(create_detached_volume("created", 12s).get_status().get_message()),
+              HasSubstr("a loss of etcd would undo it"));
+  freeze_replicas(false);
   create_spare_volume("created");
+  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
   replace_etcd(make_empty_etcd(), kAllTypes);
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
-  expect_at_most("lost_volume_count", show_volume("created").is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(get_status(show_volume("created")));
+}
+
+TEST_F(RestoreFaultTest, UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt) {
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    cluster.crash_node(*node, CrashMode::kProcessKill);
+  }
+  simulator.run_for(3s);
+  close_manager_ports(true);
+  take_backups();
+  ASSERT_OK(change_paid_iops(0, 4321));
+  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
+  replace_etcd(etcd_snapshot, kAllTypes);
+  close_manager_ports(false);
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
+}
+
+TEST_F(RestoreFaultTest, RackWithMostKeepersNeitherStopsCommandsNorProvesARestore) {
+  cluster.add_node(NodeType::kStorage, "rack0");
+  simulator.run_for(10s);
+  for (const char* name : {"storage0", "storage3", "storage4"}) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+  }
+  ASSERT_OK(get_status(create_detached_volume("created", 2s)));
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  for (const char* name : {"storage0", "storage3", "storage4"}) {
+    cluster.start_node(cluster.get_node(name));
+  }
+  EXPECT_EQ(restore_backup({"storage1", "storage2"})->refused_volumes_size(), 2);
 }
 
 TEST_F(RestoreFaultTest, RegistrationFromAJournalReplacesTheMarkOfTheFormerDevice) {
@@ -161,8 +194,10 @@ TEST_F(RestoreFaultTest, RegistrationFromAJournalReplacesTheMarkOfTheFormerDevic
   freeze_replicas(true);
   cluster.wipe_node(cluster.get_node("host0"));
   cluster.start_node(cluster.get_node("host0"));
-  simulator.run_for(4s);
+  simulator.run_for(100ms);
   const auto expected = read_record<proto::HighWaterMarkRecord>(mark_key);
+  ASSERT_LT(expected.high_water_mark(), 100);
+  simulator.run_for(3900ms);
   replace_etcd(make_empty_etcd(), {NodeType::kStorage, NodeType::kManager});
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
@@ -203,7 +238,7 @@ TEST_F(RestoreFaultTest, HostIgnoresARecordThatIsPushedFromARolledBackEtcd) {
   const Revision lost_revision = server.get_revision();
   replace_etcd(etcd_snapshot, {NodeType::kManager});
   for (int index = 0; server.get_revision() <= lost_revision; ++index) {
-    create_spare_volume(fmt::format("spare{}", index));
+    create_unconfirmed_volume(fmt::format("spare{}", index));
   }
   api::DetachVolumeRequest detach;
   detach.set_name("volume0");
@@ -394,7 +429,7 @@ TEST_F(RestoreFaultTest, ReplicasFollowARestoreWhoseChangesTakeSecondsToSend) {
 
 TEST_F(RestoreFaultTest, ReplicaThatLagsDegradesTheHealth) {
   close_manager_ports(true);
-  create_spare_volume("later");
+  create_unconfirmed_volume("later");
   simulator.run_for(11s);
   const Result<api::ClusterStatus> status = simulator.run_until_ready(cluster.get_status());
   EXPECT_THAT(status->problems(), Contains(HasSubstr("replica of the metadata on storage0")));
@@ -431,6 +466,43 @@ TEST_F(RestoreFaultTest, MajorityThatMissedChangesOfTheMapProvesNothingWithoutTh
   const auto response = restore_backup({"storage0", "storage1"});
   ASSERT_OK(get_status(response));
   EXPECT_EQ(response->refused_volumes_size(), 2);
+}
+
+TEST_F(RestoreFaultTest, RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince) {
+  const auto drain_nodes = [this](int first_index) {
+    for (int index = 0; index < 6; ++index) {
+      api::UndrainNodeRequest request;
+      request.set_name(fmt::format("storage{}", index));
+      ASSERT_OK(get_status(call_manager(&Manager::undrain_node, request)));
+    }
+    for (int index = first_index; index < first_index + 3; ++index) {
+      api::DrainNodeRequest request;
+      request.set_name(fmt::format("storage{}", index));
+      ASSERT_OK(get_status(call_manager(&Manager::drain_node, request)));
+    }
+    simulator.run_for(5s);
+  };
+  cluster.add_node(NodeType::kStorage, "rack1");
+  cluster.add_node(NodeType::kStorage, "rack2");
+  simulator.run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(drain_nodes(3));
+  std::map<SimulatedNode*, std::vector<std::string>> old_journals;
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    old_journals[node] = node->journals;
+  }
+  take_backups();
+  ASSERT_NO_FATAL_FAILURE(drain_nodes(0));
+  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
+  for (const auto& [node, journals] : old_journals) {
+    node->journals = journals;
+  }
+  replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
+  start_data_plane();
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  cluster.permit_data_errors();  // Until the managers have the inventories.
+  simulator.run_for(3s);
+  ASSERT_OK(verify_data());
 }
 
 TEST_F(RestoreFaultTest, DrainedNodesTakeNoReplicaWithThem) {

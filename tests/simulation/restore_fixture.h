@@ -54,6 +54,12 @@ class RestoreTest : public testing::Test, public RestoreScenario {
     return create_detached_volume(name)->id();
   }
 
+  // etcd commits it, but the replicas of the metadata do not answer.
+  std::uint64_t create_unconfirmed_volume(const std::string& name) {
+    EXPECT_EQ(create_detached_volume(name, 1s).get_status().get_code(), ErrorCode::kTimeout);
+    return show_volume(name)->id();
+  }
+
   // Loses an attachment of volume0 to host2. The hosts and storage nodes stay down.
   void roll_back_etcd_and_overtake_lost_revisions() {
     ASSERT_OK(change_attachment(0, "host2"));
@@ -63,7 +69,7 @@ class RestoreTest : public testing::Test, public RestoreScenario {
     crash_nodes(NodeType::kStorage);
     replace_etcd(etcd_snapshot, {NodeType::kManager});
     for (int index = 0; cluster.get_metadata_server().get_revision() <= lost_revision; ++index) {
-      create_spare_volume(fmt::format("spare{}", index));
+      create_unconfirmed_volume(fmt::format("spare{}", index));
     }
   }
 

@@ -26,12 +26,13 @@ Future<Result<api::RestoreMetadataResponse>> RestoreOperator::start_restore(Dura
   return cluster.call_manager(&Manager::restore_metadata, api::RestoreMetadataRequest(), timeout);
 }
 
-Result<api::Volume> RestoreOperator::create_detached_volume(const std::string& name) {
+Result<api::Volume> RestoreOperator::create_detached_volume(const std::string& name,
+                                                            Duration timeout) {
   api::CreateVolumeRequest request;
   request.set_name(name);
   request.set_size_bytes(kMiB);
   request.set_paid_iops(100);
-  return call_manager(&Manager::create_volume, request);
+  return call_manager(&Manager::create_volume, request, timeout);
 }
 
 Result<api::Volume> RestoreOperator::show_volume(const std::string& name) {

@@ -32,7 +32,8 @@ class RestoreOperator {
   // One call, without a backup. It does not run the simulator.
   Future<Result<admin::v1::RestoreMetadataResponse>> start_restore(Duration timeout);
 
-  Result<admin::v1::Volume> create_detached_volume(const std::string& name);
+  Result<admin::v1::Volume> create_detached_volume(const std::string& name,
+                                                   Duration timeout = Scenario::kProgressTimeout);
   Result<admin::v1::Volume> show_volume(const std::string& name);
   Status delete_volume(const std::string& name);
   Status change_attachment(std::size_t index, const std::string& host);

@@ -1,9 +1,8 @@
 // I22: a restore that refuses every volume keeps the evidence for a later one.
 
-#include "metadata/metadata_replica.h"
+#include "metadata/record_keys.h"
 #include "proto/placement.pb.h"
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -16,7 +15,9 @@ using testing::IsEmpty;
 // The storage nodes' state directories are not mounted during a restore from an old backup.
 class UnprovenRestoreTest : public RestoreTest {
  protected:
-  void SetUp() override {
+  void SetUp() override { refuse_volumes({"volume0", "volume1"}); }
+
+  void refuse_volumes(const std::vector<std::string>& expected_names) {
     ASSERT_OK(change_attachment(0, "host2"));
     create_spare_volume("later");
     simulator.run_for(2s);
@@ -29,7 +30,7 @@ class UnprovenRestoreTest : public RestoreTest {
     for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
       ASSERT_FALSE(simulator.run_until_ready(volume->change_attachment("", 1s)).is_ok());
     }
-    ASSERT_THAT(restore_backup()->refused_volumes(), ElementsAre("volume0", "volume1"));
+    ASSERT_THAT(restore_backup()->refused_volumes(), testing::ElementsAreArray(expected_names));
     simulator.run_for(5s);
   }
 
@@ -90,13 +91,16 @@ TEST_F(UnprovenRestoreTest, VolumeThatWasDeletedMeanwhileStaysDeleted) {
 }
 
 TEST_F(UnprovenRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted) {
-  create_spare_volume("created");
+  VolumeWorkload& created = add_volume(std::make_unique<VolumeWorkload>(
+      cluster, "created", WorkloadOptions{.max_think_time = 200ms}));
+  ASSERT_OK(run_step("create", created.create_volume(kProgressTimeout)));
+  ASSERT_OK(change_attachment(2, "host2"));
   mount_state_directories();
   const Result<api::RestoreMetadataResponse> response = restore_backup();
   ASSERT_OK(get_status(response));
   EXPECT_EQ(show_volume("created")->problem(), "");
-  expect_at_most("refused_volume_count", response->refused_volumes_size(), 0,
-                 ExpectedFailure{.regression_limit = 2});
+  ASSERT_THAT(response->refused_volumes(), IsEmpty());
+  ASSERT_OK(verify_data());
 }
 
 TEST_F(UnprovenRestoreTest, EvidenceOutlastsARestoreWhileACreatedVolumeExists) {
@@ -145,18 +149,64 @@ class UnlistedCloneRestoreTest : public UnprovenRestoreTest {
   void SetUp() override {
     ASSERT_OK(create_image("base", "volume1", kProgressTimeout));
     take_backups();
-    VolumeWorkload clone(cluster, "clone", {.image_name = "base"});
-    ASSERT_OK(run_step("clone", clone.create_volume(kProgressTimeout)));
+    ASSERT_OK(create_clone());
     UnprovenRestoreTest::SetUp();
+  }
+
+  Status create_clone() {
+    VolumeWorkload clone(cluster, "clone", {.image_name = "base"});
+    return run_step("clone", clone.create_volume(kProgressTimeout));
+  }
+
+  Status delete_image(const std::string& name) {
+    api::DeleteImageRequest request;
+    request.set_name(name);
+    return get_status(call_manager(&Manager::delete_image, request));
   }
 };
 
 TEST_F(UnlistedCloneRestoreTest, CloneOfAnImageThatWasDeletedMeanwhileIsRefused) {
-  api::DeleteImageRequest request;
-  request.set_name("base");
-  ASSERT_OK(get_status(call_manager(&Manager::delete_image, request)));
+  ASSERT_OK(delete_image("base"));
   mount_state_directories();
   EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
+  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
+  EXPECT_THAT(call_manager(&Manager::list_images, api::ListImagesRequest())->images(), IsEmpty());
+}
+
+TEST_F(UnlistedCloneRestoreTest, SalvageListsTheBlocksOfADeletedImage) {
+  ASSERT_OK(delete_image("base"));
+  simulator.run_for(15s);  // The storage nodes release it.
+  mount_state_directories();
+  ASSERT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
+
+  api::SalvageVolumeRequest request;
+  request.set_name("clone");
+  request.set_target_name("copy");
+  const Result<api::Volume> copy = call_manager(&Manager::salvage_volume, request);
+  ASSERT_OK(get_status(copy));
+  EXPECT_EQ(copy->unreadable_bytes(), copy->size_bytes());
+}
+
+// The backup lists an image and its clone, which were both deleted before the loss.
+class DeletedCloneRestoreTest : public UnlistedCloneRestoreTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(create_image("base", "volume1", kProgressTimeout));
+    ASSERT_OK(create_clone());
+    take_backups();
+    ASSERT_OK(delete_volume("clone"));
+    ASSERT_OK(delete_image("base"));
+    refuse_volumes({"clone", "volume0", "volume1"});
+  }
+};
+
+TEST_F(DeletedCloneRestoreTest, RepeatedRestoreDoesNotCompleteADeletedImage) {
+  for (int count = 0; count < 2; ++count) {
+    const auto response = call_manager(&Manager::list_images, api::ListImagesRequest());
+    ASSERT_EQ(response->images_size(), 1);
+    EXPECT_EQ(response->images(0).state(), "incomplete");
+    ASSERT_OK(get_status(restore_backup()));
+  }
 }
 
 TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers) {
@@ -165,8 +215,36 @@ TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers
     cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
   }
   replace_etcd(intact_etcd, {NodeType::kManager});
-  expect_at_most("refused_volume_count", restore_backup(lost_names)->refused_volumes_size(), 0,
-                 ExpectedFailure{.regression_limit = 2});
+  ASSERT_THAT(restore_backup(lost_names)->refused_volumes(), IsEmpty());
+  start_nodes(NodeType::kStorage);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(UnprovenRestoreTest, InterruptedLiftKeepsTheRecordsOfTheReturningEtcd) {
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  simulator.run_for(3s);
+  const SimulatedMetadataServer& server = cluster.get_metadata_server();
+  const KeyValue entry = server.read_prefix(std::string(kVolumeKeyPrefix)).entries.front();
+  const auto interrupted = start_restore(30s);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return server.read_key(entry.key).value != entry.value; }, 30s));
+  crash_nodes(NodeType::kManager);
+  start_nodes(NodeType::kManager);
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(UnprovenRestoreTest, VolumeIsNotLiftedIfItsDeletionWasLost) {
+  ASSERT_OK(delete_volume("volume1"));
+  simulator.run_for(15s);  // The storage nodes release it.
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  mount_state_directories();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(get_status(restore_backup()));
+    const Result<api::Volume> volume = show_volume("volume1");
+    EXPECT_TRUE(!volume.is_ok() || volume->state() == "refused");
+  }
 }
 
 TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
@@ -185,8 +263,9 @@ TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
   proto::PlacementMap map;
   ASSERT_TRUE(map.ParseFromString(
       cluster.get_metadata_server().read_key("placement/map").value.value_or("")));
-  expect_at_least("has_accepted_loss", map.groups(0).loss_version() != 0 ? 1 : 0, 1,
-                  ExpectedFailure{.regression_limit = 0});
+  EXPECT_NE(map.groups(0).loss_version(), 0);
+  simulator.run_for(3s);
+  ASSERT_OK(run_step("destage", get_volumes()[0]->destage_volume(kProgressTimeout)));
 }
 
 TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {
@@ -200,24 +279,6 @@ TEST_F(UnprovenRestoreTest, HostWithTheLogOfAnUnprovenVolumeIsNotDrained) {
   request.set_name("host2");
   const Status status = get_status(call_manager(&Manager::drain_node, request, 10s));
   EXPECT_THAT(std::string(status.get_message()), HasSubstr("a restore has refused"));
-}
-
-TEST_F(RestoreTest, OneHostWithAnInventedRevisionDoesNotStopCommands) {
-  SimulatedNode& host = cluster.get_node("host3");
-  cluster.crash_node(host, CrashMode::kProcessKill);
-  std::string_view contents = host.journals[0];
-  proto::JournalUpdate update;
-  ASSERT_OK(take_file_frame(contents, update));
-  update.mutable_position()->set_latest_revision(1'000'000);
-  host.journals[0].clear();
-  append_file_frame(host.journals[0], update);
-  cluster.start_node(host);
-  simulator.run_for(3s);
-
-  expect_at_most("failed_command_count", show_volume("volume0").is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
-  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
-  ASSERT_OK(verify_data());
 }
 
 }  // namespace

@@ -67,11 +67,10 @@ Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, 
   const Status status = co_await commit_volume(operation, view, std::move(transaction));
   CO_RETURN_IF_ERROR(status);
   notify_migration_peer(operation, view, migration);
-  Future<> notification = notify_host(operation.context, view, previous_host);
   if (host.empty()) {
-    co_await notification;
+    co_await deliver_change(operation, view, previous_host);
   } else {
-    operation.services.notifications.add_task(std::move(notification));
+    operation.services.notifications.add_task(notify_host(operation.context, view, previous_host));
   }
   co_return Status();
 }

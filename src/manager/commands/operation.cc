@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "manager/commands/volume_catalog.h"
+
 namespace twinblk {
 namespace {
 
@@ -75,6 +77,30 @@ Future<Status> Operation::wait_before_retry(Status error) {
   pending_step = error.get_message();
   co_await context.sleep_randomly(backoff_.take_delay());
   co_return Status();
+}
+
+Future<Status> Operation::replicate_changes() {
+  pending_step =
+      "the change is in effect, but a loss of etcd would undo it, because too few of the storage "
+      "nodes that replicate the metadata have stored it";
+  const Revision revision = context.store.get_position().latest_revision();
+  Status status = co_await context.replicas.replicate_revisions();
+  if (!status.is_ok() || !needs_replicas || context.replicas.is_durable(revision)) {
+    co_return status;
+  }
+  if (!adopting_host.empty() && volume_id) {
+    // Only a position from the watch shows that the record precedes the terms of a rolled-back
+    // etcd.
+    status = co_await context.cache.synchronize();
+    CO_RETURN_IF_ERROR(status);
+    const Result<proto::VolumeView> view = co_await context.records.read_view(*volume_id);
+    CO_RETURN_IF_ERROR(view);
+    const bool has_answer = co_await send_view(context, *view, adopting_host);
+    if (has_answer) {
+      co_return Status();
+    }
+  }
+  co_return co_await context.replicas.wait_until_durable(revision);
 }
 
 Future<Status> Operation::confirm_allocation() {

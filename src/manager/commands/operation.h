@@ -56,6 +56,8 @@ class Operation {
   // kTimeout (something is still in progress) are retried. So is kUnavailable, which stands for
   // this manager's access to etcd, but only briefly so that the client can use another manager.
   Future<Status> wait_before_retry(Status error);
+  // Call it before a command that may have changed a record succeeds.
+  Future<Status> replicate_changes();
   // Call it before a write to the backend under a new id; see ReplicaQuorum::confirm_history().
   Future<Status> confirm_allocation();
   Status make_timeout_error(Duration timeout) const;
@@ -76,6 +78,9 @@ class Operation {
   std::optional<std::uint64_t> image_request_id;
   std::uint64_t failed_image_id = 0;
   std::set<std::uint64_t> started_image_ids;  // Also those whose commit has an unknown outcome.
+  bool needs_replicas = true;                 // False for a command that changes no record.
+  // It has adopted the command's only record, so its journal can stand in for the replicas.
+  std::string adopting_host;
   bool has_set_draining = false;
   // Another call of the same command has taken the work over, so this call must not retry.
   bool is_preempted = false;
@@ -110,8 +115,7 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
       Result<Response> response = co_await attempt(operation, request);
       status = response.get_status();
       if (status.is_ok() && !kIsQuery<Request>) {
-        operation.pending_step = "the storage nodes have not replicated the change";
-        status = co_await operation.context.replicas.replicate_revisions();
+        status = co_await operation.replicate_changes();
       }
       if (status.is_ok()) {
         co_return std::move(response);
@@ -126,6 +130,7 @@ template <typename Request, typename Response>
 Future<Result<Response>> run_operation(AdminServices& services, Attempt<Request, Response> attempt,
                                        Request request, Duration timeout) {
   Operation operation(services);
+  operation.needs_replicas = !std::is_same_v<Request, admin::v1::DestageVolumeRequest>;
   if constexpr (BindableRequest<Request>) {
     if (request.has_binding()) {
       operation.set_binding(request.binding());

@@ -10,6 +10,7 @@
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "image/clone_volume.h"
+#include "image/read_only_volume.h"
 #include "manager/commands/attachment.h"
 #include "manager/commands/unreadable_ranges.h"
 #include "manager/commands/volume_catalog.h"
@@ -27,6 +28,18 @@ constexpr std::uint64_t kSplitCount = 16;
 struct SalvagedBlocks {
   std::vector<Extent> extents;
   std::vector<BlockRange> unreadable_ranges;
+};
+
+// The released chunks of a deleted image would read as zeroes.
+class DeletedImage final : public ReadOnlyVolume {
+ public:
+  Future<Result<std::vector<Extent>>> read(BlockRange /*range*/) override {
+    co_return Status(ErrorCode::kCorruption, "the image was deleted");
+  }
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    co_return std::vector<BlockRange>(1, range);
+  }
+  void set_rate(const VolumeRate& /*rate*/) override {}
 };
 
 Future<Result<SalvagedBlocks>> read_intact_blocks(BackendVolume& volume, BlockRange range) {
@@ -194,8 +207,15 @@ class SalvageCopier {
   Future<> open_volumes() {
     operation_.pending_step = "the storage nodes are not ready";
     Backend& backend = operation_.services.backend;
-    auto source_opening = open_stored_volume(backend, source_);
-    reader_ = co_await source_opening;
+    // Only a restore brings back a clone without its image.
+    if (source_.has_image() && operation_.context.cache.is_volume_deleted(source_.image().id())) {
+      auto object = co_await backend.open_volume(VolumeId{source_.id()}, Epoch{source_.epoch()});
+      reader_ = std::make_unique<CloneVolume>(std::move(object), std::make_unique<DeletedImage>(),
+                                              source_.image().size_bytes());
+    } else {
+      auto source_opening = open_stored_volume(backend, source_);
+      reader_ = co_await source_opening;
+    }
     writer_ = co_await backend.open_volume(VolumeId{target_.id()}, Epoch{target_.epoch()});
     const VolumeRate rate{source_.paid_iops(), source_.weight(), 0};
     reader_->set_rate(rate);

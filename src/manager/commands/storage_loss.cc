@@ -1,5 +1,9 @@
 #include "manager/commands/storage_loss.h"
 
+#include <chrono>
+#include <tuple>
+#include <vector>
+
 namespace twinblk {
 namespace {
 
@@ -17,6 +21,23 @@ Future<Status> increment_abandon_count(RecordStore& records) {
       co_return cluster.get_status();
     }
   }
+}
+
+// Otherwise commands, this one included, could wait for its replica of the metadata.
+Future<Status> mark_absent_if_silent(ManagerContext& context, std::string name) {
+  constexpr Duration kPingTimeout = std::chrono::seconds(1);
+  Result<proto::NodeRecord> node =
+      co_await context.records.read_record<proto::NodeRecord>(make_node_key(name));
+  if (!node.is_ok() || node->shards().empty() || node->is_absent()) {
+    co_return node.get_status();
+  }
+  const Endpoint endpoint{name, node->shards(0).address()};
+  const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kPingTimeout);
+  if (!ping.is_ok()) {
+    node->set_is_absent(true);
+    node = co_await context.records.write_record(make_node_key(name), *node);
+  }
+  co_return node.get_status();
 }
 
 }  // namespace
@@ -66,9 +87,17 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
     co_return operation.make_superseded_error("abandoned storage nodes; see `twinblk status`");
   }
   if (request.accept_data_loss() && !is_superseded) {
+    std::vector<Future<Status>> markings;
+    for (const std::string& name : request.node_names()) {
+      markings.push_back(mark_absent_if_silent(context, name));
+    }
+    for (Future<Status>& marking : markings) {
+      std::ignore = co_await marking;
+    }
     const Status counted = co_await increment_abandon_count(context.records);
     CO_RETURN_IF_ERROR(counted);
   }
+  operation.needs_replicas = request.accept_data_loss();
   admin::v1::AbandonStorageResponse response;
   response.set_lost_group_count(*group_count);
   co_return response;

@@ -346,18 +346,29 @@ Future<Result<admin::v1::ListVolumesResponse>> try_list_volumes(
   co_return std::move(response);
 }
 
-// The hosts learn the new rates from their next SyncHostRequest.
-Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host) {
+// A host that does not answer learns of the change from its next SyncHostRequest.
+Future<bool> send_view(ManagerContext& context, proto::VolumeView view, std::string host) {
   const proto::NodeRecord* node = context.cache.find_node(host);
   if (node == nullptr) {
-    co_return;
+    co_return false;
   }
   const Endpoint endpoint = get_volume_endpoint(*node, view.volume());
   proto::AdoptVolumeRequest request;
   *request.mutable_view() = std::move(view);
-  // A host that misses this learns of the change from its next SyncHostRequest.
-  std::ignore = co_await context.call_shard<proto::AdoptVolumeResponse>(endpoint, request,
-                                                                        kNotificationTimeout);
+  const auto response = co_await context.call_shard<proto::AdoptVolumeResponse>(
+      endpoint, request, kNotificationTimeout);
+  co_return response.is_ok();
+}
+
+Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host) {
+  std::ignore = co_await send_view(context, std::move(view), std::move(host));
+}
+
+Future<> deliver_change(Operation& operation, proto::VolumeView view, std::string host) {
+  const bool has_answer = co_await send_view(operation.context, std::move(view), host);
+  if (has_answer) {
+    operation.adopting_host = std::move(host);
+  }
 }
 
 Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
@@ -389,7 +400,7 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   }
   // Also without a change, because the call that made it may have ended before this step.
   for (const std::string& host : hosts) {
-    co_await notify_host(operation.context, view, host);
+    co_await deliver_change(operation, view, host);
   }
   co_return describe_volume(volume->name, record);
 }

@@ -20,6 +20,10 @@ struct NamedVolume {
 
 // Tells `host`, if it is registered, of a new record. Waits at most a second for its answer.
 Future<> notify_host(ManagerContext& context, proto::VolumeView view, std::string host);
+// The same, but it returns whether the host answered.
+Future<bool> send_view(ManagerContext& context, proto::VolumeView view, std::string host);
+// The same for the only record that `operation` has changed. An answer sets adopting_host.
+Future<> deliver_change(Operation& operation, proto::VolumeView view, std::string host);
 
 // A linearizable read. Fails with kNotFound if the name does not exist, or denotes another volume
 // than in an earlier attempt of `operation`.

@@ -37,6 +37,9 @@ Future<Result<Response>> call_volume_host(Operation& operation, const proto::Vol
   const Status& status = response.get_status();
   switch (status.get_code()) {
     case ErrorCode::kOk:
+      if (std::is_same_v<Response, proto::AdoptVolumeResponse>) {
+        operation.adopting_host = host;
+      }
       co_return std::move(response);
     case ErrorCode::kTimeout:
     case ErrorCode::kUnavailable:

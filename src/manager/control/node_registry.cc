@@ -22,6 +22,8 @@ constexpr int kMaxDisplacedCount = 16;
 constexpr Duration kMarkFlushInterval = std::chrono::seconds(10);
 // As long as a lease holder must be silent to lose its lease.
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+// Below the first timeout of a registration, which is repeated.
+constexpr Duration kLayoutProbeTimeout = std::chrono::milliseconds(500);
 
 Status validate_registration(const Request& request) {
   RETURN_IF_ERROR(validate_name("node", request.name()));
@@ -102,6 +104,30 @@ Future<Result<Message<proto::GetIncarnationResponse>>> probe_shard(RpcClient& rp
       {.timeout = kProbeTimeout, .channel = Channel::kBulk});
 }
 
+Status make_duplicate_error(const Endpoint& original) {
+  COUNT_PROBE("manager.duplicate_process_refused");
+  return make_error(ErrorCode::kAlreadyExists,
+                    "node {} is already running at address={}; stop that process first, or "
+                    "give this machine its own name and certificate",
+                    original.name, original.address);
+}
+
+// `error` advises to remove the node, which is wrong if the request is from a duplicate.
+Future<Status> explain_layout_error(ManagerContext& context, const proto::NodeRecord& node,
+                                    const Request& request, Status error) {
+  const proto::ShardRecord* registered = find_shard(node, get_registered_incarnation(node));
+  if (registered == nullptr || registered->incarnation() == request.shard().incarnation()) {
+    co_return error;
+  }
+  const Endpoint endpoint{node.name(), registered->address()};
+  const auto response = co_await limit_duration(context.loop, kLayoutProbeTimeout,
+                                                probe_shard(context.rpc_client, endpoint));
+  if (response.is_ok() && response->body.incarnation() == registered->incarnation()) {
+    co_return make_duplicate_error(endpoint);
+  }
+  co_return error;
+}
+
 // I25. After an ordinary restart the new process answers at the address, so nothing waits.
 Future<Status> validate_succession(RpcClient& rpc_client, ProcessDetector& detector,
                                    const proto::NodeRecord& node, const Request& request) {
@@ -142,11 +168,7 @@ Future<Status> validate_succession(RpcClient& rpc_client, ProcessDetector& detec
     is_running = co_await detection;
   }
   if (is_running) {
-    COUNT_PROBE("manager.duplicate_process_refused");
-    co_return make_error(ErrorCode::kAlreadyExists,
-                         "node {} is already running at address={}; stop that process first, or "
-                         "give this machine its own name and certificate",
-                         node.name(), endpoint.address);
+    co_return make_duplicate_error(endpoint);
   }
   if (response.get_status().get_code() == ErrorCode::kTimeout) {
     COUNT_PROBE("manager.silent_process_superseded");
@@ -231,7 +253,9 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
   CO_RETURN_IF_ERROR(mark);
 
   proto::NodeRecord node = *stored;
-  CO_RETURN_IF_ERROR(apply_layout(node, request));
+  if (Status error = apply_layout(node, request); !error.is_ok()) {
+    co_return co_await explain_layout_error(context_, *stored, request, std::move(error));
+  }
   const std::uint64_t incarnation = request.shard().incarnation();
   proto::ShardRecord& shard = *node.mutable_shards(static_cast<int>(request.shard_index()));
   if (node.incarnation() != incarnation) {
@@ -272,6 +296,7 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
     CO_RETURN_IF_ERROR(status);
     remove_unlisted_devices(shard, list_fragment_generations(context_.cache, node.name()));
   }
+  node.clear_is_absent();
   shard.set_address(request.shard().address());
   shard.set_incarnation(incarnation);
   shard.set_max_paid_iops(request.shard().max_paid_iops());

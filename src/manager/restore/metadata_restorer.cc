@@ -78,7 +78,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   if (store_.get_history().generation.state() == Generation::STATE_RESTORING) {
     CO_RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
     response.body.set_is_restoring(true);
-    *response.body.mutable_position() = store_.get_position();
+    *response.body.mutable_position() = store_.sign_position();
     // A node that joined a completed restore would look like the witness of a rollback.
     const std::uint64_t restore_id = response.body.position().restore_id();
     if (request.body.position().restore_id() != restore_id) {
@@ -94,12 +94,12 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(store_.check_state());
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
-  *response.body.mutable_position() = store_.get_position();
+  *response.body.mutable_position() = store_.sign_position();
   if (request.body.has_replica_revision() &&
       context_.cache.get_replica_keepers().contains(peer.name) &&
       request.body.replica_revision() < store_.get_history().revision) {
     const MetadataReplica& replica = store_.get_replica();
-    const proto::MetadataPosition& position = response.body.position();
+    const proto::MetadataPosition position = store_.get_position();
     Revision revision = request.body.replica_revision();
     if (get_revision_generation(revision) != position.generation()) {
       revision = 0;
@@ -222,7 +222,8 @@ Future<Status> MetadataRestorer::begin_session() {
   co_return Status();
 }
 
-Result<RestorePlan> MetadataRestorer::make_plan(const Command& command) const {
+Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
+                                                const RestorePlan* former_plan) const {
   const RestoreSources& sources = session_->sources;
   const Generation& generation = session_->generation;
   const RestoreSource* source = sources.select_source(Evidence::kCurrent);
@@ -230,41 +231,57 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command) const {
     return make_error(ErrorCode::kTimeout,
                       "no storage node has sent the newest replica of the metadata");
   }
-  Result<RestorePlan> plan = plan_restore(
+  return plan_restore(
       {.source = *source,
        .reports = sources.get_reports(Evidence::kCurrent),
        .lost_nodes = command.lost_nodes,
        .witness = generation.witness(),
        .used_generation = std::max(generation.generation(), command.backup.position().generation()),
-       .restore_id = generation.restore_id()});
-  const RestoreSource* former_source = sources.select_source(Evidence::kFormer);
-  if (!plan.is_ok() || !plan->is_source_proven || !source->history.generation.is_unproven() ||
-      former_source == nullptr || !sources.list_needed_replicas(Evidence::kFormer).empty()) {
-    return plan;
+       .restore_id = generation.restore_id(),
+       .former_plan = former_plan});
+}
+
+Result<RestorePlan> MetadataRestorer::make_former_plan(const Command& command,
+                                                       const RestorePlan& plan) const {
+  const RestoreSources& sources = session_->sources;
+  const RestoreSource* source = sources.select_source(Evidence::kFormer);
+  if (!sources.has_open_refusal() || source == nullptr ||
+      !sources.list_needed_replicas(Evidence::kFormer).empty()) {
+    return RestorePlan();
   }
   std::set<std::string> absent_nodes = command.lost_nodes;
-  for (const auto& node : list_records<proto::NodeRecord>(plan->values, kNodeKeyPrefix)) {
+  for (const auto& node : list_records<proto::NodeRecord>(plan.values, kNodeKeyPrefix)) {
     if (node.is_removed()) {
       absent_nodes.insert(node.name());
     }
   }
-  Result<RestorePlan> lifting_plan =
-      plan_restore({.source = *former_source,
-                    .reports = sources.get_reports(Evidence::kFormer),
-                    .lost_nodes = std::move(absent_nodes),
-                    .used_generation = plan->history.generation.generation() - 1,
-                    .restore_id = generation.restore_id(),
-                    .refusing_plan = &*plan});
+  Result<RestorePlan> former_plan = plan_restore({.source = *source,
+                                                  .reports = sources.get_reports(Evidence::kFormer),
+                                                  .lost_nodes = std::move(absent_nodes),
+                                                  .restore_id = session_->generation.restore_id()});
   // Only the former source may list a node that has not reported.
-  const bool is_better = lifting_plan.is_ok()
-                             ? lifting_plan->is_source_proven
-                             : lifting_plan.get_status().get_code() == ErrorCode::kTimeout;
-  return std::move(is_better ? lifting_plan : plan);
+  if (former_plan.is_ok() ? former_plan->is_source_proven
+                          : former_plan.get_status().get_code() == ErrorCode::kTimeout) {
+    return former_plan;
+  }
+  return RestorePlan();
 }
 
 Future<Status> MetadataRestorer::finish_restore(const Command& command, Generation generation) {
-  const Result<RestorePlan> plan = make_plan(command);
+  const Result<PlanValues> staged =
+      co_await read_staged_plan(store_.get_raw_store(), generation.restore_id());
+  CO_RETURN_IF_ERROR(staged);
+  if (!staged->empty()) {
+    co_return co_await write_plan(std::move(generation), *staged, /*is_staged=*/true);
+  }
+  Result<RestorePlan> plan = make_plan(command, nullptr);
   CO_RETURN_IF_ERROR(plan);
+  const Result<RestorePlan> former_plan = make_former_plan(command, *plan);
+  CO_RETURN_IF_ERROR(former_plan);
+  if (!former_plan->values.empty()) {
+    plan = make_plan(command, &*former_plan);
+    CO_RETURN_IF_ERROR(plan);
+  }
   session_->unregistered_shards = plan->unregistered_shards;
   for (const auto& [node_name, shard_index] : plan->unregistered_shards) {
     if (!command.lost_nodes.contains(node_name)) {
@@ -274,18 +291,21 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
                            node_name);
     }
   }
-  if (!session_->sources.select_source(Evidence::kCurrent)->is_etcd) {
+  if (!session_->sources.select_source(Evidence::kCurrent)->is_etcd && !plan->has_former_records) {
     generation.clear_contents_revision();
   }
+  // etcd may hold the only copy of either history of a merge.
+  co_return co_await write_plan(std::move(generation), plan->values, plan->has_former_records);
+}
+
+Future<Status> MetadataRestorer::write_plan(Generation generation, const PlanValues& values,
+                                            bool is_staged) {
   const Status status =
-      co_await write_restore_plan(store_.get_raw_store(), std::move(generation), *plan);
+      co_await write_restore_plan(store_.get_raw_store(), std::move(generation), values, is_staged);
   if (!status.is_ok()) {
     COUNT_PROBE("manager.restore_write_failed");
     co_return make_error(ErrorCode::kUnavailable, "cannot write to etcd: {}", status);
   }
-  spdlog::warn("restored the metadata: generation={} volume_count={} refused_volume_count={}",
-               plan->history.generation.generation(), plan->volume_count,
-               plan->unproven_volume_count);
   co_return Status();
 }
 
@@ -302,6 +322,8 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::describe_re
       response.add_refused_volumes(volume.name());
     }
   }
+  spdlog::warn("restored the metadata: generation={} volume_count={} refused_volume_count={}",
+               generation, response.volume_count(), response.refused_volumes_size());
   std::sort(response.mutable_refused_volumes()->begin(), response.mutable_refused_volumes()->end());
   co_return std::move(response);
 }

@@ -59,8 +59,12 @@ class MetadataRestorer {
   Future<Result<admin::v1::RestoreMetadataResponse>> try_restore(Command& command);
   Future<Status> begin_restore(proto::GenerationRecord generation, std::uint64_t backup_cluster_id);
   Future<Status> begin_session();
-  Result<RestorePlan> make_plan(const Command& command) const;
+  Result<RestorePlan> make_plan(const Command& command, const RestorePlan* former_plan) const;
+  // The result has no values unless it is proven and may lift the refusals of `plan`.
+  Result<RestorePlan> make_former_plan(const Command& command, const RestorePlan& plan) const;
   Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);
+  Future<Status> write_plan(proto::GenerationRecord generation, const PlanValues& values,
+                            bool is_staged);
   Future<Result<admin::v1::RestoreMetadataResponse>> describe_result(std::uint64_t generation);
 
   ManagerContext& context_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads records from the keys and values of a restore's plan.
+// Reads and changes records in the keys and values of a restore's plan.
 
 #include <map>
 #include <optional>
@@ -9,10 +9,17 @@
 
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
+#include "proto/placement.pb.h"
 
 namespace twinblk {
 
 using PlanValues = std::map<std::string, std::string>;
+
+inline constexpr const char* kMapKey = "placement/map";
+// Precedes each key of the proven records from before a restore that refused every volume.
+inline constexpr std::string_view kFormerKeyPrefix = "refusal/former/";
+// Precedes each key of a plan that is stored before it is applied.
+inline constexpr std::string_view kStagedKeyPrefix = "refusal/staged/";
 
 // An unreadable record stays as it is, and `twinblk status` reports it.
 template <typename Record>
@@ -37,16 +44,29 @@ std::vector<Record> list_records(const PlanValues& values, std::string_view pref
   return records;
 }
 
-// The keys of the volumes and images, by id.
-inline std::map<std::uint64_t, std::string> list_object_keys(const PlanValues& values) {
-  std::map<std::uint64_t, std::string> keys;
-  for (const auto& volume : list_records<proto::VolumeRecord>(values, kVolumeKeyPrefix)) {
-    keys[volume.id()] = make_volume_key(volume.id());
-  }
-  for (const auto& record : list_records<proto::ImageRecord>(values, kImageKeyPrefix)) {
-    keys[record.image().id()] = make_image_key(record.image().name());
-  }
-  return keys;
+template <typename Record>
+void store_record(PlanValues& values, const std::string& key, Record record) {
+  record.clear_revision();
+  record.set_format_version(kRecordFormatVersion);
+  values[key] = record.SerializeAsString();
 }
+
+// The keys of the volumes and images, by id.
+std::map<std::uint64_t, std::string> list_object_keys(const PlanValues& values);
+// Erases an image, or a volume and its name.
+void erase_object(PlanValues& values, const std::string& key);
+
+// A missing or unreadable map has map_id zero.
+proto::PlacementMap read_map(const PlanValues& values);
+// Every entry gets the generation's first version, so that it replaces whatever a node has cached.
+void store_map(PlanValues& values, proto::PlacementMap map, std::uint64_t generation);
+
+// These add and remove the keys of `nested`, each with `prefix`.
+void store_nested_values(PlanValues& values, std::string_view prefix, const PlanValues& nested);
+PlanValues take_nested_values(PlanValues& values, std::string_view prefix);
+
+void end_exports(proto::VolumeRecord& volume);
+// Makes the volume unproven, or replaces the cause if it already is.
+void refuse_volume(proto::VolumeRecord& volume, std::string_view cause);
 
 }  // namespace twinblk

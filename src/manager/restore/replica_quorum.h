@@ -16,23 +16,25 @@ class ReplicaQuorum {
  public:
   explicit ReplicaQuorum(ManagerContext& context) : context_(context) {}
 
-  // Waits until a majority of the replicas is durable through the manager's latest revision, so
-  // that no restore undoes it (I22). Commands must work while the storage nodes are down, so it
-  // also succeeds if they are silent for a second or lag by 10 s.
+  // Makes the keepers store the manager's latest revision. It also succeeds if they are silent for
+  // a second or lag by 10 s.
   Future<Status> replicate_revisions();
-  // The same, but it waits until at least half of the keepers have answered. Call it between the
-  // allocation of an id and a write under that id, which a rolled-back etcd may have allocated
-  // twice.
+  // True if a write quorum (KeeperQuorum) has `revision`, so that no restore undoes it (I22).
+  bool is_durable(Revision revision) const;
+  Future<Status> wait_until_durable(Revision revision);
+  // Waits until a write quorum has answered. Call it between the allocation of an id and a write
+  // under that id, which a rolled-back etcd may have allocated twice.
   Future<Status> confirm_history();
   // Describes each keeper that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
 
  private:
   Future<Status> run_round();
+  Future<Status> repeat_rounds(Revision revision, const Revision& reached_revision);
 
   ManagerContext& context_;
-  Revision durable_revision_ = 0;    // In a majority of the replicas.
-  Revision confirmed_revision_ = 0;  // Seen before half of the keepers had a valid position.
+  Revision durable_revision_ = 0;    // In a write quorum of the replicas.
+  Revision confirmed_revision_ = 0;  // Seen before a write quorum had a valid position.
   CoalescedRead round_{[this] { return run_round(); }};
 };
 

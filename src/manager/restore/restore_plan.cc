@@ -7,11 +7,13 @@
 #include <optional>
 
 #include "base/probe.h"
+#include "manager/restore/history_merger.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
 #include "metadata/incarnation.h"
 #include "metadata/metadata_replica.h"
+#include "placement/group_holders.h"
 #include "placement/placement_map.h"
 #include "proto/image.pb.h"
 #include "proto/placement.pb.h"
@@ -23,19 +25,12 @@ namespace {
 constexpr int kIdGenerationShift = 30;
 constexpr std::size_t kMaxListedNodeCount = 10;
 
-void end_exports(proto::VolumeRecord& volume) {
-  const std::uint64_t generation = volume.attachment().generation();
-  volume.clear_attachment();
-  volume.clear_migration();
-  volume.mutable_attachment()->set_generation(generation + 1);
-}
-
 class RestorePlanner {
  public:
   explicit RestorePlanner(const RestoreInput& input) : input_(input) {
     plan_.history = input.source.history;
     for (const proto::MetadataEntry& entry : input.source.snapshot.entries()) {
-      if (entry.has_value() && !entry.key().starts_with(kHistoryKeyPrefix)) {
+      if (entry.has_value() && !entry.key().starts_with(kStagedKeyPrefix)) {
         plan_.values[entry.key()] = entry.value();
         revisions_[entry.key()] = entry.revision();
       }
@@ -50,40 +45,24 @@ class RestorePlanner {
                         generation_, kMaxGeneration);
     }
     compare_map_versions();
-    find_unregistered_shards();
     compare_log_epochs();
     restore_images();
-    if (input_.refusing_plan != nullptr) {
-      RETURN_IF_ERROR(keep_later_changes(input_.refusing_plan->values));
-    }
     advance_volumes();
     advance_volume_ids();
     RETURN_IF_ERROR(advance_placement_map());
-    proto::GenerationRecord& record = plan_.history.generation;
-    const std::uint64_t cluster_id = record.cluster_id();
     plan_.is_source_proven = general_cause_.empty();
-    const bool is_unproven =
-        !plan_.is_source_proven ||
-        (record.is_unproven() && (plan_.unproven_volume_count > 0 || plan_.volume_count == 0));
-    record.Clear();
-    record.set_is_unproven(is_unproven);
-    record.set_cluster_id(cluster_id);
-    record.set_generation(generation_);
-    record.set_restore_id(input_.restore_id);
-    for (const auto& [first_revision, term_id] : later_terms_) {
-      plan_.history.append_term(term_id, first_revision);
+    const bool needs_evidence = !lift_refusals() && may_be_lifted_later();
+    find_unregistered_shards();
+    mark_absent_nodes(needs_evidence);
+    if (!needs_evidence) {
+      plan_.values.erase(kDeletionKey);
     }
-    plan_.history.append_term(input_.restore_id, latest_revision_ + 1);
+    advance_history(needs_evidence);
     return std::move(plan_);
   }
 
  private:
-  template <typename Record>
-  void store_record(const std::string& key, Record record) {
-    record.clear_revision();
-    record.set_format_version(kRecordFormatVersion);
-    plan_.values[key] = record.SerializeAsString();
-  }
+  bool follows_refusal() const { return input_.source.history.generation.is_unproven(); }
 
   // A replica trails etcd by about a second. What a node did with a later record is in its journal.
   void merge_recent_entries() {
@@ -94,7 +73,9 @@ class RestorePlanner {
     for (const auto& [shard, report] : input_.reports) {
       const proto::MetadataPosition& position = report.position();
       generation_ = std::max(generation_, position.generation() + 1);
-      if (!history.is_compatible_with(position)) {
+      // A later generation is never a discarded branch: it may have released data.
+      if (!history.is_compatible_with(position) &&
+          position.generation() == history.generation.generation()) {
         refuse_diverged_entries(shard.first, report);
         continue;
       }
@@ -124,6 +105,7 @@ class RestorePlanner {
     if (report.position().cluster_id() != plan_.history.generation.cluster_id()) {
       return;
     }
+    has_discarded_branch_ = true;
     const Revision branch_revision = plan_.history.find_branch_revision(report.position());
     for (const proto::MetadataEntry& entry : report.recent_entries()) {
       if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {
@@ -145,10 +127,6 @@ class RestorePlanner {
            std::ranges::all_of(input_.reports, is_contained);
   }
 
-  bool is_source_current() const {
-    return general_cause_.empty() && input_.refusing_plan == nullptr;
-  }
-
   // A compatible report includes the shard's registration, so another incarnation in a proven
   // record is its successor (I25).
   void find_unregistered_shards() {
@@ -157,8 +135,14 @@ class RestorePlanner {
         continue;
       }
       const auto node = find_record<proto::NodeRecord>(plan_.values, make_node_key(shard.first));
-      const bool is_proven =
-          is_source_current() && plan_.history.is_compatible_with(report.position());
+      const bool has_missed_refusal =
+          follows_refusal() &&
+          report.position().generation() < plan_.history.generation.generation() &&
+          !report.position().is_unproven();
+      // merge_histories() clears the incarnation of a shard that has to register again.
+      const bool is_proven = general_cause_.empty() && !has_missed_refusal &&
+                             plan_.history.is_compatible_with(report.position()) &&
+                             (!node || node->incarnation() != report.incarnation());
       if (!is_proven && (!node || std::cmp_greater_equal(shard.second, node->shards_size()) ||
                          !is_registered_process(*node, node->shards(static_cast<int>(shard.second)),
                                                 report.incarnation()))) {
@@ -169,7 +153,7 @@ class RestorePlanner {
 
   // A registration also writes the shard's mark, which no journal has.
   void merge_node(const proto::NodeRecord& node) {
-    store_record(make_node_key(node.name()), node);
+    store_record(plan_.values, make_node_key(node.name()), node);
     for (std::uint32_t index = 0; std::cmp_less(index, node.shards_size()); ++index) {
       const proto::ShardRecord& shard = node.shards(static_cast<int>(index));
       const std::string key = make_mark_key(node.name(), index);
@@ -178,7 +162,7 @@ class RestorePlanner {
       if (mark.incarnation() != shard.incarnation()) {
         mark.set_incarnation(shard.incarnation());
         mark.set_high_water_mark(shard.high_water_mark());
-        store_record(key, std::move(mark));
+        store_record(plan_.values, key, std::move(mark));
       }
     }
   }
@@ -202,23 +186,20 @@ class RestorePlanner {
         delete_object(make_volume_key(name.volume_id()));
         name.Clear();
         name.set_volume_id(volume.id());
-        store_record(name_key, name);
+        store_record(plan_.values, name_key, name);
       }
-      store_record(make_volume_key(volume.id()), volume);
+      store_record(plan_.values, make_volume_key(volume.id()), volume);
     }
   }
 
   void delete_object(const std::string& volume_key) {
     deleted_keys_.insert(volume_key);
-    if (const auto volume = find_record<proto::VolumeRecord>(plan_.values, volume_key)) {
-      plan_.values.erase(make_name_key(volume->name()));
-      plan_.values.erase(volume_key);
-    }
+    erase_object(plan_.values, volume_key);
   }
 
   Status check_nodes() {
     std::vector<std::string> missing_names;
-    std::size_t storage_count = 0;
+    KeeperQuorum quorum;
     std::size_t replica_count = 0;
     const auto nodes = list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix);
     const std::set<std::string> keepers = select_replica_keepers(nodes);
@@ -241,8 +222,11 @@ class RestorePlanner {
       }
       // A lost keeper counts too: the survivors may have been down while it followed etcd.
       if (keepers.contains(node.name())) {
-        ++storage_count;
-        replica_count += has_replica ? 1 : 0;
+        quorum.add_keeper(node.rack());
+        if (has_replica) {
+          quorum.count_keeper(node.rack());
+          ++replica_count;
+        }
       }
     }
     if (const std::size_t missing_count = missing_names.size(); missing_count > 0) {
@@ -252,9 +236,9 @@ class RestorePlanner {
                         "--lost-node for each one that is lost for good",
                         missing_count, fmt::join(missing_names, ", "));
     }
-    if (2 * replica_count <= storage_count && !is_etcd_intact()) {
+    if (!quorum.is_restore_quorum() && !is_etcd_intact()) {
       general_cause_ = fmt::format("only {} of {} storage nodes have a replica of the metadata",
-                                   replica_count, storage_count);
+                                   replica_count, keepers.size());
     }
     return {};
   }
@@ -269,7 +253,8 @@ class RestorePlanner {
     }
     is_map_outdated_ = std::ranges::any_of(input_.reports, [&](const auto& report) {
       const proto::MetadataPosition& position = report.second.position();
-      return position.map_version() > map_version && plan_.history.is_compatible_with(position);
+      return position.generation() > plan_.history.generation.generation() ||
+             (position.map_version() > map_version && plan_.history.is_compatible_with(position));
     });
     std::set<std::string> names = input_.lost_nodes;  // Of storage nodes without their journals.
     for (const auto& node : list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)) {
@@ -282,12 +267,15 @@ class RestorePlanner {
         names.insert(node.name());
       }
     }
+    has_every_storage_journal_ = names.empty();
     if (is_map_outdated_ && !names.empty() && general_cause_.empty()) {
       general_cause_ = fmt::format(
           "no replica of the metadata has the latest placement map, and {} may have had the only "
           "current data",
           *names.begin());
     }
+    // A discarded branch may have moved data too.
+    is_map_outdated_ |= names.empty() && has_discarded_branch_;
   }
 
   void compare_log_epochs() {
@@ -304,17 +292,19 @@ class RestorePlanner {
     }
   }
 
-  // The journals hold no image record, but they show a deletion, and a clone proves a completion.
+  // The journals hold no image record, but they show a deletion, and a proven clone shows a
+  // completion.
   void restore_images() {
     for (const proto::VolumeRecord& volume :
          list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
       const std::string key = make_image_key(volume.image().name());
       auto record =
           find_record<proto::ImageRecord>(plan_.values, key).value_or(proto::ImageRecord());
-      if (volume.has_image() && volume.image().id() >= record.image().id()) {
+      if (volume.has_image() && !is_unproven(volume) &&
+          volume.image().id() >= record.image().id()) {
         *record.mutable_image() = volume.image();
         record.set_is_complete(true);
-        store_record(key, std::move(record));
+        store_record(plan_.values, key, std::move(record));
       }
     }
     for (proto::ImageRecord& record :
@@ -326,53 +316,9 @@ class RestorePlanner {
         // Its chunks may have been released, so it must get no new clone.
         record.set_is_complete(false);
         record.clear_request_id();
-        store_record(key, std::move(record));
+        store_record(plan_.values, key, std::move(record));
       }
     }
-  }
-
-  // `later_values` are from after a restore that refused, and so detached, every volume it knew.
-  Status keep_later_changes(const PlanValues& later_values) {
-    const auto cluster = find_record<proto::ClusterRecord>(later_values, std::string(kClusterKey))
-                             .value_or(proto::ClusterRecord());
-    const std::map<std::uint64_t, std::string> later_keys = list_object_keys(later_values);
-    const auto former_cluster =
-        find_record<proto::ClusterRecord>(plan_.values, std::string(kClusterKey));
-    // If that restore knew no id, the ids began anew in another range.
-    const bool has_same_ids =
-        former_cluster && former_cluster->first_volume_id() == cluster.first_volume_id();
-    const auto created = !has_same_ids
-                             ? later_keys.begin()
-                             : later_keys.lower_bound(cluster.first_volume_id() +
-                                                      ((plan_.history.generation.generation() + 1)
-                                                       << kIdGenerationShift));
-    // It depends on node records and a placement map that this plan discards.
-    if (created != later_keys.end()) {
-      return make_error(ErrorCode::kConflict, "key={} was created since", created->second);
-    }
-    for (const auto& [id, key] : list_object_keys(plan_.values)) {
-      if (!later_keys.contains(id) && is_volume_id_allocated(cluster, id)) {
-        delete_object(make_volume_key(id));
-        plan_.values.erase(key);
-      }
-    }
-    // The later records may not have listed the clone, and so did not protect its image.
-    for (const auto& volume : list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
-      if (volume.has_image() && deleted_keys_.contains(make_volume_key(volume.image().id()))) {
-        causes_[make_volume_key(volume.id())] =
-            fmt::format("its image {} was deleted", volume.image().name());
-      }
-    }
-    for (const auto& refused : list_records<proto::VolumeRecord>(later_values, kVolumeKeyPrefix)) {
-      const std::string key = make_volume_key(refused.id());
-      if (auto volume = find_record<proto::VolumeRecord>(plan_.values, key)) {
-        COUNT_PROBE("manager.restore_lifted_refusal");
-        end_exports(*volume);
-        volume->set_size_bytes(std::max(volume->size_bytes(), refused.size_bytes()));
-        store_record(key, *std::move(volume));
-      }
-    }
-    return {};
   }
 
   void advance_volumes() {
@@ -381,51 +327,42 @@ class RestorePlanner {
       const std::string key = make_volume_key(volume.id());
       const auto cause = causes_.find(key);
       if (!is_unproven(volume) && (cause != causes_.end() || !general_cause_.empty())) {
+        COUNT_PROBE("manager.restore_refused_volume");
         refuse_volume(volume, cause != causes_.end() ? cause->second : general_cause_);
       }
       if (is_unproven(volume)) {
-        ++plan_.unproven_volume_count;
+        ++unproven_volume_count_;
       } else {
         volume.set_epoch(get_generation_base(generation_));
       }
-      volume_ids_.push_back(volume.id());
-      store_record(key, std::move(volume));
+      ++volume_count_;
+      store_record(plan_.values, key, std::move(volume));
     }
-    plan_.volume_count = volume_ids_.size();
-  }
-
-  // With epoch zero, the record shows no log record to be obsolete, so the hosts keep them all.
-  static void refuse_volume(proto::VolumeRecord& volume, const std::string& cause) {
-    COUNT_PROBE("manager.restore_refused_volume");
-    proto::VolumeRecord refused = volume;
-    refused.set_epoch(0);
-    refused.clear_fragments();
-    refused.clear_lease();
-    end_exports(refused);
-    refused.set_refusal(fmt::format(
-        "the restore of the metadata cannot prove that the record of volume {0} is current: {1}. "
-        "`twinblk volume salvage {0}` copies what the backend holds into a new volume",
-        volume.name(), cause));
-    volume = std::move(refused);
   }
 
   // Ids that the lost history may have allocated are skipped: never reused, and never deleted.
   void advance_volume_ids() {
+    std::vector<std::uint64_t> ids;
+    for (const auto& [id, object_key] : list_object_keys(plan_.values)) {
+      ids.push_back(id);
+    }
     const std::string key(kClusterKey);
     std::optional<proto::ClusterRecord> cluster =
         find_record<proto::ClusterRecord>(plan_.values, key);
-    if (!cluster && (volume_ids_.empty() || plan_.values.contains(key))) {
+    if (!cluster && (ids.empty() || plan_.values.contains(key))) {
       return;
     }
     if (!cluster) {
       cluster.emplace();
-      cluster->set_first_volume_id(volume_ids_[0] >> kVolumeCounterBits << kVolumeCounterBits);
+      cluster->set_first_volume_id(ids[0] >> kVolumeCounterBits << kVolumeCounterBits);
       cluster->set_next_volume_id(cluster->first_volume_id());
     }
-    const std::uint64_t end_id = cluster->first_volume_id() + (generation_ << kIdGenerationShift);
-    volume_ids_.push_back(end_id);
+    const std::uint64_t prefix = cluster->next_volume_id() >> kVolumeCounterBits;
+    const std::uint64_t end_id =
+        (prefix << kVolumeCounterBits) + (generation_ << kIdGenerationShift);
+    ids.push_back(end_id);
     std::uint64_t next_id = cluster->next_volume_id();
-    for (const std::uint64_t volume_id : volume_ids_) {
+    for (const std::uint64_t volume_id : ids) {
       if (volume_id > next_id) {
         proto::ClusterRecord::IdRange& range = *cluster->add_skipped_ranges();
         range.set_first_id(next_id);
@@ -434,32 +371,115 @@ class RestorePlanner {
       next_id = std::max(next_id, volume_id + 1);
     }
     cluster->set_next_volume_id(std::max(end_id, cluster->next_volume_id()));
-    store_record(key, *cluster);
+    store_record(plan_.values, key, *cluster);
   }
 
-  // Every entry gets the new version, so that it replaces whatever a node has cached.
   Status advance_placement_map() {
-    const auto entry = plan_.values.find("placement/map");
-    if (entry == plan_.values.end()) {
+    if (!plan_.values.contains(kMapKey)) {
       return {};
     }
-    proto::PlacementMap map;
-    if (!map.ParseFromString(entry->second)) {
+    proto::PlacementMap map = read_map(plan_.values);
+    if (map.map_id() == 0) {
       return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
     }
-    if (!is_source_current() || is_map_outdated_) {
+    if (!general_cause_.empty() || is_map_outdated_) {
       placement::mark_map_unproven(map);
+      // Any replica may have been in sync in a later map.
+      for (proto::PlacementGroup& group : *map.mutable_groups()) {
+        for (const proto::Replica& replica : group.replicas()) {
+          if (!placement::is_in_sync(replica)) {
+            placement::retain_shard(group, replica.shard_id(), map.version());
+          }
+        }
+      }
     }
-    map.set_version(get_generation_base(generation_));
+    // A node that returns with its state directory may bring its device too, and a removed one may
+    // have been released without a merge.
     for (proto::PlacementShard& shard : *map.mutable_shards()) {
-      shard.set_version(map.version());
+      const auto report = input_.reports.find({shard.node_name(), shard.shard_index()});
+      const auto node =
+          find_record<proto::NodeRecord>(plan_.values, make_node_key(shard.node_name()));
+      if (follows_refusal() &&
+          ((report != input_.reports.end() && !report->second.position().is_unproven()) ||
+           (node && node->is_removed()))) {
+        shard.set_needs_inventory(true);
+      }
     }
-    for (proto::PlacementGroup& group : *map.mutable_groups()) {
-      group.set_version(map.version());
-    }
-    entry->second = map.SerializeAsString();
-    plan_.values["placement/version"] = std::to_string(map.version());
+    store_map(plan_.values, std::move(map), generation_);
     return {};
+  }
+
+  // The object's data may have been released, so no former record can be trusted any more.
+  bool has_unknown_deletion() const {
+    return !general_cause_.empty() && std::ranges::any_of(input_.reports, [&](const auto& report) {
+      return report.second.position().deletion_revision() > input_.source.history.revision;
+    });
+  }
+
+  bool may_be_lifted_later() const {
+    const bool were_all_deleted =
+        unproven_volume_count_ == 0 && volume_count_ > 0 && plan_.values.contains(kDeletionKey);
+    return !has_unknown_deletion() && (!general_cause_.empty() || plan_.has_former_records ||
+                                       (follows_refusal() && !were_all_deleted));
+  }
+
+  bool lift_refusals() {
+    const PlanValues stored = take_nested_values(plan_.values, kFormerKeyPrefix);
+    // An unproven source may precede the restore that used the stored records.
+    const bool is_stored_valid = !stored.empty() && follows_refusal() && general_cause_.empty();
+    if ((input_.former_plan == nullptr && !is_stored_valid) || has_unknown_deletion()) {
+      return false;
+    }
+    plan_.has_former_records = true;
+    const PlanValues& former = is_stored_valid ? stored : input_.former_plan->values;
+    if (merge_histories(
+            {former, input_.reports, generation_, is_map_outdated_, has_every_storage_journal_},
+            plan_.values)) {
+      return true;
+    }
+    COUNT_PROBE("manager.restore_deferred_lift");
+    store_nested_values(plan_.values, kFormerKeyPrefix, former);
+    for (auto& volume : list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
+      if (const std::string key = make_volume_key(volume.id()); is_unproven(volume)) {
+        refuse_volume(volume,
+                      "a placement group has not merged the storage devices that it had before the "
+                      "refusal; start their nodes, and then repeat `twinblk metadata restore`");
+        store_record(plan_.values, key, std::move(volume));
+      }
+    }
+    return false;
+  }
+
+  // Such a node is refused until the next restore, so it cannot keep a replica.
+  void mark_absent_nodes(bool needs_evidence) {
+    for (auto& node : list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)) {
+      node.set_is_absent(node.role() == proto::NODE_ROLE_STORAGE &&
+                         (needs_evidence || node.is_absent()) &&
+                         !input_.reports.contains({node.name(), 0}));
+      if (needs_evidence && !follows_refusal()) {
+        node.clear_command_id();
+      }
+      store_record(plan_.values, make_node_key(node.name()), node);
+    }
+  }
+
+  void advance_history(bool needs_evidence) {
+    proto::GenerationRecord& record = plan_.history.generation;
+    const std::uint64_t cluster_id = record.cluster_id();
+    record.Clear();
+    record.set_is_unproven(needs_evidence);
+    record.set_cluster_id(cluster_id);
+    record.set_generation(generation_);
+    record.set_restore_id(input_.restore_id);
+    for (const auto& [first_revision, term_id] : later_terms_) {
+      plan_.history.append_term(term_id, first_revision);
+    }
+    if (input_.former_plan != nullptr && plan_.has_former_records) {
+      plan_.history.prepend_terms(input_.former_plan->history.terms);
+    }
+    plan_.history.append_term(input_.restore_id, latest_revision_ + 1);
+    store_record(plan_.values, kGenerationKey, record);
+    store_record(plan_.values, kTermsKey, plan_.history.terms);
   }
 
   const RestoreInput& input_;
@@ -470,11 +490,15 @@ class RestorePlanner {
   // The terms after the snapshot, by first revision. The nodes' positions stay in the history.
   std::map<Revision, std::uint64_t> later_terms_;
   std::set<std::string> deleted_keys_;
-  std::vector<std::uint64_t> volume_ids_;  // Sorted.
   // Why one volume, by key, or every volume is not proven to be current.
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
+  // Before any refusal is lifted.
+  std::size_t volume_count_ = 0;
+  std::size_t unproven_volume_count_ = 0;
   bool is_map_outdated_ = false;
+  bool has_discarded_branch_ = false;
+  bool has_every_storage_journal_ = true;
 };
 
 }  // namespace

@@ -20,17 +20,15 @@ struct RestoreInput {
   proto::MetadataPosition witness;    // That showed a rollback, if any did.
   std::uint64_t used_generation = 0;  // The highest one that etcd or the backup shows.
   std::uint64_t restore_id = 0;
-  // Set if `source` and `reports` precede a restore that refused every volume: the plan that would
-  // keep those refusals. Its deletions remain, and a creation fails with kConflict.
-  const RestorePlan* refusing_plan = nullptr;
+  // The proven plan for what preceded a restore that refused every volume, if there is one.
+  const RestorePlan* former_plan = nullptr;
 };
 
 struct RestorePlan {
-  PlanValues values;  // Every key, except those of `history`.
+  PlanValues values;  // Every key.
   MetadataHistory history;
   bool is_source_proven = false;
-  std::uint64_t volume_count = 0;
-  std::uint64_t unproven_volume_count = 0;
+  bool has_former_records = false;  // Merged, or stored for a later restore.
   // They act under a registration that `values` lacks, and must stop before the plan is written.
   std::set<ReportingShard> unregistered_shards;
 };

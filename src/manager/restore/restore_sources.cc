@@ -117,6 +117,14 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   return selected;
 }
 
+bool RestoreSources::has_open_refusal() const {
+  const proto::GenerationRecord& generation = select_source(Evidence::kCurrent)->history.generation;
+  return generation.is_unproven() || std::ranges::any_of(reports_, [&](const auto& report) {
+           const proto::MetadataPosition& position = report.second.position();
+           return position.is_unproven() && position.generation() > generation.generation();
+         });
+}
+
 std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence) const {
   const RestoreSource* selected = select_source(evidence);
   const bool is_unopposed = selected != nullptr &&

@@ -127,6 +127,23 @@ Status ClusterMembership::check_device_contents(std::uint64_t cluster_id,
   return record_refusal(node_name, error, {}, now);
 }
 
+Status ClusterMembership::check_unproven_claim(const std::string& node_name,
+                                               const proto::MetadataPosition& position,
+                                               TimePoint now) {
+  std::erase_if(claim_expiries_, [now](const auto& entry) { return entry.second <= now; });
+  claim_expiries_[node_name] = now + kRefusalLifetime;
+  if (std::ssize(claim_expiries_) >= kMinWitnessCount) {
+    return {};
+  }
+  COUNT_PROBE("manager.unproven_claim_refused");
+  const Status error = make_error(
+      ErrorCode::kRefused,
+      "node {} is refused: it claims revision={}, which etcd lacks and no manager has signed. If "
+      "etcd was rolled back, run `twinblk metadata restore`; otherwise empty its state directory",
+      node_name, position.latest_revision());
+  return record_refusal(node_name, error, {}, now);
+}
+
 bool ClusterMembership::is_etcd_emptied(std::uint64_t cluster_id, TimePoint now) const {
   if (cluster_id == 0 || has_placement_map(replica_)) {
     return false;

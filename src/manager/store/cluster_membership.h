@@ -24,6 +24,10 @@ class ClusterMembership {
   // Judges a device by its contents, since its label may not name a cluster yet.
   Status check_device_contents(std::uint64_t cluster_id, const std::string& node_name,
                                const proto::DeviceOrigin& device, TimePoint now);
+  // For a position that etcd lacks and no manager has signed. It may stem from an earlier release
+  // or authority, so it fails only until a second node has one too.
+  Status check_unproven_claim(const std::string& node_name, const proto::MetadataPosition& position,
+                              TimePoint now);
 
   // True if the recently refused nodes of `cluster_id` show that etcd was emptied: it has no
   // placement map, and they are at least two, not all provisional, and outnumber the nodes that it
@@ -46,8 +50,9 @@ class ClusterMembership {
   bool has_foreign_log(const std::string& node_name, const proto::DeviceOrigin& device) const;
 
   const MetadataReplica& replica_;
-  std::map<std::string, Refusal> refusals_;         // By node name.
-  std::map<std::uint64_t, std::uint64_t> map_ids_;  // By cluster id.
+  std::map<std::string, Refusal> refusals_;          // By node name.
+  std::map<std::string, TimePoint> claim_expiries_;  // By node name.
+  std::map<std::uint64_t, std::uint64_t> map_ids_;   // By cluster id.
 };
 
 // A cluster without a placement map holds no guest data, and may be an emptied etcd.

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <optional>
 
 #include "base/probe.h"
+#include "manager/store/image_table.h"
 #include "manager/store/records.h"
 
 namespace twinblk {
@@ -53,14 +55,25 @@ bool is_position_accepted(const MetadataHistory& history, const proto::MetadataP
                                                  position.restore_id() == generation.restore_id());
 }
 
+// A new build of an image replaces the previous one in its record.
+bool ends_object(const MetadataReplica& replica, const Transaction::Mutation& mutation) {
+  if (!mutation.key.starts_with(kImageKeyPrefix)) {
+    return mutation.key.starts_with(kVolumeKeyPrefix) && !mutation.value;
+  }
+  const auto previous = parse_record<proto::ImageRecord>(replica.find_entry(mutation.key));
+  const auto next = parse_record<proto::ImageRecord>({mutation.key, mutation.value});
+  return !previous.is_ok() || !next.is_ok() ||
+         (previous->has_image() && previous->image().id() != next->image().id());
+}
+
 Status convert_to_unavailable(const Status& status) {
   return status.is_ok() ? status : make_error(ErrorCode::kUnavailable, "{}", status);
 }
 
 }  // namespace
 
-GuardedStore::GuardedStore(EventLoop& loop, MetadataStore& raw_store)
-    : loop_(loop), raw_store_(loop, raw_store) {
+GuardedStore::GuardedStore(EventLoop& loop, Network& network, MetadataStore& raw_store)
+    : loop_(loop), raw_store_(loop, raw_store), signer_(network) {
   follow_task_ = follow_store();
 }
 
@@ -86,6 +99,7 @@ proto::MetadataPosition GuardedStore::get_position() const {
   proto::MetadataPosition position = history_.get_position();
   position.set_latest_revision(latest_revision_);
   position.set_is_provisional(!has_placement_map(replica_));
+  position.set_deletion_revision(replica_.find_entry(kDeletionKey).revision);
   for (const auto& [version, time] : map_version_times_) {
     if (loop_.get_time() >= time + kMaxReplicaLag) {
       position.set_map_version(version);
@@ -145,6 +159,11 @@ Future<Result<Revision>> GuardedStore::commit(Transaction transaction) {
   const Revision base = get_base();
   // A manager whose watch lags must not write during or after a restore.
   transaction.comparisons.push_back({kGenerationKey, history_.generation.revision()});
+  if (history_.generation.is_unproven() &&
+      std::ranges::any_of(transaction.mutations,
+                          std::bind_front(ends_object, std::cref(replica_)))) {
+    transaction.mutations.push_back({kDeletionKey, "1"});
+  }
   for (Transaction::Comparison& comparison : transaction.comparisons) {
     if (comparison.expected_revision != 0) {
       comparison.expected_revision =
@@ -244,26 +263,46 @@ Future<Status> GuardedStore::verify_history(std::string node_name,
   co_return co_await compare_position(*history, std::move(node_name), std::move(position));
 }
 
-Future<Status> GuardedStore::compare_position(MetadataHistory history, std::string node_name,
+Status GuardedStore::verify_claim(const MetadataHistory& history, const std::string& node_name,
+                                  const proto::MetadataPosition& position) {
+  const Generation& generation = history.generation;
+  const auto shows_rollback = [&](const proto::MetadataPosition& proven) {
+    return proven.cluster_id() == generation.cluster_id() &&
+           proven.generation() >= generation.generation() && !is_position_accepted(history, proven);
+  };
+  // Another cluster id has already needed two nodes.
+  if ((position.cluster_id() != 0 && position.cluster_id() != generation.cluster_id()) ||
+      std::ranges::any_of(signer_.list_proven_positions(position), shows_rollback)) {
+    return {};
+  }
+  return membership_.check_unproven_claim(node_name, position, loop_.get_time());
+}
+
+Future<Status> GuardedStore::compare_position(MetadataHistory history,
+                                              std::optional<std::string> node_name,
                                               proto::MetadataPosition position) {
   Generation& generation = history.generation;
   CO_RETURN_IF_ERROR(describe_state(generation));
   if (is_position_accepted(history, position)) {
     co_return Status();
   }
+  const std::string witness_name = node_name.value_or(kManagerWitnessName);
   if (position.generation() < generation.generation()) {
     co_return make_error(
         ErrorCode::kRefused,
         "{} did not report to the restore of generation={} and may have seen metadata "
         "that it lacks; {}",
-        node_name, generation.generation(),
+        witness_name, generation.generation(),
         generation.is_unproven()
             ? "start the other absent nodes, and repeat `twinblk metadata restore`"
             : "empty the node's device and state directory");
   }
+  if (node_name) {
+    CO_RETURN_IF_ERROR(verify_claim(history, *node_name, position));
+  }
   generation.set_state(Generation::STATE_ROLLED_BACK);
   *generation.mutable_witness() = std::move(position);
-  generation.set_witness_name(node_name);
+  generation.set_witness_name(witness_name);
   Transaction transaction;
   add_conditional_write(transaction, kGenerationKey, generation);
   const Result<Revision> revision = co_await raw_store_.commit(std::move(transaction));
@@ -312,7 +351,7 @@ Future<Status> GuardedStore::verify_store() {
   const bool is_witness =
       !position.is_provisional() || position.cluster_id() == history->generation.cluster_id();
   if (history_.revision != 0 && is_witness && check_state().is_ok()) {
-    status = co_await compare_position(*history, kManagerWitnessName, position);
+    status = co_await compare_position(*history, std::nullopt, position);
     if (status.get_code() != ErrorCode::kRefused) {
       CO_RETURN_IF_ERROR(status);
     }

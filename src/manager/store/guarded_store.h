@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -7,6 +8,7 @@
 #include "io/event_loop.h"
 #include "manager/store/cluster_membership.h"
 #include "manager/store/metadata_history.h"
+#include "manager/store/position_signer.h"
 #include "manager/store/verified_store.h"
 #include "metadata/metadata_replica.h"
 #include "metadata/metadata_store.h"
@@ -21,7 +23,7 @@ inline constexpr const char* kManagerWitnessName = "a manager";
 // increase across a restore into another etcd. It owns the manager's one watch.
 class GuardedStore final : public MetadataStore {
  public:
-  GuardedStore(EventLoop& loop, MetadataStore& raw_store);
+  GuardedStore(EventLoop& loop, Network& network, MetadataStore& raw_store);
 
   Future<Result<KeyValue>> read_key(std::string key) override;
   Future<Result<KeyValueList>> read_prefix(std::string prefix) override;
@@ -40,7 +42,7 @@ class GuardedStore final : public MetadataStore {
   // The same, but it fails only if etcd confirms it: the watch may not show a restore's end yet.
   Future<Status> confirm_state();
   // Fails if the node belongs to another cluster. Fails too if etcd lacks a revision that the node
-  // has seen, and then records the rollback.
+  // has seen, and then records the rollback if the node proves it or a second one claims it.
   Future<Status> verify_position(std::string node_name, proto::MetadataPosition position);
   // The part of verify_position() that applies during a restore.
   Status check_cluster_ids(const std::string& node_name, const proto::MetadataPosition& position);
@@ -50,6 +52,7 @@ class GuardedStore final : public MetadataStore {
 
   // These describe the latest revision that the watch has delivered.
   proto::MetadataPosition get_position() const;
+  proto::MetadataPosition sign_position() { return signer_.sign_position(get_position()); }
   const MetadataHistory& get_history() const { return history_; }
   const MetadataReplica& get_replica() const { return replica_; }
 
@@ -65,7 +68,10 @@ class GuardedStore final : public MetadataStore {
   // Call when a raw operation has returned `raw_revision`.
   Status finish_operation(Revision base, Revision raw_revision);
   Future<Status> verify_history(std::string node_name, proto::MetadataPosition position);
-  Future<Status> compare_position(MetadataHistory history, std::string node_name,
+  Status verify_claim(const MetadataHistory& history, const std::string& node_name,
+                      const proto::MetadataPosition& position);
+  // Without `node_name`, the position is this manager's own.
+  Future<Status> compare_position(MetadataHistory history, std::optional<std::string> node_name,
                                   proto::MetadataPosition position);
 
   Future<> follow_store();
@@ -77,6 +83,7 @@ class GuardedStore final : public MetadataStore {
 
   EventLoop& loop_;
   VerifiedStore raw_store_;
+  PositionSigner signer_;
   MetadataReplica replica_;
   ClusterMembership membership_{replica_};
   MetadataHistory history_;

@@ -1,6 +1,7 @@
 #include "manager/store/metadata_history.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "manager/store/records.h"
 #include "metadata/metadata_replica.h"
@@ -91,6 +92,15 @@ void MetadataHistory::append_term(std::uint64_t term_id, Revision first_revision
   proto::TermList::Term& term = *terms.add_terms();
   term.set_id(term_id);
   term.set_first_revision(first_revision);
+}
+
+void MetadataHistory::prepend_terms(const proto::TermList& earlier_terms) {
+  const proto::TermList later_terms = std::exchange(terms, earlier_terms);
+  for (const proto::TermList::Term& term : later_terms.terms()) {
+    if (std::ranges::count(earlier_terms.terms(), term.id(), &proto::TermList::Term::id) == 0) {
+      append_term(term.id(), term.first_revision());
+    }
+  }
 }
 
 Result<proto::GenerationRecord> find_generation_record(const KeyValueList& contents) {

@@ -14,6 +14,8 @@ namespace twinblk {
 inline constexpr std::string_view kHistoryKeyPrefix = "history/";
 inline constexpr const char* kGenerationKey = "history/generation";
 inline constexpr const char* kTermsKey = "history/terms";
+// While the generation is unproven, each transaction that may end a volume or image writes it.
+inline constexpr const char* kDeletionKey = "refusal/deletion";
 
 inline constexpr std::uint64_t kMaxGeneration = 1023;
 
@@ -35,6 +37,8 @@ struct MetadataHistory {
   Revision find_branch_revision(const proto::MetadataPosition& position) const;
   // A `first_revision` of zero stands for the revision that stores the list.
   void append_term(std::uint64_t term_id, Revision first_revision);
+  // Begins the list with the terms of another branch, so that its positions are contained too.
+  void prepend_terms(const proto::TermList& earlier_terms);
 
   proto::GenerationRecord generation;
   proto::TermList terms;

@@ -6,12 +6,39 @@
 #include "placement/placement_map.h"
 
 namespace twinblk {
+namespace {
+
+bool is_one_rack(const std::multiset<std::string>& racks) {
+  return !racks.empty() && *racks.begin() == *racks.rbegin();
+}
+
+// True if `racks` has one rack, and `other_racks` has another.
+bool is_confined(const std::multiset<std::string>& racks,
+                 const std::multiset<std::string>& other_racks) {
+  return is_one_rack(racks) && other_racks.count(*racks.begin()) < other_racks.size();
+}
+
+}  // namespace
+
+void KeeperQuorum::add_keeper(const std::string& rack) { other_racks_.insert(rack); }
+
+void KeeperQuorum::count_keeper(const std::string& rack) {
+  counted_racks_.insert(other_racks_.extract(rack));
+}
+
+bool KeeperQuorum::is_write_quorum() const {
+  return counted_racks_.size() >= other_racks_.size() || is_confined(other_racks_, counted_racks_);
+}
+
+bool KeeperQuorum::is_restore_quorum() const {
+  return counted_racks_.size() > other_racks_.size() && !is_confined(counted_racks_, other_racks_);
+}
 
 std::set<std::string> select_replica_keepers(const std::vector<proto::NodeRecord>& nodes) {
   std::map<std::string, std::string> racks_by_name;
   std::map<std::string, std::string> draining_racks_by_name;
   for (const proto::NodeRecord& node : nodes) {
-    if (node.role() == proto::NODE_ROLE_STORAGE && !node.is_removed()) {
+    if (node.role() == proto::NODE_ROLE_STORAGE && !node.is_removed() && !node.is_absent()) {
       (node.is_draining() ? draining_racks_by_name : racks_by_name)[node.name()] = node.rack();
     }
   }

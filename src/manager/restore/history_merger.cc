@@ -1,0 +1,195 @@
+#include "manager/restore/history_merger.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "base/probe.h"
+#include "manager/restore/map_merger.h"
+#include "manager/restore/node_merger.h"
+#include "placement/placement_map.h"
+
+namespace twinblk {
+namespace {
+
+proto::ClusterRecord read_cluster(const PlanValues& values) {
+  return find_record<proto::ClusterRecord>(values, std::string(kClusterKey))
+      .value_or(proto::ClusterRecord());
+}
+
+// The two records have different prefixes if the refusal knew no id.
+proto::ClusterRecord unite_id_ranges(const proto::ClusterRecord& former,
+                                     const proto::ClusterRecord& current) {
+  std::set<std::uint64_t> bounds;
+  for (const proto::ClusterRecord* record : {&former, &current}) {
+    bounds.insert({record->first_volume_id(), record->next_volume_id()});
+    for (const proto::ClusterRecord::IdRange& range : record->skipped_ranges()) {
+      bounds.insert({range.first_id(), range.end_id()});
+    }
+  }
+  bounds.erase(0);
+  proto::ClusterRecord united = current;
+  united.clear_skipped_ranges();
+  united.set_first_volume_id(*bounds.begin());
+  united.set_next_volume_id(*bounds.rbegin());
+  for (auto bound = bounds.begin(); *bound != united.next_volume_id(); ++bound) {
+    if (!is_volume_id_allocated(former, *bound) && !is_volume_id_allocated(current, *bound)) {
+      proto::ClusterRecord::IdRange& range = *united.add_skipped_ranges();
+      range.set_first_id(*bound);
+      range.set_end_id(*std::next(bound));
+    }
+  }
+  return united;
+}
+
+class HistoryMerger {
+ public:
+  HistoryMerger(const MergeInput& input, PlanValues& values)
+      : input_(input),
+        values_(values),
+        former_cluster_(read_cluster(input.former)),
+        cluster_(read_cluster(values)),
+        keys_(list_object_keys(values)),
+        nodes_(input.former, input.reports, values) {}
+
+  bool merge_records() {
+    if (!merge_maps()) {
+      return false;
+    }
+    nodes_.merge_nodes();
+    const std::map<std::uint64_t, std::string> former_keys = list_object_keys(input_.former);
+    for (const auto& [id, key] : keys_) {
+      if (!former_keys.contains(id) && is_volume_id_allocated(former_cluster_, id)) {
+        erase_object(values_, key);
+      }
+    }
+    for (auto& record : list_records<proto::ImageRecord>(input_.former, kImageKeyPrefix)) {
+      add_image(std::move(record));
+    }
+    for (auto& volume : list_records<proto::VolumeRecord>(input_.former, kVolumeKeyPrefix)) {
+      add_volume(std::move(volume));
+    }
+    if (former_cluster_.first_volume_id() != 0) {
+      store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
+    }
+    return true;
+  }
+
+ private:
+  bool was_deleted_since(std::uint64_t id) const {
+    return !keys_.contains(id) && is_volume_id_allocated(cluster_, id);
+  }
+
+  bool merge_maps() {
+    const proto::PlacementMap former = read_map(input_.former);
+    proto::PlacementMap map = read_map(values_);
+    // The refusal knew no map, and no device of the former one serves another.
+    if (former.map_id() != map.map_id()) {
+      store_map(values_, former.map_id() != 0 ? former : map, input_.generation);
+      return true;
+    }
+    copy_accepted_losses(former, map);
+    // The devices then decide, as in any restore with an outdated map.
+    const bool is_outdated =
+        input_.is_map_outdated ||
+        std::ranges::any_of(former.groups(), &proto::PlacementGroup::is_unproven);
+    const bool is_merged =
+        (!is_outdated || input_.has_every_storage_journal) && merge_in_sync_replicas(former, map);
+    if (is_merged && is_outdated) {
+      placement::mark_map_unproven(map);
+    }
+    for (proto::PlacementGroup& group : *map.mutable_groups()) {
+      if (group.loss_version() > former.groups(static_cast<int>(group.index())).loss_version()) {
+        group.set_first_intact_volume_id(
+            std::max(group.first_intact_volume_id(), find_former_end_id()));
+      }
+    }
+    store_map(values_, std::move(map), input_.generation);
+    return is_merged;
+  }
+
+  // A plan's last skipped range ends at next_volume_id.
+  std::uint64_t find_former_end_id() const {
+    const auto& ranges = former_cluster_.skipped_ranges();
+    return ranges.empty() ? former_cluster_.next_volume_id() : ranges.rbegin()->first_id();
+  }
+
+  // The refusal may not have listed the object, so that a later one took its name.
+  std::string choose_name(std::string name, std::uint64_t id,
+                          std::string (*make_key)(std::string_view)) const {
+    for (; values_.contains(make_key(name)); ++id) {
+      name = fmt::format("{:.44}-{}", name, id);
+    }
+    return name;
+  }
+
+  void add_image(proto::ImageRecord record) {
+    proto::ImageReference& image = *record.mutable_image();
+    if (was_deleted_since(image.id())) {
+      return;
+    }
+    if (const auto key = keys_.find(image.id()); key != keys_.end()) {
+      values_.erase(key->second);
+    }
+    image.set_name(choose_name(image.name(), image.id(), make_image_key));
+    image_names_[image.id()] = image.name();
+    store_record(values_, make_image_key(image.name()), record);
+  }
+
+  void add_volume(proto::VolumeRecord volume) {
+    const std::string key = make_volume_key(volume.id());
+    const auto refused = find_record<proto::VolumeRecord>(values_, key);
+    if (was_deleted_since(volume.id()) || (refused && !is_unproven(*refused))) {
+      return;
+    }
+    if (refused) {
+      COUNT_PROBE("manager.restore_lifted_refusal");
+      end_exports(volume);
+      volume.set_size_bytes(std::max(volume.size_bytes(), refused->size_bytes()));
+      // The refusal cleared update_command_id.
+      if (refused->update_command_id() != 0) {
+        volume.set_paid_iops(refused->paid_iops());
+        volume.set_weight(refused->weight());
+        volume.set_limit_iops(refused->limit_iops());
+      }
+      erase_object(values_, key);
+    }
+    if (const auto name = image_names_.find(volume.image().id()); name != image_names_.end()) {
+      volume.mutable_image()->set_name(name->second);
+    }
+    auto name_record = find_record<proto::NameRecord>(input_.former, make_name_key(volume.name()))
+                           .value_or(proto::NameRecord());
+    name_record.set_volume_id(volume.id());
+    volume.set_name(choose_name(volume.name(), volume.id(), make_name_key));
+    store_record(values_, make_name_key(volume.name()), std::move(name_record));
+    // A clone that the refusal did not list has not protected its image.
+    if (volume.has_image() && was_deleted_since(volume.image().id())) {
+      refuse_volume(volume, fmt::format("its image {} was deleted", volume.image().name()));
+    } else if (!is_unproven(volume)) {
+      volume.set_epoch(get_generation_base(input_.generation));
+      nodes_.translate_copies(volume);
+    }
+    store_record(values_, key, std::move(volume));
+  }
+
+  const MergeInput& input_;
+  PlanValues& values_;
+  const proto::ClusterRecord former_cluster_;
+  // These describe the current history before the merge.
+  const proto::ClusterRecord cluster_;
+  const std::map<std::uint64_t, std::string> keys_;
+  NodeMerger nodes_;
+  std::map<std::uint64_t, std::string> image_names_;  // By id.
+};
+
+}  // namespace
+
+bool merge_histories(const MergeInput& input, PlanValues& values) {
+  return HistoryMerger(input, values).merge_records();
+}
+
+}  // namespace twinblk

@@ -1,0 +1,88 @@
+#include "manager/restore/plan_values.h"
+
+#include <fmt/format.h>
+
+#include "metadata/generation.h"
+
+namespace twinblk {
+
+std::map<std::uint64_t, std::string> list_object_keys(const PlanValues& values) {
+  std::map<std::uint64_t, std::string> keys;
+  for (const auto& volume : list_records<proto::VolumeRecord>(values, kVolumeKeyPrefix)) {
+    keys[volume.id()] = make_volume_key(volume.id());
+  }
+  for (const auto& record : list_records<proto::ImageRecord>(values, kImageKeyPrefix)) {
+    keys[record.image().id()] = make_image_key(record.image().name());
+  }
+  return keys;
+}
+
+void erase_object(PlanValues& values, const std::string& key) {
+  if (key.starts_with(kImageKeyPrefix)) {
+    values.erase(key);
+  } else if (const auto volume = find_record<proto::VolumeRecord>(values, key)) {
+    values.erase(make_name_key(volume->name()));
+    values.erase(key);
+  }
+}
+
+proto::PlacementMap read_map(const PlanValues& values) {
+  proto::PlacementMap map;
+  if (const auto entry = values.find(kMapKey);
+      entry != values.end() && !map.ParseFromString(entry->second)) {
+    map.Clear();
+  }
+  return map;
+}
+
+void store_map(PlanValues& values, proto::PlacementMap map, std::uint64_t generation) {
+  map.set_version(get_generation_base(generation));
+  for (proto::PlacementShard& shard : *map.mutable_shards()) {
+    shard.set_version(map.version());
+  }
+  for (proto::PlacementGroup& group : *map.mutable_groups()) {
+    group.set_version(map.version());
+  }
+  values[kMapKey] = map.SerializeAsString();
+  values["placement/version"] = std::to_string(map.version());
+}
+
+void store_nested_values(PlanValues& values, std::string_view prefix, const PlanValues& nested) {
+  for (const auto& [key, value] : nested) {
+    values[fmt::format("{}{}", prefix, key)] = value;
+  }
+}
+
+PlanValues take_nested_values(PlanValues& values, std::string_view prefix) {
+  PlanValues nested;
+  auto entry = values.lower_bound(std::string(prefix));
+  while (entry != values.end() && entry->first.starts_with(prefix)) {
+    nested.emplace(entry->first.substr(prefix.size()), std::move(entry->second));
+    entry = values.erase(entry);
+  }
+  return nested;
+}
+
+void end_exports(proto::VolumeRecord& volume) {
+  const std::uint64_t generation = volume.attachment().generation();
+  volume.clear_attachment();
+  volume.clear_migration();
+  volume.mutable_attachment()->set_generation(generation + 1);
+}
+
+// With epoch zero, the record shows no log record to be obsolete, so the hosts keep them all.
+void refuse_volume(proto::VolumeRecord& volume, std::string_view cause) {
+  if (!is_unproven(volume)) {
+    volume.set_epoch(0);
+    volume.clear_fragments();
+    volume.clear_lease();
+    volume.clear_update_command_id();
+    end_exports(volume);
+  }
+  volume.set_refusal(fmt::format(
+      "the restore of the metadata cannot prove that the record of volume {0} is current: {1}. "
+      "`twinblk volume salvage {0}` copies what the backend holds into a new volume",
+      volume.name(), cause));
+}
+
+}  // namespace twinblk
