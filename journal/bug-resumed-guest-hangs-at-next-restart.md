@@ -1,4 +1,4 @@
-# A resumed QEMU 7.2 guest hangs at the host's next restart (open)
+# A resumed QEMU 7.2 guest hangs at the host's next restart
 
 Found by an independent tester (a model), whose part was "the frontend fixes". The script is
 `resumed_guest_hangs_at_next_restart.py`. The guest had survived one restart while it was paused, and hung at
@@ -12,9 +12,8 @@ cannot open.
 
 ## Fix
 
-None. `status` warns as soon as a guest is in that state. The earlier fix stays, because without it the guest
-hung at the first restart.
+The [connection holder](bug-k9-paused-vm-host-restart.md) keeps QEMU out of that state. If the holder was killed too, `status` warns.
 
 ## Test
 
-The expected failure `test_resumed_guest_survives_later_restarts`.
+`test_resumed_guest_survives_later_restarts`, whose case without the holder is an expected failure.

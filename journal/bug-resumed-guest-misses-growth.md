@@ -1,4 +1,4 @@
-# A guest that was paused during a host restart saw no later resize (fixed in part)
+# A guest that was paused during a host restart saw no later resize
 
 Found by an independent tester (a model), whose part was "the frontend fixes". The script is
 `resumed_guest_misses_growth.py`. A migration did not correct its size either.
@@ -10,9 +10,9 @@ announcements. It also did not know which size the guest had.
 
 ## Fix
 
-The frontend record keeps that size, so a migration's destination announces the growth. On the same host
-nothing can: the channel is a socket pair whose end died with the old process.
+With the [connection holder](bug-k9-paused-vm-host-restart.md), QEMU negotiates again. If the holder was killed too, the
+frontend record keeps that size, so a migration's destination announces the growth.
 
 ## Test
 
-`test_resumed_guest_sees_growth`, whose case without a migration is an expected failure.
+`test_resumed_guest_sees_growth`.

@@ -23,6 +23,7 @@
 #include "daemon/threaded_network.h"
 #include "etcd/etcd_store.h"
 #include "frontend/export_socket.h"
+#include "frontend/vhost_user/connection_holder.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
 #include "manager/manager.h"
@@ -299,6 +300,8 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
 }  // namespace
 
 Status run_host_daemon(const HostConfig& config) {
+  raise_file_limit();
+  RETURN_IF_ERROR(vhost_user::start_connection_holder());
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
   RETURN_IF_ERROR(node);
   RETURN_IF_ERROR(create_socket_directory(config.socket_directory, config.socket_group));

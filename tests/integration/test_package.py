@@ -43,6 +43,8 @@ def verify_unit(root: Path, directory: Path) -> None:
     assert "\nProtectSystem=strict" not in text
     drop_in = root / "lib/systemd/system/twinblk@etcd.service.d/etcd-restart.conf"
     assert "\nRestartPreventExitStatus=\n" in drop_in.read_text()
+    drop_in = root / "lib/systemd/system/twinblk@host.service.d/host-holder.conf"
+    assert "\nKillMode=process\n" in drop_in.read_text()
 
 
 def verify_examples(root: Path, directory: Path) -> None:

@@ -1,7 +1,11 @@
 """vhost-user guests that are paused while their volume grows or their host restarts."""
 
 import os
-from contextlib import nullcontext
+import re
+import signal
+import socket
+from contextlib import nullcontext, suppress
+from pathlib import Path
 
 import pytest
 
@@ -10,19 +14,31 @@ from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_unti
 from migrating_guest import MigratingGuest, MonitoredGuest
 
 
-def restart_host_during_pause(
-    cluster: LocalCluster, guest: MonitoredGuest, may_trace_qemu: bool = True
-) -> None:
-    guest.execute_qmp("stop")
-    cluster.kill_nodes(["host0"])
+def find_holder_pid(cluster: LocalCluster) -> int:
+    pattern = re.compile(rf"\(twinblk-holder\) . {cluster.get_pids()['host0']} ")
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if pattern.search((path / "stat").read_text(errors="replace")):
+                return int(path.name)
+    raise AssertionError("host0 has no connection holder")
 
+
+def restart_host_during_pause(
+    cluster: LocalCluster, guest: MonitoredGuest, may_trace_qemu: bool = True,
+    should_kill_holder: bool = False,
+) -> None:
     def is_disconnected() -> bool:
         return "disconnected:" in str(guest.execute_qmp("query-chardev"))
 
-    wait_until(is_disconnected, "QEMU has noticed the host's end")
+    guest.execute_qmp("stop")
+    if should_kill_holder:
+        os.kill(find_holder_pid(cluster), signal.SIGKILL)
+    cluster.kill_nodes(["host0"])
+    if should_kill_holder:
+        wait_until(is_disconnected, "QEMU has noticed the host's end")
     prefix = [] if may_trace_qemu else ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
     run_program(*prefix, BINARY, "cluster", "start", cluster.directory, "host0")
-    wait_until(lambda: not is_disconnected(), "QEMU has reconnected")
+    wait_until(lambda: not is_disconnected(), "QEMU is connected")
     guest.execute_qmp("cont")
 
 
@@ -30,8 +46,10 @@ def read_disk_size(guest: MonitoredGuest) -> int:
     return 512 * int(guest.run_command("cat /sys/block/vda/size").split()[-1])
 
 
+@pytest.mark.parametrize("should_restart_destination", [False, True])
 def test_paused_guest_sees_growth_after_migration(
-    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory,
+    should_restart_destination: bool,
 ) -> None:
     volume = cluster.create_volume(64 * MIB)
     with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
@@ -39,7 +57,13 @@ def test_paused_guest_sees_growth_after_migration(
         guest.source.execute_qmp("stop")
         cluster.run("volume", "update", volume.name, "--size", GIB)
 
-        guest.migrate_to("host1")
+        guest.prepare_destination("host1")
+        guest.start_memory_copy(should_pause_before_switchover=False)
+        guest.finish_memory_copy("completed")
+        if should_restart_destination:
+            cluster.kill_nodes(["host1"])
+            cluster.start_node("host1")
+        guest.resume_on_destination()
 
         wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size")
 
@@ -64,39 +88,38 @@ def test_paused_guest_keeps_its_disk_across_host_restart(
 
         wait_until(lambda: has_read() or "vhost-user guest" in str(cluster.run_json("status")),
                    "the read completes, or the status reports the guest")
-        with nullcontext() if may_trace_qemu else expect_known_bug("paused_vm_host_restart"):
-            assert has_read()
+        assert has_read()
 
 
-@pytest.mark.parametrize("is_migrated", [True, False])
+@pytest.mark.parametrize("should_kill_holder", [False, True])
 def test_resumed_guest_sees_growth(
-    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory, is_migrated: bool
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory, should_kill_holder: bool
 ) -> None:
     volume = cluster.create_volume(64 * MIB)
     with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
         guest.boot("host0")
-        restart_host_during_pause(cluster, guest.source)
+        restart_host_during_pause(cluster, guest.source, should_kill_holder=should_kill_holder)
         cluster.run("volume", "update", volume.name, "--size", GIB)
         guest.verify_progress()
 
-        if is_migrated:
+        if should_kill_holder:
             guest.migrate_to("host1")
 
-        with nullcontext() if is_migrated else expect_known_bug("resumed_guest_misses_growth"):
-            wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size",
-                       timeout_seconds=120 if is_migrated else 3)
+        wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size")
 
 
+@pytest.mark.parametrize("should_kill_holder", [False, True])
 def test_resumed_guest_survives_later_restarts(
-    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory, should_kill_holder: bool
 ) -> None:
     volume = cluster.create_volume(64 * MIB)
     with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
         guest.boot("host0")
         for _ in range(2):
-            restart_host_during_pause(cluster, guest.source)
+            restart_host_during_pause(cluster, guest.source, should_kill_holder=should_kill_holder)
             guest.verify_progress()
-        wait_until(lambda: "no longer notices" in str(cluster.run_json("status")), "status warns")
+        if should_kill_holder:
+            wait_until(lambda: "no longer notices" in str(cluster.run_json("status")), "a warning")
 
         cluster.kill_nodes(["host0"])
         cluster.start_node("host0")
@@ -105,7 +128,49 @@ def test_resumed_guest_survives_later_restarts(
         def has_progress() -> bool:
             return int(guest.source.run_command("cat /tmp/rounds0 | wc -l").split()[-1]) >= 2
 
-        wait_until(lambda: has_progress() or "has not returned" in str(cluster.run_json("status")),
-                   "the guest continues, or the status reports it")
-        with expect_known_bug("resumed_guest_hangs_at_next_restart"):
+        def is_reported() -> bool:
+            return should_kill_holder and "has not returned" in str(cluster.run_json("status"))
+
+        wait_until(lambda: has_progress() or is_reported(), "the guest continues or is reported")
+        with expect_known_bug("paused_vm_loses_holder") if should_kill_holder else nullcontext():
             assert has_progress()
+
+
+def test_guest_that_resumes_during_a_planned_stop_only_stalls(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0")
+        holder_program = Path(f"/proc/{find_holder_pid(cluster)}/exe")
+        guest.source.execute_qmp("stop")
+        cluster.signal_nodes(["host0"], signal.SIGTERM)
+        wait_until(lambda: cluster.get_pids()["host0"] is None, "host0 exits")
+
+        guest.source.execute_qmp("cont")
+
+        wait_until(lambda: not holder_program.exists(), "the holder exits")
+        cluster.start_node("host0")
+        guest.verify_progress()
+        guest.verify_final_contents()
+
+
+def test_guest_survives_a_host_that_ends_during_the_negotiation(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB).attach()
+    settings = cluster.run_json("volume", "attach", volume.name, "--host", "host0")
+    socket_path = settings["vhost_user_socket"]
+    monitor_path = tmp_path_factory.mktemp("m") / "qmp"
+    with MonitoredGuest(volume.qemu_vhost_user_arguments, monitor_path, is_incoming=False) as guest:
+        cluster.kill_nodes(["host0"])
+        os.unlink(socket_path)
+        # This listener replaces a host that is killed before its first reply.
+        with socket.create_server(socket_path, family=socket.AF_UNIX) as listener:
+            with listener.accept()[0] as connection:
+                assert connection.recv(1)
+        cluster.start_node("host0")
+        guest.execute_qmp("stop")
+
+        with expect_known_bug("qemu_crashes_after_failed_negotiation"):
+            guest.execute_qmp("cont")

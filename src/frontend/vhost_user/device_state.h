@@ -46,6 +46,7 @@ struct ExportState {
   // When the work that no paid I/O covers is paid off; see RequestQueue::charge_unpaid_work().
   TimePoint unpaid_work_end_time;
   std::uint64_t error_count = 0;
+  bool has_ended = false;  // No later process serves the export.
   TaskSet abandoned_modifications;
 };
 

@@ -104,20 +104,23 @@ Future<> FrontendArbiter::expire_absent_frontend() {
 std::string FrontendArbiter::describe_problem() const {
   const TimePoint timeout_start = loop_.get_time() - kReconnectTimeout;
   bool has_reconnected = false;
+  // A stopped device reconnects only when it starts; see connection_holder.h.
+  bool is_expected = absent_ && absent_->has_started_rings;
   const Frontend* waiting = nullptr;
   for (const Frontend& frontend : frontends_) {
     if (frontend.halted_ring_count > 0) {
       return fmt::format("the vhost-user guest with pid={} has a halted queue; reset its device",
                          frontend.record.pid);
     }
-    if (absent_ && absent_->has_same_process(frontend.record) && frontend.has_sent_message) {
-      has_reconnected = true;
+    if (absent_ && absent_->has_same_process(frontend.record)) {
+      is_expected = true;
+      has_reconnected |= frontend.has_sent_message;
     }
     if (frontend.started_ring_count > 0 && &frontend != last_served_) {
       waiting = &frontend;
     }
   }
-  if (absent_ && !has_reconnected && start_time_ < timeout_start) {
+  if (absent_ && is_expected && !has_reconnected && start_time_ < timeout_start) {
     return fmt::format(
         "the vhost-user guest with pid={} has not returned since the host restarted; plug its disk "
         "in again, or restart that VM",

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 
+#include "frontend/vhost_user/connection_holder.h"
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/request_queue.h"
 
@@ -50,6 +51,12 @@ class Session {
     });
   }
 
+  ~Session() {
+    if (device_.shared.has_ended || !device_.failure.is_ok()) {
+      held_connection_.set_idle(false);
+    }
+  }
+
   Future<Status> serve_frontend() {
     Future<> failed = device_.failed.get_future();
     const Future<> announcements = announce_growth();
@@ -90,6 +97,7 @@ class Session {
   Status set_inflight_region(const Message& message);
 
   std::unique_ptr<Socket> socket_;  // Closes last, when nothing accesses guest memory.
+  HeldConnection held_connection_{socket_->get_descriptor()};
   FileDescriptor backend_channel_;
   std::uint64_t protocol_features_ = 0;
   bool has_replied_ = false;
@@ -104,9 +112,11 @@ class Session {
 Future<Status> Session::receive_messages() {
   MessageReader reader;
   while (true) {
+    held_connection_.set_idle(false);
     const Result<bool> is_complete = reader.receive_available(socket_->get_descriptor());
     CO_RETURN_IF_ERROR(is_complete);
     if (!*is_complete) {
+      held_connection_.set_idle(device_.frontend.started_ring_count == 0);
       co_await socket_->wait_for_event();
       continue;
     }
@@ -128,6 +138,7 @@ Future<Status> Session::receive_messages() {
       co_return make_error(status.get_code(), "message_type={}: {}",
                            to_integer(message.header.type), status);
     }
+    held_connection_.set_idle(device_.frontend.started_ring_count == 0);
     co_await device_.shared.loop.yield();
   }
 }

@@ -21,13 +21,13 @@ class Server final : public Export {
     volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
   }
   ~Server() override {
-    if (has_ended_) {
+    if (shared_.has_ended) {
       shared_.arbiter.remove_record();
     }
   }
 
   std::string describe_guest_problem() const override { return shared_.arbiter.describe_problem(); }
-  void notify_end() override { has_ended_ = true; }
+  void notify_end() override { shared_.has_ended = true; }
 
   Status start_listening(const std::filesystem::path& socket_path,
                          std::optional<gid_t> socket_group) {
@@ -58,7 +58,6 @@ class Server final : public Export {
   }
 
   ExportState shared_;
-  bool has_ended_ = false;
   std::size_t connection_count_ = 0;
   TaskSet connections_;
   std::unique_ptr<Listener> listener_;

@@ -1,0 +1,33 @@
+#pragma once
+
+// QEMU before 9.1 stops following its socket for good if that closes while the device is stopped.
+// It does recover from a close during a start of the device. So a child process holds the idle
+// connections after the host has exited, and closes each when its frontend next sends a message.
+
+#include "base/status.h"
+
+namespace twinblk::vhost_user {
+
+// Forks that process, which exits after this one once it holds no connection. Call it before any
+// thread starts.
+Status start_connection_holder();
+
+// Shares one connection with that process, if there is one. The socket outlives this object.
+class HeldConnection {
+ public:
+  explicit HeldConnection(int socket);
+  HeldConnection(const HeldConnection&) = delete;
+  HeldConnection& operator=(const HeldConnection&) = delete;
+  // Ends the connection unless it is idle.
+  ~HeldConnection();
+
+  // An idle connection has no started ring, and its frontend awaits no reply.
+  void set_idle(bool is_idle);
+
+ private:
+  int socket_;
+  bool is_shared_;
+  bool is_idle_ = false;
+};
+
+}  // namespace twinblk::vhost_user
