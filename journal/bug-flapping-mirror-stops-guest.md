@@ -19,3 +19,6 @@ the merge was added.
 ## Test
 
 `LogLivenessTest.WritesContinueThroughAnyNumberOfMirrorChanges`.
+
+`WritesContinueThroughAnyNumberOfMirrorChanges` was written with the fix.
+It was seen to fail only later, when merging was disabled.

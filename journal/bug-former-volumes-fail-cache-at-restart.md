@@ -17,3 +17,6 @@ devices that had already failed.
 ## Test
 
 `TrimCapacityTest.LogOpensWithTrimPointsOfManyRemovedVolumes`.
+
+`TrimCapacityTest` was written with the fix.
+It was seen to fail only later, when the replayed checkpoint was not kept.

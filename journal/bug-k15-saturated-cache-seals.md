@@ -25,3 +25,9 @@ A saturated slow device that then hangs is replaced up to 2 s later.
 The script still fails, with 12 and 2 seals in two runs on a busy machine. Those of the second run were at the
 first record, when the device had reported neither a latency nor a backlog, and so resembled a hung one.
 `LogLivenessTest.FirstBurstOnSlowCacheDeviceSealsNoFragment` is an expected failure.
+
+A later run had one seal. It stays open, because two promises meet here. Until its first completion, a device
+with a queue of 800 ms gives its host exactly the events of one that has hung, and a hung or slow mirror must
+be replaced within 200 ms. Two rules were considered and not built. Counting the age of the pending write as
+its latency would stall the guests of a hung device for 2 s. Counting completed reads as progress would do so
+for 10 s if only writes hang. A needless seal costs one etcd commit and loses nothing.

@@ -14,3 +14,6 @@ Only responses to appends and to requests with a payload count.
 ## Test
 
 `LogLivenessTest.MigrationOfOtherVolumeDoesNotHideHungMirrorDevice`.
+
+`MigrationOfOtherVolume...` was written with the fix.
+It was seen to fail only later, when every response counted as progress.

@@ -17,3 +17,6 @@ a copy, and before a repaired copy counts.
 ## Test
 
 `CopyServiceTest.ShardAtAddressOfAnotherShardReportsNoCopy`.
+
+`ShardAtAddressOfAnotherShardReportsNoCopy` was written with the fix.
+It was seen to fail only later, when the check of the shard was removed.

@@ -24,3 +24,5 @@ If every other host was slow, the attach still waited 11 s for the tail's second
 fragment opened only after it. Now [only reads of the tail's blocks wait](bug-lost-pending-tail-needs-operator.md),
 and the repairer copies the tail ahead of the backlog. `SealedTailTest.AttachIsPromptIfEveryThirdHostIsSlow`
 was an expected failure until then.
+
+The first test was written with its fix. It was seen to fail only later, when the 200 ms were raised to 10 s.

@@ -14,3 +14,6 @@ The new holder stores the tail itself, even in the rack of its source.
 ## Test
 
 `SealedTailTest.NewOwnerInRackOfOnlyFencedCopyStoresTail`.
+
+`NewOwnerInRack...` was written with the fix.
+It was seen to fail only later, when the holder's own copy was disabled.

@@ -41,6 +41,20 @@ struct LogState {
     write_load.stall_start_time = --pending_write_count > 0 ? std::optional(now) : std::nullopt;
   }
 
+  // These enclose each read of records.
+  void record_read_start() {
+    if (pending_read_count++ == 0) {
+      read_stall_start_time = loop.get_time();
+    }
+  }
+  void record_read_end(bool has_returned_data) {
+    if (--pending_read_count == 0) {
+      read_stall_start_time.reset();
+    } else if (has_returned_data) {
+      read_stall_start_time = loop.get_time();
+    }
+  }
+
   // I4: the first error is permanent.
   void record_write_status(const Status& status) {
     if (!status.is_ok() && device_status.is_ok()) {
@@ -62,6 +76,9 @@ struct LogState {
   Status device_status;
   WriteLoad write_load;
   std::uint32_t pending_write_count = 0;
+  std::uint32_t pending_read_count = 0;
+  std::optional<TimePoint> read_stall_start_time;
+  bool is_probing_reads = false;
   // Until a checkpoint of the present state has replaced it.
   std::optional<Checkpoint> replayed_checkpoint;
   SegmentTable segments;

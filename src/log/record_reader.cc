@@ -1,5 +1,6 @@
 #include "log/record_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -68,6 +69,20 @@ Future<> extract_intact_records(LogState& state, RecordRun& run, std::uint64_t& 
   }
 }
 
+// Tells a bad sector from a device that fails every read. Completes once either checkpoint's first
+// page is readable.
+Future<> wait_until_readable(LogState& state) {
+  constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
+  for (std::uint64_t copy = 0;; copy = 1 - copy) {
+    const std::uint64_t offset = copy * state.geometry.checkpoint_page_count * kBlockSize;
+    const Result<Buffer> page = co_await state.device.read(offset, kBlockSize);
+    if (page.is_ok()) {
+      co_return;
+    }
+    co_await state.loop.sleep_for(kProbeInterval);
+  }
+}
+
 }  // namespace
 
 Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view cause) {
@@ -80,6 +95,7 @@ Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
   const std::uint32_t index = state.geometry.get_segment_index(entry.slot.page);
   const SegmentIdentity identity = state.segments.get_identity(index);
   state.segments.pin_segment(index);
+  state.record_read_start();
   Result<BlockData> data =
       co_await read_record_data(state.loop, state.device, identity, entry.slot, range);
   state.segments.unpin_segment(index);
@@ -92,7 +108,14 @@ Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
     const Status& status = data.get_status();
     data = make_record_error(status.get_code(), entry.key, status.get_message());
   }
+  bool has_returned_data = data.get_status().get_code() != ErrorCode::kIoError;
   result.set_value(std::move(data));
+  if (!has_returned_data && !std::exchange(state.is_probing_reads, true)) {
+    co_await wait_until_readable(state);
+    state.is_probing_reads = false;
+    has_returned_data = true;
+  }
+  state.record_read_end(has_returned_data);
 }
 
 Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
@@ -105,6 +128,7 @@ Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
   std::uint64_t block_count = 0;
   // A device that completes a read at once copies on this thread, so that is sliced too.
   co_await state.loop.yield_to_requests();
+  state.record_read_start();
   for (RecordRun& run : runs) {
     run.bytes = state.device.read(run.pages.first * kBlockSize, run.pages.get_size_bytes());
     if (run.bytes.is_ready()) {
@@ -120,6 +144,8 @@ Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
       co_await extract_intact_records(state, run, block_count, output);
     }
   }
+  state.record_read_end(
+      std::ranges::any_of(output, [](const BlockData& data) { return !data.bytes.is_empty(); }));
   result.set_value(std::move(output));
 }
 

@@ -47,6 +47,8 @@ class WriteLog {
   // The error of the first failed write or sync. All later append() and trim() calls return it.
   virtual Status get_device_status() const = 0;
   virtual WriteLoad get_write_load() const = 0;
+  // Since when every read has been pending or has failed with a device error.
+  virtual std::optional<TimePoint> find_read_stall_start_time() const = 0;
 
   // Completes when the record is durable. Concurrent appends share one device write. Records may
   // arrive in any order and with gaps. A duplicate completes when the original is durable, or

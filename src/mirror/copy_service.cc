@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxListedRecords = 16384;
 // How long the copies of a host that made a planned stop are not replaced.
 constexpr Duration kRestartTimeout = std::chrono::seconds(15);
 constexpr Duration kDeviceStallTimeout = std::chrono::seconds(3);
+// It is longer, because a saturated device may let writes pass the reads.
+constexpr Duration kReadStallTimeout = std::chrono::seconds(10);
 
 // The owner had committed every record that is followed by more data than it may have uncommitted.
 Sequence infer_committed_sequence(const WriteLog& log, RecordKey last, Sequence known_committed) {
@@ -61,8 +63,18 @@ Status CopyService::get_device_status() const {
   return log_.is_ok() ? (*log_)->get_device_status() : log_.get_status();
 }
 
-Status CopyService::get_health_status() const {
+Status CopyService::validate_readable() const {
   RETURN_IF_ERROR(get_device_status());
+  const std::optional<TimePoint> stall_start_time = (*log_)->find_read_stall_start_time();
+  if (stall_start_time && loop_.get_time() - *stall_start_time >= kReadStallTimeout) {
+    return make_error(ErrorCode::kIoError, "the device completed no read within timeout_s={}",
+                      kReadStallTimeout / std::chrono::seconds(1));
+  }
+  return {};
+}
+
+Status CopyService::get_health_status() const {
+  RETURN_IF_ERROR(validate_readable());
   const std::optional<TimePoint> stall_start_time = (*log_)->get_write_load().stall_start_time;
   if (stall_start_time && loop_.get_time() - *stall_start_time >= kDeviceStallTimeout) {
     return make_error(ErrorCode::kTimeout, "the device completed no write within timeout_s={}",
@@ -187,7 +199,7 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   const VolumeId volume_id{request.body.volume_id()};
   CO_RETURN_IF_ERROR(
       validate_open_fragment(volume_id, Epoch{request.body.epoch()}, request.body.incarnation()));
-  CO_RETURN_IF_ERROR(get_device_status());
+  CO_RETURN_IF_ERROR(validate_readable());
   if (!request.body.stopping_host().empty()) {
     record_stop_notice(volume_id, request.body.stopping_host());
   }

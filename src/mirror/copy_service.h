@@ -97,8 +97,8 @@ class CopyService {
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
-  // The same, but also an error for as long as the device completes no write. Its copies are then
-  // replaced, and it gets no new one.
+  // The same, but also an error for as long as the device completes no write or no read. Its copies
+  // are then replaced, and it gets no new one.
   Status get_health_status() const;
   // Null if the device could not be opened.
   WriteLog* find_log() const { return log_.is_ok() ? *log_ : nullptr; }
@@ -114,6 +114,7 @@ class CopyService {
     TimePoint restart_deadline;
   };
 
+  Status validate_readable() const;
   Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
   Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;
   Status validate_append(const RecordKey& key, const AppendAuthority& authority) const;

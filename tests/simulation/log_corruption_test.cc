@@ -183,6 +183,8 @@ TEST_F(JointRollbackTest, CheckOfScatteredChunksReadsNoStorageDevice) {
   constexpr std::uint64_t kChunkCount = 32;
   constexpr std::uint64_t kStrideBlockCount = 2048;
   volume_size_bytes = kChunkCount * kStrideBlockCount * kBlockSize;
+  options.scrub_interval = 24h;
+  options.cache_size_bytes = 256 * kMiB;
   start_cluster();
   for (const int value : {1, 2}) {
     ASSERT_OK(run_operation(destage_volume()));
@@ -190,15 +192,18 @@ TEST_F(JointRollbackTest, CheckOfScatteredChunksReadsNoStorageDevice) {
       ASSERT_OK(write_block(*owner, index * kStrideBlockCount, value));
     }
   }
-  // The restart empties the caches of block tables.
-  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-    cluster->crash_node(*node, CrashMode::kProcessKill);
-    cluster->start_node(*node);
+  // The second restart has no journal to replay, so it leaves no block table in memory.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      cluster->crash_node(*node, CrashMode::kProcessKill);
+      cluster->start_node(*node);
+    }
+    simulator->run_for(5s);
   }
-  simulator->run_for(5s);
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     node->devices.front()->get_options().service_time = 500ms;
   }
+  ASSERT_EQ(query_trim_sequence(*owner), kChunkCount);
   restart_both_hosts();
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 3), 1500ms));
 }

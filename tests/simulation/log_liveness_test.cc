@@ -133,6 +133,29 @@ TEST_F(LogLivenessTest, BacklogOnHungMirrorDeviceIsCopied) {
   EXPECT_EQ(read_block(new_owner, 0), 1);
 }
 
+TEST_F(LogLivenessTest, BacklogOnUnreadableMirrorDeviceIsCopied) {
+  start_cluster();
+  set_storage_paused(true);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  mirror->devices.front()->get_options().read_error_probability = 1;
+  // The scrub reads the record within 60 s.
+  simulator->run_for(75s);
+  ASSERT_FALSE(has_copy_on_host(read_record(), mirror->name));
+  mirror->devices.front()->get_options().read_error_probability = 0;
+  set_storage_paused(false);
+  ASSERT_OK(wait_for_full_health());
+}
+
+TEST_F(LogLivenessTest, BacklogOnIdleMirrorWithHungReadIsCopied) {
+  start_cluster();
+  set_storage_paused(true);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  simulator->run_for(5s);
+  set_device_latency(*mirror, 1h);
+  simulator->run_for(70s);
+  EXPECT_FALSE(has_copy_on_host(read_record(), mirror->name));
+}
+
 TEST_F(LogLivenessTest, RepairLeavesPreferredTargetWithHungDevice) {
   options.host_count = 6;
   start_cluster();
