@@ -210,8 +210,16 @@ std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::Volum
   const Sequence trim_sequence = find_highest_trim_sequence(record, reports);
   for (const proto::Fragment& fragment : record.fragments()) {
     const SequenceRange range = get_untrimmed_range(fragment, trim_sequence, {});
+    // A failed device may never return the records that it lists.
+    const bool has_failed_tail_source =
+        has_pending_tail(record, fragment) &&
+        std::ranges::any_of(fragment.copies(), [&](const proto::Copy& copy) {
+          const CopyReport* report = find_report(reports, copy);
+          return report != nullptr && report->body.is_device_failed();
+        });
     if (!fragment.is_sealed() ||
-        validate_fragment_available(record, fragment, range, reports).is_ok()) {
+        (!has_failed_tail_source &&
+         validate_fragment_available(record, fragment, range, reports).is_ok())) {
       continue;
     }
     const Sequence tail_start = std::max(Sequence{fragment.tail().first_sequence()},

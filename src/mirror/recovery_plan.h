@@ -30,9 +30,9 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
 SequenceRange find_tail(const proto::Fragment& open, const RecoveryPlan& plan,
                         const CopyReports& reports);
 
-// I7. Finds an unavailable sealed fragment that may end where one surviving copy does. The
-// transition drops records only if an operator has accepted that, or if no read can have seen them
-// and their owner will send them again.
+// I7. Finds a sealed fragment that is unavailable, or whose pending tail is on a failed device, and
+// that may end where one surviving copy does. The transition drops records only if an operator has
+// accepted that, or if no read can have seen them.
 std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::VolumeRecord& record,
                                                               const CopyReports& reports);
 proto::UpdateLeaseRequest make_tail_resolution(const proto::VolumeRecord& record,

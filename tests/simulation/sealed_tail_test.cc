@@ -150,6 +150,18 @@ TEST_F(SealedTailTest, SealDoesNotWaitForSlowThirdHostAndSurvivesLossOfSource) {
   expect_contents(new_owner, tail_value);
 }
 
+TEST_F(SealedTailTest, SurvivorDropsTailWhoseOnlyDeviceHangs) {
+  start_with_backlog();
+  const SimulatedNode& new_owner = find_spare_host();
+  write_tail_to_owner_only();
+  set_device_latency(*owner, 1h);
+  const Future<Status> hung_write = get_guest(*owner).write_blocks({5, 1}, 2);
+  simulator->run_for(5ms);
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  expect_contents(new_owner, 1);
+}
+
 // The tail's source is lost before any of it has been copied.
 class PendingTailTest : public SealedTailTest {
  protected:

@@ -97,7 +97,7 @@ Future<bool> FragmentRepairer::run_round() {
     co_return false;
   }
   const Status availability = validate_available(record, committed, reports);
-  if (!availability.is_ok() && find_tail_resolution(record, reports)) {
+  if (find_tail_resolution(record, reports)) {
     // The next recovery commits it, and loads an index without any dropped record.
     scope_.end_session();
     co_return false;

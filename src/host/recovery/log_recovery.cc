@@ -206,18 +206,18 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
     const CopyReports reports = co_await fence_hosts(scope, record);
     const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
     co_await refusal_tracker.record_availability(plan.get_status());
-    if (plan.is_ok()) {
-      std::optional<RecoveredLog> recovered =
-          co_await execute_plan(scope, record, *plan, reports, known_committed);
-      if (recovered) {
-        co_return *std::move(recovered);
-      }
-    } else if (const auto request = find_tail_resolution(record, reports)) {
+    if (const auto request = find_tail_resolution(record, reports)) {
       COUNT_PROBE("host.tail_resolved_by_survivor");
       spdlog::warn("volume={}: ending fragment epoch={} at last_kept_sequence={}", record.name(),
                    request->resolve_tail().fragment_epoch(),
                    request->resolve_tail().last_kept_sequence());
       std::ignore = co_await scope.update_lease(*request, Sequence{0});
+    } else if (plan.is_ok()) {
+      std::optional<RecoveredLog> recovered =
+          co_await execute_plan(scope, record, *plan, reports, known_committed);
+      if (recovered) {
+        co_return *std::move(recovered);
+      }
     }
     co_await loop.sleep_for(kRetryInterval);
   }
