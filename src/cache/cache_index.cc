@@ -179,7 +179,7 @@ std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
       evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream)) {
     slot = get_slot(address.set_index,
                     set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced));
-    ++get_tenant(tenant_id).entry_count;
+    record_entry(tenant_id, address.set_index);
   }
   set_heap_size_bytes_ += set.get_heap_size_bytes();
   return slot;
@@ -201,6 +201,20 @@ void CacheIndex::remove_blocks_in_set(TenantId tenant_id, BlockRange range,
       remove_entry(set, way);
     }
   }
+}
+
+void CacheIndex::record_entry(TenantId tenant_id, std::uint64_t set_index) {
+  Tenant& tenant = get_tenant(tenant_id);
+  if (tenant.entry_count++ == 0) {
+    tenant.used_sets.resize(sets_.size());
+  }
+  tenant.used_sets.set(set_index);
+}
+
+std::uint64_t CacheIndex::find_used_set(TenantId tenant_id, std::uint64_t set_index) const {
+  const boost::dynamic_bitset<>& used_sets = tenants_[to_integer(tenant_id) - 1].used_sets;
+  return std::min(set_index == 0 ? used_sets.find_first() : used_sets.find_next(set_index - 1),
+                  sets_.size());
 }
 
 std::vector<std::uint64_t> CacheIndex::list_blocks_in_set(TenantId tenant_id,
@@ -265,13 +279,15 @@ void CacheIndex::restore_entry(std::uint64_t set_index, const CacheSet::Entry& e
   }
   CacheSet& set = sets_[set_index];
   set_heap_size_bytes_ -= set.get_heap_size_bytes();
-  get_tenant(tenant_id).entry_count += set.restore_entry(entry) ? 1 : 0;
+  if (set.restore_entry(entry)) {
+    record_entry(tenant_id, set_index);
+  }
   set_heap_size_bytes_ += set.get_heap_size_bytes();
 }
 
 std::uint64_t CacheIndex::get_size_bytes() const {
   return sets_.size() * sizeof(CacheSet) + set_heap_size_bytes_ +
-         tenants_.capacity() * sizeof(Tenant);
+         tenants_.capacity() * sizeof(Tenant) + tenants_.size() * sets_.size() / 8;
 }
 
 CacheIndex::LineAddress CacheIndex::get_line_address(TenantId tenant_id, std::uint64_t line) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -80,6 +81,8 @@ class CacheIndex {
   void remove_blocks(TenantId tenant_id, BlockRange range);
   void remove_blocks_in_set(TenantId tenant_id, BlockRange range, std::uint64_t set_index);
 
+  // Returns the first set from `set_index` on that the tenant has ever used, or get_set_count().
+  std::uint64_t find_used_set(TenantId tenant_id, std::uint64_t set_index) const;
   std::vector<std::uint64_t> list_blocks_in_set(TenantId tenant_id, std::uint64_t set_index,
                                                 CacheSet::Queue queue) const;
 
@@ -107,6 +110,7 @@ class CacheIndex {
     float weight = 0;
     std::uint64_t entry_count = 0;
     TimePoint last_activity_time;
+    boost::dynamic_bitset<> used_sets;  // Empty until its first entry.
   };
 
   struct LineAddress {
@@ -135,6 +139,7 @@ class CacheIndex {
                                             FillCause cause);
   void adapt_probation_fraction(const CacheSet& set, GhostLists::List ghost_list);
   std::uint32_t compute_probation_target(const CacheSet& set) const;
+  void record_entry(TenantId tenant_id, std::uint64_t set_index);
   void remove_entry(CacheSet& set, std::uint32_t way);
 
   std::uint64_t end_slot_;

@@ -34,11 +34,12 @@ Future<std::vector<HotBlock>> HotSet::list_blocks(Cursor& cursor, std::size_t mi
       co_await cache_.limiter.refill_budget();
     }
     const CacheSet::Queue queue = kExportOrder.at(cursor.step / set_count);
+    const std::uint64_t set_index = cursor.step % set_count;
     for (const std::uint64_t block :
-         cache_.index.list_blocks_in_set(*tenant_id_, cursor.step % set_count, queue)) {
+         cache_.index.list_blocks_in_set(*tenant_id_, set_index, queue)) {
       blocks.push_back({block, queue == CacheSet::Queue::kMain});
     }
-    ++cursor.step;
+    cursor.step += cache_.index.find_used_set(*tenant_id_, set_index + 1) - set_index;
     cache_.limiter.charge_cost(kSetSweepCost);
   }
   co_return blocks;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cache/cache_state.h"
 #include "cache/model_backend.h"
 #include "simulation/simulated_device.h"
 
@@ -225,6 +226,22 @@ TEST_F(ReadCacheTest, ZeroingWholeVolumeTakesFewSteps) {
   write_extent({.range = {1, kVolumeSizeBytes / kBlockSize - 1}});
   EXPECT_LT(simulator.get_event_count() - previous_event_count, 20);
   EXPECT_DOUBLE_EQ(read_hot_set(100), 0.01);
+}
+
+TEST_F(ReadCacheTest, ListingSmallHotSetOfLargeCacheTakesFewSteps) {
+  CacheState state(loop, device, kStartOffset);
+  state.index = CacheIndex(2 * kTiB, 0);
+  ASSERT_TRUE(state.index.move_start_offset(0));
+  const TenantId tenant_id = *state.index.add_tenant();
+  for (std::uint64_t index = 0; index < 100; ++index) {
+    state.index.insert_block(tenant_id, index * 100'003, 0, FillCause::kRandomRead);
+  }
+  HotSet hot_set(state, tenant_id, {0, kVolumeSizeBytes / kBlockSize});
+  HotSet::Cursor cursor;
+  const std::uint64_t previous_event_count = simulator.get_event_count();
+  EXPECT_EQ(simulator.run_until_ready(hot_set.list_blocks(cursor, 1000)).size(), 100);
+  EXPECT_TRUE(cursor.is_finished);
+  EXPECT_LT(simulator.get_event_count() - previous_event_count, 1000);
 }
 
 TEST_F(ReadCacheTest, SequentialStreamIsReadAhead) {
