@@ -148,5 +148,13 @@ TEST_F(ConnectionGroupTest, NbdRequestWaitsForSubmittedWriteOfClosedGuest) {
   EXPECT_EQ(read_first_byte(), 'N');
 }
 
+TEST_F(ConnectionGroupTest, UnsupportedRequestsDoNotWaitForTheSize) {
+  const FileDescriptor socket = connect_nbd_client();
+  send_bytes(socket, nbd::encode_string(nbd::RequestHeader{.type = 99, .length = 1}));
+  EXPECT_EQ(execute_request(99), VIRTIO_BLK_S_UNSUPP);
+  EXPECT_TRUE(server.run_until([&] { return TestServer::is_readable(socket.get()); }));
+  EXPECT_EQ(server.volume.get_refresh_count(), 0U);
+}
+
 }  // namespace
 }  // namespace twinblk::vhost_user

@@ -102,6 +102,7 @@ class MemoryVolume final : public BlockVolume {
   void notify_guest_start() override { ++guest_start_count_; }
   Future<> wait_for_growth() override { return grown_.wait(); }
   Future<> refresh_size() override {
+    ++refresh_count_;
     size_bytes_ = std::max(size_bytes_, refreshed_size_bytes_);
     return Future<>::make_ready();
   }
@@ -122,6 +123,7 @@ class MemoryVolume final : public BlockVolume {
   void set_error(Status error) { error_ = std::move(error); }
   const Buffer& get_last_written_buffer() const { return last_written_buffer_; }
   std::uint64_t get_request_count() const { return request_count_; }
+  std::uint64_t get_refresh_count() const { return refresh_count_; }
   std::uint64_t get_guest_start_count() const { return guest_start_count_; }
 
  private:
@@ -170,6 +172,7 @@ class MemoryVolume final : public BlockVolume {
   std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
   Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;
+  std::uint64_t refresh_count_ = 0;
   std::uint64_t guest_start_count_ = 0;
   Status error_;
   bool is_stalled_ = false;

@@ -25,6 +25,17 @@ Reply<proto::PullChangesResponse> handle_request(VolumeController& controller,
       controller.get_migration().pull_changes(request));
 }
 
+Reply<proto::GetPeerSizeResponse> handle_request(VolumeController& controller,
+                                                 proto::GetPeerSizeRequest /*request*/) {
+  // A restarted host exports the volume only after it has read the current record.
+  if (controller.find_current_export() == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the volume is not exported yet");
+  }
+  Message<proto::GetPeerSizeResponse> response;
+  response.body.set_size_bytes(controller.get_metadata().get_record().size_bytes());
+  co_return response;
+}
+
 Reply<proto::EmptyResponse> handle_request(VolumeController& controller,
                                            proto::RefreshRecordRequest /*request*/) {
   const Status status = co_await controller.get_metadata().refresh_record();
@@ -109,6 +120,7 @@ void register_migration_methods(RpcServer& server, const ControllerLookup& find_
   add_method<AwaitDestinationRequest, AdoptVolumeResponse>(server, "manager", find_controller);
   add_method<PullChangesRequest, PullChangesResponse>(server, "host", find_controller);
   add_method<ForwardReadRequest, ForwardReadResponse>(server, "host", find_controller);
+  add_method<GetPeerSizeRequest, GetPeerSizeResponse>(server, "host", find_controller);
   add_method<RefreshRecordRequest, EmptyResponse>(server, "host", find_controller);
 }
 

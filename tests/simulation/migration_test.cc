@@ -103,6 +103,17 @@ TEST_F(MigrationTest, HostThatMissedGrowthRejectsNoRequestForTheNewRange) {
   EXPECT_EQ(source_volume.get_size_bytes(), update.size_bytes());
 }
 
+TEST_F(MigrationTest, RequestBeyondTheSizeOfBothHostsNeedsNoManager) {
+  start_prepared();
+  set_managers_reachable(*owner, false);
+  set_managers_reachable(*destination, false);
+  for (SimulatedNode* host : {owner, destination}) {
+    const Future<> refreshed = get_guest(*host).get_volume().refresh_size();
+    simulator->run_for(1s);
+    EXPECT_TRUE(refreshed.is_ready());
+  }
+}
+
 TEST_F(MigrationTest, LargeDiscardsDoNotLengthenThePause) {
   options.cache_size_bytes = 512 * kMiB;
   options.host_cpu = CpuModel{.event_time = 5us};

@@ -250,10 +250,11 @@ Future<Status> Server::receive_requests(Connection& connection) {
     if (header.type == kCommandDisconnect) {
       co_return Status{};
     }
-    request.validation = connection.handler->validate_request(header);
-    if (!request.validation.is_ok()) [[unlikely]] {
+    request.validation = connection.handler->validate_request(header, volume_.get_size_bytes());
+    if (!request.validation.is_ok() &&
+        connection.handler->validate_request(header, kMaxVolumeSizeBytes).is_ok()) [[unlikely]] {
       co_await volume_.refresh_size();
-      request.validation = connection.handler->validate_request(header);
+      request.validation = connection.handler->validate_request(header, volume_.get_size_bytes());
     }
     const bool is_valid = request.validation.is_ok();
     const std::uint64_t cost_bytes =

@@ -86,7 +86,8 @@ std::vector<ExtentDescriptor> build_extents(ByteRange range,
 
 }  // namespace
 
-Status RequestHandler::validate_request(const RequestHeader& header) const {
+Status RequestHandler::validate_request(const RequestHeader& header,
+                                        std::uint64_t size_bytes) const {
   const std::uint16_t type = header.type;
   const std::uint64_t offset = header.offset;
   const std::uint32_t length = header.length;
@@ -105,7 +106,6 @@ Status RequestHandler::validate_request(const RequestHeader& header) const {
     return make_error(ErrorCode::kInvalidArgument, "length={} exceeds the maximum payload of {}",
                       length, kMaxRequestBytes);
   }
-  const std::uint64_t size_bytes = volume_.get_size_bytes();
   if (offset > size_bytes || length > size_bytes - offset) {
     const bool is_write = type == kCommandWrite || type == kCommandWriteZeroes;
     return make_error(is_write ? ErrorCode::kNoSpace : ErrorCode::kInvalidArgument,

@@ -49,7 +49,7 @@ class RequestHandler {
   ~RequestHandler();
 
   // Returns kNoSpace for a write past the end of the volume and kInvalidArgument for other faults.
-  Status validate_request(const RequestHeader& header) const;
+  Status validate_request(const RequestHeader& header, std::uint64_t size_bytes) const;
 
   // The memory that a valid request's payload or reply can occupy.
   static std::uint64_t get_buffer_bytes(const RequestHeader& header);

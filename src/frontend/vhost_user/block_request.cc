@@ -83,6 +83,7 @@ Status set_range(BlockRequest& request, Operation operation, std::uint64_t secto
   }
   if (sector > volume_size_bytes / kSectorBytes ||
       size_bytes > volume_size_bytes - sector * kSectorBytes) {
+    request.exceeds_volume = true;
     return make_error(ErrorCode::kInvalidArgument,
                       "sector={} and size_bytes={} exceed the volume's size_bytes={}", sector,
                       size_bytes, volume_size_bytes);

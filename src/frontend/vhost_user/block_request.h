@@ -43,6 +43,7 @@ struct BlockRequest {
   DescriptorChain chain;
   Segment status_segment;
   Operation operation = Operation::kNone;
+  bool exceeds_volume = false;
   ByteRange range;                    // The part that is being executed.
   std::uint64_t total_bytes = 0;      // Of all parts.
   std::uint64_t remaining_bytes = 0;  // Of the parts after `range`.

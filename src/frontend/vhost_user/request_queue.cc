@@ -276,7 +276,7 @@ std::uint64_t RequestQueue::fetch_request() {
   if (!is_intact || !status.is_ok()) {
     return 0;
   }
-  if (!request.status.is_ok() && !std::exchange(has_refreshed_size_, true)) [[unlikely]] {
+  if (request.exceeds_volume && !std::exchange(has_refreshed_size_, true)) [[unlikely]] {
     pause_ = pause_fetching(shared_.volume.refresh_size());
     return 0;
   }

@@ -4,12 +4,14 @@
 
 #include <tuple>
 
+#include "host/migration/migration_link.h"
 #include "metadata/migration_transitions.h"
 
 namespace twinblk {
 namespace {
 
 constexpr Duration kReadTimeout = std::chrono::seconds(1);
+constexpr Duration kPeerSizeTimeout = std::chrono::milliseconds(500);
 constexpr Duration kSizeRefreshInterval = std::chrono::milliseconds(10);
 // A takeover includes the manager's ping of the holder.
 constexpr Duration kUpdateTimeout = std::chrono::seconds(2);
@@ -77,6 +79,14 @@ Future<> VolumeMetadata::refresh_size() {
     // It also limits the calls that a guest's invalid requests cause.
     const Semaphore::Permit permit = co_await size_refresh_.acquire();
     co_await context_.loop.sleep_for(kSizeRefreshInterval);
+    // G24: no manager is needed unless the other host knows a larger size.
+    const MigrationLink link(context_, *this);
+    auto call = link.call<proto::GetPeerSizeResponse>(proto::GetPeerSizeRequest(),
+                                                      {.timeout = kPeerSizeTimeout});
+    const auto peer = co_await call;
+    if (peer.is_ok() && peer->body.size_bytes() <= record_.size_bytes()) {
+      co_return;
+    }
     const Status status = co_await refresh_record();
     if (status.is_ok()) {
       co_return;
