@@ -12,10 +12,9 @@ TEST_F(RestoreTest, VolumeStaysDeletedIfEtcdIsLostRightAfterItsFirstErasure) {
   take_backups();
   const auto& release_count = get_probe_counter("storage.volume_released");
   const std::uint64_t initial_count = release_count;
-  // The command does not wait for paused metadata replicas.
+  // The deletion takes effect, but no metadata replica stores or confirms it.
   freeze_replicas(true);
-  ASSERT_OK(delete_volume("volume0"));
-  simulator.run_for(10s);
+  ASSERT_FALSE(delete_volume("volume0").is_ok());
   freeze_replicas(false);
   ASSERT_TRUE(simulator.run_until([&] { return release_count > initial_count; }, 30s));
   replace_etcd(make_empty_etcd(), kAllTypes);

@@ -188,6 +188,12 @@ TEST_P(CorruptionAndCrashTest, CorruptCopyIsNotServedWhileTheOtherIsDown) {
   SimulatedNode& corrupt_host = is_owner_corrupt ? *owner : *mirror;
   inject_fault(corrupt_host, NodeFault::kPowerLoss);
   inject_fault(is_owner_corrupt ? *mirror : *owner, NodeFault::kPowerLoss);
+  // A corrupt last batch lowers the high-water mark. A manager that has just received that mark
+  // takes this for a rollback, and a loss with a crash stays refused (docs/guarantees.md).
+  for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->crash_node(*manager, CrashMode::kProcessKill);
+    cluster->start_node(*manager);
+  }
   SimulatedDevice& device = *corrupt_host.devices.front();
   // The first blocks are the checkpoints, whose loss would only disable the device.
   for (const std::uint64_t block : device.get_written_blocks()) {
