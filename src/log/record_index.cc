@@ -213,6 +213,10 @@ void RecordIndex::mark_damaged(const RecordKey& key) {
   volumes_.at(key.volume_id)->fragments_.at(key.epoch).damaged.insert(key.sequence);
 }
 
+void RecordIndex::mark_intact(const RecordKey& key) {
+  volumes_.at(key.volume_id)->fragments_.at(key.epoch).damaged.erase(key.sequence);
+}
+
 void RecordIndex::add_cost(Volume& volume, const RecordSlot& slot) {
   const std::uint64_t cost_bytes = slot.get_header().get_cost_bytes();
   volume.cost_bytes_ += cost_bytes;

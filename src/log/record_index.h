@@ -97,6 +97,7 @@ class RecordIndex {
   // These require that the key is present.
   void replace_record(const LogEntry& entry);
   void mark_damaged(const RecordKey& key);
+  void mark_intact(const RecordKey& key);
 
   // Returns the highest trim point up to `sequence` that frees about `record_count` records at most
   // from each fragment. If it is below `sequence`, it frees at least one.

@@ -63,10 +63,15 @@ Status CopyService::get_device_status() const {
   return log_.is_ok() ? (*log_)->get_device_status() : log_.get_status();
 }
 
+bool CopyService::has_stalled_reads() const {
+  const std::optional<TimePoint> start_time =
+      log_.is_ok() ? (*log_)->find_read_stall_start_time() : std::nullopt;
+  return start_time && loop_.get_time() - *start_time >= kReadStallTimeout;
+}
+
 Status CopyService::validate_readable() const {
   RETURN_IF_ERROR(get_device_status());
-  const std::optional<TimePoint> stall_start_time = (*log_)->find_read_stall_start_time();
-  if (stall_start_time && loop_.get_time() - *stall_start_time >= kReadStallTimeout) {
+  if (has_stalled_reads()) {
     return make_error(ErrorCode::kIoError, "the device completed no read within timeout_s={}",
                       kReadStallTimeout / std::chrono::seconds(1));
   }
@@ -249,6 +254,7 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   report.set_incarnation(options_.incarnation);
   report.set_device_generation(options_.device_generation);
   report.set_is_device_failed(!get_health_status().is_ok());
+  report.set_is_unreadable(has_stalled_reads());
   report.set_is_full(is_full());
   report.set_is_stopping(is_stopping_);
   report.set_mirrored_iops(budgets_.get_mirrored_iops());

@@ -114,6 +114,7 @@ class CopyService {
     TimePoint restart_deadline;
   };
 
+  bool has_stalled_reads() const;
   Status validate_readable() const;
   Status validate_epoch(VolumeId volume_id, Epoch epoch) const;
   Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -13,6 +14,7 @@ namespace {
 
 // Most records are trimmed long before this, so a healthy log costs no read.
 constexpr Duration kPassInterval = std::chrono::seconds(30);
+constexpr Duration kRereadInterval = std::chrono::seconds(2);
 // The pause after a record, absolute and relative to its read time.
 constexpr Duration kMinPause = std::chrono::milliseconds(2);
 constexpr int kIdleFactor = 20;
@@ -55,9 +57,29 @@ Future<> scrub_run(EventLoop& loop, WriteLog& log, RecordRun run) {
   }
 }
 
+// A successful read clears the mark. No repair does that for a record without another copy, whose
+// volume a transient error would otherwise refuse.
+Future<> reread_damaged_records(EventLoop& loop, WriteLog& log) {
+  while (true) {
+    co_await loop.sleep_for(kRereadInterval);
+    for (const VolumeId volume_id : log.list_volumes()) {
+      for (const FragmentContents& fragment : log.list_fragments(volume_id)) {
+        for (const Sequence sequence : fragment.damaged) {
+          const RecordKey key{volume_id, fragment.epoch, sequence};
+          if (const std::optional<RecordHeader> header = log.find_header(key)) {
+            std::ignore = co_await log.read(key, header->range);
+            co_await loop.sleep_for(kMinPause);
+          }
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Future<> scrub_log(EventLoop& loop, WriteLog& log) {
+  const Future<> rereads = reread_damaged_records(loop, log);
   while (log.get_device_status().is_ok()) {
     const std::vector<RecordRun> runs = list_runs(log);
     co_await loop.sleep_for(kPassInterval);

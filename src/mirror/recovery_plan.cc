@@ -159,7 +159,8 @@ bool is_range_available(const proto::Fragment& fragment, SequenceRange range,
   SequenceSet missing = make_sequence_set(range);
   SequenceSet stored_on_all = missing;
   for (const proto::Copy& copy : get_record_copies(fragment, range.first)) {
-    if (const CopyReport* report = find_report(reports, copy)) {
+    if (const CopyReport* report = find_report(reports, copy);
+        report != nullptr && !report->body.is_unreadable()) {
       missing -= report->get_intact_records(epoch);
       stored_on_all &= report->get_stored_records(epoch);
     } else {

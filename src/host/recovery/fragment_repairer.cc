@@ -79,7 +79,8 @@ Future<bool> FragmentRepairer::run_round() {
   const Sequence committed = index_.get_committed_sequence();
   std::set<std::string> hosts;
   for (const proto::Fragment& fragment : record.fragments()) {
-    if (!get_required_range(fragment, committed).is_empty()) {
+    // Any listed copy asks for the lease unless it gets renewals or inspections.
+    if (fragment.is_sealed() || !get_required_range(fragment, committed).is_empty()) {
       hosts.merge(list_copy_hosts(fragment));
     }
   }

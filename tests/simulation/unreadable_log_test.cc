@@ -1,0 +1,48 @@
+// Cache devices whose reads fail or hang.
+
+#include "metadata/lease_transitions.h"
+#include "simulation/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+// One record is dirty, and only on the two devices.
+class UnreadableLogTest : public ScriptedFixture {
+ protected:
+  void SetUp() override {
+    options.recent_data_bytes = 0;
+    options.rack_count = 4;
+    start_cluster();
+    set_storage_paused(true);
+    ASSERT_OK(write_block(*owner, 0, 1));
+    simulator->run_for(1s);
+  }
+
+  void set_mirror_readable(bool is_readable) {
+    mirror->devices.front()->get_options().read_error_probability = is_readable ? 0 : 1;
+  }
+};
+
+TEST_F(UnreadableLogTest, TwoHungDevicesRefuseVolume) {
+  set_device_latency(*owner, 1h);
+  set_device_latency(*mirror, 1h);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0), 30s);
+  EXPECT_EQ(value.get_status().get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(write_block(*owner, 1, 1).get_code(), ErrorCode::kRefused);
+}
+
+TEST_F(UnreadableLogTest, TransientReadErrorOfLastCopyDoesNotRefuseVolume) {
+  set_mirror_readable(false);
+  cluster->wipe_node(*owner);
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  simulator->run_for(1s);
+  const SimulatedNode& new_owner = find_spare_host();
+  Future<Status> attach = attach_volume(new_owner);
+  simulator->run_for(1s);
+  set_mirror_readable(true);
+  ASSERT_OK(run_operation(std::move(attach)));
+  EXPECT_EQ(read_block(new_owner, 0), 1);
+}
+
+}  // namespace
+}  // namespace twinblk
