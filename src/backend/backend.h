@@ -34,6 +34,7 @@ struct WrittenRanges {
   std::vector<BlockRange> allocated;  // These may be in any state.
   std::vector<BlockRange> zeroed;
   CommitEvidence latest_commit;  // From the versions of the chunks whose replicas answered.
+  bool is_throttled = false;     // Further queries may have to wait for the rate controller.
 };
 
 // Opens an object that no longer changes, for reading. Many hosts read it, so each prefers other
@@ -53,6 +54,8 @@ struct VolumeRate {
   bool is_destage_periodic = false;
   // The paid I/Os that the guest has written so far while destage was urgent and throttled.
   std::uint64_t guest_write_count = 0;
+  // The backend I/Os that partial blocks have recently added to each paid I/O of the guest.
+  double overhead_ratio = 0;
   // write() fails with kNoSpace instead of waiting for a full storage node.
   bool reports_no_space = false;
   // The volume's last committed record. The versions of later writes preserve it.

@@ -41,6 +41,9 @@ constexpr Duration kInitialFindTimeout = 200ms;
 constexpr Duration kMaxFindTimeout = 2s;
 constexpr std::size_t kMaxConcurrentPieceCount = 32;
 constexpr std::uint32_t kMaxFindChunkCount = 8192;
+// The requests of a paced query grow from this size while they read no block table.
+constexpr std::uint32_t kMinPacedFindChunkCount = 16;
+constexpr Duration kQueryThrottlingMemory = 1s;
 // A shard reads the tables of this many chunks for one request, and reports the rest as data.
 constexpr std::uint32_t kMaxExactChunkCount = 256;
 // Covers a guest's block status request of 4 GiB at any alignment.
@@ -69,6 +72,19 @@ void append_ranges(const FirstBlocks& first_blocks, const BlockCounts& block_cou
                    std::vector<BlockRange>& ranges) {
   for (int index = 0; index < first_blocks.size(); ++index) {
     ranges.push_back({first_blocks[index], block_counts[index]});
+  }
+}
+
+void charge_table_reads(QueryPacing* pacing, const proto::FindAllocatedResponse& response,
+                        TimePoint now) {
+  if (pacing == nullptr || response.table_read_cost() == 0) {
+    return;
+  }
+  const qos::Congestion congestion = qos::Congestion::decode(response);
+  pacing->pacer.charge_request(qos::Traffic::kRead, response.table_read_cost(), congestion, now);
+  pacing->total_cost += response.table_read_cost();
+  if (congestion.price > 0) {
+    pacing->throttling_end = now + kQueryThrottlingMemory;
   }
 }
 
@@ -427,17 +443,31 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
   }
   const placement::Geometry geometry = context_.placement.get_geometry();
   const std::uint32_t end_index = geometry.get_chunk_index(range.get_end() - 1) + 1;
-  const std::uint32_t step_count =
+  QueryPacing* const pacing = volume.query_pacing;
+  const std::uint32_t max_step_count =
       range.count <= kMaxExactBlockCount ? kMaxExactChunkCount : kMaxFindChunkCount;
-  for (std::uint32_t index = geometry.get_chunk_index(range.first); index < end_index;
-       index += step_count) {
+  std::uint32_t step_count = pacing != nullptr ? kMinPacedFindChunkCount : max_step_count;
+  for (std::uint32_t index = geometry.get_chunk_index(range.first); index < end_index;) {
     std::vector<std::uint32_t> chunk_indexes(std::min(step_count, end_index - index));
     std::iota(chunk_indexes.begin(), chunk_indexes.end(), index);
+    index = chunk_indexes.back() + 1;
+    Semaphore::Permit permit;
+    std::uint64_t initial_cost = 0;
+    if (pacing != nullptr) {
+      permit = co_await pacing->concurrency.acquire();
+      const qos::VolumePacer::Turn turn = co_await pacing->pacer.acquire_turn(qos::Traffic::kRead);
+      initial_cost = pacing->total_cost;
+    }
     proto::FindAllocatedRequest query;
     query.set_includes_zeroed(includes_zeroed);
     auto search =
         find_in_chunks(volume, std::move(chunk_indexes), query, kInitialFindTimeout, ranges);
     const std::vector<std::uint32_t> unanswered = co_await search;
+    if (pacing != nullptr) {
+      step_count = pacing->total_cost > initial_cost ? kMinPacedFindChunkCount
+                                                     : std::min(2 * step_count, max_step_count);
+      ranges.is_throttled = context_.loop.get_time() < pacing->throttling_end;
+    }
     // "May hold data" is always a correct answer.
     for (const std::uint32_t chunk_index : unanswered) {
       ranges.allocated.push_back(geometry.get_chunk_range(chunk_index));
@@ -530,6 +560,7 @@ Future<std::vector<std::uint32_t>> ReplicaReader::find_in_chunks(
         continue;
       }
       const proto::FindAllocatedResponse& body = response->body;
+      charge_table_reads(volume.query_pacing, body, context_.loop.get_time());
       append_ranges(body.first_blocks(), body.block_counts(), ranges.allocated);
       append_ranges(body.zeroed_first_blocks(), body.zeroed_block_counts(), ranges.zeroed);
       ranges.latest_commit = std::max(

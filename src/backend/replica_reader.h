@@ -13,10 +13,20 @@
 
 namespace twinblk::backend {
 
+// Paces the block tables that one volume's allocation queries read. The pacer is not that of its
+// data, so a query never delays the guest.
+struct QueryPacing {
+  qos::VolumePacer pacer;
+  Semaphore concurrency{1};  // A query's cost is known only from its response.
+  std::uint64_t total_cost = 0;
+  TimePoint throttling_end = TimePoint::min();
+};
+
 struct PacedVolume {
   VolumeId id;
   qos::VolumePacer& pacer;
-  std::uint64_t replica_salt = 0;  // Changes which replica of each chunk is preferred.
+  std::uint64_t replica_salt = 0;       // Changes which replica of each chunk is preferred.
+  QueryPacing* query_pacing = nullptr;  // Null leaves queries unpaced.
 };
 
 // Reads from in-sync replicas, avoiding shards that recently failed, were late or are congested.

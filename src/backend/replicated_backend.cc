@@ -16,6 +16,8 @@ namespace {
 // A batch of this size, or one that follows the previous one this closely, is part of a backlog.
 constexpr std::uint64_t kMinBacklogIoCount = 512;
 constexpr Duration kMaxBacklogGap = std::chrono::milliseconds(5);
+// The floor of allocation queries, as a fraction of the paid rate.
+constexpr std::uint64_t kQueryRateDivisor = 8;
 
 // The pacers of the open volumes that have a rate. A volume's oldest comes first.
 using PacerTable = std::multimap<VolumeId, std::shared_ptr<qos::VolumePacer>>;
@@ -99,7 +101,10 @@ class ReplicatedVolume final : public BackendVolume {
     qos::PacerOptions options = make_pacer_options(rate.paid_iops, rate.weight);
     options.min_write_share = rate.destage_share;
     options.is_write_urgent = rate.is_destage_urgent;
+    options.overhead_ratio = rate.overhead_ratio;
     pacer_.set_options(options);
+    query_pacing_.pacer.set_options(
+        make_pacer_options(rate.paid_iops / kQueryRateDivisor, rate.weight));
     if (!pacer_entry_) {
       pacer_entry_ = pacers_.emplace(last_batch_id_.volume_id, shared_pacer_);
     }
@@ -140,7 +145,8 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
   Future<Result<WrittenRanges>> find_ranges(BlockRange range, bool includes_zeroed) {
-    return reader_.find_ranges({last_batch_id_.volume_id, pacer_, replica_salt_}, range,
+    backend::QueryPacing* const pacing = pacer_entry_ ? &query_pacing_ : nullptr;
+    return reader_.find_ranges({last_batch_id_.volume_id, pacer_, replica_salt_, pacing}, range,
                                includes_zeroed);
   }
 
@@ -157,6 +163,7 @@ class ReplicatedVolume final : public BackendVolume {
       payer_pacers_;  // Of those that are not open.
   backend::BatchSequencer sequencer_;
   backend::WritePacing pacing_{pacer_};
+  backend::QueryPacing query_pacing_{qos::VolumePacer(context_.loop)};
   bool is_urgent_ = false;
   std::uint64_t guest_write_count_ = 0;
   TimePoint backlog_deadline_;

@@ -34,6 +34,11 @@ Future<Result<BufferList>> hold_permit(Future<Result<BufferList>> read, ReadWind
   co_return co_await read;
 }
 
+std::uint64_t count_padding_ios(ByteRange range) {
+  return count_paid_ios(get_covering_blocks(range).get_size_bytes()) -
+         count_paid_ios(range.size_bytes);
+}
+
 }  // namespace
 
 AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
@@ -50,7 +55,7 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
       scheduler_(loop_, commit_queue_, tracker_,
                  {.get_usage =
                       [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
-                  .read_blocks = [this](BlockRange range) { return read_blocks(range); },
+                  .read_blocks = [this](BlockRange range) { return read_partial_block(range); },
                   .get_volume_size_bytes =
                       [this] { return is_serving() ? get_size_bytes() : UINT64_MAX; }}),
       rate_updates_(follow_rate()) {}
@@ -155,6 +160,12 @@ Future<Result<BufferList>> AttachedVolume::read_blocks(BlockRange range) {
   }
   return query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks, range,
                            std::move(result));
+}
+
+Future<Result<BufferList>> AttachedVolume::read_partial_block(BlockRange range) {
+  Future<Result<BufferList>> read = read_blocks(range);
+  admission_.record_overhead(read.is_ready() ? 0 : 1);
+  return read;
 }
 
 Future<Result<BufferList>> AttachedVolume::forward_in_slices(BlockRange range) {
@@ -294,6 +305,7 @@ Future<Result<BufferList>> AttachedVolume::read_admitted_range(ByteRange range, 
 Future<Result<BufferList>> AttachedVolume::wait_for_read(ByteRange range, RequestTimer timer,
                                                          Future<Result<BufferList>> result) {
   Result<BufferList> buffers = co_await result;
+  admission_.record_overhead(count_padding_ios(range));
   finish_read(range, timer, buffers);
   co_return std::move(buffers);
 }
@@ -321,6 +333,7 @@ Future<Status> AttachedVolume::modify_range(ByteRange range, Buffer data,
     // A waiting write moves a migrating volume to this host.
     metadata_.notify_changed();
   }
+  admission_.record_overhead(data.is_empty() ? 0 : count_padding_ios(range));
   return scheduler_.modify_range(range, std::move(data), submitter_id);
 }
 

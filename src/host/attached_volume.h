@@ -78,6 +78,7 @@ class AttachedVolume final : public BlockVolume {
                                                TimePoint now);
   Future<Result<BufferList>> read_in_slices(BlockRange range, std::uint64_t slice_block_count,
                                             TimePoint now);
+  Future<Result<BufferList>> read_partial_block(BlockRange range);
   bool predict_image_miss(std::uint64_t size_bytes);
   Future<Result<BufferList>> read_with_permit(BlockRange range, ReadWindow::Permit permit);
   Future<Result<BufferList>> read_after_admission(ByteRange range, RequestTimer timer,

@@ -161,7 +161,13 @@ void LeaseSession::start_background_work() {
       scope_, *contents_, statistics_,
       Destager::Callbacks{
           .get_usage = [this] { return get_usage().value_or(DirtyUsage()); },
-          .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); }});
+          .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); },
+          .get_overhead_ratio =
+              [this] {
+                return commit_queue_ != nullptr
+                           ? commit_queue_->get_admission().get_overhead_ratio()
+                           : 0;
+              }});
   image_builder_.emplace(scope_, *contents_, layers_.get_gate(), *destager_);
   scope_.metadata.notify_changed();
 }

@@ -24,7 +24,7 @@ bool CloneVolume::is_known_unwritten(std::uint64_t block) const {
     return false;
   }
   const Region& region = regions_.at(block / kRegionBlockCount);
-  return !region.bits || !region.bits->test(block % kRegionBlockCount);
+  return region.is_loaded && (!region.bits || !region.bits->test(block % kRegionBlockCount));
 }
 
 void CloneVolume::mark_blocks(BlockRange range, bool may_be_written) {
@@ -55,7 +55,7 @@ bool CloneVolume::start_loads(BlockRange range) {
     }
     are_loaded &= region.is_loaded;
   }
-  return are_loaded;
+  return are_loaded || are_loads_throttled_;
 }
 
 Future<> CloneVolume::load_region(std::uint64_t region_index) {
@@ -69,6 +69,7 @@ Future<> CloneVolume::load_region(std::uint64_t region_index) {
     }
   }
   regions_[region_index].is_loaded = true;
+  are_loads_throttled_ = written.is_throttled;
   region_loaded_.notify_all();
 }
 

@@ -46,7 +46,7 @@ class CloneVolume final : public BackendVolume {
 
   bool is_known_unwritten(std::uint64_t block) const;
   void mark_blocks(BlockRange range, bool may_be_written);
-  // Returns true if every region of `range` is loaded.
+  // Returns true if a read of `range` need not wait for a load.
   bool start_loads(BlockRange range);
   Future<> load_region(std::uint64_t region_index);
   Future<ReadResult> read_after_loads(BlockRange range);
@@ -58,6 +58,7 @@ class CloneVolume final : public BackendVolume {
   EventLoop* loop_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t completed_write_count_ = 0;
+  bool are_loads_throttled_ = false;  // If so, reads ask the object instead of waiting for them.
   Condition region_loaded_;
   std::map<std::uint64_t, Region> regions_;
 };

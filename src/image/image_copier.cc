@@ -19,6 +19,7 @@ constexpr std::uint64_t kMaxBatchBlockCount = 8 * kMiB / kBlockSize;
 constexpr std::size_t kMaxBatchRangeCount = 256;
 // A longer range to preserve is a discard, and may be mostly holes.
 constexpr std::uint64_t kMaxUnqueriedBlockCount = kMaxBatchBlockCount;
+constexpr std::uint64_t kMaxQueryBlockCount = kGiB / kBlockSize;
 // Beyond this many scattered ranges, preserving whole aligned units keeps the set from growing.
 constexpr std::size_t kMaxExactRangeCount = 1 << 20;
 constexpr std::uint64_t kCoarseUnitBlockCount = kMiB / kBlockSize;
@@ -140,10 +141,16 @@ Future<Status> ImageCopier::serve_requests() {
 }
 
 Future<Result<std::deque<BlockRange>>> ImageCopier::list_allocated_ranges(BlockRange range) {
-  const Result<std::vector<BlockRange>> allocated = co_await source_.find_allocated_ranges(range);
-  CO_RETURN_IF_ERROR(allocated);
-  progress_time_ = loop_.get_time();
-  co_return std::deque<BlockRange>(allocated->begin(), allocated->end());
+  std::deque<BlockRange> ranges;
+  // One paced query of a long range could outlast the timeout of check_progress().
+  for (std::uint64_t first = range.first; first < range.get_end(); first += kMaxQueryBlockCount) {
+    const BlockRange part = range.intersect({first, kMaxQueryBlockCount});
+    const Result<std::vector<BlockRange>> allocated = co_await source_.find_allocated_ranges(part);
+    CO_RETURN_IF_ERROR(allocated);
+    progress_time_ = loop_.get_time();
+    ranges.insert(ranges.end(), allocated->begin(), allocated->end());
+  }
+  co_return ranges;
 }
 
 Future<Status> ImageCopier::copy_batch(std::deque<BlockRange>& ranges,

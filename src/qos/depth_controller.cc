@@ -14,6 +14,7 @@ constexpr double kMinDepth = 2;
 constexpr double kMaxDepth = 256;
 // The target latency is the baseline times this factor, plus the allowance.
 constexpr double kLatencyFactor = 1.5;
+constexpr double kDeviceQueueFactor = 2;  // Times the target.
 // The allowance covers the thread's late completions. It is a fraction of the reads' lowest budget.
 constexpr double kMinAllowanceSeconds = 100e-6;
 constexpr double kAllowanceFraction = 0.15;
@@ -75,12 +76,15 @@ void DepthController::record_completion(Operation operation, bool was_unloaded, 
     baseline +=
         ((is_established ? std::min(latency, 4 * baseline) : latency) - baseline) / sample_count;
   }
-  if (has_waiter) {
-    depth_ *= --batch_remainder_ == 0 ? kIdleDeviceFactor : 1;
-    const double allowance_seconds = std::max(
-        kMinAllowanceSeconds,
-        kAllowanceFraction * to_seconds(std::min(latency_budget_, previous_latency_budget_)));
-    const double target_seconds = kLatencyFactor * to_seconds(baseline) + allowance_seconds;
+  const double allowance_seconds = std::max(
+      kMinAllowanceSeconds,
+      kAllowanceFraction * to_seconds(std::min(latency_budget_, previous_latency_budget_)));
+  const double target_seconds = kLatencyFactor * to_seconds(baseline) + allowance_seconds;
+  // A depth that exceeds the whole load leaves no waiter, however long the queue in the device is.
+  const bool has_device_queue = sample_count > 0 && active_count_ >= kMinDepth &&
+                                to_seconds(latency) > kDeviceQueueFactor * target_seconds;
+  if (has_waiter || has_device_queue) {
+    depth_ *= has_waiter && --batch_remainder_ == 0 ? kIdleDeviceFactor : 1;
     const double error = std::max(1 - to_seconds(latency) / target_seconds, -1.0);
     depth_ = std::clamp(depth_ + kGain * error, kMinDepth, kMaxDepth);
   }

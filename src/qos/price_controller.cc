@@ -16,6 +16,8 @@ constexpr double kTargetReadSeconds = 0.001;
 constexpr double kMinTargetOperationCount = 8;
 // Writes need a longer one, so that a commit round amortizes its syncs.
 constexpr double kTargetWriteSeconds = 0.022;
+// Without spare capacity, a writer cannot make up for the wait between its rounds.
+constexpr double kMinTargetWriteSeconds = 0.018;
 constexpr double kTargetWriteSyncCount = 16;
 
 constexpr double kProportionalGain = 0.35;
@@ -30,7 +32,7 @@ constexpr double kMaxFloorStep = 0.1;
 // Floors shrink once the spare share is below this fraction of the traffic.
 constexpr double kMinSpareFraction = 0.03;
 // Far below one, because the divisor also moves reads between replicas.
-constexpr double kFloorGain = 0.25;
+constexpr double kFloorGain = 0.3;
 // The backlog's noise must not raise the signals far below the target. In multiples of the target:
 constexpr double kMinFloorBacklog = 1;
 constexpr double kMinPriceBacklog = 0.5;
@@ -103,8 +105,10 @@ double PriceController::compute_step() {
       interval_.completed_cost / static_cast<double>(interval_.completed_count);
   const double target =
       std::max(kTargetReadSeconds * capacity_iops_, kMinTargetOperationCount * operation_cost);
+  const double write_seconds =
+      std::max(kTargetWriteSeconds / congestion_.floor_divisor, kMinTargetWriteSeconds);
   const double write_target =
-      (kTargetWriteSeconds + kTargetWriteSyncCount * sync_seconds_) * capacity_iops_;
+      (write_seconds + kTargetWriteSyncCount * sync_seconds_) * capacity_iops_;
   const double reads = interval_.read_backlog_integral / interval_.seconds;
   const double writes = interval_.write_backlog_integral / interval_.seconds;
   relative_backlog_ = reads / target + writes / std::max(target, write_target);

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 // Without this margin, a volume that runs at exactly its paid rate never repays a backlog.
 constexpr double kFloorMargin = 1.02;
+// A floor includes no overhead from this divisor on, so overhead takes no other volume's paid rate.
+constexpr double kMaxOverheadDivisor = 1.05;
 // Unused time that a volume may spend later. It covers the gap between two destage rounds.
 constexpr Duration kCredit = -kMinSlack;
 // A volume that keeps sending saves less, or it would follow a rising price too late.
@@ -75,8 +77,14 @@ void VolumePacer::set_options(const PacerOptions& options) {
   dispatch_turns();
 }
 
+double VolumePacer::get_floor_iops() const {
+  const double fraction =
+      std::max(kMaxOverheadDivisor - floor_divisor_, 0.0) / (kMaxOverheadDivisor - 1);
+  return options_.paid_iops * (1 + fraction * options_.overhead_ratio);
+}
+
 double VolumePacer::get_neutral_price(TimePoint now) const {
-  return options_.weight / std::max(options_.paid_iops / floor_divisor_, get_iops(now));
+  return options_.weight / std::max(get_floor_iops() / floor_divisor_, get_iops(now));
 }
 
 Future<VolumePacer::Turn> VolumePacer::acquire_turn(Traffic traffic) {
@@ -87,7 +95,7 @@ Future<VolumePacer::Turn> VolumePacer::acquire_turn(Traffic traffic) {
 
 RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion congestion,
                                        TimePoint now) {
-  const double paid_seconds = cost / (kFloorMargin * options_.paid_iops);
+  const double paid_seconds = cost / (kFloorMargin * get_floor_iops());
   const Duration floor_time = to_duration(std::min(paid_seconds * congestion.floor_divisor,
                                                    std::max(paid_seconds, kMaxFloorDebtSeconds)));
   if (now != charge_time_) {
@@ -112,7 +120,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   }
   write_price_ += traffic == Traffic::kRead ? 0 : (congestion.price - write_price_) / 8;
   if (traffic == Traffic::kWrite && congestion.price > 0) {
-    const double iops = options_.paid_iops + options_.weight / write_price_;
+    const double iops = get_floor_iops() + options_.weight / write_price_;
     peak_clock_ = std::max(peak_clock_, now - 2 * kWriteBatchInterval) +
                   to_duration(std::min(cost / (kPeakRateFactor * iops), paid_seconds));
   }
@@ -136,7 +144,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   meter_.record_amount(cost, now);
   // A read can avoid an expensive shard, but destage cannot: the mean price sets its rate.
   const double floor_price =
-      (is_read ? congestion.price : write_price_) * options_.paid_iops / floor_divisor_;
+      (is_read ? congestion.price : write_price_) * get_floor_iops() / floor_divisor_;
   // A volume with few outstanding reads needs a low latency for its rate, even above its floor.
   const Duration budget = is_read ? std::min(compute_read_budget(cost, 1), kMaxSlack) : kMaxSlack;
   floor_slack_ = slack;
@@ -154,7 +162,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
 
 void VolumePacer::advance_guest_clock(double cost, TimePoint now) {
   // Half of the spare rate is the guest's, and the other half reduces the backlog.
-  const double iops = kGuestFloorMargin * options_.paid_iops / floor_divisor_ +
+  const double iops = kGuestFloorMargin * get_floor_iops() / floor_divisor_ +
                       options_.weight / (2 * std::max(mean_price_, 1 / kMaxPrice));
   guest_clock_ = std::min(std::max(guest_clock_, now - kCredit) + to_duration(cost / iops),
                           now + std::max(kMaxGuestLead, to_duration(kMinGuestLeadCost / iops)));
@@ -172,7 +180,7 @@ Duration VolumePacer::compute_read_budget(double cost, std::size_t unsent_count)
 }
 
 Duration VolumePacer::compute_budget(double outstanding_cost) const {
-  return to_duration(outstanding_cost * floor_divisor_ / options_.paid_iops);
+  return to_duration(outstanding_cost * floor_divisor_ / get_floor_iops());
 }
 
 void VolumePacer::start_batch(TimePoint now) {
@@ -195,14 +203,14 @@ double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::
   sample.latency += traffic == Traffic::kWrite ? batch_gap_ : 0s;
   // One batch can repay the whole lag that the slack remembers, so the rate decides for writes.
   sample.is_behind = traffic == Traffic::kWrite
-                         ? get_iops(now) < kBehindWriteFactor * options_.paid_iops
+                         ? get_iops(now) < kBehindWriteFactor * get_floor_iops()
                          : floor_slack_ < kBehindSlack;
   sample.has_spare_share = spare_fraction_ > kMinSpareFraction;
   return monitors_[to_integer(traffic)].record_sample(sample, now);
 }
 
 double VolumePacer::get_max_write_balance() const {
-  return kMaxWriteBalanceSeconds * options_.paid_iops;
+  return kMaxWriteBalanceSeconds * get_floor_iops();
 }
 
 bool VolumePacer::has_waiter(Traffic traffic) {
@@ -216,7 +224,7 @@ bool VolumePacer::has_waiter(Traffic traffic) {
 bool VolumePacer::is_read_window_full() const {
   return read_window_cost_ >= kMinReadWindowCost &&
          static_cast<double>(read_window_cost_) >=
-             std::max(options_.paid_iops / floor_divisor_ * to_seconds(kFloorReadWindow),
+             std::max(get_floor_iops() / floor_divisor_ * to_seconds(kFloorReadWindow),
                       get_iops(loop_.get_time()) * to_seconds(kSpareReadWindow));
 }
 

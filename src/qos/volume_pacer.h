@@ -23,6 +23,7 @@ struct PacerOptions {
   double min_write_share = 0;
   // Writes are backlogged, so they keep their share across the gaps between their batches.
   bool is_write_urgent = false;
+  double overhead_ratio = 0;  // The floor grows by this fraction while the floors fit.
 };
 
 // The host's half of the rate controller: it limits one volume's backend traffic to its floor plus
@@ -90,6 +91,7 @@ class VolumePacer {
   using Queue = std::deque<Promise<Turn>>;
 
   Queue& get_queue(Traffic traffic) { return queues_[to_integer(traffic)]; }
+  double get_floor_iops() const;
   TimePoint get_write_time() const {
     return std::max(peak_clock_, std::min(floor_clock_, spare_clock_));
   }

@@ -178,6 +178,7 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
   const Geometry& geometry = store.get_geometry();
   Message<proto::FindAllocatedResponse> response;
   std::vector<TableRead> reads;
+  const TimePoint arrival_time = store.get_scheduler().update_price().get_time();
   const bool includes_zeroed = request.body.includes_zeroed();
   for (const std::uint32_t chunk_index : request.body.chunk_indexes()) {
     const BlockRange range = geometry.get_chunk_range(chunk_index);
@@ -213,6 +214,10 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
           {*key, replicas.get_catch_up_id(key->group_index), read_block_table(store, *key)});
     }
   }
+  const auto load_count = static_cast<std::uint64_t>(
+      std::ranges::count_if(reads, [](const TableRead& read) { return !read.entries.is_ready(); }));
+  response.body.set_table_read_cost(static_cast<std::uint32_t>(
+      load_count * count_paid_ios(store.get_index().get_layout().table_bytes)));
   for (TableRead& read : reads) {
     const Result<std::vector<BlockEntry>> entries = co_await read.entries;
     CO_RETURN_IF_ERROR(entries);
@@ -231,6 +236,7 @@ Future<Result<Message<proto::FindAllocatedResponse>>> find_allocated_blocks(
       }
     }
   }
+  store.get_scheduler().make_congestion(arrival_time).encode(response.body);
   co_return response;
 }
 

@@ -152,14 +152,7 @@ TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
   load_.measure_for(1s);
   load_.set_total_quota(iops / 2);
   load_.measure_for(2s);
-  if (GetParam() == Workload::kReads) {
-    // A reader at depth 1 waits for the two stalls on each disk that show the new quota. Depending
-    // on the seed, its worst window is from 0.84 to 1.01.
-    expect_at_least("worst_window", load_.get_worst_window(), kDisturbedWindowTarget,
-                    ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
-  } else {
-    verify_worst_window(kDisturbedWindowTarget);
-  }
+  verify_worst_window(kDisturbedWindowTarget);
   verify_utilization();
 }
 

@@ -53,9 +53,19 @@ class TenantRateTest : public testing::Test {
     };
   }
 
-  void saturate_backend(std::uint64_t device_iops, std::uint64_t paid_iops) {
-    add_volume("host2", paid_iops).load = make_reads(kBlockSize, 128);
+  std::function<std::uint64_t()> make_misaligned_offsets() {
+    return [this] {
+      const std::uint64_t offset_count = kVolumeBytes / (16 * kKiB) - 2;
+      return 63 * kSectorSize +
+             scenario->get_simulator().get_random().generate_below(offset_count) * 16 * kKiB;
+    };
+  }
+
+  LoadedVolume& saturate_backend(std::uint64_t device_iops, std::uint64_t paid_iops) {
+    LoadedVolume& reader = add_volume("host2", paid_iops);
+    reader.load = make_reads(kBlockSize, 128);
     set_device_iops(NodeType::kStorage, device_iops);
+    return reader;
   }
 
   double measure_worst_window(LoadedVolume& volume, Duration duration = 3s) {
@@ -189,13 +199,26 @@ TEST_F(TenantRateTest, ReaderKeepsItsRateInAPartitionAtSector63) {
   LoadedVolume& reader = add_volume("host0", 500);
   saturate_backend(2000, 4000);
   reader.load = make_reads(16 * kKiB, 32);
-  reader.choose_offset = [this] {
-    const std::uint64_t offset_count = kVolumeBytes / (16 * kKiB) - 2;
-    return 63 * kSectorSize +
-           scenario->get_simulator().get_random().generate_below(offset_count) * 16 * kKiB;
-  };
-  expect_at_least("misaligned_requests_cost_more", measure_worst_window(reader), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.6});
+  reader.choose_offset = make_misaligned_offsets();
+  expect_at_least("misaligned_requests_cost_more", measure_worst_window(reader), kWindowTarget);
+}
+
+TEST_F(TenantRateTest, WriterKeepsItsRateInAPartitionAtSector63) {
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 200);
+  saturate_backend(1000, 700);
+  writer.load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32};
+  writer.choose_offset = make_misaligned_offsets();
+  expect_at_least("worst_window", measure_worst_window(writer), kWindowTarget);
+}
+
+TEST_F(TenantRateTest, PartialBlocksTakeNoPaidRateOfANeighbour) {
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 1400);
+  LoadedVolume& neighbour = saturate_backend(1000, 1400);
+  reader.load = make_reads(16 * kKiB, 32);
+  reader.choose_offset = make_misaligned_offsets();
+  expect_at_least("worst_window", measure_worst_window(neighbour), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNodeStops) {

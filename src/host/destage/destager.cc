@@ -97,6 +97,7 @@ Future<> Destager::follow_throttling() {
       saturation_timer_ = loop_.sleep_for(kSaturationMemory);
     }
     co_await loop_.sleep_for(kThrottledRoundDuration);
+    overhead_ratio_ = callbacks_.get_overhead_ratio();
     // A guest whose writes wait for the budget has few new ones, whatever its demand.
     backlog_share_ = std::clamp(
         (get_fill_fraction() - kMinBacklogFraction) / (kMaxBacklogFraction - kMinBacklogFraction),
@@ -168,6 +169,7 @@ void Destager::handle_new_work() {
   rate.reports_no_space = true;
   rate.committed_sequence = rate_.committed_sequence;
   rate.is_destage_urgent = is_under_pressure();
+  rate.overhead_ratio = overhead_ratio_;
   rate.is_destage_periodic = is_periodic_;
   rate.guest_write_count = count_guest_writes();
   if (rate.is_destage_urgent) {

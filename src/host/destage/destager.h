@@ -26,6 +26,7 @@ class Destager {
     // The budget is zero while no fragment is open; destage then does not wait for more writes.
     std::function<DirtyUsage()> get_usage;
     std::function<bool(Sequence)> has_two_copies;
+    std::function<double()> get_overhead_ratio;
   };
 
   Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
@@ -105,6 +106,7 @@ class Destager {
   VolumeRate rate_;              // As last given to the backend.
   Sequence counted_sequence_{};  // count_guest_writes() has passed this record.
   double backlog_share_ = 0;     // For VolumeRate::destage_share.
+  double overhead_ratio_ = 0;
   BackendThrottling throttling_;
   TimePoint throttling_expiry_;
   TimePoint latency_bound_expiry_;

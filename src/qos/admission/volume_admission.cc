@@ -6,6 +6,8 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kReadSliceBytes = 64 * kKiB;
+// A write of one paid I/O may need two reads and a second I/O for its data.
+constexpr double kMaxOverheadRatio = 3;
 
 }  // namespace
 
@@ -47,7 +49,7 @@ std::uint64_t VolumeAdmission::record_read_arrival(std::uint64_t size_bytes, Tim
 }
 
 void VolumeAdmission::record_read_completion(std::uint64_t size_bytes, TimePoint now) {
-  delivery_meter_.record_amount(static_cast<double>(count_paid_ios(size_bytes)), now);
+  record_delivery(count_paid_ios(size_bytes), now);
   pacer_.record_read(count_paid_ios(size_bytes), now);
 }
 
@@ -81,8 +83,25 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
   if (!write.has_waited) {
     share_.clear_delay(/*is_write=*/true);
   }
-  delivery_meter_.record_amount(static_cast<double>(paced_write.paid_io_count), now);
+  record_delivery(paced_write.paid_io_count, now);
   return std::nullopt;
+}
+
+void VolumeAdmission::record_delivery(std::uint64_t io_count, TimePoint now) {
+  delivery_meter_.record_amount(static_cast<double>(io_count), now);
+  recent_delivery_meter_.record_amount(static_cast<double>(io_count), now);
+}
+
+void VolumeAdmission::record_overhead(std::uint64_t io_count) {
+  if (io_count > 0) {
+    overhead_meter_.record_amount(static_cast<double>(io_count), loop_.get_time());
+  }
+}
+
+double VolumeAdmission::get_overhead_ratio() const {
+  const TimePoint now = loop_.get_time();
+  return std::min(overhead_meter_.get_rate(now) / (recent_delivery_meter_.get_rate(now) + 1),
+                  kMaxOverheadRatio);
 }
 
 void VolumeAdmission::fill_report(proto::VolumeReport& report) const {

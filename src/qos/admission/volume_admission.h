@@ -65,9 +65,17 @@ class VolumeAdmission {
   std::optional<Delay> try_admit_write(const Write& write, const DirtyUsage& usage,
                                        std::uint64_t in_flight_bytes, TimePoint now);
 
+  // For backend I/Os that a request needs beyond its paid I/Os, because it has partial blocks.
+  void record_overhead(std::uint64_t io_count);
+  // The value for VolumeRate::overhead_ratio.
+  double get_overhead_ratio() const;
+
   void fill_report(proto::VolumeReport& report) const;
 
  private:
+  static constexpr Duration kOverheadTimeConstant = std::chrono::milliseconds(100);
+
+  void record_delivery(std::uint64_t io_count, TimePoint now);
   Future<> wait_for_position(std::uint64_t position);
 
   EventLoop& loop_;
@@ -77,6 +85,8 @@ class VolumeAdmission {
   ReadWindow read_window_{loop_, share_};
   WritePacer pacer_;
   qos::RateMeter delivery_meter_{std::chrono::seconds(1)};
+  qos::RateMeter recent_delivery_meter_{kOverheadTimeConstant};
+  qos::RateMeter overhead_meter_{kOverheadTimeConstant};
   // The end of the latest delay for each reason.
   TimePoint limit_delay_time_ = TimePoint::min();
   TimePoint budget_delay_time_ = TimePoint::min();

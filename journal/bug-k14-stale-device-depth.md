@@ -1,0 +1,22 @@
+# A device that became slower kept its depth (K14)
+
+Known from the documents as a reader at depth 1 that got 0.87 while a quota halved. The fixer (a model) found the cause by
+tracing each device operation for [cold_clone_starves_neighbour](bug-cold-clone-starves-neighbour.md).
+
+**Cause.** `DepthController` adapted only while operations waited for it. A depth that had grown beyond the whole load left no
+waiter, so it stayed. The queue then formed inside the device, where neither deadlines nor the price see it.
+
+**Fix.** The depth also falls without a waiter, if the device has three operations and twice its target latency.
+
+| `FloorsRecoverWhenQuotaHalves/Reads` | Seeds below 0.9 |
+|---|---|
+| Before | 4 of 20 |
+| Hedging after 10 ms instead of 40 for shallow queues (dropped) | 4 of 20 |
+| Also trusting the second of two long stalls (dropped) | 9 of 40 |
+| The fix alone | None of 30; the worst is 0.92 |
+
+**Tests.** That one, which was an expected failure, and `AllocationQueryTest.ColdCloneAndItsNeighbourKeepTheirRates`, at 0.89 without the fix.
+
+**Side effect.** `OversubscribedVolumesDegradeInProportion/Writes` had almost no margin, and 2 of 15 seeds now got 0.642 for a target of
+0.643. A longer write backlog or a lower gain of the divisor made it worse (0.58 to 0.64). An oversubscribed shard now aims at
+18 ms instead of 22, with a gain of 0.3 instead of 0.25. The margin is still only 1%.

@@ -1,0 +1,110 @@
+// Allocation queries of a volume whose block tables exceed the storage nodes' caches.
+
+#include <gtest/gtest.h>
+
+#include "image/clone_volume.h"
+#include "stamped_blocks.h"
+#include "targets/target_check.h"
+#include "tenant_load.h"
+
+namespace twinblk::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kChunkBlockCount = 1024;
+constexpr std::uint64_t kChunkCount = 4096;
+constexpr BlockRange kVolumeRange{0, kChunkCount* kChunkBlockCount};
+constexpr VolumeRate kRate{.paid_iops = 500, .weight = 500};
+
+class AllocationQueryTest : public ::testing::Test {
+ protected:
+  // Writes the first block of each chunk, and sells 3,500 of 6,000 IOPS.
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.wait_until_healthy());
+    volume_ = simulator_.run_until_ready(host_->backend->open_volume(VolumeId{1}, Epoch{1}));
+    const BlockData data = make_extent({0, 1}, 1).data;
+    std::vector<Extent> extents(kChunkCount);
+    for (std::uint64_t index = 0; index < kChunkCount; ++index) {
+      extents[index] = {{index * kChunkBlockCount, 1}, data};
+    }
+    ASSERT_TRUE(simulator_.run_until_ready(volume_->write(extents)).is_ok());
+    simulator_.run_until_ready(neighbour_.prepare_volume());
+    volume_->set_rate(kRate);
+    simulator_.run_for(1s);
+    for (TestStorageNode& node : cluster_.get_nodes()) {
+      node.devices[0]->get_options().service_time = 500us;
+    }
+    neighbour_.start_load();
+    simulator_.run_for(1s);
+    start_time_ = simulator_.get_elapsed_time();
+  }
+
+  void verify_neighbour_rate() {
+    simulator_.run_for(3s);
+    expect_at_least("worst_window", neighbour_.get_worst_window(start_time_, start_time_ + 3s),
+                    0.9);
+  }
+
+  // In requests of the size that nbdinfo uses.
+  Future<std::uint64_t> count_allocated_blocks() {
+    constexpr std::uint64_t kQueryBlockCount = 2 * kGiB / kBlockSize;
+    std::uint64_t block_count = 0;
+    for (std::uint64_t first = 0; first < kVolumeRange.count; first += kQueryBlockCount) {
+      const auto ranges = co_await volume_->find_allocated_ranges({first, kQueryBlockCount});
+      for (const BlockRange& range : *ranges) {
+        block_count += range.count;
+      }
+    }
+    co_return block_count;
+  }
+
+  // Each chunk's first block has data, and its second is inherited from an empty image.
+  Future<> read_continuously(BackendVolume& clone) {
+    for (;; ++read_count_) {
+      RandomSource& random = simulator_.get_random();
+      const std::uint64_t block =
+          random.generate_below(kChunkCount) * kChunkBlockCount + random.generate_below(2);
+      const auto extents = co_await clone.read({block, 1});
+      EXPECT_EQ(extents->front().is_zero(), block % 2 == 1);
+    }
+  }
+
+  BackendCluster cluster_{
+      {.seed = 1 + static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)),
+       .node_count = 3,
+       .device_size_bytes = 32 * kGiB,
+       .placement = {.chunk_size_bytes = kChunkBlockCount * kBlockSize, .group_count = 8},
+       .storage = {.table_cache_bytes = 8 * kMiB}}};
+  Simulator& simulator_ = cluster_.get_simulator();
+  std::unique_ptr<TestHost> host_ = cluster_.create_host("host0");
+  std::unique_ptr<TestHost> neighbour_host_ = cluster_.create_host("host1");
+  Tenant neighbour_{*neighbour_host_, VolumeId{2}, {.paid_iops = 3000, .read_depth = 32}};
+  std::unique_ptr<BackendVolume> volume_;
+  Duration start_time_{};
+  std::uint64_t read_count_ = 0;
+};
+
+TEST_F(AllocationQueryTest, QueryOfAWholeVolumeIsExactAndLeavesANeighbourItsRate) {
+  Future<std::uint64_t> block_count = count_allocated_blocks();
+  verify_neighbour_rate();
+  neighbour_.stop_load();
+  EXPECT_EQ(simulator_.run_until_ready(block_count), kChunkCount);
+}
+
+TEST_F(AllocationQueryTest, ColdCloneAndItsNeighbourKeepTheirRates) {
+  CloneVolume clone(
+      std::move(volume_),
+      simulator_.run_until_ready(host_->backend->open_volume(VolumeId{3}, kImmutableEpoch)),
+      kVolumeRange.get_size_bytes());
+  clone.set_rate(kRate);
+  TaskSet readers;
+  for (int index = 0; index < 32; ++index) {
+    readers.add_task(read_continuously(clone));
+  }
+  verify_neighbour_rate();
+  expect_at_least("clone_share", static_cast<double>(read_count_) / (3 * kRate.paid_iops), 0.9);
+}
+
+}  // namespace
+}  // namespace twinblk::testing
