@@ -90,6 +90,7 @@ void CachedVolume::adopt_kept_blocks(const CacheStamp& stamp) {
     }
     tenant_id_ = kept_id;
     cache_.index.set_weight(kept_id, 1);
+    cache_.index.record_activity(kept_id, cache_.loop.get_time());
   }
 }
 

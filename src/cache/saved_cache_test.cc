@@ -71,6 +71,30 @@ TEST_F(SavedCacheTest, KeptBlocksOutsideStaleRangesSurvivePowerLoss) {
   EXPECT_THAT(count_hits(kRange), testing::AnyOf(kRange.count - 50, kRange.count - 51));
 }
 
+TEST_F(SavedCacheTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
+  // Streamed blocks have no reservation, so these reads are scattered.
+  const auto count_scattered_hits = [this] {
+    std::uint64_t hit_count = 0;
+    for (std::uint64_t index = 0; index < 500; ++index) {
+      hit_count += count_hits({10'000 + index * 301, 1});
+    }
+    return hit_count;
+  };
+  count_scattered_hits();
+  stop_cache({kRange});
+  simulator.run_for(std::chrono::hours(1));
+  start_cache(kStamp);
+  ModelVolume neighbor_volume{.id = 2};
+  ReadStatistics neighbor_statistics;
+  const auto neighbor = cache->wrap_volume(std::make_unique<ModelBackend>(loop, neighbor_volume),
+                                           16 * kGiB, neighbor_statistics);
+  for (int count = 0; count < 30'000; ++count) {
+    const BlockRange range{simulator.get_random().generate_below(8000) * 101, 1};
+    ASSERT_TRUE(simulator.run_until_ready(neighbor->read(range)).is_ok());
+  }
+  EXPECT_GE(count_scattered_hits(), 490);
+}
+
 TEST_F(SavedCacheTest, OutdatedBlocksOfAVolumeDoNotHideItsCurrentOnes) {
   view->keep_blocks({.object_id = kStamp.object_id, .version = kStamp.version - 1}, {});
   view = cache->wrap_volume(std::make_unique<ModelBackend>(loop, volume), kGiB, statistics);
