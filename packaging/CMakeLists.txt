@@ -9,7 +9,7 @@ install(FILES twinblk.bash DESTINATION share/bash-completion/completions RENAME 
 install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/twinblk/monitoring)
 install(DIRECTORY DESTINATION /etc/twinblk)
 install(DIRECTORY examples ../docs DESTINATION ${documentation})
-install(FILES ../README.md DESTINATION ${documentation})
+install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documentation})
 install(FILES ../LICENSE DESTINATION ${documentation} RENAME copyright)
 install(CODE "execute_process(COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/generate_manual.py
   $<TARGET_FILE:twinblk> \$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/share/man/man1/twinblk.1.gz

@@ -35,8 +35,7 @@ AuditRecord::AuditRecord(const PeerIdentity& caller, const std::string& address,
   static std::atomic<std::uint64_t> last_call_number;
   std::string_view method = request.GetDescriptor()->name();
   method.remove_suffix(std::string_view("Request").size());
-  is_query_ = method.starts_with("Get") || method.starts_with("List") ||
-              method.starts_with("Show") || method == "BindCommand";
+  is_query_ = method.starts_with("Get") || method.starts_with("List") || method.starts_with("Show");
   description_ =
       fmt::format(R"(call={} caller="{}" role="{}" address={} method={} request={{ {}}})",
                   ++last_call_number, absl::CEscape(caller.name), absl::CEscape(caller.role),

@@ -75,6 +75,7 @@ def test_administrative_actions_are_logged_with_the_caller(shared_cluster: Local
         assert any(f'method={method} request={{ name: "audited"' in line
                    and line.endswith('result="ok"') for line in lines), lines
     assert r'name: "a\" result=\"ok"' in lines[-1] and "is invalid" in lines[-1]
+    assert "method=BindCommand" in log
     assert "GetStatus" not in log
 
 
