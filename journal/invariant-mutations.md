@@ -102,3 +102,17 @@ the lease check after a read: a read that began under a valid lease is lineariza
 | I19 | `fill_blocks` ignores `is_current` | `ReadCacheRandomTest.ReadsReflectCompletedWritesUnderFaults` |  |
 | I19 | `invalidate_fetches` invalidates nothing | `ReadCacheRandomTest.ReadsReflectCompletedWritesUnderFaults` |  |
 | I20 | A `CachedVolume` takes over the tenant and entries of the one before it | `ReadCacheRandomTest.ReadsReflectCompletedWritesUnderFaults` |  |
+
+## The frontends' fixes
+
+One build reverted these fixes together. Every named test failed, and so did each test of `test_command_safety.py`,
+`test_operator_messages.py`, `test_resource_exhaustion.py` and `test_socket_directory.py` on the binary of 200f777.
+
+| Mutation | Test that fails |
+|---|---|
+| `may_start_request` always succeeds | Six cases of `ConnectionGroupTest`, and `ConnectionGroupModelTest` |
+| No stalled NBD connection is released | `NbdServerTest.StoppedClient*` and `ClientThatStops*`, `ConnectionGroupTest.WaitingWritesOf*` |
+| No frontend calls `refresh_size` | Both `RequestBeyondOutdatedSizeIsServed` |
+| The arbiter ignores its record, and halted queues | `VhostUserIsolationTest.FirstFrontend*` and `HaltedQueue*` |
+| Interrupts use `write`; the shard unmaps memory | `VhostUserIsolationTest.FullBlocking*` and `ServerThread*` |
+| A volume has no mapping limit; unpaid work is free | `VhostUserIsolationTest.ConnectionsOfOneVolume*` and `RequestsThatReach*` |

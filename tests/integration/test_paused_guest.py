@@ -162,7 +162,8 @@ def test_guest_survives_a_host_that_ends_during_the_negotiation(
     settings = cluster.run_json("volume", "attach", volume.name, "--host", "host0")
     socket_path = settings["vhost_user_socket"]
     monitor_path = tmp_path_factory.mktemp("m") / "qmp"
-    with MonitoredGuest(volume.qemu_vhost_user_arguments, monitor_path, is_incoming=False) as guest:
+    guest = MonitoredGuest(volume.qemu_vhost_user_arguments, monitor_path, is_incoming=False)
+    with guest:
         cluster.kill_nodes(["host0"])
         os.unlink(socket_path)
         # This listener replaces a host that is killed before its first reply.
