@@ -43,7 +43,14 @@ class ReplicaRollbackTest : public BackendFixture {
     return get_simulator().run_until_ready(volume_->read(range)).get_status().get_code();
   }
 
-  bool is_readable() { return get_read_code({1, 1}) == ErrorCode::kOk; }
+  // Unlike host_, it is no witness of the writes.
+  Result<std::vector<Extent>> read_on_new_host(BlockRange range) {
+    const std::unique_ptr<TestHost> host = cluster_->create_host("host1");
+    const std::unique_ptr<BackendVolume> volume = open_volume(*host, Epoch{2});
+    return get_simulator().run_until_ready(volume->read(range));
+  }
+
+  bool is_readable() { return read_on_new_host({1, 1}).is_ok(); }
 
   void expect_overwrite_on_every_replica() {
     ASSERT_TRUE(cluster_->wait_until_healthy());
@@ -115,9 +122,7 @@ TEST_F(ReplicaRollbackTest, LostDiscardShowsNeitherOldDataNorTheImage) {
 TEST_F(ReplicaRollbackTest, JointRollbackWithinOnePollIsDetectedByAnotherHost) {
   start_and_overwrite();
   start_on_old_images(3);
-  const std::unique_ptr<TestHost> host = cluster_->create_host("host1");
-  const std::unique_ptr<BackendVolume> volume = open_volume(*host, Epoch{2});
-  const auto extents = get_simulator().run_until_ready(volume->read({0, 1}));
+  const auto extents = read_on_new_host({0, 1});
   const bool is_stale = extents.is_ok() && decode_stamps(*extents) != Stamps{8};
   expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
 }
