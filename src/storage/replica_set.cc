@@ -16,11 +16,15 @@ constexpr std::uint64_t kMaxUrgentGroupCount = 16;
 constexpr Duration kUrgentListingDuration = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxListedChunkCount = 1024;
 
-std::size_t count_suspended_nodes(const proto::PlacementMap& map) {
+// Counts the suspended nodes that could not be evicted from all of their groups.
+std::size_t count_blocking_nodes(const proto::PlacementMap& map) {
   std::set<std::string_view> names;
-  for (const proto::PlacementShard& shard : map.shards()) {
-    if (shard.is_suspended()) {
-      names.insert(shard.node_name());
+  for (const proto::PlacementGroup& group : map.groups()) {
+    for (const proto::Replica& replica : group.replicas()) {
+      const proto::PlacementShard& shard = map.shards(static_cast<int>(replica.shard_id()));
+      if (shard.is_suspended() && placement::is_in_sync(replica)) {
+        names.insert(shard.node_name());
+      }
     }
   }
   return names.size();
@@ -53,7 +57,7 @@ ReplicaSet::Replica& ReplicaSet::create_replica(std::uint32_t group_index) {
 
 void ReplicaSet::apply_map() {
   const proto::PlacementMap& map = context_.placement.get_map();
-  const bool is_one_node_suspended = count_suspended_nodes(map) == 1;
+  const bool is_one_node_blocking = count_blocking_nodes(map) == 1;
   for (const proto::PlacementGroup& group : map.groups()) {
     const proto::Replica* entry = placement::find_replica(group, context_.shard_id);
     if (entry == nullptr) {
@@ -63,7 +67,7 @@ void ReplicaSet::apply_map() {
     Replica& replica = create_replica(group.index());
     const bool is_blocked = placement::has_suspended_in_sync_replica(map, group);
     const bool was_blocked = std::exchange(replica.is_blocked, is_blocked);
-    const bool may_be_urgent = is_blocked && is_one_node_suspended;
+    const bool may_be_urgent = is_blocked && is_one_node_blocking;
     const bool becomes_urgent = may_be_urgent && !was_blocked && replica.catch_up.is_pending();
     replica.is_urgent = may_be_urgent && (replica.is_urgent || becomes_urgent);
     if (becomes_urgent) {

@@ -91,7 +91,7 @@ class ReplicaSet {
     bool is_on_bound_device = false;
     bool is_lost = false;     // No in-sync replica is complete.
     bool is_blocked = false;  // An in-sync replica is suspended but cannot be evicted.
-    // The catch-up was running when the group became blocked, by the only suspended node. After
+    // The catch-up was running when the group became blocked, by the only blocking node. After
     // wider failures, unpaced copies would cost the paid rates (journal/suspension-evidence.md).
     bool is_urgent = false;
     Duration list_timeout{};

@@ -133,6 +133,36 @@ TEST_F(RecoveryProgressTest, SlowSourceDoesNotStopCopiesFromAnother) {
   EXPECT_GT(cluster_->get_shard_status(get_node(0))->copied_bytes(), kMiB);
 }
 
+TEST_F(RecoveryProgressTest, GroupsThatASlowNodeBlocksAreRebuiltFirstAfterAnotherNodeDied) {
+  start_cluster({.node_count = 6,
+                 .device_size_bytes = 64 * kMiB,
+                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 128}});
+  write_blocks({0, 512 * kChunkBlockCount}, 7);
+  for (std::size_t index = 0; index < 6; ++index) {
+    get_device(index).get_options().service_time = 10ms;
+  }
+  cluster_->stop_node(get_node(0));
+  get_node(0).record.set_is_draining(true);
+  get_simulator().run_for(1s);
+  get_device(1).get_options() = {.min_latency = 20s, .max_latency = 20s};
+  const Future<Status> write = start_scattered_write(4, 8);
+  const auto has_blocked_group = [&] {
+    const proto::PlacementMap map = cluster_->get_map();
+    return std::ranges::any_of(map.groups(), [&](const proto::PlacementGroup& group) {
+      return placement::has_suspended_in_sync_replica(map, group);
+    });
+  };
+  for (const bool is_blocked : {true, false}) {
+    for (int count = 0; has_blocked_group() != is_blocked; ++count) {
+      ASSERT_LT(count, 600);
+      get_simulator().run_for(100ms);
+    }
+  }
+  // About half of the dead node's 64 groups have no replica on the slow one.
+  const Result<proto::ShardStatus> status = cluster_->get_shard_status(get_node(3));
+  EXPECT_GE(std::ranges::count(status->replicas(), false, &proto::ReplicaStatus::is_caught_up), 8);
+}
+
 TEST_F(RecoveryProgressTest, PauseDuringACommitRoundDoesNotMakeTheDeviceSeemSlow) {
   start_three_nodes();
   const std::uint64_t write_count = get_device(0).get_counters().write_count;
@@ -149,7 +179,7 @@ TEST_F(RecoveryProgressTest, PauseDuringACommitRoundDoesNotMakeTheDeviceSeemSlow
 TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
   start_cluster({.node_count = 9,
                  .device_size_bytes = kGiB,
-                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 32}});
+                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 64}});
   ASSERT_TRUE(get_simulator().run_until_ready(start_scattered_write(12'288, 7)).is_ok());
   std::uint64_t block = 0;
   while (std::ranges::count(cluster_->find_replica_nodes(kVolumeId, block), &get_node(3)) == 0) {
@@ -161,7 +191,13 @@ TEST_F(RecoveryProgressTest, ReadsAfterRestartDoNotWaitForRebuild) {
   cluster_->stop_node(get_node(0));
   get_node(0).record.set_is_draining(true);
   get_simulator().run_for(1s);
-  ASSERT_TRUE(send_write(3, cluster_->get_map().version(), 9, make_extent({block, 1}, 8)).is_ok());
+  // Only the peers get this write, so node 3 has to copy it.
+  for (std::size_t index = 0; index < cluster_->get_nodes().size(); ++index) {
+    if (std::ranges::count(peers, &get_node(index)) > 0) {
+      const Extent extent = make_extent({block, 1}, 8);
+      ASSERT_TRUE(send_write(index, cluster_->get_map().version(), 9, extent).is_ok());
+    }
+  }
   // A slow start would get the node evicted.
   get_device(3).get_options() = {};
   restart_all_nodes();
