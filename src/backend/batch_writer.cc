@@ -74,6 +74,7 @@ class PieceWriter {
   struct ShardProgress {
     Duration max_latency{};
     Status last_error;
+    TimePoint last_result_time;
   };
 
   bool is_outdated(const Piece& piece, std::uint64_t group_version) const {
@@ -264,6 +265,7 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
   while (!deliveries.empty()) {
     const TimePoint start_time = context_.loop.get_time();
     progress.last_error = co_await attempt_delivery(shard_id, deliveries);
+    progress.last_result_time = context_.loop.get_time();
     const ErrorCode code = progress.last_error.get_code();
     if (code == ErrorCode::kOk) {
       co_return;
@@ -427,9 +429,13 @@ void PieceWriter::report_slow_shards() {
   }
   proto::ReportSlowShardsRequest request;
   for (const auto& [shard_id, delay] : delays) {
-    const ErrorCode code = progress_[shard_id].last_error.get_code();
-    if (threshold && delay >= *threshold && code != ErrorCode::kNoSpace &&
-        code != ErrorCode::kConflict && code != ErrorCode::kRefused) {
+    const ShardProgress& progress = progress_[shard_id];
+    const ErrorCode code = progress.last_error.get_code();
+    // A refusal explains only the delay before it.
+    const bool has_refused =
+        code == ErrorCode::kNoSpace || code == ErrorCode::kConflict || code == ErrorCode::kRefused;
+    if (threshold && delay >= *threshold &&
+        (!has_refused || now - progress.last_result_time >= *threshold + kMaxBackoff)) {
       request.add_shard_ids(shard_id);
     }
   }

@@ -163,6 +163,16 @@ TEST_F(RecoveryProgressTest, GroupsThatASlowNodeBlocksAreRebuiltFirstAfterAnothe
   EXPECT_GE(std::ranges::count(status->replicas(), false, &proto::ReplicaStatus::is_caught_up), 8);
 }
 
+TEST_F(RecoveryProgressTest, HungDeviceIsEvictedAlthoughItRefusedAnOutdatedMap) {
+  start_three_nodes();
+  restart_all_nodes();
+  ASSERT_TRUE(cluster_->wait_until_healthy());
+  get_device(1).get_options() = {.min_latency = 1h, .max_latency = 1h};
+  Future<Status> write = start_write({0, 1}, 7);
+  ASSERT_TRUE(completes_within(write, 3s));
+  EXPECT_TRUE(write.get_value().is_ok());
+}
+
 TEST_F(RecoveryProgressTest, PauseDuringACommitRoundDoesNotMakeTheDeviceSeemSlow) {
   start_three_nodes();
   const std::uint64_t write_count = get_device(0).get_counters().write_count;
