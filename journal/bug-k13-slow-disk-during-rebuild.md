@@ -8,7 +8,7 @@
 **Cause.** The slow node is one of the two in-sync replicas of the groups that are being rebuilt, so I13
 keeps it until they are copied.
 
-**Assessment.** No fix was built. Evicting it would leave one complete replica. If that one then died,
+**Assessment.** The wait itself remains. Evicting it would leave one complete replica. If that one then died,
 the old blocks would be only on the slow node and the new ones only on the joining one. P1 then needs a
 recovery that combines two partial replicas, and a map that records since when each has been current. The
 wait is the safe answer without that.
@@ -23,6 +23,13 @@ permits, so the target was idle. After it, four routine groups started just befo
 listings. One source now gets at most two of those permits, and routine copies wait 250 ms when a group becomes
 urgent. Over 32 seeds, the worst stall fell from 3.58 to 3.03 s
 (`RecoveryProgressTest.SlowSourceDoesNotStopCopiesFromAnother` failed before).
+
+A trace of the script itself showed that no copy was urgent at all. That required exactly one suspended node,
+and the dead one counted too, as would any removed node for ever. Only nodes that still have in-sync replicas count
+now (`GroupsThatASlowNodeBlocksAreRebuiltFirstAfterAnotherNodeDied` failed before). The script then passes, with
+a worst window of 493 of 500, because the dirty budget outlasts the copy. With [a faster
+report](bug-refusal-hides-hung-device.md), the wait in the test below fell from 31 to 11 s. It still grows with
+the size of the blocked groups.
 
 **Test.** `KnownLimitsTest.SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction` is an expected
 failure.

@@ -13,6 +13,7 @@ block as valid, so it can be the majority or the only one.
 
 **What is possible.** Comparing replicas would detect a difference while one exists, without showing
 which is right. It would have to precede every read of a block of 0.1.0, since any may be of this kind.
-That was not built. Each new write of the block ends the weakness.
+It would not close the bug either: a group with one running replica must serve, and the two histories above
+then apply again. It was therefore not built. Each new write of the block ends the weakness.
 
 **Test.** `KnownLimitsTest.LostWriteOfFirstReleaseIsDetected` is an expected failure.

@@ -64,7 +64,7 @@ pattern, including a second suspension 1.1 s after the first. That this happened
 | Those copies are not paced. The pacer had charged large transfers at the price that they had caused, and then idled for 2 s | 2.6 s |
 
 Unpaced copies have a cost. After two nodes were paused for 6 s on a saturated backend, `MoveUnderLoadTest` missed its
-write rate for 3 of 8 seeds, and for none with paced ones. They are therefore unpaced only while one node is suspended,
+write rate for 3 of 8 seeds, and for none with paced ones. They are therefore unpaced only while one node blocks groups,
 with which all 8 pass. `SlowStorageTest` then exceeds 3.5 s for 1 of 8 seeds (4.7 s, cause not found), against 6 of 8 before.
 
 What remains is a second to suspend the node and the copy at the devices' speed.

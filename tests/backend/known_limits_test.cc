@@ -83,7 +83,7 @@ TEST_F(KnownLimitsTest, SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction)
   const Duration start_time = get_simulator().get_elapsed_time();
   ASSERT_TRUE(get_simulator().run_until_ready(start_scattered_write(16, 8)).is_ok());
   const std::chrono::duration<double> delay = get_simulator().get_elapsed_time() - start_time;
-  expect_at_most("write_delay_s", delay.count(), 4, ExpectedFailure{.regression_limit = 40});
+  expect_at_most("write_delay_s", delay.count(), 4, ExpectedFailure{.regression_limit = 15});
 }
 
 }  // namespace
