@@ -2,6 +2,7 @@
 
 #include "manager/store/metadata_history.h"
 #include "manager/store/records.h"
+#include "metadata/metadata_replica.h"
 #include "simulation/image_operator.h"
 #include "simulation/restore_fixture.h"
 #include "simulation/simulated_migration.h"
@@ -502,6 +503,84 @@ TEST_F(RestoreFaultTest, RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
   cluster.permit_data_errors();  // Until the managers have the inventories.
   simulator.run_for(3s);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, ManagerOnAnEmptiedEtcdWaitsForTheWitnesses) {
+  create_spare_volume("old");
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  close_manager_ports(true);
+  api::DeleteVolumeRequest request;
+  request.set_name("old");
+  auto deletion = cluster.call_manager_with_retries(&Manager::delete_volume, request, 10s);
+  simulator.run_for(1s);
+  close_manager_ports(false);
+  EXPECT_EQ(simulator.run_until_ready(deletion).get_status().get_code(), ErrorCode::kRefused);
+}
+
+TEST_F(RestoreFaultTest, ForeignBackupDoesNotClaimAnEmptyEtcd) {
+  start_control_plane_alone(make_empty_etcd());
+  proto::MetadataSnapshot foreign;
+  foreign.set_is_complete(true);
+  foreign.mutable_position()->set_cluster_id(2);
+  api::RestoreMetadataRequest request;
+  append_file_frame(*request.mutable_contents(), foreign);
+  EXPECT_FALSE(call_manager(&Manager::restore_metadata, request, 6s).is_ok());
+  start_data_plane();
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+}
+
+TEST_F(RestoreFaultTest, RunningHostThatIsRefusedDegradesTheHealth) {
+  ASSERT_OK(change_attachment(0, ""));
+  ASSERT_OK(change_attachment(1, ""));
+  simulator.run_for(3s);
+  const auto set_paused = [this](bool is_lost_host_paused) {
+    for (SimulatedNode* node : cluster.list_nodes()) {
+      cluster.set_paused(*node, node->type != NodeType::kManager &&
+                                    (node->name == "host3") == is_lost_host_paused);
+    }
+  };
+  set_paused(false);
+  add_filler_keys(4, 1);
+  cluster.set_paused(cluster.get_node("host3"), true);
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  set_paused(true);
+  ASSERT_OK(get_status(restore_backup({"host3"})));
+  cluster.set_paused(cluster.get_node("host3"), false);
+  simulator.run_for(5s);
+
+  const Result<api::ClusterStatus> status = simulator.run_until_ready(cluster.get_status());
+  EXPECT_THAT(status->warnings(), Contains(HasSubstr("host3 did not report")));
+  EXPECT_THAT(status->problems(), Contains(HasSubstr("host3 is refused")));
+}
+
+TEST_F(RestoreFaultTest, RestoreAfterRebootsKeepsTheSocketPaths) {
+  api::AttachVolumeRequest request;
+  request.set_name("volume0");
+  request.set_host("host0");
+  const std::string expected_uri = call_manager(&Manager::attach_volume, request)->nbd_uri();
+  for (const KeyValueList& contents : {make_empty_etcd(), etcd_snapshot}) {
+    replace_etcd(contents, kAllTypes);
+    ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+    simulator.run_for(5s);
+    EXPECT_EQ(call_manager(&Manager::attach_volume, request)->nbd_uri(), expected_uri);
+  }
+}
+
+TEST_F(RestoreFaultTest, KeepersOnTwoBranchesWithoutCommandsProveARestore) {
+  crash_nodes(NodeType::kHost);
+  simulator.run_for(12s);
+  take_backups();
+  for (const char* name : {"storage0", "storage1", "storage2", "storage3"}) {
+    freeze_replicas(true);
+    replace_etcd(etcd_snapshot, {NodeType::kManager});
+    cluster.set_paused(cluster.get_node(name), false);
+    simulator.run_for(4s);
+  }
+  freeze_replicas(false);
+  start_data_plane();
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
   ASSERT_OK(verify_data());
 }
 

@@ -3,6 +3,7 @@
 #include "metadata/record_keys.h"
 #include "proto/placement.pb.h"
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -245,6 +246,21 @@ TEST_F(UnprovenRestoreTest, VolumeIsNotLiftedIfItsDeletionWasLost) {
     const Result<api::Volume> volume = show_volume("volume1");
     EXPECT_TRUE(!volume.is_ok() || volume->state() == "refused");
   }
+}
+
+TEST_F(UnprovenRestoreTest, SecondRefusalOfANewerVolumeIsLifted) {
+  create_spare_volume("created");
+  take_backups();
+  crash_nodes(NodeType::kStorage);
+  absent_journals.clear();
+  exchange_storage_journals();
+  replace_etcd(make_empty_etcd(), {NodeType::kStorage});
+  ASSERT_THAT(restore_backup()->refused_volumes(), testing::Contains("created"));
+  mount_state_directories();
+  ASSERT_OK(get_status(restore_backup()));
+  expect_at_most("second_refusal_is_permanent",
+                 show_volume("created")->state() == "refused" ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {

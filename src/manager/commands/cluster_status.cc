@@ -72,8 +72,9 @@ std::optional<NodeDefect> find_node_defect(const FleetSurvey& survey, const Stat
   return std::nullopt;
 }
 
-void add_nodes(const MetadataCache& cache, const FleetSurvey& survey, const Status& visibility,
+void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const Status& visibility,
                admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
+  const MetadataCache& cache = context.cache;
   for (const auto& [name, record] : cache.get_nodes()) {
     if (record.is_removed()) {
       continue;
@@ -88,7 +89,12 @@ void add_nodes(const MetadataCache& cache, const FleetSurvey& survey, const Stat
                       "serves about {}; move volumes to other hosts",
                       name, node.attached_paid_iops(), record.shards_size(), kHostShardIops));
     }
-    if (const std::optional<NodeDefect> defect = find_node_defect(survey, visibility, record)) {
+    std::optional<NodeDefect> defect = find_node_defect(survey, visibility, record);
+    if (!defect &&
+        context.store.get_membership().is_refused_member(name, context.loop.get_time())) {
+      defect = NodeDefect{"down", "is refused by the managers; see the warnings"};
+    }
+    if (defect) {
       node.set_state(defect->state);
       problems.push_back(
           {.description = fmt::format("{} {} {}", node.role(), name, defect->description)});
@@ -262,7 +268,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   for (std::string& refusal : context.store.list_refused_nodes()) {
     status.add_warnings(std::move(refusal));
   }
-  add_nodes(cache, survey, visibility, status, problems);
+  add_nodes(context, survey, visibility, status, problems);
   add_storage_usage(backend.load, status, problems);
   status.mutable_warnings()->Add(backend.warnings.begin(), backend.warnings.end());
   status.set_is_backend_ready(services.placement.is_ready() &&

@@ -109,6 +109,9 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
     CO_RETURN_IF_ERROR(status);
     status = co_await operation.context.cache.wait_until_loaded();
     if (status.is_ok()) {
+      status = co_await operation.context.store.wait_for_witnesses();
+    }
+    if (status.is_ok()) {
       status = operation.check_binding();
     }
     if (status.is_ok()) {

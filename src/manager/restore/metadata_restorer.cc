@@ -191,7 +191,13 @@ Future<Status> MetadataRestorer::begin_restore(Generation generation,
       generation.clear_contents_revision();
     }
   } else if (!has_map) {
-    generation.set_cluster_id(backup_cluster_id);  // A new etcd, which no node has contacted yet.
+    // No witness can correct the id during the restore, so a foreign backup must not set it.
+    if (!store_.get_membership().has_possible_member(backup_cluster_id, context_.loop.get_time())) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "no node of the cluster has reported; start them, and check that any "
+                           "backup is from their cluster");
+    }
+    generation.set_cluster_id(backup_cluster_id);
     generation.clear_contents_revision();
   }
   CO_RETURN_IF_ERROR(validate_backup_cluster(backup_cluster_id, generation.cluster_id()));
@@ -238,7 +244,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
        .witness = generation.witness(),
        .used_generation = std::max(generation.generation(), command.backup.position().generation()),
        .restore_id = generation.restore_id(),
-       .former_plan = former_plan});
+       .former_plan = former_plan,
+       .idle_branches = sources.list_idle_branches(*source)});
 }
 
 Result<RestorePlan> MetadataRestorer::make_former_plan(const Command& command,

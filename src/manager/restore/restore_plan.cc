@@ -236,7 +236,12 @@ class RestorePlanner {
                         "--lost-node for each one that is lost for good",
                         missing_count, fmt::join(missing_names, ", "));
     }
-    if (!quorum.is_restore_quorum() && !is_etcd_intact()) {
+    // Only the devices of all storage nodes show what such a branch did to the map.
+    const bool are_all_idle = !keepers.empty() && input_.lost_nodes.empty() &&
+                              std::ranges::all_of(keepers, [&](const std::string& name) {
+                                return input_.idle_branches.contains({name, 0});
+                              });
+    if (!quorum.is_restore_quorum() && !are_all_idle && !is_etcd_intact()) {
       general_cause_ = fmt::format("only {} of {} storage nodes have a replica of the metadata",
                                    replica_count, keepers.size());
     }

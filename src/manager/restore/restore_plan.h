@@ -22,6 +22,7 @@ struct RestoreInput {
   std::uint64_t restore_id = 0;
   // The proven plan for what preceded a restore that refused every volume, if there is one.
   const RestorePlan* former_plan = nullptr;
+  std::set<ReportingShard> idle_branches;  // See RestoreSources::list_idle_branches().
 };
 
 struct RestorePlan {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "manager/store/records.h"
 #include "metadata/metadata_replica.h"
 
 namespace twinblk {
@@ -10,6 +11,27 @@ namespace {
 
 // A shard reports about once a second.
 constexpr Duration kMaxReportInterval = std::chrono::seconds(5);
+
+// The first revision of `history` in a term that `other` lacks.
+Revision find_end_of_common_terms(const MetadataHistory& history, const MetadataHistory& other) {
+  std::set<std::uint64_t> other_ids;
+  for (const proto::TermList::Term& term : other.terms.terms()) {
+    other_ids.insert(term.id());
+  }
+  Revision end_revision = history.revision + 1;
+  const auto& terms = history.terms.terms();
+  for (auto term = terms.rbegin(); term != terms.rend() && !other_ids.contains(term->id());
+       ++term) {
+    end_revision = term->first_revision();
+  }
+  return end_revision;
+}
+
+// A node command and an accepted loss write other keys too.
+bool changes_without_command(std::string_view key) {
+  return key.starts_with(kHistoryKeyPrefix) || key.starts_with(kMarkKeyPrefix) ||
+         key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/");
+}
 
 }  // namespace
 
@@ -115,6 +137,25 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
     }
   }
   return selected;
+}
+
+std::set<ReportingShard> RestoreSources::list_idle_branches(const RestoreSource& source) const {
+  std::set<ReportingShard> shards;
+  for (const RestoreSource& branch : sources_) {
+    const Revision end_revision =
+        std::min(find_end_of_common_terms(branch.history, source.history),
+                 find_end_of_common_terms(source.history, branch.history));
+    const bool is_idle = std::ranges::all_of(branch.snapshot.entries(), [&](const auto& entry) {
+      return entry.revision() < end_revision || changes_without_command(entry.key());
+    });
+    for (const auto& [shard, report] : reports_) {
+      if (is_idle && report.has_replica_position() &&
+          branch.contains_position(report.replica_position())) {
+        shards.insert(shard);
+      }
+    }
+  }
+  return shards;
 }
 
 bool RestoreSources::has_open_refusal() const {

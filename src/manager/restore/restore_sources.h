@@ -52,6 +52,8 @@ class RestoreSources {
   }
   // Returns null if the reports contradict every source. The result lives as long as this object.
   const RestoreSource* select_source(Evidence evidence) const;
+  // The shards whose replica has no command that `source` lacks, even if it is from another branch.
+  std::set<ReportingShard> list_idle_branches(const RestoreSource& source) const;
   // True if a restore has refused every volume and none has lifted that. It requires a source.
   bool has_open_refusal() const;
   // The shards whose replica may be a better source than the selected one.

@@ -141,7 +141,13 @@ Status ClusterMembership::check_unproven_claim(const std::string& node_name,
       "node {} is refused: it claims revision={}, which etcd lacks and no manager has signed. If "
       "etcd was rolled back, run `twinblk metadata restore`; otherwise empty its state directory",
       node_name, position.latest_revision());
-  return record_refusal(node_name, error, {}, now);
+  return refuse_member(node_name, error, now);
+}
+
+Status ClusterMembership::refuse_member(const std::string& node_name, Status error, TimePoint now) {
+  error = record_refusal(node_name, std::move(error), {}, now);
+  refusals_.at(node_name).is_member = true;
+  return error;
 }
 
 bool ClusterMembership::is_etcd_emptied(std::uint64_t cluster_id, TimePoint now) const {
@@ -156,19 +162,42 @@ bool ClusterMembership::is_etcd_emptied(std::uint64_t cluster_id, TimePoint now)
       had_placement_map = had_placement_map || !refusal.is_provisional;
     }
   }
-  const auto member_count = std::ranges::count_if(
-      replica_.list_entries(std::string(kNodeKeyPrefix)), [](const KeyValue& entry) {
-        const auto node = parse_record<proto::NodeRecord>(entry);
-        return node.is_ok() && node->role() != proto::NODE_ROLE_MANAGER;
-      });
-  return had_placement_map && witness_count >= kMinWitnessCount && witness_count > member_count;
+  return had_placement_map && witness_count >= kMinWitnessCount && witness_count > count_members();
+}
+
+std::ptrdiff_t ClusterMembership::count_members() const {
+  return std::ranges::count_if(replica_.list_entries(std::string(kNodeKeyPrefix)),
+                               [](const KeyValue& entry) {
+                                 const auto node = parse_record<proto::NodeRecord>(entry);
+                                 return node.is_ok() && node->role() != proto::NODE_ROLE_MANAGER;
+                               });
+}
+
+bool ClusterMembership::has_possible_member(std::uint64_t cluster_id, TimePoint now) const {
+  return count_members() > 0 || std::ranges::any_of(refusals_, [&](const auto& entry) {
+           const Refusal& refusal = entry.second;
+           return refusal.expiry > now &&
+                  (refusal.is_provisional || refusal.journal_cluster_id == 0 ||
+                   refusal.journal_cluster_id == cluster_id);
+         });
+}
+
+bool ClusterMembership::is_current(const std::string& node_name, const Refusal& refusal,
+                                   TimePoint now) const {
+  return refusal.expiry > now &&
+         refusal.node_revision == replica_.find_entry(make_node_key(node_name)).revision;
+}
+
+bool ClusterMembership::is_refused_member(const std::string& node_name, TimePoint now) const {
+  const auto entry = refusals_.find(node_name);
+  return entry != refusals_.end() && entry->second.is_member &&
+         is_current(node_name, entry->second, now);
 }
 
 std::vector<std::string> ClusterMembership::list_recent_refusals(TimePoint now) const {
   std::vector<std::string> messages;
   for (const auto& [node_name, refusal] : refusals_) {
-    if (refusal.expiry > now &&
-        refusal.node_revision == replica_.find_entry(make_node_key(node_name)).revision) {
+    if (is_current(node_name, refusal, now)) {
       messages.emplace_back(refusal.error.get_message());
     }
   }

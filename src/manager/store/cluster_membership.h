@@ -28,12 +28,17 @@ class ClusterMembership {
   // or authority, so it fails only until a second node has one too.
   Status check_unproven_claim(const std::string& node_name, const proto::MetadataPosition& position,
                               TimePoint now);
+  // Records that a node of this cluster is refused because of its position, and returns `error`.
+  Status refuse_member(const std::string& node_name, Status error, TimePoint now);
 
   // True if the recently refused nodes of `cluster_id` show that etcd was emptied: it has no
   // placement map, and they are at least two, not all provisional, and outnumber the nodes that it
   // lists.
   bool is_etcd_emptied(std::uint64_t cluster_id, TimePoint now) const;
   std::vector<std::string> list_recent_refusals(TimePoint now) const;
+  bool is_refused_member(const std::string& node_name, TimePoint now) const;
+  // True if a host or storage node that may belong to `cluster_id` is registered or was refused.
+  bool has_possible_member(std::uint64_t cluster_id, TimePoint now) const;
 
  private:
   struct Refusal {
@@ -42,8 +47,11 @@ class ClusterMembership {
     bool is_provisional = false;
     TimePoint expiry;
     Revision node_revision = 0;  // A registration changes it, and so ends the refusal.
+    bool is_member = false;
   };
 
+  bool is_current(const std::string& node_name, const Refusal& refusal, TimePoint now) const;
+  std::ptrdiff_t count_members() const;
   Status record_refusal(const std::string& node_name, Status error,
                         const proto::MetadataPosition& journal_position, TimePoint now);
   std::uint64_t find_map_id(std::uint64_t cluster_id);

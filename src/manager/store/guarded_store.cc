@@ -21,7 +21,8 @@ using Generation = proto::GenerationRecord;
 constexpr Duration kRetryDelay = 50ms;
 // During a longer outage, other managers may have committed what a rollback then removed.
 constexpr Duration kMaxOutageWithoutTerm = 1s;
-constexpr Duration kMaxReplicaLag = 3s;  // Of a keeper that runs and reaches a manager.
+constexpr Duration kMaxReplicaLag = 3s;        // Of a keeper that runs and reaches a manager.
+constexpr Duration kMaxWitnessDelay = 2500ms;  // Until a running node sends its position.
 // etcd's first write has revision 2, so no key has this one.
 constexpr Revision kImpossibleRevision = 1;
 
@@ -93,6 +94,14 @@ Future<Status> GuardedStore::confirm_state() {
   }
   const Result<MetadataHistory> history = co_await read_history();
   co_return history.is_ok() ? describe_state(history->generation) : check_state();
+}
+
+Future<Status> GuardedStore::wait_for_witnesses() {
+  while (loop_.get_time() < load_time_ + kMaxWitnessDelay && !has_placement_map(replica_)) {
+    co_await loop_.sleep_for(kRetryDelay);
+    CO_RETURN_IF_ERROR(check_state());
+  }
+  co_return Status();
 }
 
 proto::MetadataPosition GuardedStore::get_position() const {
@@ -288,14 +297,15 @@ Future<Status> GuardedStore::compare_position(MetadataHistory history,
   }
   const std::string witness_name = node_name.value_or(kManagerWitnessName);
   if (position.generation() < generation.generation()) {
-    co_return make_error(
-        ErrorCode::kRefused,
-        "{} did not report to the restore of generation={} and may have seen metadata "
-        "that it lacks; {}",
-        witness_name, generation.generation(),
-        generation.is_unproven()
-            ? "start the other absent nodes, and repeat `twinblk metadata restore`"
-            : "empty the node's device and state directory");
+    const Status error =
+        make_error(ErrorCode::kRefused,
+                   "{} did not report to the restore of generation={} and may have seen metadata "
+                   "that it lacks; {}",
+                   witness_name, generation.generation(),
+                   generation.is_unproven()
+                       ? "start the other absent nodes, and repeat `twinblk metadata restore`"
+                       : "empty the node's device and state directory");
+    co_return node_name ? membership_.refuse_member(*node_name, error, loop_.get_time()) : error;
   }
   if (node_name) {
     CO_RETURN_IF_ERROR(verify_claim(history, *node_name, position));
@@ -389,6 +399,7 @@ Future<Status> GuardedStore::load_snapshot() {
   map_version_times_.clear();
   history_.generation = *std::move(generation);
   latest_revision_ = 0;
+  load_time_ = loop_.get_time();
   loaded_revision_ = add_base(list->revision);
   CO_RETURN_IF_ERROR(apply_entries(*std::move(list)));
   needs_snapshot_ = false;

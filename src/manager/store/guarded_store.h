@@ -41,6 +41,9 @@ class GuardedStore final : public MetadataStore {
   Status check_state() const;
   // The same, but it fails only if etcd confirms it: the watch may not show a restore's end yet.
   Future<Status> confirm_state();
+  // An etcd without a placement map may have been emptied. This waits until running nodes would
+  // have reported that, and fails if they do.
+  Future<Status> wait_for_witnesses();
   // Fails if the node belongs to another cluster. Fails too if etcd lacks a revision that the node
   // has seen, and then records the rollback if the node proves it or a second one claims it.
   Future<Status> verify_position(std::string node_name, proto::MetadataPosition position);
@@ -49,6 +52,7 @@ class GuardedStore final : public MetadataStore {
   std::vector<std::string> list_refused_nodes() const {
     return membership_.list_recent_refusals(loop_.get_time());
   }
+  const ClusterMembership& get_membership() const { return membership_; }
 
   // These describe the latest revision that the watch has delivered.
   proto::MetadataPosition get_position() const;
@@ -89,6 +93,7 @@ class GuardedStore final : public MetadataStore {
   MetadataHistory history_;
   std::map<std::uint64_t, TimePoint> map_version_times_;  // When the watch delivered each one.
   Revision loaded_revision_ = 0;
+  TimePoint load_time_;
   Revision latest_revision_ = 0;
   Revision term_revision_ = 0;  // etcd's own revision of the terms, after verify_store().
   // The history that wait_for_changes() has returned so far is not a part of etcd's.
