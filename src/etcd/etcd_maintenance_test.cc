@@ -108,12 +108,7 @@ TEST_F(EtcdMaintenanceTest, QuorumReturnsIfTheOthersRestartBeforeAPromotedMember
   kill_member(0);
   // The initializing etcd pauses its wrapper, and so publishes its name. The real one pauses
   // itself.
-  const std::filesystem::path program = directory.get_path() / "etcd0-program";
-  std::ofstream(program) << "#!/bin/sh\n"
-                            "case \"$*\" in *127.0.0.1:0*) kill -STOP $PPID;;\n"
-                            "*) kill -STOP $$;; esac\n"
-                            "exec etcd \"$@\"\n";
-  std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+  precede_etcd(0, "kill -STOP $PPID", "kill -STOP $$");
   start_member(0);
   const auto wait_for_role = [this](bool is_learner) {
     return wait_until([&] {
@@ -134,6 +129,24 @@ TEST_F(EtcdMaintenanceTest, QuorumReturnsIfTheOthersRestartBeforeAPromotedMember
   start_member(1);
   start_member(2);
   signal_member(0, SIGCONT);
+  EXPECT_TRUE(wait_until_all_vote());
+}
+
+TEST_F(EtcdMaintenanceTest, SlowTransferIsEndedNeitherByItsMemberNorByAWaitingOne) {
+  start_cluster(5);
+  kill_member(0);
+  const std::filesystem::path data_directory = get_options(0).data_directory;
+  // Only the first attempt receives this slow snapshot.
+  precede_etcd(0,
+               fmt::format("cd '{}' && mkdir started && mkdir -p current && for i in $(seq 65); do "
+                           "echo $i >> current/snapshot; sleep 0.2; done && mkdir completed",
+                           data_directory.string()),
+               "");
+  start_member(0);
+  ASSERT_TRUE(wait_until_logged(0, "rejoins as a learner"));
+  kill_member(1);
+  start_member(1);
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(data_directory / "completed"); }));
   EXPECT_TRUE(wait_until_all_vote());
 }
 

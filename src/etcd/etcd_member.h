@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -30,6 +31,8 @@ struct EtcdMemberOptions {
   // and the managers, so that a host's certificate cannot write to etcd.
   std::string authorized_dns_name;
   std::string etcd_program = "etcd";  // Looked up in PATH.
+  // A learner that has no log yet starts again if it receives nothing for this long.
+  std::chrono::seconds transfer_stall_timeout{30};
 };
 
 // Replaces this process by etcd, and returns only on failure. If the other members have a quorum,

@@ -20,7 +20,6 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 // Covers the transfer of a snapshot.
-constexpr Duration kInitializationTimeout = std::chrono::seconds(30);
 
 std::vector<std::string> make_etcd_arguments(const EtcdMemberOptions& options,
                                              const InitialCluster& cluster) {
@@ -70,6 +69,19 @@ std::vector<char*> make_argument_vector(std::vector<std::string>& arguments) {
   return pointers;
 }
 
+// It omits the files that vanish meanwhile.
+std::uintmax_t sum_file_sizes(const std::filesystem::path& directory) {
+  std::uintmax_t size_bytes = 0;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error);
+       !error && entry != end(entry); entry.increment(error)) {
+    std::error_code size_error;
+    const std::uintmax_t file_bytes = entry->file_size(size_error);
+    size_bytes += size_error ? 0 : file_bytes;
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 const EtcdMemberAddress* find_own_address(const EtcdMemberOptions& options) {
@@ -107,7 +119,8 @@ Status initialize_learner(EtcdMemberOptions options, const InitialCluster& clust
     }
     ::_exit(1);
   }
-  const auto deadline = std::chrono::steady_clock::now() + kInitializationTimeout;
+  auto deadline = std::chrono::steady_clock::now() + options.transfer_stall_timeout;
+  std::uintmax_t received_bytes = 0;
   bool has_log = false;
   while (!has_log && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
@@ -117,6 +130,11 @@ Status initialize_learner(EtcdMemberOptions options, const InitialCluster& clust
     }
     const Result<RaftLogPosition> position = read_raft_log_position(get_etcd_directory(options));
     has_log = position.is_ok() && !position->is_empty();
+    if (const std::uintmax_t size_bytes = sum_file_sizes(get_etcd_directory(options));
+        size_bytes > received_bytes) {
+      received_bytes = size_bytes;
+      deadline = std::chrono::steady_clock::now() + options.transfer_stall_timeout;
+    }
   }
   ::kill(child_id, SIGKILL);
   ::waitpid(child_id, nullptr, 0);

@@ -26,6 +26,8 @@ constexpr Duration kElectionTimeout = std::chrono::seconds(8);
 constexpr Duration kOtherJoinTimeout = std::chrono::seconds(10);
 // A learner that catches up is as silent as one that hangs.
 constexpr Duration kSilentJoinTimeout = 2 * kOtherJoinTimeout;
+// A wrapper also answers while its disk hangs.
+constexpr Duration kMaxTransferTime = std::chrono::minutes(10);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
 // The operator creates this file in the data directory to start without the absent members.
 constexpr const char* kOverrideFileName = "accept-rollback-risk";
@@ -144,6 +146,7 @@ class MemberStartup {
     MemberList membership;  // According to quorum_member.
     bool is_preceding_member_waiting = false;
     std::set<std::string> stopped_peer_urls;
+    std::set<std::string> wrapper_peer_urls;  // Of the members whose wrapper has answered.
     std::string wait_reason = "the members that have started have no quorum yet";
   };
 
@@ -176,6 +179,7 @@ class MemberStartup {
     running_members_.erase(member.name);
     if (position.is_ok()) {
       exchange_.set_position(member.name, *position);
+      round.wrapper_peer_urls.insert(make_member_url(member.peer_address));
       round.is_preceding_member_waiting |= member.name < options_.name;
     } else if (position.get_status().get_code() == ErrorCode::kUnsupported) {
       exchange_.erase_position(member.name);
@@ -258,6 +262,15 @@ class MemberStartup {
                           is_bootstrap ? "new" : "existing"};
   }
 
+  // A wrapper ends its own transfer if that stalls, and then returns under another id.
+  bool is_in_first_transfer(const Round& round, const etcdserverpb::Member& learner) {
+    const std::string& url = learner.peer_urls(0);
+    const auto [id, time] =
+        first_learners_.try_emplace(url, learner.id(), Clock::now()).first->second;
+    return round.wrapper_peer_urls.contains(url) && id == learner.id() &&
+           Clock::now() < time + kMaxTransferTime;
+  }
+
   // etcd allows only one learner.
   Status wait_for_other_joins(Round& round) {
     const auto learner = std::ranges::find_if(round.membership, [&](const auto& member) {
@@ -266,7 +279,8 @@ class MemberStartup {
     const bool has_learner = learner != round.membership.end();
     const bool is_blocked = has_learner || round.is_preceding_member_waiting;
     // Each learner gets the whole timeout.
-    if (has_learner && std::exchange(learner_id_, learner->id()) != learner->id()) {
+    if (has_learner && (is_in_first_transfer(round, *learner) ||
+                        std::exchange(learner_id_, learner->id()) != learner->id())) {
       other_join_timer_.update(false);
     }
     const Duration wait_duration = other_join_timer_.update(is_blocked);
@@ -316,6 +330,8 @@ class MemberStartup {
   ConditionTimer census_timer_;
   ConditionTimer other_join_timer_;
   std::uint64_t learner_id_ = 0;  // That other_join_timer_ measures.
+  // By peer URL: the first learner id that was seen, and when.
+  std::map<std::string, std::pair<std::uint64_t, Clock::time_point>> first_learners_;
 };
 
 }  // namespace

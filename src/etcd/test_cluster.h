@@ -93,6 +93,16 @@ class EtcdClusterTest : public LoopTest {
     posix_spawn_file_actions_destroy(&actions);
   }
 
+  // Runs shell commands before the etcd of initialize_learner(), and before the member's real one.
+  void precede_etcd(int index, std::string_view initial_command, std::string_view final_command) {
+    const std::filesystem::path program =
+        directory.get_path() / fmt::format("etcd{}-program", index);
+    std::ofstream(program) << fmt::format(
+        "#!/bin/sh\ncase \"$*\" in *127.0.0.1:0*) {};; *) {};; esac\nexec etcd \"$@\"\n",
+        initial_command, final_command);
+    std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+  }
+
   void signal_member(int index, int signal_number) {
     ::kill(process_ids_.at(index), signal_number);
   }

@@ -17,6 +17,7 @@ int main(int argument_count, char** arguments) {
   if (const auto program = std::filesystem::path(arguments[1]) / (options.name + "-program");
       std::filesystem::exists(program)) {
     options.etcd_program = program;
+    options.transfer_stall_timeout = std::chrono::seconds(10);
   }
   spdlog::error("{}", twinblk::run_etcd_member(options));
   return 1;
