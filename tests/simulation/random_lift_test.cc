@@ -311,6 +311,12 @@ class LiftScenario : ModelCluster {
     }
   }
 
+  void exchange_host_journals() {
+    if (are_host_journals_absent_) {
+      restart_nodes(NodeType::kHost, /*exchanges_journals=*/true);
+    }
+  }
+
   // The backup then has other device generations and another placement map.
   Status change_hardware() {
     for (std::uint64_t count = random.generate_below(4); count > 0; --count) {
@@ -364,6 +370,8 @@ class LiftScenario : ModelCluster {
       const std::vector<SimulatedNode*> nodes = cluster.list_nodes(NodeType::kStorage);
       if (random.generate_bool(0.6)) {
         restart_nodes(NodeType::kStorage, /*exchanges_journals=*/true);
+        are_host_journals_absent_ = random.generate_bool(0.4);
+        exchange_host_journals();
         return;
       }
       for (SimulatedNode* node : nodes) {
@@ -382,7 +390,7 @@ class LiftScenario : ModelCluster {
     const auto return_nodes = [&] { restart_nodes(NodeType::kStorage, !has_lost_nodes); };
     restore_.clear_lost_nodes();
     simulator.run_for(2s);
-    const std::uint64_t choice = random.generate_below(4);
+    const std::uint64_t choice = are_host_journals_absent_ ? 2 : random.generate_below(4);
     if (choice == 0) {
       replace_etcd(intact_etcd_, [&] { restart_nodes(NodeType::kStorage); });
     } else if (choice == 1) {
@@ -391,6 +399,7 @@ class LiftScenario : ModelCluster {
       has_lost_deletion = has_lost_commands && deletion_count > 0;
     } else {
       return_nodes();
+      exchange_host_journals();
     }
   }
 
@@ -414,6 +423,8 @@ class LiftScenario : ModelCluster {
   api::RestoreMetadataRequest restore_;
   KeyValueList intact_etcd_;
   bool has_refused_volume_ = false;
+  // etcd is then not lost again, since no node would remain as a witness.
+  bool are_host_journals_absent_ = false;
   std::map<std::string, std::string> absent_journals_;
 };
 

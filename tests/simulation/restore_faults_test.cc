@@ -37,7 +37,7 @@ class RestoreFaultTest : public RestoreTest {
   void expect_complete_restore() {
     const Result<api::RestoreMetadataResponse> response = restore_backup();
     ASSERT_OK(get_status(response));
-    ASSERT_THAT(response->refused_volumes(), IsEmpty());
+    ASSERT_THAT(response->refused_volumes(), IsEmpty()) << show_volume("volume0")->problem();
   }
 
   Future<Result<api::RestoreMetadataResponse>> start_restore_on(const std::string& manager_name) {

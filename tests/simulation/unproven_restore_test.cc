@@ -136,6 +136,77 @@ TEST_F(RestoreTest, RefusalsAreLiftedIfTheKeeperThatStayedHadTheNewestReplica) {
   ASSERT_OK(verify_data());
 }
 
+TEST_F(RestoreTest, LiftWaitsUntilTheOutdatedReplicasHaveMergedTheCurrentOnes) {
+  const std::vector<SimulatedNode*> outdated_nodes = cluster.list_nodes(NodeType::kStorage);
+  std::vector<std::string> current_names;
+  for (const char* rack : {"rack0", "rack1", "rack2"}) {
+    for (SimulatedNode* node : outdated_nodes) {
+      if (node->rack == rack) {
+        cluster.crash_node(*node, CrashMode::kProcessKill);
+      }
+    }
+    current_names.push_back(cluster.add_node(NodeType::kStorage, rack).name);
+    simulator.run_for(30s);
+  }
+  ASSERT_OK(change_attachment(0, ""));
+  ASSERT_OK(change_attachment(1, ""));
+  simulator.run_for(3s);
+  cluster.get_metadata_server().set_available(false);
+  simulator.run_for(2s);
+  const KeyValueList intact_etcd = cluster.get_metadata_server().read_prefix("");
+  crash_nodes(NodeType::kStorage);
+  for (SimulatedNode* node : outdated_nodes) {
+    node->journals = {""};
+    cluster.start_node(*node);
+  }
+  for (const KeyValueList& contents : {make_empty_etcd(), intact_etcd}) {
+    replace_etcd(contents, {NodeType::kManager});
+    ASSERT_EQ(restore_backup(current_names)->refused_volumes_size(), 2);
+    simulator.run_for(5s);
+  }
+  EXPECT_THAT(show_volume("volume0")->problem(), HasSubstr("has not merged"));
+
+  for (const std::string& name : current_names) {
+    cluster.get_node(name).journals = {""};
+  }
+  start_nodes(NodeType::kStorage);
+  simulator.run_for(20s);
+  ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreTest, LiftFindsTheCopiesOnDevicesThatTheRefusalNumberedDifferently) {
+  for (const char* name : {"host0", "host1", "host2", "host3"}) {
+    for (int count = 0; count < 2; ++count) {
+      cluster.wipe_node(cluster.get_node(name));
+      cluster.start_node(cluster.get_node(name));
+      simulator.run_for(3s);
+      ASSERT_OK(run_step("health", cluster.wait_for_health("ok", kProgressTimeout)));
+    }
+  }
+  simulator.run_for(2s);
+  std::map<std::string, std::string> absent_journals;
+  for (const int expected_count : {2, 0}) {
+    cluster.get_metadata_server().set_available(expected_count == 0);
+    for (SimulatedNode* node : cluster.list_nodes()) {
+      cluster.crash_node(*node, CrashMode::kPowerLoss);
+      for (std::string& journal : node->journals) {
+        std::swap(journal, absent_journals[node->name]);
+      }
+    }
+    if (expected_count != 0) {
+      for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+        ASSERT_FALSE(simulator.run_until_ready(volume->change_attachment("", 1s)).is_ok());
+      }
+      replace_etcd(make_empty_etcd(), {});
+    }
+    std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::start_nodes, this));
+    ASSERT_EQ(restore_backup()->refused_volumes_size(), expected_count);
+    simulator.run_for(5s);
+  }
+  ASSERT_OK(verify_data());
+}
+
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
   cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
   api::RemoveNodeRequest request;
@@ -188,6 +259,17 @@ TEST_F(UnlistedCloneRestoreTest, SalvageListsTheBlocksOfADeletedImage) {
   EXPECT_EQ(copy->unreadable_bytes(), copy->size_bytes());
 }
 
+TEST_F(UnlistedCloneRestoreTest, CloneIsNotLiftedIfTheDeletionOfItsImageWasLost) {
+  ASSERT_OK(delete_image("base"));
+  simulator.run_for(15s);  // The storage nodes release it.
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  mount_state_directories();
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(restore_backup()->refused_volumes(), testing::Contains("clone"));
+  }
+}
+
 // The backup lists an image and its clone, which were both deleted before the loss.
 class DeletedCloneRestoreTest : public UnlistedCloneRestoreTest {
  protected:
@@ -233,19 +315,6 @@ TEST_F(UnprovenRestoreTest, InterruptedLiftKeepsTheRecordsOfTheReturningEtcd) {
   start_nodes(NodeType::kManager);
   ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
   ASSERT_OK(verify_data());
-}
-
-TEST_F(UnprovenRestoreTest, VolumeIsNotLiftedIfItsDeletionWasLost) {
-  ASSERT_OK(delete_volume("volume1"));
-  simulator.run_for(15s);  // The storage nodes release it.
-  crash_nodes(NodeType::kStorage);
-  replace_etcd(intact_etcd, {NodeType::kManager});
-  mount_state_directories();
-  for (int count = 0; count < 2; ++count) {
-    ASSERT_OK(get_status(restore_backup()));
-    const Result<api::Volume> volume = show_volume("volume1");
-    EXPECT_TRUE(!volume.is_ok() || volume->state() == "refused");
-  }
 }
 
 TEST_F(UnprovenRestoreTest, SecondRefusalOfANewerVolumeIsLifted) {
