@@ -17,3 +17,4 @@ host's log is not empty.
 
 `UnprovenRestoreTest.UnprovenVolumeIsNeverReportedAsDestaged` and
 `HostWithTheLogOfAnUnprovenVolumeIsNotDrained`.
+Each fails with its check removed.

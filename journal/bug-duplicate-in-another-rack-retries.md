@@ -14,3 +14,4 @@ A request with another layout probes the registered process for 0.5 s, and is re
 ## Test
 
 `NodeIdentityTest.DuplicateInAnotherRackIsRejected`.
+The test fails with the fix disabled.

@@ -15,3 +15,4 @@ earlier.
 ## Test
 
 `RestoreFaultTest.ManagerOnAnEmptiedEtcdWaitsForTheWitnesses`.
+The test fails with the fix disabled.

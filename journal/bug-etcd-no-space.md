@@ -16,6 +16,7 @@ compacts, defragments the members in turn and clears the alarm. `status` names t
 ## Test
 
 `EtcdMaintenanceTest.SpaceAlarmIsReportedAndCleared` and `LargeRevisionsAreCompactedLongBeforeTheQuota`.
+Both fail with the reclamation disabled.
 
 ## Costs and alternatives
 

@@ -17,3 +17,4 @@ The promoter exits only after its own member has answered it.
 
 `EtcdMaintenanceTest.QuorumReturnsIfTheOthersRestartBeforeAPromotedMemberAnswers`. The script's default mode waits for
 the promoter's early exit in its setup, so it needs that line removed.
+The test fails with the fix disabled.

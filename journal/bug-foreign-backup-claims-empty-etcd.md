@@ -14,3 +14,4 @@ That restore begins only once a node that may belong to the backup's cluster has
 ## Test
 
 `RestoreFaultTest.ForeignBackupDoesNotClaimAnEmptyEtcd`.
+The test fails with the fix disabled.

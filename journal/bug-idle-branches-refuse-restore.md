@@ -14,3 +14,4 @@ A source is also proven if every keeper is present, and none has a command after
 ## Test
 
 `RestoreFaultTest.KeepersOnTwoBranchesWithoutCommandsProveARestore`.
+The test fails with the fix disabled.

@@ -16,3 +16,4 @@ rollback. After a discarded branch, a restore checks the map against the devices
 ## Test
 
 `RestoreFaultTest.RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince`.
+The test fails without either part of the fix.

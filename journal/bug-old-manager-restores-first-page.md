@@ -15,3 +15,4 @@ The manager's request states that it accepts pages. Otherwise the keeper sends t
 ## Test
 
 `ReplicaTransferTest.ManagerThatDoesNotAcceptPagesGetsTheWholeReplica` plays the old manager.
+The test fails if the keeper always sends pages.

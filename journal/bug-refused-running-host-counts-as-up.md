@@ -15,3 +15,4 @@ can still choose such a host as a mirror, like any host that reaches no manager.
 ## Test
 
 `RestoreFaultTest.RunningHostThatIsRefusedDegradesTheHealth`.
+The test fails with the fix disabled.

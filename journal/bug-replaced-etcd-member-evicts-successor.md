@@ -16,3 +16,4 @@ A member first probes the other one, and waits with its directory untouched whil
 ## Test
 
 `EtcdMaintenanceTest.ReplacementAtAnotherAddressRemovesItsPredecessorForGood`.
+The test fails without the probe of the other address.

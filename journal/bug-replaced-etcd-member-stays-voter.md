@@ -15,8 +15,9 @@ manager's configuration.
 
 ## Test
 
-`EtcdMaintenanceTest.ReplacementAtAnotherAddressRemovesItsPredecessor` and
+`EtcdMaintenanceTest.ReplacementAtAnotherAddressRemovesItsPredecessorForGood` and
 `MemberThatIsNotConfiguredIsReported`.
+Each fails with its part of the fix disabled.
 
 ## Costs and alternatives
 

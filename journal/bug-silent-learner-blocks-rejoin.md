@@ -15,3 +15,4 @@ Any learner is removed after 20 s, measured for each learner. It joins again at 
 ## Test
 
 `EtcdMaintenanceTest.SilentLearnerDoesNotKeepARestartedMemberOut`.
+With the timeout disabled, it failed in one run of two.

@@ -17,6 +17,7 @@ against the devices, and if a storage node or its journal is missing too, every 
 ## Test
 
 `RestoreFaultTest.MajorityThatMissedChangesOfTheMapProvesNothingWithoutTheOthers`.
+The test fails without the refusal.
 
 ## Costs and alternatives
 

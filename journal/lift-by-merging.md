@@ -42,6 +42,10 @@ with the old replicas made the refusing generation look like a discarded branch,
 A later seed showed that an image which only a clone's record proved kept a skipped id, so that its deletion neither freed
 its data nor survived the lift.
 
+With the map's merge or the translation of generations disabled, those 30 seeds still passed, so
+`LiftWaitsUntilTheOutdatedReplicasHaveMergedTheCurrentOnes` and `LiftFindsTheCopiesOnDevicesThatTheRefusalNumberedDifferently`
+cover them. `CloneIsNotLiftedIfTheDeletionOfItsImageWasLost` fails without the deletion's witness.
+
 ## Costs
 
 A lift writes every key twice.

@@ -139,7 +139,8 @@ TEST_F(EtcdMaintenanceTest, SlowTransferIsEndedNeitherByItsMemberNorByAWaitingOn
   // Only the first attempt receives this slow snapshot.
   precede_etcd(0,
                fmt::format("cd '{}' && mkdir started && mkdir -p current && for i in $(seq 65); do "
-                           "echo $i >> current/snapshot; sleep 0.2; done && mkdir completed",
+                           "echo $i >> current/snapshot; sleep 0.2; done && mkdir completed && "
+                           "until [ -e checked ]; do echo >> current/snapshot; sleep 0.2; done",
                            data_directory.string()),
                "");
   start_member(0);
@@ -147,6 +148,8 @@ TEST_F(EtcdMaintenanceTest, SlowTransferIsEndedNeitherByItsMemberNorByAWaitingOn
   kill_member(1);
   start_member(1);
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(data_directory / "completed"); }));
+  EXPECT_EQ(read_member_log(1).find("rejoins as a learner"), std::string::npos);
+  std::filesystem::create_directory(data_directory / "checked");
   EXPECT_TRUE(wait_until_all_vote());
 }
 

@@ -260,6 +260,8 @@ class LiftScenario : ModelCluster {
     if (random.generate_bool(0.85)) {
       RETURN_IF_ERROR(run_commands(true));
     }
+    // A simulated device has no label, so it looks foreign unless the backup knows a volume id.
+    are_host_journals_absent_ = !volumes.empty() && random.generate_bool(0.4);
     restore_.set_contents(call_manager(&Manager::back_up_metadata)->contents());
     RETURN_IF_ERROR(change_hardware());
     stop_storage_nodes();
@@ -370,10 +372,10 @@ class LiftScenario : ModelCluster {
       const std::vector<SimulatedNode*> nodes = cluster.list_nodes(NodeType::kStorage);
       if (random.generate_bool(0.6)) {
         restart_nodes(NodeType::kStorage, /*exchanges_journals=*/true);
-        are_host_journals_absent_ = random.generate_bool(0.4);
         exchange_host_journals();
         return;
       }
+      are_host_journals_absent_ = false;
       for (SimulatedNode* node : nodes) {
         cluster.start_node(*node);
       }

@@ -30,7 +30,7 @@ Revision find_end_of_common_terms(const MetadataHistory& history, const Metadata
 // A node command and an accepted loss write other keys too.
 bool changes_without_command(std::string_view key) {
   return key.starts_with(kHistoryKeyPrefix) || key.starts_with(kMarkKeyPrefix) ||
-         key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/");
+         key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/") || key == "node-version";
 }
 
 }  // namespace
