@@ -122,10 +122,12 @@ class VolumeModel:
 def use_archived_machine(directory: Path) -> Iterator[None]:
     """Gives the hosts of the cluster in `directory` the machine identity that archives record.
 
-    That is an empty /etc/machine-id, and socket directories that resolve to /mnt/HOST.
+    That is an empty /etc/machine-id, no network adapter, and socket directories that resolve to
+    /mnt/HOST.
     """
     with enter_namespace("mnt"):
         run_program("mount", "--types", "tmpfs", "sockets", "/mnt")
+        run_program("mount", "--types", "tmpfs", "none", "/sys/class/net")
         if Path("/etc/machine-id").exists():
             run_program("mount", "--bind", "/dev/null", "/etc/machine-id")
         link_socket_directories(directory)
