@@ -8,11 +8,13 @@ The guest stalled until the partition ended.
 The owner stopped inspecting a sealed fragment once it was destaged, but could not remove it from etcd. That
 fragment's host then found the owner silent, and so did the managers.
 
+A repair that waited for a manager stopped the inspections too.
+
 ## Fix
 
-The holder inspects every sealed fragment that is still listed. It still inspects nothing while it replaces a
-copy, so a partition during a repair can cause the same takeover.
+While a fragment is open, the holder inspects every listed sealed fragment, also during a repair. The first
+version did so without an open fragment too, which kept a detached volume's lease on the partitioned host.
 
 ## Test
 
-`LogLivenessTest.OwnerWithoutManagersKeepsLeaseAfterDestageOfSealedFragment`.
+`HolderPartitionTest`.

@@ -202,23 +202,6 @@ TEST_F(LogLivenessTest, PlannedStopOfHostWithOnlySealedFragmentsCopiesNothing) {
   EXPECT_TRUE(has_copy_on_host(read_record(), owner->name));
 }
 
-TEST_F(LogLivenessTest, OwnerWithoutManagersKeepsLeaseAfterDestageOfSealedFragment) {
-  start_cluster();
-  set_backend_reachable(*owner, false);
-  ASSERT_OK(write_block(*owner, 0, 1));
-  simulator->run_until_ready(cluster->stop_host(*mirror, /*is_announced=*/true));
-  cluster->start_node(*mirror);
-  simulator->run_for(3s);
-  const std::uint64_t lease_epoch = read_record().lease().epoch();
-  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
-    cluster->get_fabric().set_partitioned(owner->name, manager->name, true);
-  }
-  set_backend_reachable(*owner, true);
-  simulator->run_for(70s);
-  ASSERT_EQ(read_backend_block(0), 1);
-  EXPECT_EQ(read_record().lease().epoch(), lease_epoch);
-}
-
 // Until its first batch completes, a saturated device resembles a hung one.
 TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
   options.cache_size_bytes = 512 * kMiB;

@@ -64,10 +64,38 @@ Status FragmentRepairer::validate_available(const proto::VolumeRecord& record, S
   return {};
 }
 
+// Any listed copy asks for the lease unless it gets renewals or inspections, and that would stall
+// the guest of an owner that only lacks the managers.
+std::set<std::string> FragmentRepairer::list_inspected_hosts() const {
+  const proto::VolumeRecord& record = scope_.metadata.get_record();
+  std::set<std::string> hosts;
+  for (const proto::Fragment& fragment : record.fragments()) {
+    if ((fragment.is_sealed() && find_open_fragment(record) != nullptr) ||
+        !get_required_range(fragment, index_.get_committed_sequence()).is_empty()) {
+      hosts.merge(list_copy_hosts(fragment));
+    }
+  }
+  return hosts;
+}
+
+Future<> FragmentRepairer::inspect_during_round() {
+  Future<CopyReports> inspection;
+  while (true) {
+    co_await scope_.context.loop.sleep_for(kInspectionInterval);
+    if (find_open_fragment(scope_.metadata.get_record()) != nullptr) {
+      inspection = scope_.copies.inspect_copies(
+          list_inspected_hosts(), [](const CopyReports&) { return false; }, Duration::zero());
+    }
+  }
+}
+
 Future<> FragmentRepairer::repair_continuously() {
   while (true) {
     const std::uint64_t epoch = scope_.metadata.get_record().epoch();
-    const bool is_healthy = co_await run_round();
+    Future<bool> round = run_round();
+    Future<> inspections = round.is_ready() ? Future<>() : inspect_during_round();
+    const bool is_healthy = co_await round;
+    inspections = {};
     co_await wait_at_most(scope_.context.loop, is_healthy ? kInspectionInterval : kRetryInterval,
                           scope_.metadata.wait_for_new_epoch(epoch));
     co_await scope_.context.loop.yield_to_requests();
@@ -77,13 +105,7 @@ Future<> FragmentRepairer::repair_continuously() {
 Future<bool> FragmentRepairer::run_round() {
   const proto::VolumeRecord record = scope_.metadata.get_record();
   const Sequence committed = index_.get_committed_sequence();
-  std::set<std::string> hosts;
-  for (const proto::Fragment& fragment : record.fragments()) {
-    // Any listed copy asks for the lease unless it gets renewals or inspections.
-    if (fragment.is_sealed() || !get_required_range(fragment, committed).is_empty()) {
-      hosts.merge(list_copy_hosts(fragment));
-    }
-  }
+  const std::set<std::string> hosts = list_inspected_hosts();
   CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
     return validate_available(record, committed, reports).is_ok();
   };

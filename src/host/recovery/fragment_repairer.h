@@ -26,6 +26,8 @@ class FragmentRepairer {
   const Status& get_status() const { return status_; }
 
  private:
+  std::set<std::string> list_inspected_hosts() const;
+  Future<> inspect_during_round();
   Future<> repair_continuously();
   // Returns true if nothing needed repair.
   Future<bool> run_round();
