@@ -14,8 +14,6 @@
 
 namespace twinblk::backend {
 
-// In paid I/Os. Zeroing a whole chunk only adds to a journal entry that many extents share.
-inline constexpr double kZeroPieceCost = 1.0 / 16;
 // A bit of Piece::pending_mask that no replica clears.
 inline constexpr std::uint32_t kTooFewReplicasBit = 1U << placement::kMaxReplicaCount;
 
@@ -34,7 +32,7 @@ struct Piece {
     if (!extent->is_zero()) {
       return static_cast<double>(count_paid_ios(range.get_size_bytes()));
     }
-    return is_whole_chunk ? kZeroPieceCost
+    return is_whole_chunk ? 1.0 / placement::kDiscardedChunksPerIo
                           : static_cast<double>(placement::count_partial_discard_ios(range.count));
   }
 };

@@ -55,6 +55,7 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   DirtyUsage usage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
                    committed - trimmed, destager_ && destager_->is_backend_full()};
   usage.is_backend_saturated = destager_ && destager_->is_backend_saturated();
+  usage.discard_io_count = index.get_discard_io_count();
   usage.record_allowance =
       record_allowance_.update_allowance(usage, scope_.metadata.get_rate().paid_iops);
   return usage;

@@ -190,8 +190,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateAfterDiscardingALargeVolume) {
       scenario->get_simulator().run_until([&] { return writer.completions.size() >= 1024; }, 300s));
   writer.choose_offset = nullptr;
   writer.load = make_paid_writes(writer);
-  expect_at_least("discard_blocks_own_writes", measure_worst_window(writer, 15s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.05});
+  expect_at_least("discard_blocks_own_writes", measure_worst_window(writer, 15s), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, ReaderKeepsItsRateInAPartitionAtSector63) {

@@ -86,7 +86,8 @@ bool Destager::is_under_pressure() const {
   return index_.get_cost_bytes(destaged, committed) >
              get_burst_bytes(usage, rate_.paid_iops) / kPressureDivisor ||
          committed - destaged >
-             compute_record_limit(usage.budget_bytes, rate_.paid_iops) / kPressureDivisor;
+             compute_record_limit(usage.budget_bytes, rate_.paid_iops) / kPressureDivisor ||
+         usage.get_discard_fraction(rate_.paid_iops) > 1.0 / kPressureDivisor;
 }
 
 Future<> Destager::follow_throttling() {
@@ -158,7 +159,8 @@ void Destager::handle_commit() {
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
   if (committed == destaged + 1 || to_integer(committed) % kCommitsPerBudgetCheck == 0 ||
-      index_.get_cost_bytes(destaged, committed) >= min_pressure_cost_bytes_) {
+      index_.get_cost_bytes(destaged, committed) >= min_pressure_cost_bytes_ ||
+      (index_.get_discard_io_count() > 0 && index_.get_header(committed).is_zero)) {
     handle_new_work();
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/paid_io.h"
 #include "base/probe.h"
+#include "placement/discard_cost.h"
 
 namespace twinblk {
 namespace {
@@ -31,6 +32,7 @@ struct RoundPlanner::RoundSize {
     if (is_zero) {
       zero_blocks += range.count;
       ++zero_extent_count;
+      io_count += placement::estimate_extra_discard_ios(range);
     } else {
       data_bytes += range.get_size_bytes();
       io_count += count_paid_ios(range.get_size_bytes());

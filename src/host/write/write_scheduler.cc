@@ -7,6 +7,7 @@
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "io/sliced_checksums.h"
+#include "placement/discard_cost.h"
 
 namespace twinblk {
 namespace {
@@ -146,6 +147,11 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece, TimePoint
     return TimePoint::max();
   }
   usage->cost_bytes += uncommitted_bytes;
+  if (piece.data.is_empty()) {
+    // The uncommitted records may be discards of the same size.
+    usage->discard_io_count += commit_queue_.get_record_count() *
+                               placement::estimate_extra_discard_ios(piece.get_blocks());
+  }
   const VolumeAdmission::Write write{
       .data_bytes = piece.data.get_size(),
       .cost_bytes = RecordHeader{piece.get_blocks(), piece.data.is_empty()}.get_cost_bytes(),

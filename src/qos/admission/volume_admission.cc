@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint64_t kReadSliceBytes = 64 * kKiB;
 // A write of one paid I/O may need two reads and a second I/O for its data.
 constexpr double kMaxOverheadRatio = 3;
+// The log is trimmed in order, so the writes behind discards must fit in the budget meanwhile.
+constexpr double kMaxDiscardFraction = 0.5;
 
 }  // namespace
 
@@ -66,8 +68,11 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
     return Delay{Reason::kLimit, start_time};
   }
   const WritePacer::Write paced_write{count_paid_ios(write.data_bytes), write.cost_bytes};
-  const std::optional<TimePoint> time =
-      pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
+  std::optional<TimePoint> time = pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
+  if (write.data_bytes == 0 && !usage.is_backend_full &&
+      usage.get_discard_fraction(paid_iops_) > kMaxDiscardFraction) {
+    time.reset();
+  }
   if (!time) {
     COUNT_PROBE("host.dirty_budget_full");
   }
