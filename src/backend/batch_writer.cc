@@ -228,20 +228,12 @@ void PieceWriter::send_pieces(std::span<Piece* const> pieces,
     piece.group_version = group.version();
     piece.send_time = now;
     piece.session_indexes = {};
-    piece.deferred_bit = 0;
     const auto in_sync_count = std::ranges::count_if(group.replicas(), placement::is_in_sync);
     piece.pending_mask = in_sync_count < placement::kMinInSyncCount ? kTooFewReplicasBit : 0;
     const std::uint64_t data_block_count = piece.extent->is_zero() ? 0 : piece.range.count;
     for (int position = 0; position < group.replicas_size(); ++position) {
       const proto::Replica& replica = group.replicas(position);
       if (!placement::is_active(replica)) {
-        continue;
-      }
-      if (data_block_count > 0 && in_sync_count >= 2 && piece.deferred_bit == 0 &&
-          placement::is_in_sync(replica) &&
-          (transfer.fetcher_mask == 0 || replica.shard_id() != transfer.source_id)) {
-        piece.deferred_bit = 1U << position;
-        piece.pending_mask |= piece.deferred_bit;
         continue;
       }
       OutgoingMessage& message = messages[replica.shard_id()];
@@ -382,20 +374,12 @@ Future<Result<Message<proto::WriteBlocksResponse>>> PieceWriter::send_message(
 void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries,
                                          std::uint32_t session_index) {
   const TimePoint now = context_.loop.get_time();
-  std::map<std::uint32_t, std::vector<Delivery>> deferred;
   for (const Delivery& delivery : deliveries) {
     Piece& piece = *delivery.piece;
     if (piece.group_version != delivery.group_version) {
       continue;
     }
     piece.pending_mask &= ~delivery.replica_bit;
-    const proto::PlacementGroup& group = context_.placement.get_group(piece.group_index);
-    if (piece.deferred_bit != 0 && group.version() == piece.group_version &&
-        placement::is_in_sync(group.replicas(std::countr_zero(delivery.replica_bit)))) {
-      const std::uint32_t bit = std::exchange(piece.deferred_bit, 0);
-      deferred[group.replicas(std::countr_zero(bit)).shard_id()].push_back(
-          {&piece, piece.group_version, bit});
-    }
     piece.session_indexes.at(static_cast<std::size_t>(std::countr_zero(delivery.replica_bit))) =
         session_index;
     if (piece.pending_mask == 0) {
@@ -404,9 +388,6 @@ void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries
                                           {batch_id_.epoch, batch_id_.batch_number, now,
                                            piece.session_indexes, !piece.extent->is_zero()});
     }
-  }
-  for (auto& [shard_id, message] : deferred) {
-    messages_.add_task(deliver_message(shard_id, std::move(message)));
   }
   if (pending_piece_count_ == 0) {
     result_.set_value(Status());

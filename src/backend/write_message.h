@@ -27,8 +27,6 @@ struct Piece {
   std::uint32_t pending_mask = kTooFewReplicasBit;  // By position in the group.
   TimePoint send_time;
   SessionIndexes session_indexes{};
-  // An in-sync replica that keeps the old data until another one has synced the new.
-  std::uint32_t deferred_bit = 0;
 
   double compute_cost() const {
     if (!extent->is_zero()) {
