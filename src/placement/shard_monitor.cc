@@ -278,6 +278,12 @@ void ShardMonitor::record_other_polls(std::span<const ShardObservation> observat
 void ShardMonitor::assess_slowness(History& history,
                                    const std::optional<proto::ShardStatus>& status,
                                    std::uint64_t typical_time_us, TimePoint now) const {
+  // Hosts report the writes that waited for a silent shard until it has completed them.
+  if (status && history.failed_poll_count > 0 && history.suspension && history.suspension->first) {
+    history.is_reported_slow = false;
+    history.reports.reset();
+    history.min_report_time = now + options_.eviction_delay / 2;
+  }
   const bool is_reported = std::exchange(history.is_reported_slow, false) &&
                            !(status && is_busy_at_normal_speed(*status, typical_time_us));
   // A pause of the process inflates the operation time of the next few commit rounds.

@@ -64,7 +64,7 @@ class ShardMonitor {
     // The suspension state in the last map, and when this manager first saw it.
     std::optional<std::pair<bool, std::uint32_t>> suspension;  // With its count.
     TimePoint transition_time;
-    // Reports before this time concern writes to its previous process.
+    // Reports before this time concern writes to its previous process, or during its silence.
     TimePoint min_report_time = TimePoint::min();
   };
 

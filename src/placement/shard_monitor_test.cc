@@ -83,6 +83,20 @@ TEST_F(SlowShardTest, OneReportAndOneFailedPollSuspendTheShard) {
   EXPECT_TRUE(is_suspended_after_poll());
 }
 
+TEST_F(SlowShardTest, ReportsAboutAnEndedSilenceDoNotSuspendTheShardAgain) {
+  const std::optional<proto::ShardStatus> status = std::exchange(observations_[0].status, {});
+  for (const bool is_expected : {false, true, true}) {
+    EXPECT_EQ(is_suspended_after_poll(), is_expected);
+  }
+  observations_[0].status = status;
+  EXPECT_FALSE(is_suspended_after_poll(2s));
+  for (const bool is_expected : {false, false, true}) {
+    report_shard("host0");
+    report_shard("host1");
+    EXPECT_EQ(is_suspended_after_poll(), is_expected);
+  }
+}
+
 TEST_F(SlowShardTest, OneReportAndSlowDeviceSuspendTheShard) {
   report_shard("host0");
   set_status(50'000, 1);
