@@ -9,6 +9,10 @@ paused storage nodes had resumed.
 readmitted while the average was still high, and its backlog then looked like a relapse. The three worst seeds
 had such a suspension, and two good ones did not.
 
-**Fix.** A round's duration counts only the time for which the process ran. The worst of 32 seeds is now 0.57.
+**Fix.** A round's duration counts only the time for which the process ran. Those 32 seeds then passed, but
+two of 32 new ones did not. Hosts keep reporting the writes that waited through the pause until the node has completed
+them, which also suspended it. A manager now ignores reports for 0.5 s after a suspended shard answers again,
+as it does after a restart. The worst of 64 seeds, half of them new, is 0.54.
 
-**Test.** `RecoveryProgressTest.PauseDuringACommitRoundDoesNotMakeTheDeviceSeemSlow`, which failed before the fix.
+**Tests.** `RecoveryProgressTest.PauseDuringACommitRoundDoesNotMakeTheDeviceSeemSlow` and
+`SlowShardTest.ReportsAboutAnEndedSilenceDoNotSuspendTheShardAgain`. Each failed before its fix.
