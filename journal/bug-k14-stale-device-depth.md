@@ -19,4 +19,6 @@ waiter, so it stayed. The queue then formed inside the device, where neither dea
 
 **Side effect.** `OversubscribedVolumesDegradeInProportion/Writes` had almost no margin, and 2 of 15 seeds now got 0.642 for a target of
 0.643. A longer write backlog or a lower gain of the divisor made it worse (0.58 to 0.64). An oversubscribed shard now aims at
-18 ms instead of 22, with a gain of 0.3 instead of 0.25. The margin is still only 1%.
+18 ms instead of 22, with a gain of 0.3 instead of 0.25. That gained nothing that 20 seeds
+could show: the test's own seed passes, but two others get 0.62 and 0.64, and two of the mixed load 0.64. The mean is 0.66,
+and syncs limit it to 0.685. A writer that misses one commit round of its shards loses the rest of the margin.

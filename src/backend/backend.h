@@ -73,7 +73,7 @@ struct ReadPayer {
 
 // The state of a volume whose requests wait because the storage nodes are saturated.
 struct BackendThrottling {
-  double iops = 0;                 // Its recent read misses and destage, in paid I/Os.
+  double iops = 0;                 // See qos::VolumePacer::get_target_iops().
   bool is_oversubscribed = false;  // It gets less than its paid rate.
   bool is_host_saturated = false;  // This host's threads or link limit it, not the storage nodes.
   Duration write_latency{};        // Of write(), without the rate controller's delay.

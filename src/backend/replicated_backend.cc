@@ -112,7 +112,7 @@ class ReplicatedVolume final : public BackendVolume {
 
   Future<BackendThrottling> wait_for_throttling() override {
     co_await pacer_.wait_for_delay();
-    co_return BackendThrottling{pacer_.get_iops(context_.loop.get_time()),
+    co_return BackendThrottling{pacer_.get_target_iops(context_.loop.get_time()),
                                 pacer_.get_floor_divisor() > qos::kOversubscribedFloorDivisor,
                                 context_.congestion.is_host_saturated(),
                                 pacer_.get_batch_latency()};

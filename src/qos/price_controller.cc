@@ -76,7 +76,9 @@ void PriceController::record_sync_latency(Duration latency, bool was_alone) {
 
 void PriceController::finish_interval() {
   if (interval_.unsaturated_seconds >= kMaxIntervalSeconds) {
-    congestion_ = {};
+    // Under a high divisor, a short idle time does not mean that the overload has ended.
+    congestion_.floor_divisor /= 2;
+    congestion_ = congestion_.floor_divisor > 1 ? congestion_ : Congestion();
   }
   // A device that completes nothing is stalled, and no price would help it.
   if (interval_.completed_count > 0 && interval_.busy_seconds > 0) {

@@ -83,6 +83,12 @@ double VolumePacer::get_floor_iops() const {
   return options_.paid_iops * (1 + fraction * options_.overhead_ratio);
 }
 
+double VolumePacer::get_target_iops(TimePoint now) const {
+  const double allowed_iops =
+      get_floor_iops() / floor_divisor_ + options_.weight / std::max(write_price_, 1 / kMaxPrice);
+  return std::clamp(allowed_iops, get_iops(now), kPeakRateFactor * get_iops(now));
+}
+
 double VolumePacer::get_neutral_price(TimePoint now) const {
   return options_.weight / std::max(get_floor_iops() / floor_divisor_, get_iops(now));
 }

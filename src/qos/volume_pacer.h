@@ -77,6 +77,8 @@ class VolumePacer {
   double record_response(Traffic traffic, double cost, FloorMonitor::Sample sample, TimePoint now);
 
   double get_iops(TimePoint now) const { return meter_.get_rate(now); }
+  // The present rate, raised towards the one that the price allows for writes.
+  double get_target_iops(TimePoint now) const;
   double get_neutral_price(TimePoint now) const;
   // The recent mean over the requests.
   double get_floor_divisor() const { return floor_divisor_; }

@@ -221,12 +221,13 @@ void LoadScenario::commit_migration(const LoadedVolume& volume) {
   run_command(&Manager::commit_migration, request);
 }
 
-void LoadScenario::set_paid_iops(LoadedVolume& volume, std::uint64_t paid_iops) {
+void LoadScenario::set_paid_iops(LoadedVolume& volume, std::uint64_t paid_iops,
+                                 std::optional<std::uint64_t> weight) {
   volume.paid_iops = paid_iops;
   admin::v1::UpdateVolumeRequest request;
   request.set_name(volume.name);
   request.set_paid_iops(paid_iops);
-  request.set_weight(paid_iops);
+  request.set_weight(weight.value_or(paid_iops));
   run_command(&Manager::update_volume, request);
 }
 

@@ -68,7 +68,9 @@ class LoadScenario {
   void destage_volume(const LoadedVolume& volume);
   void prepare_migration(const LoadedVolume& volume, const std::string& host);
   void commit_migration(const LoadedVolume& volume);
-  void set_paid_iops(LoadedVolume& volume, std::uint64_t paid_iops);
+  // The default weight is `paid_iops`.
+  void set_paid_iops(LoadedVolume& volume, std::uint64_t paid_iops,
+                     std::optional<std::uint64_t> weight = {});
   void attach_volume(const LoadedVolume& volume, const std::string& host);
   std::vector<std::string> list_throttle_reasons(const LoadedVolume& volume);
   TimeInterval run_for(Duration duration);

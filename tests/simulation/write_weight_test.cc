@@ -1,0 +1,50 @@
+// Spare capacity by weight for writers, measured at the guest and so through the dirty budget.
+
+#include "simulation/load_scenario.h"
+#include "simulation/scenario_fixture.h"
+#include "targets/target_check.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kPaidIops = 100;
+constexpr int kDeviceIops = 1000;
+
+TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
+  spdlog::set_level(spdlog::level::off);
+  spdlog::cfg::load_env_levels();
+  LoadScenario scenario(get_test_seed(),
+                        {.host_count = 3,
+                         .storage_count = 6,
+                         .cache_size_bytes = 128 * kMiB,
+                         .storage_size_bytes = 4 * kGiB,
+                         .scrub_interval = 1h,
+                         .placement = {.chunk_size_bytes = kMiB, .group_count = 64},
+                         .cache_device = {.is_zero_elided = true},
+                         .storage_device = {.is_zero_elided = true}});
+  std::vector<LoadedVolume*> writers;
+  for (const std::uint64_t weight : {1U, 2U, 4U}) {
+    const std::string host = fmt::format("host{}", writers.size());
+    writers.push_back(&scenario.add_volume(host, 512 * kMiB, kPaidIops, 0));
+    scenario.set_paid_iops(*writers.back(), kPaidIops, weight);
+  }
+  for (SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
+    node->devices.front()->get_options().service_time = Duration(1s) / kDeviceIops;
+  }
+  for (LoadedVolume* writer : writers) {
+    writer->load = {.write_fraction = 1, .queue_depth = 32};
+  }
+  scenario.run_for(10s);
+  const TimeInterval interval = scenario.run_for(4s);
+  const double total_iops = compute_goodput(writers, interval);
+  // Each write takes three of the six devices, and syncs take about a tenth of them.
+  expect_at_least("utilization", total_iops / (2 * kDeviceIops), 0.75);
+  for (std::size_t index = 0; index < writers.size(); ++index) {
+    const double spare_iops = compute_goodput({&writers[index], 1}, interval) - kPaidIops;
+    expect_at_least(fmt::format("share{}", index),
+                    spare_iops / ((total_iops - 3 * kPaidIops) * (1 << index) / 7), 0.9);
+  }
+}
+
+}  // namespace
+}  // namespace twinblk
