@@ -27,9 +27,9 @@ need. They now keep it while their fragment is open.
 ## Silent storage nodes
 
 The first version went on without storage nodes that did not answer, and served old data although they held
-the evidence. Recovery now waits for them. The seal still commits after 2 s, with a mark that makes every later
-holder repeat the check. Otherwise a detach would hang, and the loss of a host meanwhile would need an operator.
-So after a crash of both hosts, a volume with dirty data also needs the placement groups of that data.
+the evidence. Recovery now waits for them. So does the seal, and with it a detach;
+[sealing first lost data](bug-unverified-seal-discards-log.md).
+After a crash of both hosts, a volume with dirty data also needs the placement groups of that data.
 
 Removing the timeout changed nothing at first: the query for block status reports success when no replica
 answers. The check now has [its own query](bug-scattered-dirty-blocks-delay-recovery.md).

@@ -34,6 +34,6 @@ seal even if no other could take the tail.
 
 ## Costs
 
-A pending tail adds up to about 14 KiB to its volume's record. Reads of its blocks wait for as long as neither a
-second host nor the backend can take it; before, they were served from one copy after 10 s. A dropped
-discard is rewritten over its whole range. A survivor that crashes is still [not believed](bug-loss-and-crash-refuse.md).
+A pending tail adds about 7 to 16 bytes for each of its at most 2,048 records to its volume's record. Reads of its blocks wait for as long as neither a
+second host nor the backend can take it; before, they were served from one copy after 10 s.
+A survivor that crashes is still [not believed](bug-loss-and-crash-refuse.md).

@@ -13,7 +13,7 @@ region. That reads a block table from the device, although the version is in mem
 `BackendVolume::find_latest_commit` asks only for versions, of up to 8,192 chunks at once.
 
 The script's `--silent` variant still waits, now on purpose and with a `problem` that says so: silent storage
-nodes may hold the only evidence of a rollback. The seal no longer waits behind them.
+nodes may hold the only evidence of a rollback.
 
 ## Test
 

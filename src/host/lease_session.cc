@@ -297,7 +297,7 @@ std::string LeaseSession::describe_problem() const {
   if (const Status& status = refusal_tracker_.get_availability(); !status.is_ok()) {
     return std::string(status.get_message());
   }
-  if (!contents_ && scope_.metadata.get_record().unverified_lease_epoch() != 0) {
+  if (scope_.is_reading_backend_versions) {
     return "both copies of the write log restarted; its recovery waits for the storage nodes";
   }
   if (!destager_) {

@@ -122,20 +122,30 @@ Status validate_tail_copies(const Copies& copies, const RackLookup& find_rack) {
   });
 }
 
+Status validate_tail_blocks(std::uint64_t first_block, std::uint64_t block_count) {
+  // That of the largest zero record, and more than all data records of a tail have.
+  constexpr std::uint64_t kMaxBlockCount = kGiB / kBlockSize;
+  if (block_count == 0 || block_count > kMaxBlockCount ||
+      first_block > kMaxVolumeSizeBytes / kBlockSize - block_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a tail cannot have first_block={} with block_count={}", first_block,
+                      block_count);
+  }
+  return {};
+}
+
 Status record_tail(proto::VolumeRecord& record, const proto::FragmentTail& tail,
                    const RackLookup& find_rack) {
   if (!tail.copies().empty()) {
     RETURN_IF_ERROR(validate_tail_copies(tail.copies(), find_rack));
   }
-  constexpr std::uint64_t kMaxBlockCount = kMaxVolumeSizeBytes / kBlockSize;
   const proto::BlockSet& blocks = tail.blocks();
   for (int index = 0; index < blocks.first_blocks_size(); ++index) {
-    const std::uint64_t first = blocks.first_blocks(index);
     const std::uint64_t count = index < blocks.block_counts_size() ? blocks.block_counts(index) : 0;
-    if (count == 0 || count > kMaxBlockCount || first > kMaxBlockCount - count) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "a tail cannot have first_block={} with block_count={}", first, count);
-    }
+    RETURN_IF_ERROR(validate_tail_blocks(blocks.first_blocks(index), count));
+  }
+  for (const proto::ZeroRecord& zero_record : tail.zero_records()) {
+    RETURN_IF_ERROR(validate_tail_blocks(zero_record.first_block(), zero_record.block_count()));
   }
   *record.mutable_fragments()->rbegin()->mutable_tail() = tail;
   return {};
@@ -148,9 +158,6 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   RETURN_IF_ERROR(seal_open_fragment(record, transition.last_sequence()));
   if (previous != nullptr && transition.has_tail()) {
     RETURN_IF_ERROR(record_tail(record, transition.tail(), find_rack));
-  }
-  if (previous != nullptr && transition.is_end_unverified()) {
-    record.set_unverified_lease_epoch(previous->lease_epoch());
   }
   const bool has_returned = previous != nullptr && decide_migration_by_seal(record, *previous);
   remove_trimmed_fragments(record);
@@ -172,7 +179,6 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
       sealed.mutable_tail()->set_hidden_through_epoch(record.epoch());
     }
   }
-  record.clear_unverified_lease_epoch();
   proto::Fragment& fragment = *record.add_fragments();
   fragment.set_epoch(record.epoch());
   record.set_last_fragment_epoch(record.epoch());
@@ -214,7 +220,8 @@ Status resolve_tail(proto::VolumeRecord& record, const Request::ResolveTail& tra
                         "fragment_epoch={}",
                         record.name(), last_kept, fragment.epoch());
     }
-    if (last_kept < fragment.last_sequence() && fragment.tail().has_blocks()) {
+    if (last_kept < fragment.last_sequence() && fragment.tail().is_copy_pending()) {
+      *fragment.mutable_zero_records() = fragment.tail().zero_records();
       *fragment.mutable_dropped_blocks() = fragment.tail().blocks();
     }
     fragment.set_dropped_record_count(fragment.last_sequence() - last_kept);

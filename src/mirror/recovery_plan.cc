@@ -292,8 +292,6 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
       return report != nullptr && report->body.incarnation() == copy.incarnation();
     });
     plan.earliest_seal_time = find_lease_end(*open, reports);
-  } else if (plan.last_sequence < known_committed && !record.fragments().empty()) {
-    return make_rollback_refusal(record, plan.last_sequence, known_committed);
   }
   plan.trim_sequence = std::min(plan.trim_sequence, plan.last_sequence);
   for (const proto::Fragment& fragment : record.fragments()) {

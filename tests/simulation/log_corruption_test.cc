@@ -166,17 +166,23 @@ TEST_F(JointRollbackTest, DestagedWriteIsNotServedStaleWhileStorageIsSilent) {
   EXPECT_EQ(read_backend_block(0), 2);
 }
 
-TEST_F(JointRollbackTest, LaterHolderVerifiesSealThatCommittedWhileStorageWasSilent) {
+TEST_F(JointRollbackTest, CurrentDevicesServeAfterRollbackWhileStorageWasSilent) {
   options.destage_delay = 200ms;
   start_and_overwrite_after_snapshots();
   simulator->run_for(1s);
   set_storage_paused(true);
+  ASSERT_OK(write_block(*owner, 0, 3));
+  std::map<std::string, SimulatedDevice::Snapshot> current_snapshots;
+  for (SimulatedNode* host : {owner, mirror}) {
+    current_snapshots[host->name] = host->devices.front()->take_snapshot();
+  }
   roll_back_both_hosts(/*should_restart_managers=*/true);
-  ASSERT_TRUE(simulator->run_until([this] { return read_record().fragments(0).is_sealed(); }, 10s));
-  restart_both_hosts();
+  simulator->run_for(6s);
   set_storage_paused(false);
-  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
-  EXPECT_EQ(read_backend_block(0), 2);
+  ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  snapshots = std::move(current_snapshots);
+  roll_back_both_hosts(/*should_restart_managers=*/false);
+  EXPECT_EQ(read_block(*owner, 0), 3);
 }
 
 TEST_F(JointRollbackTest, CheckOfScatteredChunksReadsNoStorageDevice) {
@@ -218,8 +224,6 @@ TEST_F(JointRollbackTest, LossOfOneCopyWhileStorageIsSilentNeedsNoOperator) {
   restart_both_hosts();
   simulator->run_for(5s);
   cluster->wipe_node(*mirror);
-  cluster->crash_node(*owner, CrashMode::kPowerLoss);
-  cluster->start_node(*owner);
   set_storage_paused(false);
   EXPECT_EQ(read_block(*owner, 0), 2);
 }

@@ -1,7 +1,9 @@
 // I7: a seal never makes a volume depend on an unacknowledged record that has one copy.
 
+#include "base/probe.h"
 #include "manager/store/records.h"
 #include "metadata/lease_transitions.h"
+#include "mirror/recovery_plan.h"
 #include "simulation/scripted_fixture.h"
 #include "targets/target_check.h"
 
@@ -196,6 +198,26 @@ TEST_F(PendingTailTest, VolumeServesAfterPlannedRestartOfSurvivor) {
   expect_contents(*new_owner, 1);
 }
 
+// A host of the previous release ignores Fragment.dropped_record_count.
+TEST_F(PendingTailTest, EarlierReleaseRecoversLogWithDroppedTail) {
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  ASSERT_EQ(read_block(*new_owner, kTailBlock), 1);
+  const proto::VolumeRecord record = read_record();
+  proto::Fragment fragment = record.fragments(0);
+  CopyReports reports;
+  auto& contents = *reports[mirror->name].body.add_fragments();
+  contents.set_epoch(fragment.epoch());
+  contents.add_ranges()->set_last(to_integer(get_last_kept_sequence(fragment)));
+  const auto validate_available = [&] {
+    return validate_fragment_available(record, fragment, get_untrimmed_range(fragment, {}, {}),
+                                       reports);
+  };
+  ASSERT_OK(validate_available());
+  fragment.clear_dropped_record_count();
+  expect_at_most("old_host_refuses_dropped_tail", validate_available().is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(PendingTailTest, CrashedSurvivorDoesNotDropTail) {
   cluster->crash_node(*mirror, CrashMode::kProcessKill);
   cluster->get_fabric().set_isolated(mirror->name, false);
@@ -270,6 +292,48 @@ TEST_F(SealedTailTest, DroppedTailThatWasPartlyDestagedHasEqualReplicas) {
     }
     EXPECT_EQ(read_backend_block(kTailBlock), value) << replica->name;
   }
+}
+
+TEST_F(SealedTailTest, DiscardInDroppedTailTakesEffectWithoutDelay) {
+  options.host_count = 2;
+  volume_size_bytes = 8 * kGiB;
+  start_with_backlog();
+  set_device_latency(*owner, 1h);
+  const Future<Status> discard =
+      get_guest(*owner).discard_blocks({kTailBlock, volume_size_bytes / kBlockSize - kTailBlock});
+  // Only the first batch hangs, so the log keeps working.
+  const DeviceCounters& counters = owner->devices.front()->get_counters();
+  const std::uint64_t written_bytes = counters.written_bytes;
+  ASSERT_TRUE(simulator->run_until([&] { return counters.written_bytes > written_bytes; }, 1ms));
+  owner->devices.front()->get_options() = {};
+  simulator->run_for(5ms);
+  cluster->set_paused(*owner, true);
+  ASSERT_OK(run_operation(detach_volume()));
+  cluster->wipe_node(*mirror);
+  cluster->set_paused(*owner, false);
+  cluster->start_node(*mirror);
+  ASSERT_OK(run_operation(attach_volume(*owner)));
+  ASSERT_EQ(read_record().fragments(0).dropped_record_count(), 8U);
+  ASSERT_EQ(read_block(*owner, volume_size_bytes / kBlockSize - 1), 0);
+  expect_contents(*owner, 0);
+}
+
+TEST_F(SealedTailTest, TailIsCopiedAgainDuringRepairOfBacklog) {
+  options.host_count = 3;
+  start_with_backlog();
+  SimulatedNode& third_host = find_spare_host();
+  third_host.devices.front()->get_options().service_time = 10ms;
+  write_tail_to_mirror_only();
+  cluster->wipe_node(*owner);
+  cluster->set_paused(third_host, true);
+  const Future<Status> attach = attach_volume(*mirror);
+  // The third host returns between the searches for the tail's target and for the backlog's.
+  const auto& failure_count = get_probe_counter("host.tail_has_one_copy");
+  const std::uint64_t initial_count = failure_count;
+  ASSERT_TRUE(simulator->run_until([&] { return failure_count > initial_count; }, kTimeout));
+  cluster->set_paused(third_host, false);
+  ASSERT_EQ(read_block(*mirror, kTailBlock), 2);
+  EXPECT_TRUE(has_copy_on_host(read_record(), owner->name));
 }
 
 TEST_F(SealedTailTest, ReadOfTailWaitsForItsSecondCopy) {

@@ -142,6 +142,7 @@ Future<bool> FragmentRepairer::run_round() {
   if (should_restart) {
     co_return false;
   }
+  const Future<> tail_retries = retry_pending_tails();
 
   Status round_status;
   for (const proto::Fragment* fragment : degraded) {
@@ -264,6 +265,23 @@ Future<bool> FragmentRepairer::repair_tails(const proto::VolumeRecord& record,
     }
   }
   co_return false;
+}
+
+// A target may appear during the round's other repairs, which can take minutes.
+Future<> FragmentRepairer::retry_pending_tails() {
+  const proto::VolumeRecord& current = scope_.metadata.get_record();
+  while (std::ranges::any_of(current.fragments(),
+                             std::bind_front(has_pending_tail, std::cref(current)))) {
+    co_await scope_.context.loop.sleep_for(kRetryInterval);
+    const proto::VolumeRecord record = current;
+    CopyClient::Predicate is_sufficient = [](const CopyReports& reports) {
+      return !reports.empty();
+    };
+    Future<CopyReports> inspection = scope_.copies.inspect_copies(
+        list_inspected_hosts(), std::move(is_sufficient), kInspectionGracePeriod);
+    const CopyReports reports = co_await inspection;
+    std::ignore = co_await repair_tails(record, reports);
+  }
 }
 
 // Its records are copied under its successor's epoch, in which their sequences were never used.

@@ -45,6 +45,7 @@ class FragmentRepairer {
   // Gives each tail a second copy ahead of the backlog, since reads may wait for it. Returns true
   // if the round must start again.
   Future<bool> repair_tails(const proto::VolumeRecord& record, const CopyReports& reports);
+  Future<> retry_pending_tails();
   // Requires that `reports` show every fragment to be redundant.
   Future<> relist_restarted_copies(const proto::VolumeRecord& record, const CopyReports& reports);
   CopySelection make_selection(const proto::Fragment& fragment) const;

@@ -20,17 +20,23 @@ constexpr Duration kRetryInterval = milliseconds(200);
 // If the index loads within this time, the seal can share a transaction with the next fragment.
 constexpr Duration kIndexGracePeriod = milliseconds(100);
 constexpr Duration kTailGracePeriod = milliseconds(200);
-constexpr Duration kBackendGracePeriod = std::chrono::seconds(2);
 constexpr std::size_t kRecordsPerSlice = 512;
 
-// As LogReader::list_records(). A dropped record zeroes no block.
+// As LogReader::list_records(). A dropped data record becomes one that zeroes no block.
 Future<Result<std::vector<RecordHeader>>> list_headers(LeaseScope& scope, SequenceRange range) {
   const proto::Fragment* fragment = find_fragment(scope.metadata.get_record(), range.first);
   if (fragment != nullptr && fragment->dropped_record_count() > 0) {
     range.last = get_last_kept_sequence(*fragment);
     if (range.is_empty()) {
-      return Future<Result<std::vector<RecordHeader>>>::make_ready(std::vector<RecordHeader>(
-          Sequence{fragment->last_sequence()} - range.first + 1, {.is_zero = true}));
+      std::vector<RecordHeader> headers(Sequence{fragment->last_sequence()} - range.first + 1,
+                                        {.is_zero = true});
+      for (const proto::ZeroRecord& record : fragment->zero_records()) {
+        const Sequence sequence{record.sequence()};
+        if (sequence >= range.first && sequence - range.first < headers.size()) {
+          headers[sequence - range.first].range = {record.first_block(), record.block_count()};
+        }
+      }
+      return Future<Result<std::vector<RecordHeader>>>::make_ready(std::move(headers));
     }
   }
   return scope.log_reader.list_records(range);
@@ -86,7 +92,6 @@ Future<CopyReports> fence_hosts(LeaseScope& scope, const proto::VolumeRecord& re
 Future<Status> commit_seal(LeaseScope& scope, const RecoveryPlan& plan, proto::FragmentTail tail) {
   proto::UpdateLeaseRequest request;
   request.mutable_reconfigure()->set_last_sequence(to_integer(plan.last_sequence));
-  request.mutable_reconfigure()->set_is_end_unverified(plan.may_be_rolled_back);
   *request.mutable_reconfigure()->mutable_tail() = std::move(tail);
   while (true) {
     request.mutable_reconfigure()->set_expected_epoch(scope.metadata.get_record().epoch());
@@ -100,7 +105,7 @@ Future<Status> commit_seal(LeaseScope& scope, const RecoveryPlan& plan, proto::F
 }
 
 // The seal waits neither for a slow copy of the tail nor for a large index. It is left to the
-// session if it needs no tail, its end is verified and the index is ready.
+// session if it needs no tail and the index is ready.
 Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
                                  const RecoveryPlan& plan, const CopyReports& reports,
                                  Future<Result<DirtyIndex>>& index) {
@@ -115,7 +120,7 @@ Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
   }
   co_await wait_for_any(replication, timer);
   if (replication.is_ready() && replication.get_value().is_ok()) {
-    if (replication.get_value()->copies().empty() && !plan.may_be_rolled_back) {
+    if (replication.get_value()->copies().empty()) {
       timer = loop.sleep_for(kIndexGracePeriod);
       co_await wait_for_any(index, timer);
       if (index.is_ready()) {
@@ -135,13 +140,6 @@ Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
   co_return co_await commit_seal(scope, plan, *tail);
 }
 
-Future<Sequence> find_commit_after_open(EventLoop& loop,
-                                        Future<std::unique_ptr<BackendVolume>>& backend,
-                                        const DirtyIndex& index, Epoch lease_epoch) {
-  co_await wait_for_any(backend);
-  co_return co_await find_commit_on_backend(loop, *backend.get_value(), index, lease_epoch);
-}
-
 // Returns nothing if the recovery must start again. That is also the case if the backend shows a
 // record beyond the plan's end to be committed, which is then stored in `known_committed`.
 Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
@@ -158,32 +156,27 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
     drop_uncommitted_tail(scope.metadata, *open, plan);
   }
   Future<Result<DirtyIndex>> index_load = load_index(scope, plan);
-  const Epoch unverified_epoch{open != nullptr && plan.may_be_rolled_back
-                                   ? open->lease_epoch()
-                                   : record.unverified_lease_epoch()};
-  auto backend_commit = Future<Sequence>::make_ready();
-  if (unverified_epoch != Epoch{0} && plan.trim_sequence < plan.last_sequence) {
+  // I7: a seal is final, so it waits for the backend too. An earlier release has no lease_epoch.
+  if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0 &&
+      plan.trim_sequence < plan.last_sequence) {
     co_await wait_for_any(index_load);
+    scope.is_reading_backend_versions = true;
+    co_await wait_for_any(backend);
     if (index_load.get_value().is_ok()) {
-      backend_commit =
-          find_commit_after_open(loop, backend, *index_load.get_value(), unverified_epoch);
-      Future<> timer = loop.sleep_for(kBackendGracePeriod);
-      co_await wait_for_any(backend_commit, timer);
+      known_committed = co_await find_commit_on_backend(
+          loop, *backend.get_value(), *index_load.get_value(), Epoch{open->lease_epoch()});
+    }
+    scope.is_reading_backend_versions = false;
+    if (known_committed > plan.last_sequence) {
+      COUNT_PROBE("host.rollback_found_on_backend");
+      co_return std::nullopt;
     }
   }
-  // A detach, a planned stop and the loss of a copy need the seal while the backend is silent.
-  plan.may_be_rolled_back = !backend_commit.is_ready();
-  if (open != nullptr && (!index_load.is_ready() || index_load.get_value().is_ok()) &&
-      (plan.may_be_rolled_back || backend_commit.get_value() <= plan.last_sequence)) {
+  if (open != nullptr && (!index_load.is_ready() || index_load.get_value().is_ok())) {
     const Status status = co_await end_open_fragment(scope, *open, plan, reports, index_load);
     if (!status.is_ok()) {
       co_return std::nullopt;
     }
-  }
-  known_committed = co_await backend_commit;
-  if (known_committed > plan.last_sequence) {
-    COUNT_PROBE("host.rollback_found_on_backend");
-    co_return std::nullopt;
   }
   Result<DirtyIndex> index = co_await index_load;
   if (!index.is_ok()) {

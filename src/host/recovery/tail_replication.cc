@@ -126,9 +126,16 @@ Future<Result<proto::FragmentTail>> make_pending_tail(LeaseScope& scope, Sequenc
     const Result<std::vector<RecordHeader>> headers = co_await scope.log_reader.list_records(range);
     CO_RETURN_IF_ERROR(headers);
     for (const RecordHeader& header : *headers) {
-      ranges.push_back(header.range);
+      if (!header.is_zero) {
+        ranges.push_back(header.range);
+      } else if (header.range.count > 0) {
+        proto::ZeroRecord& zero_record = *tail.add_zero_records();
+        zero_record.set_sequence(to_integer(range.first));
+        zero_record.set_first_block(header.range.first);
+        zero_record.set_block_count(header.range.count);
+      }
+      ++range.first;
     }
-    range.first = range.first + headers->size();
   }
   for (const BlockRange& blocks : merge_ranges(std::move(ranges))) {
     tail.mutable_blocks()->add_first_blocks(blocks.first);

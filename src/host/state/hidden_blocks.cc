@@ -59,7 +59,8 @@ bool HiddenBlocks::has_block_in(BlockRange range) const {
     return have_common_block(clean_ranges, tail.ranges) ||
            std::ranges::any_of(extents, [&](const DirtyExtent& extent) {
              return tail.sequences.first <= extent.sequence &&
-                    extent.sequence <= tail.sequences.last;
+                    extent.sequence <= tail.sequences.last &&
+                    !index_.get_header(extent.sequence).is_zero;
            });
   };
   return have_common_block(clean_ranges, dropped_ranges_) ||

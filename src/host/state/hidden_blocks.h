@@ -9,8 +9,9 @@
 namespace twinblk {
 
 // I7. The blocks whose reads wait, because their contents could still return to an earlier write:
-// those of a tail with one copy, and those that a dropped record may have changed on only some
-// storage replicas. A block that a later record has overwritten is not hidden while that is dirty.
+// those of the data records of a tail with one copy, and those that a dropped record may have
+// changed on only some storage replicas. A block that a later record has overwritten is not hidden
+// while that is dirty.
 class HiddenBlocks {
  public:
   // `index` has just been recovered from the log of `record`, and outlives this object.

@@ -33,6 +33,7 @@ struct LeaseScope {
   CopyClient copies;
   LogReader log_reader;
   bool is_ended = false;
+  bool is_reading_backend_versions = false;  // In recover_log().
 };
 
 }  // namespace twinblk
