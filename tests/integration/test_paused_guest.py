@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import socket
+import threading
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -23,9 +24,15 @@ def find_holder_pid(cluster: LocalCluster) -> int:
     raise AssertionError("host0 has no connection holder")
 
 
+def has_unread_message(cluster: LocalCluster) -> bool:
+    rows = [line.split() for line in run_program("ss", "--unix").stdout.splitlines()
+            if f"{cluster.directory}/" in line and ".vhu" in line]
+    return any(int(row[2]) > 0 for row in rows)
+
+
 def restart_host_during_pause(
     cluster: LocalCluster, guest: MonitoredGuest, may_trace_qemu: bool = True,
-    should_kill_holder: bool = False,
+    should_kill_holder: bool = False, expects_close: bool = False,
 ) -> None:
     def is_disconnected() -> bool:
         return "disconnected:" in str(guest.execute_qmp("query-chardev"))
@@ -34,7 +41,7 @@ def restart_host_during_pause(
     if should_kill_holder:
         os.kill(find_holder_pid(cluster), signal.SIGKILL)
     cluster.kill_nodes(["host0"])
-    if should_kill_holder:
+    if should_kill_holder or expects_close:
         wait_until(is_disconnected, "QEMU has noticed the host's end")
     prefix = [] if may_trace_qemu else ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
     run_program(*prefix, BINARY, "cluster", "start", cluster.directory, "host0")
@@ -115,8 +122,9 @@ def test_resumed_guest_survives_later_restarts(
     volume = cluster.create_volume(64 * MIB)
     with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
         guest.boot("host0")
-        for _ in range(2):
-            restart_host_during_pause(cluster, guest.source, should_kill_holder=should_kill_holder)
+        for kills_holder in (should_kill_holder, False):
+            restart_host_during_pause(cluster, guest.source, should_kill_holder=kills_holder,
+                                      expects_close=should_kill_holder)
             guest.verify_progress()
         if should_kill_holder:
             wait_until(lambda: "no longer notices" in str(cluster.run_json("status")), "a warning")
@@ -151,6 +159,26 @@ def test_guest_that_resumes_during_a_planned_stop_only_stalls(
 
         wait_until(lambda: not holder_program.exists(), "the holder exits")
         cluster.start_node("host0")
+        guest.verify_progress()
+        guest.verify_final_contents()
+
+
+def test_guest_survives_a_host_that_ends_during_its_ring_stop(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0")
+        cluster.signal_nodes(["host0"], signal.SIGSTOP)
+        ring_stop = threading.Thread(target=guest.source.execute_qmp, args=["stop"])
+        ring_stop.start()
+        wait_until(lambda: has_unread_message(cluster), "QEMU stops its ring")
+
+        cluster.kill_nodes(["host0"])
+        cluster.start_node("host0")
+
+        ring_stop.join()
+        guest.source.execute_qmp("cont")
         guest.verify_progress()
         guest.verify_final_contents()
 

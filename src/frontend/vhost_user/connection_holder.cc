@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <list>
 #include <tuple>
 #include <vector>
 
@@ -16,9 +17,9 @@ namespace {
 // Each message to the holder has one socket, which the host serves or has stopped serving.
 constexpr MessageType kServedConnection{1};
 constexpr MessageType kUnservedConnection{2};
-// It has no effect on a Unix socket. As a part of the socket, it is current when the host is
-// killed.
+// These have no effect on a Unix socket. As its state, they are current when the host is killed.
 constexpr int kIdleOption = SO_KEEPALIVE;
+constexpr int kRingStoppingOption = SO_BROADCAST;
 
 int holder_channel = -1;
 
@@ -26,11 +27,58 @@ bool send_connection(MessageType type, int socket) {
   return holder_channel >= 0 && send_message(holder_channel, type, 0, {}, {&socket, 1}).is_ok();
 }
 
-bool is_marked_idle(int socket) {
+bool get_option(int socket, int option) {
   int value = 0;
   socklen_t size_bytes = sizeof(value);
-  getsockopt(socket, SOL_SOCKET, kIdleOption, &value, &size_bytes);
+  getsockopt(socket, SOL_SOCKET, option, &value, &size_bytes);
   return value != 0;
+}
+
+void set_option(int socket, int option, bool is_set) {
+  const int value = is_set ? 1 : 0;
+  setsockopt(socket, SOL_SOCKET, option, &value, sizeof(value));
+}
+
+// After a reply without a payload, QEMU takes the position from the used ring, as after a close.
+Status fail_ring_stop(int socket) {
+  set_option(socket, kRingStoppingOption, false);
+  set_option(socket, kIdleOption, true);
+  return send_message(socket, MessageType::kGetRingBase, kFlagReply, {});
+}
+
+// Returns false unless `message` is part of stopping the device.
+bool answer_stop_message(int socket, const Message& message) {
+  const MessageType type = message.header.type;
+  if (type == MessageType::kGetRingBase) {
+    return fail_ring_stop(socket).is_ok();
+  }
+  if (const auto state = message.decode_payload<RingState>();
+      type == MessageType::kSetRingEnable && state.is_ok() && state->value == 0) {
+    set_option(socket, kIdleOption, true);
+  } else if (type != MessageType::kSetRingCall) {
+    return false;
+  }
+  return (message.header.flags & kFlagNeedsReply) == 0 ||
+         send_message(socket, type, kFlagReply, encode_payload<std::uint64_t>(0)).is_ok();
+}
+
+// Reads the available messages of a connection that the host no longer serves. Returns false if it
+// must close.
+bool answer_frontend(int socket, MessageReader& reader) {
+  if (get_option(socket, kRingStoppingOption) && !fail_ring_stop(socket).is_ok()) {
+    return false;
+  }
+  // A stop has at most three messages for each ring.
+  for (std::uint32_t count = 0; count <= 3 * kMaxQueueCount; ++count) {
+    const Result<bool> is_complete = reader.receive_available(socket);
+    if (!is_complete.is_ok() || !*is_complete) {
+      return is_complete.is_ok() && get_option(socket, kIdleOption);
+    }
+    if (!answer_stop_message(socket, reader.take_message())) {
+      return false;
+    }
+  }
+  return false;
 }
 
 class Holder {
@@ -39,13 +87,19 @@ class Holder {
 
   void hold_connections() {
     while (channel_.is_valid() || !connections_.empty()) {
-      close_ready_connections();
+      wait_for_event();
       if (channel_.is_valid() && !receive_connections()) {
         channel_ = {};
-        std::erase_if(connections_, [](const Connection& connection) {
-          return !is_marked_idle(connection.socket.get());
-        });
       }
+      connections_.remove_if([this](Connection& connection) {
+        const int socket = connection.socket.get();
+        if (!connection.has_hangup &&
+            (is_served(connection) || answer_frontend(socket, connection.reader))) {
+          return false;
+        }
+        shutdown(socket, SHUT_RDWR);
+        return true;
+      });
     }
   }
 
@@ -53,25 +107,26 @@ class Holder {
   struct Connection {
     FileDescriptor socket;
     bool is_served = false;
+    bool has_hangup = false;
+    MessageReader reader;
   };
 
+  bool is_served(const Connection& connection) const {
+    return connection.is_served && channel_.is_valid();
+  }
+
   // Waits for a message of the host, a hangup, or input that the host will not read.
-  void close_ready_connections() {
+  void wait_for_event() {
     std::vector<pollfd> requests;
     for (const Connection& connection : connections_) {
-      const short events = connection.is_served && channel_.is_valid() ? 0 : POLLIN;
+      const short events = is_served(connection) ? 0 : POLLIN;
       requests.push_back({.fd = connection.socket.get(), .events = events});
     }
     requests.push_back({.fd = channel_.get(), .events = POLLIN});
     poll(requests.data(), requests.size(), -1);
-    for (std::size_t index = 0; index < connections_.size(); ++index) {
-      if (requests[index].revents != 0) {
-        shutdown(requests[index].fd, SHUT_RDWR);
-        connections_[index].socket = {};
-      }
+    for (std::size_t index = 0; Connection & connection : connections_) {
+      connection.has_hangup = (requests[index++].revents & ~POLLIN) != 0;
     }
-    std::erase_if(connections_,
-                  [](const Connection& connection) { return !connection.socket.is_valid(); });
   }
 
   // Returns false if the host has exited.
@@ -89,7 +144,7 @@ class Holder {
 
   FileDescriptor channel_;
   MessageReader reader_;
-  std::vector<Connection> connections_;
+  std::list<Connection> connections_;
 };
 
 [[noreturn]] void run_holder(int channel) {
@@ -124,15 +179,24 @@ HeldConnection::HeldConnection(int socket)
     : socket_(socket), is_shared_(send_connection(kServedConnection, socket)) {}
 
 HeldConnection::~HeldConnection() {
-  if (is_shared_ && !(is_idle_ && send_connection(kUnservedConnection, socket_))) {
+  if (is_shared_ && (is_disabled_ || !send_connection(kUnservedConnection, socket_))) {
     shutdown(socket_, SHUT_RDWR);
   }
 }
 
 void HeldConnection::set_idle(bool is_idle) {
-  if (const int value = is_idle ? 1 : 0; std::exchange(is_idle_, is_idle) != is_idle) {
-    setsockopt(socket_, SOL_SOCKET, kIdleOption, &value, sizeof(value));
+  if (!is_disabled_ && std::exchange(is_idle_, is_idle) != is_idle) {
+    set_option(socket_, kIdleOption, is_idle);
   }
+}
+
+void HeldConnection::set_ring_stopping(bool is_stopping) const {
+  set_option(socket_, kRingStoppingOption, is_stopping && !is_disabled_);
+}
+
+void HeldConnection::disable_holding() {
+  set_idle(false);
+  is_disabled_ = true;
 }
 
 }  // namespace twinblk::vhost_user

@@ -2,7 +2,7 @@
 
 // QEMU before 9.1 stops following its socket for good if that closes while the device is stopped.
 // It does recover from a close during a start of the device. So a child process holds the idle
-// connections after the host has exited, and closes each when its frontend next sends a message.
+// connections after the host has exited, and closes each when its frontend next starts the device.
 
 #include "base/status.h"
 
@@ -18,16 +18,21 @@ class HeldConnection {
   explicit HeldConnection(int socket);
   HeldConnection(const HeldConnection&) = delete;
   HeldConnection& operator=(const HeldConnection&) = delete;
-  // Ends the connection unless it is idle.
+  // Leaves the connection to that process.
   ~HeldConnection();
 
   // An idle connection has no started ring, and its frontend awaits no reply.
   void set_idle(bool is_idle);
+  // Set while the frontend awaits the reply to a kGetRingBase that this process has read.
+  void set_ring_stopping(bool is_stopping) const;
+  // The connection then ends with this object or this process.
+  void disable_holding();
 
  private:
   int socket_;
   bool is_shared_;
   bool is_idle_ = false;
+  bool is_disabled_ = false;
 };
 
 }  // namespace twinblk::vhost_user

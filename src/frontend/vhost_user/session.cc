@@ -53,7 +53,7 @@ class Session {
 
   ~Session() {
     if (device_.shared.has_ended || !device_.failure.is_ok()) {
-      held_connection_.set_idle(false);
+      held_connection_.disable_holding();
     }
   }
 
@@ -146,6 +146,8 @@ Future<Status> Session::receive_messages() {
 // QEMU before 9.1 ignores a disconnect while the device is stopped. It later starts the device on
 // the new connection without negotiating, and sends only the changes of its memory table.
 void Session::resume_earlier_connection() {
+  // Such a QEMU does not repeat a start that has failed.
+  held_connection_.disable_holding();
   protocol_features_ = kProtocolReplyAck;
   ExportState& shared = device_.shared;
   if (const FrontendRecord* record = shared.arbiter.find_earlier_record(device_.frontend)) {
@@ -399,7 +401,9 @@ Future<Status> Session::stop_ring(const Message& message) {
   CO_RETURN_IF_ERROR(state);
   const Result<RequestQueue*> queue = get_queue(state->index);
   CO_RETURN_IF_ERROR(queue);
+  held_connection_.set_ring_stopping(true);
   const std::uint16_t base = co_await (*queue)->stop_queue();
+  held_connection_.set_ring_stopping(false);
   CO_RETURN_IF_ERROR(device_.failure);
   state->value = base;
   co_return send_reply(message, encode_payload(*state));
