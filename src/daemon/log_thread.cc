@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 #include <utility>
 
 #include "admin/audit_log.h"
@@ -19,18 +20,10 @@ namespace twinblk {
 namespace {
 
 constexpr std::size_t kMaxBacklogBytes = 4 * kMiB;
+// Reached only while writes fail, because a blocked log admits no audited call.
+constexpr std::size_t kMaxAuditBacklogBytes = 64 * kMiB;
+constexpr std::chrono::milliseconds kWriteRetryInterval(100);
 constexpr std::chrono::seconds kFlushTimeout(1);
-
-void write_to_standard_error(std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written_bytes = ::write(STDERR_FILENO, text.data(), text.size());
-    if (written_bytes >= 0) {
-      text.remove_prefix(static_cast<std::size_t>(written_bytes));
-    } else if (errno != EINTR) {
-      return;
-    }
-  }
-}
 
 class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
@@ -62,11 +55,29 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
   }
 
  private:
+  void write_to_standard_error(std::string_view text) {
+    while (!text.empty()) {
+      const ssize_t written_bytes = ::write(STDERR_FILENO, text.data(), text.size());
+      set_write_error(written_bytes < 0 && errno != EINTR && errno != EAGAIN);
+      if (written_bytes >= 0) {
+        text.remove_prefix(static_cast<std::size_t>(written_bytes));
+      } else {
+        std::this_thread::sleep_for(kWriteRetryInterval);
+      }
+    }
+  }
+
+  void set_write_error(bool has_error) {
+    const std::scoped_lock lock(mutex_);
+    has_write_error_ = has_error;
+    changed_.notify_all();
+  }
+
   // The base class calls these two with mutex_ locked.
   void sink_it_(const spdlog::details::log_msg& message) override {
-    if (backlog_.size() >= kMaxBacklogBytes &&
-        !std::string_view(message.payload.data(), message.payload.size())
-             .starts_with(kAuditLinePrefix)) {
+    const bool is_audit_line = std::string_view(message.payload.data(), message.payload.size())
+                                   .starts_with(kAuditLinePrefix);
+    if (backlog_.size() >= (is_audit_line ? kMaxAuditBacklogBytes : kMaxBacklogBytes)) {
       ++dropped_count_;
       return;
     }
@@ -85,13 +96,15 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
   bool wait_for_queued_lines() {
     const std::uint64_t line_count = queued_line_count_;
     const auto deadline = writing_deadline_ ? writing_deadline_ : backlog_deadline_;
-    return !deadline || changed_.wait_until(mutex_, *deadline,
-                                            [&] { return written_line_count_ >= line_count; });
+    return !deadline || changed_.wait_until(mutex_, *deadline, [&] {
+      return has_write_error_ || written_line_count_ >= line_count;
+    });
   }
 
   std::condition_variable_any changed_;
   std::string backlog_;
   std::uint64_t dropped_count_ = 0;
+  bool has_write_error_ = false;
   std::uint64_t queued_line_count_ = 0;
   std::uint64_t written_line_count_ = 0;
   // When the oldest line that is being written, and that of the backlog, is kFlushTimeout old.

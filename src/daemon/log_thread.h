@@ -11,8 +11,8 @@ void set_log_pattern();
 // call.
 void start_log_thread();
 
-// Flushes the logger, and returns false if a line is a second old and unwritten. Thread-safe. It
-// requires start_log_thread().
+// Flushes the logger, and returns false if a blocked write has delayed a line for a second. A
+// failed write is repeated and does not count. Thread-safe. It requires start_log_thread().
 bool flush_log();
 
 }  // namespace twinblk

@@ -5,6 +5,7 @@ import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from local_cluster import BINARY, MIB, LocalCluster, wait_until
 from nbd_client import verify_bytes, write_bytes
@@ -46,3 +47,25 @@ def test_manager_with_a_full_log_pipe_runs_no_command(cluster: LocalCluster) -> 
 
         wait_until(is_refused, "the manager names the cause")
         assert cluster.run_json("status")["volume_count"] == 0
+
+
+def test_audit_lines_outlast_an_absent_log_reader(cluster: LocalCluster, tmp_path: Path) -> None:
+    config_path = cluster.get_nodes()["manager0"]["config_file"]
+    cluster.kill_nodes(["manager0"])
+    log_path = tmp_path / "log"
+    os.mkfifo(log_path)
+    with open(log_path, "r+b", buffering=0), open(log_path, "wb") as writer:
+        manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=writer)
+    try:
+        cluster.wait_until_healthy()
+        cluster.create_volume(MIB)
+        text = bytearray()
+        with open(os.open(log_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+            def has_audit_line() -> bool:
+                text.extend(reader.read() or b"")
+                return b"method=CreateVolume" in text
+
+            wait_until(has_audit_line, "the manager repeats its write")
+    finally:
+        manager.kill()
+        manager.wait()
