@@ -19,4 +19,4 @@ if it exceeds an eighth of a full cache.
 
 ## Test
 
-`ReadCacheTest.ForwardAndBackwardScanKeepHotSet`.
+`ReversedScanTest.ForwardAndBackwardScanKeepHotSet`.

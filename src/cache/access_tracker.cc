@@ -39,8 +39,10 @@ AccessPattern AccessTracker::start_stream(BlockRange range, TimePoint time) {
     const std::uint64_t max_gap_count = candidate.descended_count >= kSequentialBlockCount
                                             ? kMaxSequentialGapBlockCount
                                             : kMaxGapBlockCount;
-    return candidate.block_count == 0 && range.get_end() <= candidate.last_range.first &&
-           candidate.last_range.first - range.get_end() <= max_gap_count;
+    const std::uint64_t first = candidate.last_range.first;
+    // Misaligned reads share a block.
+    return candidate.block_count == 0 && range.first < first && range.get_end() <= first + 1 &&
+           first <= range.get_end() + max_gap_count;
   });
   std::uint64_t descended_count = 0;
   if (stream == streams_.end()) {

@@ -81,11 +81,13 @@ std::optional<TenantId> CacheIndex::add_tenant() {
   return TenantId{index + 1};
 }
 
-void CacheIndex::set_weight(TenantId tenant_id, std::uint64_t weight) {
+void CacheIndex::set_weight(TenantId tenant_id, std::uint64_t weight, bool is_shared) {
+  get_tenant(tenant_id).is_shared = is_shared;
   get_tenant(tenant_id).weight = static_cast<float>(weight);
-  total_weight_ = 0;
+  total_weight_ = unshared_weight_ = 0;
   for (const Tenant& tenant : tenants_) {
     total_weight_ += tenant.weight;
+    unshared_weight_ += tenant.is_shared ? 0 : tenant.weight;
   }
 }
 
@@ -315,7 +317,8 @@ std::uint32_t CacheIndex::get_way_count(std::uint64_t set_index) const {
 }
 
 bool CacheIndex::is_within_reservation(const Tenant& tenant) const {
-  return static_cast<double>(tenant.entry_count) * total_weight_ <
+  return static_cast<double>(tenant.entry_count) *
+                 (tenant.is_shared ? total_weight_ : unshared_weight_) <
              kReservedFraction * static_cast<double>(get_slot_count()) * tenant.weight &&
          last_activity_time_ - tenant.last_activity_time < kReservationTimeout;
 }
@@ -386,8 +389,8 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
     return Insertion{kMain, ghost == GhostLists::List::kMain};
   }
   if (is_sequential) {
-    return Insertion{kStream,
-                     cause == FillCause::kSequentialRead || cause == FillCause::kDescendingRead};
+    // A descending stream's blocks count as unread, so that they leave no ghosts either.
+    return Insertion{kStream, cause == FillCause::kSequentialRead};
   }
   const bool is_sampled =
       is_full && set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&

@@ -51,8 +51,9 @@ class CacheIndex {
   // Returns nothing if every id is in use.
   std::optional<TenantId> add_tenant();
   // Other tenants cannot evict the entries of an active tenant that is within its reservation,
-  // which is proportional to `weight`. Zero reserves nothing.
-  void set_weight(TenantId tenant_id, std::uint64_t weight);
+  // which is proportional to `weight`. Zero reserves nothing. A shared weight, which other tenants
+  // also have, does not reduce the reservations of unshared ones.
+  void set_weight(TenantId tenant_id, std::uint64_t weight, bool is_shared = false);
   void record_activity(TenantId tenant_id, TimePoint time);
   std::uint64_t get_entry_count(TenantId tenant_id) const;
   // Requires that the tenant has no entries.
@@ -104,6 +105,7 @@ class CacheIndex {
  private:
   struct Tenant {
     bool is_in_use = false;
+    bool is_shared = false;
     bool was_ghost_hit = false;  // By its last sequential fill.
     // Each missed block lets the tenant insert written blocks, up to a limit.
     std::uint16_t write_credit = 0;
@@ -150,6 +152,7 @@ class CacheIndex {
   std::uint64_t set_heap_size_bytes_ = 0;
   std::vector<Tenant> tenants_;
   double total_weight_ = 0;
+  double unshared_weight_ = 0;
   TimePoint last_activity_time_;
   double probation_fraction_;
   std::uint64_t eviction_count_ = 0;

@@ -372,7 +372,7 @@ Future<Result<std::vector<BlockRange>>> CachedVolume::find_allocated_ranges(Bloc
 
 void CachedVolume::set_rate(const VolumeRate& rate) {
   if (tenant_id_) {
-    cache_.index.set_weight(*tenant_id_, std::max<std::uint64_t>(rate.paid_iops, 1));
+    cache_.index.set_weight(*tenant_id_, std::max<std::uint64_t>(rate.paid_iops, 1), is_shared_);
   }
   backend_->set_rate(rate);
 }

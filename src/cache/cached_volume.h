@@ -31,6 +31,7 @@ class CachedVolume final : public CacheView {
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
     return backend_->find_written_ranges(range);
   }
+  void mark_shared() override { is_shared_ = true; }
   void set_rate(const VolumeRate& rate) override;
   Future<BackendThrottling> wait_for_throttling() override {
     return backend_->wait_for_throttling();
@@ -101,6 +102,7 @@ class CachedVolume final : public CacheView {
   ReadStatistics& statistics_;
   std::optional<TenantId> tenant_id_;  // Without one, the view only forwards.
   AccessTracker access_tracker_;
+  bool is_shared_ = false;
   absl::btree_map<std::uint64_t, Fetch*> current_fetches_;  // Disjoint, by end block.
   std::uint32_t read_ahead_count_ = 0;
   TaskSet tasks_;

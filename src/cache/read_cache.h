@@ -34,6 +34,9 @@ class CacheView : public BackendVolume {
   // before the caller suspends.
   virtual void keep_blocks(const CacheStamp& stamp, std::vector<BlockRange> stale_ranges) = 0;
 
+  // States that the view's rate is that of other views, so it does not reduce their reservations.
+  virtual void mark_shared() = 0;
+
   virtual HotSet get_hot_set() = 0;
   // A view that was created without a backend offers only its hot set until this call. The caller
   // ensures that those blocks are current or shadowed by dirty data (I20).

@@ -5,6 +5,7 @@
 #include "cache/cache_state.h"
 #include "cache/model_backend.h"
 #include "simulation/simulated_device.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -286,16 +287,49 @@ TEST_F(ReadCacheTest, ScansOfAnyRequestSizeKeepHotSet) {
   }
 }
 
-TEST_F(ReadCacheTest, ForwardAndBackwardScanKeepHotSet) {
-  for (int pass = 0; pass < 3; ++pass) {
-    read_hot_set(3500);
+class ReversedScanTest : public ReadCacheTest {
+ protected:
+  static constexpr BlockRange kRange{100'000'000, kScanBlockCount / 2};
+
+  ReversedScanTest() {
+    for (int pass = 0; pass < 3; ++pass) {
+      read_hot_set(3500);
+    }
   }
-  constexpr BlockRange kRange{100'000'000, kScanBlockCount / 2};
+
+  void read_backward(std::uint64_t step_block_count, std::uint64_t request_block_count) {
+    for (std::uint64_t end = kRange.get_end(); end > kRange.first; end -= step_block_count) {
+      read_stream(*view, {end - step_block_count, step_block_count}, request_block_count);
+    }
+  }
+};
+
+TEST_F(ReversedScanTest, ForwardAndBackwardScanKeepHotSet) {
   read_stream(*view, kRange, 16);
-  for (std::uint64_t end_block = kRange.get_end(); end_block > kRange.first; end_block -= 16) {
-    read_stream(*view, {end_block - 16, 16}, 16);
-  }
+  read_backward(16, 16);
   EXPECT_GE(read_hot_set(3500), 0.9);
+  read_stream(*view, kRange, 16);
+  read_backward(16, 17);
+  expect_at_least("second_hit_ratio", read_hot_set(3500), 0.9,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
+TEST_F(ReversedScanTest, BackwardRequestsThatShareABlockKeepHotSet) {
+  read_stream(*view, kRange, 16);
+  read_backward(16, 17);
+  EXPECT_GE(read_hot_set(3500), 0.9);
+}
+
+TEST_F(ReversedScanTest, BackwardAndForwardScanKeepHotSet) {
+  read_backward(16, 16);
+  read_stream(*view, kRange, 16);
+  EXPECT_GE(read_hot_set(3500), 0.9);
+}
+
+TEST_F(ReversedScanTest, BackwardStepsOfAscendingRequestsKeepHotSet) {
+  read_stream(*view, kRange, 16);
+  read_backward(256, 16);
+  expect_at_least("hit_ratio", read_hot_set(3500), 0.9, ExpectedFailure{.regression_limit = 0});
 }
 
 TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {

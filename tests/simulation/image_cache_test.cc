@@ -73,6 +73,13 @@ class CacheReservationTest : public testing::Test {
     volume.load = {};
   }
 
+  std::uint64_t get_miss_bytes(const LoadedVolume& volume) {
+    admin::v1::ShowVolumeRequest request;
+    request.set_name(volume.name);
+    auto call = scenario.get_cluster().call_manager(&Manager::show_volume, request, 30s);
+    return scenario.get_simulator().run_until_ready(call)->read_miss_bytes();
+  }
+
   void expect_cache_hits(LoadedVolume* volume) {
     volume->load = {.write_fraction = 0, .queue_depth = 64, .requests_per_second = 1000};
     EXPECT_LT(find_median_latency({&volume, 1}, scenario.run_for(300ms)) / 1us, 1000);
@@ -98,6 +105,20 @@ TEST_F(CacheReservationTest, IdleImageDoesNotCancelReservationOfVolume) {
   run_reads(small, 2s);
   run_reads(large, 8s);
   expect_cache_hits(&small);
+}
+
+TEST_F(CacheReservationTest, IdleCloneCountsOnceInOtherReservations) {
+  scenario.create_image("base", scenario.add_volume("host1", kMiB, 1000));
+  LoadedVolume& clone = scenario.add_volume("host0", kMiB, 80'000, /*fill_bytes=*/0, "base");
+  LoadedVolume& small = scenario.add_volume("host0", 7 * kMiB, 20'000);
+  LoadedVolume& large = scenario.add_volume("host0", 72 * kMiB, 5000);
+  run_reads(clone, 10ms);
+  scenario.run_for(45s);
+  run_reads(small, 2s);
+  run_reads(large, 8s);
+  const std::uint64_t miss_bytes = get_miss_bytes(small);
+  run_reads(small, 300ms);
+  EXPECT_EQ(get_miss_bytes(small), miss_bytes);
 }
 
 TEST_F(CacheReservationTest, IdleCloneKeepsItsReservation) {

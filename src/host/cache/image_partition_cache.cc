@@ -57,6 +57,7 @@ ImagePartitionCache::ImagePartitionCache(ReadCache& read_cache,
       partition_(*partition),
       view_(read_cache.wrap_volume(std::make_unique<ObservedBackend>(*this, std::move(partition)),
                                    size_bytes, statistics_)) {
+  view_->mark_shared();
   view_->adopt_kept_blocks(stamp);
 }
 
