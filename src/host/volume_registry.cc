@@ -203,11 +203,8 @@ VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::handle_request
   sync_requested_.notify_all();
   const bool is_local = record.attachment().host() == shard.node_name;
   const std::uint64_t generation = is_local ? record.attachment().generation() : 0;
-  // I22: the answer may confirm the command without the replicas of the metadata.
-  Future<> journal_write = context_.manager.get_journal().wait_until_written();
   auto response = co_await apply_record(record).wait_until_adopted(generation);
   CO_RETURN_IF_ERROR(response);
-  co_await journal_write;
   co_return Message<proto::AdoptVolumeResponse>{.body = std::move(*response)};
 }
 

@@ -36,7 +36,7 @@ struct ManagerContext {
     BufferList position;
     // I21: a record is always accompanied by the position that it was read at.
     if (std::is_same_v<Request, proto::AdoptVolumeRequest> && store.check_state().is_ok()) {
-      position = encode_payload(store.sign_position());
+      position = encode_payload(store.sign_read_position());
     }
     Result<Message<Response>> response =
         co_await rpc_client.call<Response>(endpoint, request, options, position);

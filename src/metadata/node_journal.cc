@@ -185,7 +185,8 @@ Future<> NodeJournal::write_continuously() {
       co_await updated_.wait();
     }
     const std::uint64_t update_count = update_count_;
-    const Revision replica_revision = replica_position_.revision();
+    const Revision replica_revision =
+        (options_.keeps_replica ? replica_position_ : position_).revision();
     std::string frames = std::exchange(unwritten_frames_, {});
     file_bytes += frames.size();
     Future<Status> write;

@@ -121,10 +121,18 @@ void NodeJournal::register_methods(RpcServer& server) {
 
 Future<Result<Message<proto::UpdateReplicaResponse>>> NodeJournal::update_replica(
     const PeerIdentity& peer, Message<proto::UpdateReplicaRequest> request) {
-  if (!sync_task_.is_pending() || !options_.keeps_replica) {
-    co_return make_error(ErrorCode::kUnsupported, "shard_index={} has no replica", shard_index_);
+  if (!sync_task_.is_pending()) {
+    co_return make_error(ErrorCode::kUnsupported, "shard_index={} has no journal", shard_index_);
   }
   Message<proto::UpdateReplicaResponse> response;
+  if (!options_.keeps_replica) {
+    const std::uint64_t update_count = update_count_;
+    co_await wait_until_written();
+    if (attempted_update_count_ >= update_count && !needs_replacement_) {
+      response.body.set_durable_revision(durable_replica_revision_);
+    }
+    co_return response;
+  }
   co_await wait_at_most(loop_, kMaxUpdateDuration,
                         fetch_revision(peer.name, request.body.revision()));
   *response.body.mutable_position() = make_request_position();

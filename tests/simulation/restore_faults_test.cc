@@ -5,6 +5,7 @@
 #include "metadata/metadata_replica.h"
 #include "simulation/image_operator.h"
 #include "simulation/restore_fixture.h"
+#include "simulation/simulated_journal_file.h"
 #include "simulation/simulated_migration.h"
 
 namespace twinblk {
@@ -582,6 +583,43 @@ TEST_F(RestoreFaultTest, KeepersOnTwoBranchesWithoutCommandsProveARestore) {
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
   ASSERT_OK(verify_data());
+}
+
+TEST_F(RestoreFaultTest, AbandonedNodeThatResumesKeepsAReplicaAgain) {
+  cluster.set_paused(cluster.get_node("storage0"), true);
+  api::AbandonStorageRequest request;
+  request.add_node_names("storage0");
+  request.set_accept_data_loss(true);
+  ASSERT_OK(get_status(call_manager(&Manager::abandon_storage, request)));
+  cluster.set_paused(cluster.get_node("storage0"), false);
+  create_spare_volume("created-later");
+  simulator.run_for(4s);
+  EXPECT_NE(cluster.get_node("storage0").journals[0].find("created-later"), std::string::npos);
+}
+
+TEST_F(RestoreFaultTest, HostWhoseJournalFailsConfirmsNoCommand) {
+  freeze_replicas(true);
+  cluster.get_node("host0").journals[0] = SimulatedJournalFile::kUnwritableContents;
+  EXPECT_EQ(change_paid_iops(0, 4321).get_code(), ErrorCode::kTimeout);
+}
+
+TEST_F(RestoreFaultTest, RackThatMissedACommandDoesNotUndoItAfterARollback) {
+  crash_nodes(NodeType::kHost);
+  for (const char* name : {"storage0", "storage3"}) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+  }
+  simulator.run_for(3s);
+  take_backups();
+  create_spare_volume("first");
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  cluster.start_node(cluster.get_node("storage0"));
+  cluster.start_node(cluster.get_node("storage3"));
+  simulator.run_for(3s);
+  start_data_plane();
+
+  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  ASSERT_OK(get_status(show_volume("first")));
 }
 
 TEST_F(RestoreFaultTest, DrainedNodesTakeNoReplicaWithThem) {

@@ -207,6 +207,31 @@ TEST_F(RestoreTest, LiftFindsTheCopiesOnDevicesThatTheRefusalNumberedDifferently
   ASSERT_OK(verify_data());
 }
 
+// The backup has an outdated rate of a volume that no host knows.
+class UpdatedVolumeRestoreTest : public UnprovenRestoreTest {
+ protected:
+  void SetUp() override {
+    create_spare_volume("updated");
+    take_backups();
+    update.set_name("updated");
+    update.set_paid_iops(9000);
+    ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+    refuse_volumes({"updated", "volume0", "volume1"});
+  }
+
+  api::UpdateVolumeRequest update;
+};
+
+TEST_F(UpdatedVolumeRestoreTest, LiftKeepsTheUpdatesOfBothHistories) {
+  update.clear_paid_iops();
+  update.set_limit_iops(20000);
+  ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  EXPECT_EQ(show_volume("updated")->paid_iops(), 9000);
+  EXPECT_EQ(show_volume("updated")->limit_iops(), 20000);
+}
+
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
   cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
   api::RemoveNodeRequest request;

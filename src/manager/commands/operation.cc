@@ -13,6 +13,28 @@ constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
 // Longer than an etcd leader election.
 constexpr Duration kMaxStoreOutage = std::chrono::seconds(3);
 
+constexpr Duration kJournalTimeout = std::chrono::seconds(2);
+
+// Returns whether the journal file of `host` has the volume's current record.
+Future<Result<bool>> journal_on_host(ManagerContext& context, std::uint64_t volume_id,
+                                     std::string host) {
+  const Result<proto::VolumeView> view = co_await context.records.read_view(volume_id);
+  CO_RETURN_IF_ERROR(view);
+  // The pushed position must show that the record precedes the terms of a rolled-back etcd.
+  const Result<MetadataHistory> history = co_await context.store.read_history();
+  CO_RETURN_IF_ERROR(history);
+  const bool has_answer = co_await send_view(context, *view, host);
+  const proto::NodeRecord* node = context.cache.find_node(host);
+  if (!has_answer || node == nullptr) {
+    co_return false;
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, view->volume());
+  const proto::UpdateReplicaRequest request;
+  const auto response =
+      co_await context.call_shard<proto::UpdateReplicaResponse>(endpoint, request, kJournalTimeout);
+  co_return response.is_ok() && response->durable_revision() >= view->volume().revision();
+}
+
 }  // namespace
 
 std::string make_command_fence_key(std::uint64_t command_id) {
@@ -89,14 +111,9 @@ Future<Status> Operation::replicate_changes() {
     co_return status;
   }
   if (!adopting_host.empty() && volume_id) {
-    // Only a position from the watch shows that the record precedes the terms of a rolled-back
-    // etcd.
-    status = co_await context.cache.synchronize();
-    CO_RETURN_IF_ERROR(status);
-    const Result<proto::VolumeView> view = co_await context.records.read_view(*volume_id);
-    CO_RETURN_IF_ERROR(view);
-    const bool has_answer = co_await send_view(context, *view, adopting_host);
-    if (has_answer) {
+    const Result<bool> is_journaled = co_await journal_on_host(context, *volume_id, adopting_host);
+    CO_RETURN_IF_ERROR(is_journaled);
+    if (*is_journaled) {
       co_return Status();
     }
   }

@@ -125,6 +125,19 @@ void describe_copies(const proto::VolumeRecord& record, admin::v1::Volume& volum
   }
 }
 
+// The other rates of an unproven volume may be outdated, so a lift replaces those.
+void mark_changed_rates(const proto::VolumeRecord& previous, const proto::VolumeRecord& record,
+                        Transaction& transaction) {
+  const auto mark_field = [&](std::string_view name, bool is_changed) {
+    if (is_changed) {
+      transaction.mutations.push_back({make_update_key(record.id(), name), "1"});
+    }
+  };
+  mark_field("paid_iops", record.paid_iops() != previous.paid_iops());
+  mark_field("weight", record.weight() != previous.weight());
+  mark_field("limit_iops", record.limit_iops() != previous.limit_iops());
+}
+
 }  // namespace
 
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name) {
@@ -392,6 +405,9 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
         std::ranges::move(reservation->comparisons, std::back_inserter(transaction.comparisons));
         std::ranges::move(reservation->mutations, std::back_inserter(transaction.mutations));
       }
+    }
+    if (is_unproven(record)) {
+      mark_changed_rates(volume->get_record(), record, transaction);
     }
     record.set_update_command_id(operation.get_command_id());
     *view.mutable_volume() = record;

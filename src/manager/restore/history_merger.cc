@@ -87,10 +87,19 @@ class HistoryMerger {
   bool merge_maps() {
     const proto::PlacementMap former = read_map(input_.former);
     proto::PlacementMap map = read_map(values_);
-    // The refusal knew no map, and no device of the former one serves another.
-    if (former.map_id() != map.map_id()) {
-      store_map(values_, former.map_id() != 0 ? former : map, input_.generation);
+    if (former.map_id() == 0) {
       return true;
+    }
+    // The refusal knew no map. The devices of two maps cannot serve one cluster.
+    if (former.map_id() != map.map_id()) {
+      const bool is_map_used =
+          map.map_id() != 0 && std::ranges::any_of(keys_, [&](const auto& key) {
+            return !is_volume_id_allocated(former_cluster_, key.first);
+          });
+      if (!is_map_used) {
+        store_map(values_, former, input_.generation);
+      }
+      return !is_map_used;
     }
     copy_accepted_losses(former, map);
     // The devices then decide, as in any restore with an outdated map.
@@ -150,11 +159,17 @@ class HistoryMerger {
       COUNT_PROBE("manager.restore_lifted_refusal");
       end_exports(volume);
       volume.set_size_bytes(std::max(volume.size_bytes(), refused->size_bytes()));
-      // The refusal cleared update_command_id.
-      if (refused->update_command_id() != 0) {
+      if (values_.contains(make_update_key(volume.id(), "paid_iops"))) {
         volume.set_paid_iops(refused->paid_iops());
+      }
+      if (values_.contains(make_update_key(volume.id(), "weight"))) {
         volume.set_weight(refused->weight());
+      }
+      if (values_.contains(make_update_key(volume.id(), "limit_iops"))) {
         volume.set_limit_iops(refused->limit_iops());
+      }
+      if (volume.limit_iops() != 0) {
+        volume.set_limit_iops(std::max(volume.limit_iops(), volume.paid_iops()));
       }
       erase_object(values_, key);
     }

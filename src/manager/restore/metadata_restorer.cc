@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <tuple>
 
 #include "base/probe.h"
 #include "manager/restore/plan_writer.h"
@@ -92,6 +93,13 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   }
   const Status status = co_await store_.verify_position(peer.name, request.body.position());
   CO_RETURN_IF_ERROR(status);
+  if (const auto* node = context_.cache.find_node(peer.name);
+      node != nullptr && node->is_absent() && request.body.has_replica_revision()) {
+    proto::NodeRecord record = *node;
+    record.clear_is_absent();
+    // Its next request repeats a write that failed.
+    std::ignore = co_await context_.records.write_record(make_node_key(peer.name), record);
+  }
   CO_RETURN_IF_ERROR(store_.check_state());
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   *response.body.mutable_position() = store_.sign_position();

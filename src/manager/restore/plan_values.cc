@@ -76,7 +76,6 @@ void refuse_volume(proto::VolumeRecord& volume, std::string_view cause) {
     volume.set_epoch(0);
     volume.clear_fragments();
     volume.clear_lease();
-    volume.clear_update_command_id();
     end_exports(volume);
   }
   volume.set_refusal(fmt::format(

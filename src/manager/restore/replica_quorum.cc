@@ -22,12 +22,12 @@ class KeeperPoll {
     for (const std::string& name : context.cache.get_replica_keepers()) {
       const std::string& rack = context.cache.find_node(name)->rack();
       for (KeeperQuorum* quorum : {&witnesses_, &durable_, &updating_}) {
-        quorum->add_keeper(rack);
+        quorum->add_keeper(name, rack);
       }
     }
     for (const std::string& name : context.cache.get_replica_keepers()) {
       const proto::NodeRecord& node = *context.cache.find_node(name);
-      calls_.push_back(call_keeper({name, node.shards(0).address()}, node.rack()));
+      calls_.push_back(call_keeper({name, node.shards(0).address()}));
     }
   }
 
@@ -47,7 +47,7 @@ class KeeperPoll {
   }
 
  private:
-  Future<> call_keeper(Endpoint endpoint, std::string rack) {
+  Future<> call_keeper(Endpoint endpoint) {
     const auto response = co_await context_.call_shard<proto::UpdateReplicaResponse>(
         endpoint, request_, kUpdateTimeout);
     if (response.is_ok()) {
@@ -55,31 +55,30 @@ class KeeperPoll {
           co_await context_.store.verify_position(endpoint.name, response->position());
       has_refusal_ = has_refusal_ || !status.is_ok();
       if (status.is_ok()) {
-        count_response(endpoint.name, rack, *response);
+        count_response(endpoint.name, *response);
       }
     } else if (response.get_status().get_code() == ErrorCode::kUnsupported) {
       // During an upgrade, it reports its position and fetches changes only in its own requests.
       proto::UpdateReplicaResponse assumed;
       assumed.set_durable_revision(request_.revision());
-      count_response(endpoint.name, rack, assumed);
+      count_response(endpoint.name, assumed);
     }
     ++ended_count_;
     call_ended_.notify_all();
   }
 
-  void count_response(const std::string& name, const std::string& rack,
-                      const proto::UpdateReplicaResponse& response) {
-    witnesses_.count_keeper(rack);
+  void count_response(const std::string& name, const proto::UpdateReplicaResponse& response) {
+    witnesses_.count_keeper(name);
     if (response.durable_revision() >= request_.revision()) {
-      durable_.count_keeper(rack);
-      updating_.count_keeper(rack);
+      durable_.count_keeper(name);
+      updating_.count_keeper(name);
     } else if (response.lag_ms() > kMaxLagMs) {
       lag_descriptions_.push_back(
           fmt::format("the replica of the metadata on {} has lag_ms={}; check its state_directory "
                       "and its connections to the managers",
                       name, response.lag_ms()));
     } else if (response.position().cluster_id() != 0) {
-      updating_.count_keeper(rack);
+      updating_.count_keeper(name);
     }
   }
 

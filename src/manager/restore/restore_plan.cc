@@ -56,6 +56,7 @@ class RestorePlanner {
     mark_absent_nodes(needs_evidence);
     if (!needs_evidence) {
       plan_.values.erase(kDeletionKey);
+      take_nested_values(plan_.values, kUpdateKeyPrefix);
     }
     advance_history(needs_evidence);
     return std::move(plan_);
@@ -222,9 +223,9 @@ class RestorePlanner {
       }
       // A lost keeper counts too: the survivors may have been down while it followed etcd.
       if (keepers.contains(node.name())) {
-        quorum.add_keeper(node.rack());
+        quorum.add_keeper(node.name(), node.rack());
         if (has_replica) {
-          quorum.count_keeper(node.rack());
+          quorum.count_keeper(node.name());
           ++replica_count;
         }
       }

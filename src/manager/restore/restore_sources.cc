@@ -116,18 +116,23 @@ RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source,
 }
 
 // A rollback makes the history branch, and the discarded branch can have the higher revisions. The
-// replicas select the branch, because a majority of them has every confirmed command. The witness
-// only breaks ties: it may be a manager that appended a term to an old copy of etcd.
+// replicas select the branch, because a majority of them has every confirmed command. In a tie, one
+// that has the other's commands is preferred. The witness only breaks further ties: it may be a
+// manager that appended a term to an old copy of etcd.
 const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   const RestoreSource* selected = nullptr;
-  std::tuple<bool, bool, std::size_t, bool, Revision, bool> selected_rank;
+  std::tuple<bool, bool, std::size_t, std::size_t, bool, Revision, bool> selected_rank;
   for (const RestoreSource& source : sources_) {
     if (evidence == Evidence::kFormer && source.history.generation.is_unproven()) {
       continue;
     }
     const Votes votes = count_votes(source, evidence);
     const std::tuple rank(
-        votes.replica_balance >= 0, !votes.has_later_replica, votes.supporting_count,
+        votes.replica_balance >= 0, !votes.has_later_replica,
+        votes.replica_balance == 0 && evidence == Evidence::kCurrent
+            ? list_idle_branches(source).size()
+            : reports_.size(),
+        votes.supporting_count,
         evidence == Evidence::kFormer || source.history.is_compatible_with(witness_),
         source.history.revision, source.is_etcd);
     if ((votes.supporting_count > 0 || votes.opposing_count == 0) &&

@@ -117,6 +117,15 @@ proto::MetadataPosition GuardedStore::get_position() const {
   return position;
 }
 
+proto::MetadataPosition GuardedStore::sign_read_position() {
+  proto::MetadataPosition position = get_position();
+  if (read_position_.term_id() == position.term_id()) {
+    position.set_revision(
+        std::max(position.revision(), std::min(read_position_.revision(), latest_revision_)));
+  }
+  return signer_.sign_position(std::move(position));
+}
+
 // Replacing etcd's data breaks the watch, so a failed watch suspends all access until
 // verify_store() has succeeded and get_position() includes the latest term.
 Future<Status> GuardedStore::wait_until_usable() {
@@ -222,6 +231,7 @@ Future<Result<MetadataHistory>> GuardedStore::read_history() {
       MetadataHistory::parse_entries(generation_entry, terms_entry, list->revision + base);
   CO_RETURN_IF_ERROR(history);
   history->terms.set_revision(raw_terms_revision);
+  read_position_ = history->get_position();
   co_return std::move(history);
 }
 

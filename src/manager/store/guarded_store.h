@@ -57,6 +57,8 @@ class GuardedStore final : public MetadataStore {
   // These describe the latest revision that the watch has delivered.
   proto::MetadataPosition get_position() const;
   proto::MetadataPosition sign_position() { return signer_.sign_position(get_position()); }
+  // The same for a pushed record, with the revision of the latest read_history() in the same term.
+  proto::MetadataPosition sign_read_position();
   const MetadataHistory& get_history() const { return history_; }
   const MetadataReplica& get_replica() const { return replica_; }
 
@@ -94,6 +96,7 @@ class GuardedStore final : public MetadataStore {
   std::map<std::uint64_t, TimePoint> map_version_times_;  // When the watch delivered each one.
   Revision loaded_revision_ = 0;
   TimePoint load_time_;
+  proto::MetadataPosition read_position_;
   Revision latest_revision_ = 0;
   Revision term_revision_ = 0;  // etcd's own revision of the terms, after verify_store().
   // The history that wait_for_changes() has returned so far is not a part of etcd's.

@@ -13,6 +13,10 @@ constexpr int kMaxTermCount = 4096;
 
 }  // namespace
 
+std::string make_update_key(std::uint64_t volume_id, std::string_view field_name) {
+  return fmt::format("{}{:016x}/{}", kUpdateKeyPrefix, volume_id, field_name);
+}
+
 Result<MetadataHistory> MetadataHistory::parse_entries(const KeyValue& generation_entry,
                                                        const KeyValue& terms_entry,
                                                        Revision revision) {

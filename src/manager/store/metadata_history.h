@@ -3,6 +3,7 @@
 // The rules that decide whether etcd's history contains a position. They perform no I/O.
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "metadata/generation.h"
@@ -16,6 +17,10 @@ inline constexpr const char* kGenerationKey = "history/generation";
 inline constexpr const char* kTermsKey = "history/terms";
 // While the generation is unproven, each transaction that may end a volume or image writes it.
 inline constexpr const char* kDeletionKey = "refusal/deletion";
+inline constexpr std::string_view kUpdateKeyPrefix = "refusal/updates/";
+
+// The key exists if a command has changed that rate of an unproven volume.
+std::string make_update_key(std::uint64_t volume_id, std::string_view field_name);
 
 inline constexpr std::uint64_t kMaxGeneration = 1023;
 

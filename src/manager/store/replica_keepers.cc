@@ -20,14 +20,20 @@ bool is_confined(const std::multiset<std::string>& racks,
 
 }  // namespace
 
-void KeeperQuorum::add_keeper(const std::string& rack) { other_racks_.insert(rack); }
+void KeeperQuorum::add_keeper(const std::string& name, const std::string& rack) {
+  racks_[name] = rack;
+  other_racks_.insert(rack);
+}
 
-void KeeperQuorum::count_keeper(const std::string& rack) {
-  counted_racks_.insert(other_racks_.extract(rack));
+void KeeperQuorum::count_keeper(const std::string& name) {
+  counted_racks_.insert(other_racks_.extract(racks_.at(name)));
+  is_last_counted_ |= name == racks_.rbegin()->first;
 }
 
 bool KeeperQuorum::is_write_quorum() const {
-  return counted_racks_.size() >= other_racks_.size() || is_confined(other_racks_, counted_racks_);
+  const bool is_majority = counted_racks_.size() + (is_last_counted_ ? 1 : 0) > other_racks_.size();
+  return other_racks_.empty() || is_confined(other_racks_, counted_racks_) ||
+         (is_majority && !is_confined(counted_racks_, other_racks_));
 }
 
 bool KeeperQuorum::is_restore_quorum() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,19 +16,22 @@ inline constexpr std::size_t kMaxReplicaKeeperCount = 9;
 // number is bounded.
 std::set<std::string> select_replica_keepers(const std::vector<proto::NodeRecord>& nodes);
 
-// Counts some of the keepers. Every write quorum intersects every restore quorum.
+// Counts some of the keepers. Every write quorum intersects every restore quorum and, with
+// three racks, every other write quorum.
 class KeeperQuorum {
  public:
-  void add_keeper(const std::string& rack);
+  void add_keeper(const std::string& name, const std::string& rack);
   // Counts one of the keepers that were added.
-  void count_keeper(const std::string& rack);
+  void count_keeper(const std::string& name);
 
-  // Half of the keepers, or all outside one rack. So the loss of any one rack leaves one.
+  // All keepers outside one rack, or a restore quorum in which the last name breaks a tie.
   bool is_write_quorum() const;
   // A majority that is not confined to one of several racks.
   bool is_restore_quorum() const;
 
  private:
+  std::map<std::string, std::string> racks_;  // By name.
+  bool is_last_counted_ = false;
   std::multiset<std::string> counted_racks_;
   std::multiset<std::string> other_racks_;
 };

@@ -5,6 +5,34 @@
 namespace twinblk {
 namespace {
 
+TEST(KeeperQuorumTest, WriteQuorumsIntersectAndOutlastAnyRack) {
+  for (const std::string racks : {"abca", "abcabc", "aaabc", "bcaaaa", "abcdabcd"}) {
+    std::vector<unsigned> write_masks;
+    for (unsigned mask = 0; mask < 1U << racks.size(); ++mask) {
+      KeeperQuorum quorum;
+      std::set<char> failed_racks;
+      for (std::size_t index = 0; index < racks.size(); ++index) {
+        quorum.add_keeper(std::to_string(index), racks.substr(index, 1));
+      }
+      for (std::size_t index = 0; index < racks.size(); ++index) {
+        if ((mask >> index & 1) != 0) {
+          quorum.count_keeper(std::to_string(index));
+        } else {
+          failed_racks.insert(racks[index]);
+        }
+      }
+      ASSERT_TRUE(quorum.is_write_quorum() ||
+                  (failed_racks.size() > 1 && !quorum.is_restore_quorum()));
+      if (quorum.is_write_quorum()) {
+        write_masks.push_back(mask);
+        for (const unsigned other_mask : write_masks) {
+          ASSERT_NE(mask & other_mask, 0U) << racks;
+        }
+      }
+    }
+  }
+}
+
 TEST(ReplicaKeepersTest, KeepersAreBoundedAndCoverTheSmallRacks) {
   std::vector<proto::NodeRecord> nodes(100);
   for (std::size_t index = 0; index < nodes.size(); ++index) {

@@ -1,0 +1,17 @@
+# Two halves of the keepers each confirmed commands
+
+Found by an independent tester (a model), whose part was the review of the restore fixes. The script is
+`disjoint_write_quorums.py`. One half did so after a rollback, and the restore then refused every volume.
+
+## Cause
+
+[Write quorums](bug-restore-undoes-confirmed-commands.md) intersected every restore quorum, but not each other.
+
+## Fix
+
+A half counts only if it spans two racks and has the last name. When the replicas tie, the restore takes the branch
+whose keepers could confirm commands, or that has the other's commands.
+
+## Test
+
+`KeeperQuorumTest` checks every subset of five layouts. `RestoreFaultTest.RackThatMissedACommandDoesNotUndoItAfterARollback`.
