@@ -9,8 +9,8 @@ Found by an independent tester (a model), whose part was the review of the resto
 
 ## Fix
 
-A half counts only if it spans two racks and has the last name. When the replicas tie, the restore takes the branch
-whose keepers could confirm commands, or that has the other's commands.
+A half counts only if it spans two racks and has the last name. The restore takes the branch
+whose keepers could confirm commands, which proves it if every keeper is present.
 
 ## Test
 

@@ -616,6 +616,7 @@ TEST_F(RestoreFaultTest, RackThatMissedACommandDoesNotUndoItAfterARollback) {
   cluster.start_node(cluster.get_node("storage0"));
   cluster.start_node(cluster.get_node("storage3"));
   simulator.run_for(3s);
+  EXPECT_EQ(create_detached_volume("second", 5s).get_status().get_code(), ErrorCode::kTimeout);
   start_data_plane();
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());

@@ -126,16 +126,16 @@ void describe_copies(const proto::VolumeRecord& record, admin::v1::Volume& volum
 }
 
 // The other rates of an unproven volume may be outdated, so a lift replaces those.
-void mark_changed_rates(const proto::VolumeRecord& previous, const proto::VolumeRecord& record,
-                        Transaction& transaction) {
+void mark_changed_rates(const admin::v1::UpdateVolumeRequest& request,
+                        const proto::VolumeRecord& record, Transaction& transaction) {
   const auto mark_field = [&](std::string_view name, bool is_changed) {
     if (is_changed) {
       transaction.mutations.push_back({make_update_key(record.id(), name), "1"});
     }
   };
-  mark_field("paid_iops", record.paid_iops() != previous.paid_iops());
-  mark_field("weight", record.weight() != previous.weight());
-  mark_field("limit_iops", record.limit_iops() != previous.limit_iops());
+  mark_field("paid_iops", request.has_paid_iops());
+  mark_field("weight", request.has_weight());
+  mark_field("limit_iops", request.has_limit_iops());
 }
 
 }  // namespace
@@ -407,7 +407,7 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
       }
     }
     if (is_unproven(record)) {
-      mark_changed_rates(volume->get_record(), record, transaction);
+      mark_changed_rates(request, record, transaction);
     }
     record.set_update_command_id(operation.get_command_id());
     *view.mutable_volume() = record;

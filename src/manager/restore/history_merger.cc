@@ -160,6 +160,9 @@ class HistoryMerger {
       end_exports(volume);
       volume.set_size_bytes(std::max(volume.size_bytes(), refused->size_bytes()));
       if (values_.contains(make_update_key(volume.id(), "paid_iops"))) {
+        if (volume.weight() == volume.paid_iops()) {
+          volume.set_weight(refused->paid_iops());
+        }
         volume.set_paid_iops(refused->paid_iops());
       }
       if (values_.contains(make_update_key(volume.id(), "weight"))) {

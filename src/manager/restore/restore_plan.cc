@@ -198,6 +198,18 @@ class RestorePlanner {
     erase_object(plan_.values, volume_key);
   }
 
+  // Only the devices of all storage nodes show what another branch did to the map.
+  bool is_only_confirmed_branch(const std::set<std::string>& keepers,
+                                const KeeperQuorum& quorum) const {
+    const auto is_outranked = [&](const std::string& name) {
+      const auto report = input_.reports.find({name, 0});
+      return report != input_.reports.end() && report->second.has_replica_position() &&
+             (quorum.is_write_quorum() || input_.idle_branches.contains(report->first));
+    };
+    return !keepers.empty() && input_.lost_nodes.empty() &&
+           std::ranges::all_of(keepers, is_outranked);
+  }
+
   Status check_nodes() {
     std::vector<std::string> missing_names;
     KeeperQuorum quorum;
@@ -237,12 +249,8 @@ class RestorePlanner {
                         "--lost-node for each one that is lost for good",
                         missing_count, fmt::join(missing_names, ", "));
     }
-    // Only the devices of all storage nodes show what such a branch did to the map.
-    const bool are_all_idle = !keepers.empty() && input_.lost_nodes.empty() &&
-                              std::ranges::all_of(keepers, [&](const std::string& name) {
-                                return input_.idle_branches.contains({name, 0});
-                              });
-    if (!quorum.is_restore_quorum() && !are_all_idle && !is_etcd_intact()) {
+    if (!quorum.is_restore_quorum() && !is_only_confirmed_branch(keepers, quorum) &&
+        !is_etcd_intact()) {
       general_cause_ = fmt::format("only {} of {} storage nodes have a replica of the metadata",
                                    replica_count, keepers.size());
     }

@@ -115,23 +115,43 @@ RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source,
   return votes;
 }
 
+bool RestoreSources::has_write_quorum(const RestoreSource& source, Evidence evidence) const {
+  std::vector<proto::NodeRecord> nodes;
+  for (const proto::MetadataEntry& entry : source.snapshot.entries()) {
+    if (proto::NodeRecord node;
+        entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value())) {
+      nodes.push_back(std::move(node));
+    }
+  }
+  const std::set<std::string> keepers = select_replica_keepers(nodes);
+  KeeperQuorum quorum;
+  for (const proto::NodeRecord& node : nodes) {
+    if (keepers.contains(node.name())) {
+      quorum.add_keeper(node.name(), node.rack());
+      const auto report = get_reports(evidence).find({node.name(), 0});
+      if (report != get_reports(evidence).end() && report->second.has_replica_position() &&
+          source.history.is_compatible_with(report->second.position())) {
+        quorum.count_keeper(node.name());
+      }
+    }
+  }
+  return quorum.is_write_quorum();
+}
+
 // A rollback makes the history branch, and the discarded branch can have the higher revisions. The
-// replicas select the branch, because a majority of them has every confirmed command. In a tie, one
-// that has the other's commands is preferred. The witness only breaks further ties: it may be a
-// manager that appended a term to an old copy of etcd.
+// replicas select the branch, because only one with a write quorum has confirmed commands. The
+// witness only breaks ties: it may be a manager that appended a term to an old copy of etcd.
 const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   const RestoreSource* selected = nullptr;
-  std::tuple<bool, bool, std::size_t, std::size_t, bool, Revision, bool> selected_rank;
+  std::tuple<bool, bool, bool, std::size_t, bool, Revision, bool> selected_rank;
   for (const RestoreSource& source : sources_) {
     if (evidence == Evidence::kFormer && source.history.generation.is_unproven()) {
       continue;
     }
     const Votes votes = count_votes(source, evidence);
+    const bool has_quorum = votes.opposing_count == 0 || has_write_quorum(source, evidence);
     const std::tuple rank(
-        votes.replica_balance >= 0, !votes.has_later_replica,
-        votes.replica_balance == 0 && evidence == Evidence::kCurrent
-            ? list_idle_branches(source).size()
-            : reports_.size(),
+        has_quorum || votes.replica_balance >= 0, !votes.has_later_replica, has_quorum,
         votes.supporting_count,
         evidence == Evidence::kFormer || source.history.is_compatible_with(witness_),
         source.history.revision, source.is_etcd);

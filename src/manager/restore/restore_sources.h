@@ -70,6 +70,7 @@ class RestoreSources {
     bool has_later_replica = false;
   };
 
+  bool has_write_quorum(const RestoreSource& source, Evidence evidence) const;
   Votes count_votes(const RestoreSource& source, Evidence evidence) const;
 
   std::uint64_t cluster_id_;

@@ -1,5 +1,6 @@
 #include "manager/store/replica_keepers.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -27,11 +28,12 @@ void KeeperQuorum::add_keeper(const std::string& name, const std::string& rack) 
 
 void KeeperQuorum::count_keeper(const std::string& name) {
   counted_racks_.insert(other_racks_.extract(racks_.at(name)));
-  is_last_counted_ |= name == racks_.rbegin()->first;
+  last_counted_name_ = std::max(last_counted_name_, name);
 }
 
 bool KeeperQuorum::is_write_quorum() const {
-  const bool is_majority = counted_racks_.size() + (is_last_counted_ ? 1 : 0) > other_racks_.size();
+  const bool has_last_name = racks_.upper_bound(last_counted_name_) == racks_.end();
+  const bool is_majority = counted_racks_.size() + (has_last_name ? 1 : 0) > other_racks_.size();
   return other_racks_.empty() || is_confined(other_racks_, counted_racks_) ||
          (is_majority && !is_confined(counted_racks_, other_racks_));
 }

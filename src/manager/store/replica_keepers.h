@@ -31,7 +31,7 @@ class KeeperQuorum {
 
  private:
   std::map<std::string, std::string> racks_;  // By name.
-  bool is_last_counted_ = false;
+  std::string last_counted_name_;
   std::multiset<std::string> counted_racks_;
   std::multiset<std::string> other_racks_;
 };
