@@ -30,10 +30,12 @@ of the storage nodes. That command needs no keeper: its host's journal keeps it,
 answers. The other commands wait, and time out with a message that they are in effect but not safe.
 
 The position that came with that record was not enough: it preceded the manager's watch, and so also fitted a rolled-back
-etcd that had reached the same revision. Without a quorum, the manager therefore sends the record again once its watch has it.
+etcd that had reached the same revision. Without a quorum, the manager therefore sends the record again with the revision of a linearizable read.
+Waiting for the watch instead blocked a detach while it lagged. If the keepers follow a rolled-back etcd first, the restore
+still takes an update from the host; a changed lease refuses the volume.
 
-A majority would have stopped commands with one rack of a small cluster. Half of the keepers intersect every majority
-too, and all keepers outside one rack suffice if a restore's majority must span two racks.
+A majority would have stopped commands with one rack of a small cluster. [All quorums must
+intersect](bug-disjoint-write-quorums.md), and all keepers outside one rack suffice if a restore's majority must span two racks.
 
 `CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas` replaces the expected failure.
 `UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt` and

@@ -100,6 +100,36 @@ class RestorePlanner {
     }
   }
 
+  // Returns false unless only `volume update` has changed the record, which a host alone may
+  // confirm.
+  bool merge_parameters(const proto::MetadataEntry& entry) {
+    const auto encode_state = [](proto::VolumeRecord record) {
+      record.clear_size_bytes();
+      record.clear_paid_iops();
+      record.clear_weight();
+      record.clear_limit_iops();
+      record.clear_update_command_id();
+      record.clear_revision();
+      return record.SerializeAsString();
+    };
+    proto::VolumeRecord updated;
+    if (!entry.key().starts_with(kVolumeKeyPrefix) || !updated.ParseFromString(entry.value())) {
+      return false;
+    }
+    const auto volume = find_record<proto::VolumeRecord>(plan_.values, entry.key());
+    if (!volume || encode_state(*volume) != encode_state(updated)) {
+      return false;
+    }
+    Revision& merged_revision = update_revisions_[entry.key()];
+    if (entry.revision() > std::max(merged_revision, revisions_[entry.key()])) {
+      merged_revision = entry.revision();
+      updated.set_size_bytes(std::max(updated.size_bytes(), volume->size_bytes()));
+      store_record(plan_.values, entry.key(), std::move(updated));
+      return true;
+    }
+    return updated.size_bytes() <= volume->size_bytes();
+  }
+
   // The node has acted on a branch of the history that the restore discards.
   void refuse_diverged_entries(const std::string& node_name,
                                const proto::RestoreReportRequest& report) {
@@ -109,6 +139,9 @@ class RestorePlanner {
     has_discarded_branch_ = true;
     const Revision branch_revision = plan_.history.find_branch_revision(report.position());
     for (const proto::MetadataEntry& entry : report.recent_entries()) {
+      if (revisions_[entry.key()] < branch_revision && merge_parameters(entry)) {
+        continue;
+      }
       if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {
         causes_[entry.key()] = fmt::format("{} changed it after the rollback", node_name);
       }
@@ -498,7 +531,8 @@ class RestorePlanner {
 
   const RestoreInput& input_;
   RestorePlan plan_;
-  std::map<std::string_view, Revision> revisions_;  // In the source, by key.
+  std::map<std::string_view, Revision> revisions_;         // In the source, by key.
+  std::map<std::string_view, Revision> update_revisions_;  // From other branches, by key.
   std::uint64_t generation_ = 0;
   Revision latest_revision_ = 0;
   // The terms after the snapshot, by first revision. The nodes' positions stay in the history.

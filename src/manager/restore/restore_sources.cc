@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "manager/store/records.h"
+#include "manager/store/replica_keepers.h"
 #include "metadata/metadata_replica.h"
 
 namespace twinblk {
