@@ -10,7 +10,8 @@ Found by an independent tester (a model), whose part was the review of the resto
 ## Fix
 
 A half counts only if it spans two racks and has the last name. The restore takes the branch
-whose keepers could confirm commands, which proves it if every keeper is present.
+whose keepers could confirm commands, which proves it if every keeper is present. With two managers that still
+failed: the second new term began after the true branch's end, and so looked like its continuation. The sources' term lists now decide that.
 
 ## Test
 

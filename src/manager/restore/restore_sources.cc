@@ -28,6 +28,20 @@ Revision find_end_of_common_terms(const MetadataHistory& history, const Metadata
   return end_revision;
 }
 
+// A position alone cannot show that a term after the end of `history` belongs to another branch.
+void record_diverged_terms(const MetadataHistory& other, MetadataHistory& history) {
+  if (other.generation.generation() != history.generation.generation() ||
+      other.revision <= history.revision || other.contains_position(history.get_position())) {
+    return;
+  }
+  const Revision branch_revision = find_end_of_common_terms(other, history);
+  for (const proto::TermList::Term& term : other.terms.terms()) {
+    if (term.first_revision() > history.revision) {
+      history.diverged_terms[term.id()] = branch_revision;
+    }
+  }
+}
+
 // A node command and an accepted loss write other keys too.
 bool changes_without_command(std::string_view key) {
   return key.starts_with(kHistoryKeyPrefix) || key.starts_with(kMarkKeyPrefix) ||
@@ -40,6 +54,10 @@ void RestoreSources::add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd
   Result<MetadataHistory> history = MetadataHistory::parse_snapshot(snapshot);
   if (history.is_ok() && history->generation.cluster_id() == cluster_id_) {
     sources_.push_back({std::move(snapshot), *std::move(history), is_etcd});
+    for (RestoreSource& other : sources_) {
+      record_diverged_terms(other.history, sources_.back().history);
+      record_diverged_terms(sources_.back().history, other.history);
+    }
   }
 }
 

@@ -73,6 +73,9 @@ bool MetadataHistory::has_matching_term(const proto::MetadataPosition& position)
   const auto term =
       std::ranges::find(list.rbegin(), list.rend(), position.term_id(), &proto::TermList::Term::id);
   if (term == list.rend()) {
+    if (diverged_terms.contains(position.term_id())) {
+      return false;
+    }
     return position.term_revision() > revision || (terms.is_truncated() && !list.empty() &&
                                                    position.revision() < list[0].first_revision());
   }
@@ -85,7 +88,8 @@ Revision MetadataHistory::find_branch_revision(const proto::MetadataPosition& po
       return terms.terms(index + 1).first_revision();
     }
   }
-  return position.term_revision();
+  const auto known = diverged_terms.find(position.term_id());
+  return known != diverged_terms.end() ? known->second : position.term_revision();
 }
 
 void MetadataHistory::append_term(std::uint64_t term_id, Revision first_revision) {

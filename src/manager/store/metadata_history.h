@@ -3,6 +3,7 @@
 // The rules that decide whether etcd's history contains a position. They perform no I/O.
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -48,6 +49,8 @@ struct MetadataHistory {
   proto::GenerationRecord generation;
   proto::TermList terms;
   Revision revision = 0;
+  // The later terms that are known to continue another branch, by id, and where that one diverged.
+  std::map<std::uint64_t, Revision> diverged_terms;
 };
 
 // `contents` has etcd's own revisions. A missing key gives an empty record.
