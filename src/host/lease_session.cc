@@ -282,7 +282,8 @@ bool LeaseSession::can_open_fragment() const {
   if (supervisor_) {
     return !supervisor_->is_log_closed();
   }
-  return commit_queue_ != nullptr && refusal_tracker_.get_availability().is_ok();
+  return commit_queue_ != nullptr && !scope_.is_reading_backend_versions &&
+         refusal_tracker_.get_availability().is_ok();
 }
 
 void LeaseSession::keep_cached_blocks() {

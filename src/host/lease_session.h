@@ -53,7 +53,8 @@ class LeaseSession {
   // For a planned stop: ends the attachment's service and seals its fragment. It has no effect
   // while the log is being recovered.
   void close_log();
-  // False after close_log() has completed, without an attachment, or while recovery lacks copies.
+  // False after close_log() has completed, without an attachment, or while recovery lacks copies or
+  // the backend.
   bool can_open_fragment() const;
   // For a planned stop. The session must be destroyed before the caller suspends.
   void keep_cached_blocks();

@@ -19,6 +19,8 @@ constexpr Duration kRestartTimeout = std::chrono::seconds(15);
 constexpr Duration kDeviceStallTimeout = std::chrono::seconds(3);
 // It is longer, because a saturated device may let writes pass the reads.
 constexpr Duration kReadStallTimeout = std::chrono::seconds(10);
+// How long a device counts as failed after its rewrites were unreadable for kReadStallTimeout.
+constexpr Duration kRewriteFailureMemory = std::chrono::seconds(30);
 
 // The owner had committed every record that is followed by more data than it may have uncommitted.
 Sequence infer_committed_sequence(const WriteLog& log, RecordKey last, Sequence known_committed) {
@@ -71,6 +73,10 @@ bool CopyService::has_stalled_reads() const {
 
 Status CopyService::validate_readable() const {
   RETURN_IF_ERROR(get_device_status());
+  if (first_rewrite_failure_time_ + kReadStallTimeout <= last_rewrite_failure_time_ &&
+      loop_.get_time() < last_rewrite_failure_time_ + kRewriteFailureMemory) {
+    return make_error(ErrorCode::kIoError, "the device cannot read the records that it rewrites");
+  }
   if (has_stalled_reads()) {
     return make_error(ErrorCode::kIoError, "the device completed no read within timeout_s={}",
                       kReadStallTimeout / std::chrono::seconds(1));
@@ -163,10 +169,30 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
   const AppendAuthority authority{.repair_lease_epoch = Epoch{request.body.lease_epoch()}};
   const Semaphore::Permit permit =
       co_await background_bytes_.acquire(record->data.bytes.get_size());
+  const RecordHeader header = record->header;
+  const bool is_rewrite = !header.is_zero && log_.is_ok() && (*log_)->find_header(key);
   Future<Status> append = start_append(*std::move(record), authority);
   const Status status = co_await append;
   CO_RETURN_IF_ERROR(finish_append(key, authority, status));
+  if (is_rewrite) {
+    const Status read_status = co_await verify_rewrite(key, header.range);
+    CO_RETURN_IF_ERROR(read_status);
+  }
   co_return Message<proto::EmptyResponse>();
+}
+
+// The log may have rewritten a damaged record into the same unreadable area.
+Future<Status> CopyService::verify_rewrite(RecordKey key, BlockRange range) {
+  const Result<BlockData> data = co_await (*log_)->read(key, range);
+  const TimePoint now = loop_.get_time();
+  // A trimmed record is not found.
+  if (data.is_ok() || data.get_status().get_code() == ErrorCode::kNotFound) {
+    co_return Status();
+  }
+  if (std::exchange(last_rewrite_failure_time_, now) + kReadStallTimeout < now) {
+    first_rewrite_failure_time_ = now;
+  }
+  co_return data.get_status();
 }
 
 Future<Status> CopyService::start_append(Record record, const AppendAuthority& authority) {

@@ -120,6 +120,7 @@ class CopyService {
   Status validate_open_fragment(VolumeId volume_id, Epoch epoch, std::uint64_t incarnation) const;
   Status validate_append(const RecordKey& key, const AppendAuthority& authority) const;
   Future<Status> append_after(Future<> space, Record record);
+  Future<Status> verify_rewrite(RecordKey key, BlockRange range);
   bool is_full() const;
   void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
 
@@ -128,6 +129,9 @@ class CopyService {
   CopyServiceOptions options_;
   TimePoint start_time_;
   TimePoint progress_time_;
+  // Of the latest series of failures in verify_rewrite().
+  TimePoint first_rewrite_failure_time_ = TimePoint::min();
+  TimePoint last_rewrite_failure_time_ = TimePoint::min();
   SchedulingDelayMeter scheduling_delay_{loop_};
   bool is_stopping_ = false;
   BudgetAllocator budgets_;

@@ -218,6 +218,19 @@ TEST_F(JointRollbackTest, CheckOfScatteredChunksReadsNoStorageDevice) {
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 3), 1500ms));
 }
 
+TEST_F(JointRollbackTest, WaitForStorageIsReportedAndDelaysNoPlannedStop) {
+  start_and_overwrite_after_snapshots();
+  set_storage_paused(true);
+  restart_both_hosts();
+  simulator->run_for(3s);
+  admin::v1::ShowVolumeRequest request;
+  request.set_name(kVolumeName);
+  const auto volume = run_operation(cluster->call_manager(&Manager::show_volume, request, 20s));
+  EXPECT_THAT(volume->problem(), testing::HasSubstr("waits for the storage nodes"));
+  const Future<> stop = cluster->stop_host(*owner, /*is_announced=*/true);
+  EXPECT_TRUE(simulator->run_until([&] { return stop.is_ready(); }, 1s));
+}
+
 TEST_F(JointRollbackTest, LossOfOneCopyWhileStorageIsSilentNeedsNoOperator) {
   start_and_overwrite_after_snapshots();
   set_storage_paused(true);

@@ -336,18 +336,38 @@ TEST_F(SealedTailTest, TailIsCopiedAgainDuringRepairOfBacklog) {
   EXPECT_TRUE(has_copy_on_host(read_record(), owner->name));
 }
 
-TEST_F(SealedTailTest, ReadOfTailWaitsForItsSecondCopy) {
-  start_with_backlog();
-  write_tail_to_mirror_only();
-  cluster->set_paused(*owner, true);
-  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
-    set_device_latency(*host, host == mirror ? 100us : 1500ms);
+// The volume serves on its mirror, while the only hosts that could take the tail are slow.
+class SlowTailCopyTest : public SealedTailTest {
+ protected:
+  void SetUp() override {
+    start_with_backlog();
+    write_tail_to_mirror_only();
+    cluster->set_paused(*owner, true);
+    for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      set_device_latency(*host, host == mirror ? 100us : 1500ms);
+    }
+    ASSERT_OK(run_operation(attach_volume(*mirror), 2s));
+    ASSERT_EQ(read_block(*mirror, 0), 1);
+    ASSERT_TRUE(has_single_copy_tail(read_record().fragments(0)));
   }
-  ASSERT_OK(run_operation(attach_volume(*mirror), 2s));
-  ASSERT_EQ(read_block(*mirror, 0), 1);
-  ASSERT_TRUE(has_single_copy_tail(read_record().fragments(0)));
+};
+
+TEST_F(SlowTailCopyTest, ReadOfTailWaitsForItsSecondCopy) {
   ASSERT_EQ(read_block(*mirror, kTailBlock), 2);
   EXPECT_FALSE(has_single_copy_tail(read_record().fragments(0)));
+}
+
+TEST_F(SlowTailCopyTest, TailIsReadWithoutManagers) {
+  cluster->get_metadata_server().set_available(false);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_device_latency(*host, 100us);
+  }
+  const Result<int> value = run_operation(get_guest(*mirror).read_block(kTailBlock), 10s);
+  // The second copy counts only once etcd lists it.
+  expect_at_most("pending_tail_needs_manager", value.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  set_backend_reachable_from_hosts(true);
+  EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
 }
 
 TEST_F(SealedTailTest, EmptiedOwnerOfTwoHostsStoresTailBeforeBacklog) {

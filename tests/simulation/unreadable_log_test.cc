@@ -31,6 +31,22 @@ TEST_F(UnreadableLogTest, TwoHungDevicesRefuseVolume) {
   EXPECT_EQ(write_block(*owner, 1, 1).get_code(), ErrorCode::kRefused);
 }
 
+TEST_F(UnreadableLogTest, CopyLeavesDeviceWhoseRewrittenRecordsAreUnreadable) {
+  // The first blocks have the checkpoints, and stay readable.
+  constexpr std::uint64_t kReadableBlockCount = 32;
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, kReadableBlockCount}, 1)));
+  SimulatedDevice& device = *mirror->devices.front();
+  const std::uint64_t block_count = device.get_size_bytes() / kBlockSize;
+  const auto renew_fault_and_check_copies = [&] {
+    for (std::uint64_t block = kReadableBlockCount;
+         device.count_unreadable_blocks() < block_count - kReadableBlockCount; ++block) {
+      device.make_block_unreadable(block);
+    }
+    return !has_copy_on_host(read_record(), mirror->name);
+  };
+  EXPECT_TRUE(simulator->run_until(renew_fault_and_check_copies, 80s));
+}
+
 TEST_F(UnreadableLogTest, TransientReadErrorOfLastCopyDoesNotRefuseVolume) {
   set_mirror_readable(false);
   cluster->wipe_node(*owner);

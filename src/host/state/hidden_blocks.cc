@@ -77,7 +77,8 @@ Future<> HiddenBlocks::wait_until_visible(BlockRange range) {
 void HiddenBlocks::apply_record(const proto::VolumeRecord& record) {
   const auto is_visible = [&](const Tail& tail) {
     const proto::Fragment* fragment = find_fragment(record, tail.sequences.last);
-    return fragment == nullptr || !has_pending_tail(record, *fragment);
+    return tail.sequences.last <= index_.get_trim_sequence() || fragment == nullptr ||
+           !has_pending_tail(record, *fragment);
   };
   if (std::erase_if(tails_, is_visible) > 0) {
     changed_.notify_all();

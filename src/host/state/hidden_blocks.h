@@ -22,7 +22,7 @@ class HiddenBlocks {
   // Completes once no block of `range` is hidden.
   Future<> wait_until_visible(BlockRange range);
 
-  // Removes the tails that are no longer pending in `record`.
+  // Removes the tails that are trimmed, or no longer pending in `record`.
   void apply_record(const proto::VolumeRecord& record);
   // Sorted. They must be rewritten on the backend before any record counts as destaged.
   const std::vector<BlockRange>& get_dropped_ranges() const { return dropped_ranges_; }

@@ -86,10 +86,12 @@ class VolumeAssessor {
       return fragment.is_sealed();
     }
     // The holder's last inspection of a sealed fragment may precede the restart, so that fragment
-    // counts as unverified until it is destaged or its copies are replaced.
+    // counts as unverified until it is destaged or the holder has listed its copies again.
     if (report->incarnation() != shard.incarnation() ||
         report->incarnation() != copy.incarnation()) {
-      report_defect("is not verified since its host restarted");
+      const std::string& cause = health_.holder_report.problem();
+      report_defect("is not verified since its host restarted" +
+                    (cause.empty() ? "" : "; " + cause));
     }
     return true;
   }
