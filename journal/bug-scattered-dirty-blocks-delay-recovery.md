@@ -17,4 +17,5 @@ nodes may hold the only evidence of a rollback.
 
 ## Test
 
-`JointRollbackTest.CheckOfScatteredChunksReadsNoStorageDevice`.
+`LatestCommitTest.QueryReadsNoDevice`. A first test, on a whole simulated cluster, passed without the fix too,
+probably because its block tables stayed in memory.

@@ -185,39 +185,6 @@ TEST_F(JointRollbackTest, CurrentDevicesServeAfterRollbackWhileStorageWasSilent)
   EXPECT_EQ(read_block(*owner, 0), 3);
 }
 
-TEST_F(JointRollbackTest, CheckOfScatteredChunksReadsNoStorageDevice) {
-  constexpr std::uint64_t kChunkCount = 32;
-  constexpr std::uint64_t kStrideBlockCount = 2048;
-  volume_size_bytes = kChunkCount * kStrideBlockCount * kBlockSize;
-  options.scrub_interval = 24h;
-  options.cache_size_bytes = 256 * kMiB;
-  start_cluster();
-  const auto write_every_chunk = [&] {
-    for (std::uint64_t index = 0; index < kChunkCount; ++index) {
-      ASSERT_OK(write_block(*owner, index * kStrideBlockCount, 1));
-    }
-  };
-  write_every_chunk();
-  // After a checkpoint and a restart, the storage nodes have no block table in memory.
-  constexpr std::uint64_t kCheckpointWriteCount = 200;
-  for (std::uint64_t count = 0; count < kCheckpointWriteCount; ++count) {
-    ASSERT_OK(write_block(*owner, 0, 2));
-    ASSERT_OK(run_operation(destage_volume()));
-  }
-  write_every_chunk();
-  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-    cluster->crash_node(*node, CrashMode::kProcessKill);
-    cluster->start_node(*node);
-  }
-  simulator->run_for(5s);
-  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-    node->devices.front()->get_options().service_time = 500ms;
-  }
-  ASSERT_EQ(query_trim_sequence(*owner), kChunkCount + kCheckpointWriteCount);
-  restart_both_hosts();
-  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 3), 1500ms));
-}
-
 TEST_F(JointRollbackTest, WaitForStorageIsReportedAndDelaysNoPlannedStop) {
   start_and_overwrite_after_snapshots();
   set_storage_paused(true);
