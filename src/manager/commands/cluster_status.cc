@@ -136,6 +136,7 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
                  admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
   status.set_volume_count(cache.get_volumes().size());
   std::uint64_t unserved_write_iops = 0;
+  int guest_warning_count = 0;
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
     if (!volume.attachment().host().empty()) {
       status.set_attached_volume_count(status.attached_volume_count() + 1);
@@ -151,7 +152,7 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     }
     // A tenant can cause it, so it must not change the health.
     if (!health.holder_report.guest_problem().empty() &&
-        status.warnings_size() < kMaxGuestWarningCount) {
+        guest_warning_count++ < kMaxGuestWarningCount) {
       status.add_warnings(
           fmt::format("volume {}: {}", volume.name(), health.holder_report.guest_problem()));
     }

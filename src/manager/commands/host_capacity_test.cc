@@ -29,6 +29,21 @@ TEST_F(HostCapacityTest, UpdateDuringMigrationStaysWithinLimitOfDestination) {
   EXPECT_TRUE(wait_for(get_manager().update_volume(update, kTestTimeout)).is_ok());
 }
 
+TEST_F(ManagerTest, WarningsOfHostsDoNotHideThoseOfGuests) {
+  create_served_volume("guest");
+  hosts[0]->report.mutable_volumes(0)->set_guest_problem("halted");
+  for (int index = 1; index <= 100; ++index) {
+    start_host(index + 2);
+    auto creation = make_creation(fmt::format("v{}", index));
+    creation.set_paid_iops(61'000);
+    ASSERT_TRUE(wait_for(get_manager().create_volume(creation, kTestTimeout)).is_ok());
+    ASSERT_TRUE(wait_for(start_attach(creation.name(), fmt::format("host{}", index + 2))).is_ok());
+  }
+  const api::ClusterStatus status = get_status();
+  ASSERT_GE(status.warnings_size(), 100);
+  EXPECT_EQ(std::ranges::count(status.warnings(), "volume guest: halted"), 1);
+}
+
 TEST_F(HostCapacityTest, ConcurrentAttachesThroughTwoManagersStayWithinLimit) {
   constexpr int kVolumeCount = 40;
   TestManager other(simulator, fabric, server, "manager1");
