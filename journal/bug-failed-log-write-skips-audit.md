@@ -7,4 +7,5 @@ An independent tester (a model) found it, whose part was the latest fixes. The s
 **Fix.** It repeats the write until that succeeds. Commands continue meanwhile, because a `volume delete` may be what frees the
 log's file system. A crash in that time, or more than 64 MiB, still loses lines.
 
-**Test.** `test_audit_lines_outlast_an_absent_log_reader`.
+**Test.** `test_audit_lines_outlast_an_absent_log_reader`, and the expected failure
+`test_manager_with_a_full_log_device_runs_no_command`.

@@ -7,7 +7,7 @@ and up to 24 volumes with 4 MiB cached then missed it.
 
 **Fix.** Each volume has a bitmap of the sets that it has used, and the listing visits only those.
 
-**Test.** `ReadCacheTest.ListingSmallHotSetOfLargeCacheTakesFewSteps`.
+**Test.** `HotSetListingTest`, whose second case is an expected failure.
 
 **Cost.** 190 KiB for each volume at that size. Bits are not cleared, so a volume that has once read about 100 GB since its attach
 needs the whole sweep again.

@@ -8,4 +8,4 @@ saved blocks before its first read.
 **Fix.** Adopting the saved blocks counts as a read. An image's blocks are adopted only at a clone's first read, so they stay
 unreserved until then.
 
-**Test.** `SavedCacheTest.AdoptedBlocksAreReservedBeforeTheirFirstRead`.
+**Test.** `SavedReservationTest`, whose case of a late adoption is an expected failure.

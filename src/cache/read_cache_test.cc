@@ -229,20 +229,37 @@ TEST_F(ReadCacheTest, ZeroingWholeVolumeTakesFewSteps) {
   EXPECT_DOUBLE_EQ(read_hot_set(100), 0.01);
 }
 
-TEST_F(ReadCacheTest, ListingSmallHotSetOfLargeCacheTakesFewSteps) {
-  CacheState state(loop, device, kStartOffset);
-  state.index = CacheIndex(2 * kTiB, 0);
-  ASSERT_TRUE(state.index.move_start_offset(0));
-  const TenantId tenant_id = *state.index.add_tenant();
-  for (std::uint64_t index = 0; index < 100; ++index) {
-    state.index.insert_block(tenant_id, index * 100'003, 0, FillCause::kRandomRead);
+class HotSetListingTest : public ReadCacheTest {
+ protected:
+  // The volume has 100 blocks, and has earlier had one in each of `former_line_count` lines.
+  std::uint64_t count_listing_steps(std::uint64_t former_line_count) {
+    CacheState state(loop, device, kStartOffset);
+    state.index = CacheIndex(2 * kTiB, 0);
+    EXPECT_TRUE(state.index.move_start_offset(0));
+    const TenantId tenant_id = *state.index.add_tenant();
+    for (std::uint64_t index = 1; index <= 100; ++index) {
+      state.index.insert_block(tenant_id, index * 100'003, 0, FillCause::kRandomRead);
+    }
+    for (std::uint64_t line = 0; line < former_line_count; ++line) {
+      state.index.insert_block(tenant_id, line * kLineBlockCount, 0, FillCause::kRandomRead);
+      state.index.remove_blocks(tenant_id, {line * kLineBlockCount, 1});
+    }
+    HotSet hot_set(state, tenant_id, {0, kVolumeSizeBytes / kBlockSize});
+    HotSet::Cursor cursor;
+    const std::uint64_t previous_event_count = simulator.get_event_count();
+    EXPECT_EQ(simulator.run_until_ready(hot_set.list_blocks(cursor, 1000)).size(), 100);
+    EXPECT_TRUE(cursor.is_finished);
+    return simulator.get_event_count() - previous_event_count;
   }
-  HotSet hot_set(state, tenant_id, {0, kVolumeSizeBytes / kBlockSize});
-  HotSet::Cursor cursor;
-  const std::uint64_t previous_event_count = simulator.get_event_count();
-  EXPECT_EQ(simulator.run_until_ready(hot_set.list_blocks(cursor, 1000)).size(), 100);
-  EXPECT_TRUE(cursor.is_finished);
-  EXPECT_LT(simulator.get_event_count() - previous_event_count, 1000);
+};
+
+TEST_F(HotSetListingTest, SmallHotSetOfLargeCacheTakesFewSteps) {
+  EXPECT_LT(count_listing_steps(0), 1000);
+}
+
+TEST_F(HotSetListingTest, RemovedBlocksTakeNoSteps) {
+  expect_at_most("step_count", static_cast<double>(count_listing_steps(5000)), 1000,
+                 ExpectedFailure{.regression_limit = 20'000});
 }
 
 TEST_F(ReadCacheTest, SequentialStreamIsReadAhead) {

@@ -6,6 +6,7 @@
 #include "cache/model_backend.h"
 #include "cache/read_cache.h"
 #include "simulation/simulated_device.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -71,7 +72,11 @@ TEST_F(SavedCacheTest, KeptBlocksOutsideStaleRangesSurvivePowerLoss) {
   EXPECT_THAT(count_hits(kRange), testing::AnyOf(kRange.count - 50, kRange.count - 51));
 }
 
-TEST_F(SavedCacheTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
+// The parameter delays the adoption until the first read, as for an image.
+class SavedReservationTest : public SavedCacheTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, SavedReservationTest, testing::Bool());
+
+TEST_P(SavedReservationTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
   // Streamed blocks have no reservation, so these reads are scattered.
   const auto count_scattered_hits = [this] {
     std::uint64_t hit_count = 0;
@@ -83,7 +88,7 @@ TEST_F(SavedCacheTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
   count_scattered_hits();
   stop_cache({kRange});
   simulator.run_for(std::chrono::hours(1));
-  start_cache(kStamp);
+  start_cache(GetParam() ? CacheStamp() : kStamp);
   ModelVolume neighbor_volume{.id = 2};
   ReadStatistics neighbor_statistics;
   const auto neighbor = cache->wrap_volume(std::make_unique<ModelBackend>(loop, neighbor_volume),
@@ -92,7 +97,13 @@ TEST_F(SavedCacheTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
     const BlockRange range{simulator.get_random().generate_below(8000) * 101, 1};
     ASSERT_TRUE(simulator.run_until_ready(neighbor->read(range)).is_ok());
   }
-  EXPECT_GE(count_scattered_hits(), 490);
+  if (GetParam()) {
+    view->adopt_kept_blocks(kStamp);
+    expect_at_least("hit_count", static_cast<double>(count_scattered_hits()), 490,
+                    ExpectedFailure{.regression_limit = 0});
+  } else {
+    EXPECT_GE(count_scattered_hits(), 490);
+  }
 }
 
 TEST_F(SavedCacheTest, OutdatedBlocksOfAVolumeDoNotHideItsCurrentOnes) {

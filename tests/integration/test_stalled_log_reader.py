@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from known_bugs import expect_known_bug
 from local_cluster import BINARY, MIB, LocalCluster, wait_until
 from nbd_client import verify_bytes, write_bytes
 
@@ -69,3 +70,20 @@ def test_audit_lines_outlast_an_absent_log_reader(cluster: LocalCluster, tmp_pat
     finally:
         manager.kill()
         manager.wait()
+
+
+def test_manager_with_a_full_log_device_runs_no_command(cluster: LocalCluster) -> None:
+    config_path = cluster.get_nodes()["manager0"]["config_file"]
+    cluster.kill_nodes(["manager0"])
+    with open("/dev/full", "wb") as log:
+        manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=log)
+    try:
+        cluster.wait_until_healthy()
+        cluster.run("volume", "create", "unaudited", "--size", MIB, "--iops", 500,
+                    expected_exit_code=None)
+        volume_count = cluster.run_json("status")["volume_count"]
+    finally:
+        manager.kill()
+        manager.wait()
+    with expect_known_bug("failed_log_write_skips_audit"):
+        assert volume_count == 0
