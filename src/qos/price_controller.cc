@@ -8,6 +8,8 @@ namespace {
 // An interval lasts until it has enough completions for a sample.
 constexpr double kMinIntervalSeconds = 0.01;
 constexpr double kMaxIntervalSeconds = 0.25;
+// Below kMaxIntervalSeconds, so that a light load does not keep the signals of an earlier overload.
+constexpr double kIdleIntervalSeconds = 0.2;
 constexpr Duration kMaxRequestGap = std::chrono::seconds(1);
 constexpr std::uint64_t kMinSampleCount = 32;
 
@@ -75,7 +77,7 @@ void PriceController::record_sync_latency(Duration latency, bool was_alone) {
 }
 
 void PriceController::finish_interval() {
-  if (interval_.unsaturated_seconds >= kMaxIntervalSeconds) {
+  if (interval_.unsaturated_seconds >= kIdleIntervalSeconds) {
     // Under a high divisor, a short idle time does not mean that the overload has ended.
     congestion_.floor_divisor /= 2;
     congestion_ = congestion_.floor_divisor > 1 ? congestion_ : Congestion();
