@@ -14,3 +14,4 @@ The node's next request for the replica clears it too.
 ## Test
 
 `RestoreFaultTest.AbandonedNodeThatResumesKeepsAReplicaAgain`.
+The test fails with the fix disabled.

@@ -16,3 +16,4 @@ failed: the second new term began after the true branch's end, and so looked lik
 ## Test
 
 `KeeperQuorumTest` checks every subset of five layouts. `RestoreFaultTest.RackThatMissedACommandDoesNotUndoItAfterARollback`.
+Both failed without the fix.

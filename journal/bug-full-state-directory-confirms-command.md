@@ -14,3 +14,4 @@ Without a quorum, the manager asks the host what its file holds. Adoptions no lo
 ## Test
 
 `RestoreFaultTest.HostWhoseJournalFailsConfirmsNoCommand`.
+The test fails with the fix disabled.

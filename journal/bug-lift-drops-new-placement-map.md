@@ -15,3 +15,4 @@ Nothing is lifted while an object exists on that map.
 ## Test
 
 `HistoryMergerTest.MapThatWasCreatedAfterTheRefusalStaysWhileItHasAVolume`.
+The test fails with the fix disabled.

@@ -14,3 +14,4 @@ An update of a refused volume marks each rate that it changes, and only those st
 ## Test
 
 `UpdatedVolumeRestoreTest.LiftKeepsTheUpdatesOfBothHistories`.
+The test fails with the fix disabled.
