@@ -16,7 +16,7 @@ has the registered boot. An original that returns after its clone lacks it, and 
 That list cannot tell a clone's first start from a reboot, and it took a reboot with an older state directory for
 another machine. The first guess was that nothing could tell them apart, but the hardware does. A host now also registers its
 network adapters' permanent addresses, and a new boot that shares none is another machine. The list decides only if one of
-the two boots saw no adapter.
+the two boots saw no adapter. A tester found that such a boot erased the recorded adapters; it now keeps them.
 
 ## Test
 

@@ -6,7 +6,7 @@ Status check_hardware(const ShardedNodeConfig& config) {
   using enum std::filesystem::file_type;
   std::error_code error;
   const auto type = std::filesystem::status(config.device.path, error).type();
-  const bool may_create = config.device.size_bytes != 0;
+  const bool may_create = config.device.size_bytes != 0 && error != std::errc::not_a_directory;
   // The type is `none` if this user may not search the directory.
   if (type == not_found ? !may_create : type != regular && type != block && type != none) {
     return make_error(ErrorCode::kInvalidArgument,

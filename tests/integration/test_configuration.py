@@ -57,6 +57,7 @@ def test_valid_file_is_accepted_from_any_directory(config_path: Path, text: str)
     ("old", "new", "expected_message"),
     [
         ('rack = "r1"', 'rak = "r1"', ":2: rak: unknown key"),
+        ('"data"', '"host.toml"', "device.path: this machine has no"),
         ("shards = 2", 'cpus = "1023"', "cpus=1023"),
         ('data_directory = "data"\nshards = 2\n\n[device]\nsize = "64 MiB"',
          '[device]\npath = "absent"', "device.path: this machine has no"),

@@ -39,7 +39,11 @@ void apply_machine(proto::NodeRecord& node, const proto::MachineIdentity& machin
     }
     former_boot_ids.Add(previous.boot_id());
   }
+  // A boot that sees no adapter is no evidence that the machine has lost them.
+  auto hardware_ids =
+      (machine.hardware_ids().empty() && !is_replaced ? previous : machine).hardware_ids();
   *node.mutable_machine() = machine;
+  *node.mutable_machine()->mutable_hardware_ids() = std::move(hardware_ids);
   node.mutable_machine()->clear_earlier_boot_ids();
 }
 

@@ -32,5 +32,22 @@ TEST(MachineHistoryTest, OriginalThatReturnsAfterItsCloneGetsNewPathsDespiteRebo
   }
 }
 
+TEST(MachineHistoryTest, BootWithoutAdaptersDoesNotHideALaterClone) {
+  proto::NodeRecord node;
+  proto::MachineIdentity machine;
+  machine.set_machine_id(1);
+  machine.set_boot_id(1);
+  machine.add_hardware_ids(7);
+  apply_machine(node, machine);
+  reboot_machine(machine, 2);
+  machine.clear_hardware_ids();
+  apply_machine(node, machine);
+  EXPECT_EQ(node.machine_generation(), 0U);
+  reboot_machine(machine, 3);
+  machine.add_hardware_ids(9);
+  apply_machine(node, machine);
+  EXPECT_EQ(node.machine_generation(), 1U);
+}
+
 }  // namespace
 }  // namespace twinblk
