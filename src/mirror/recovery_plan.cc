@@ -247,8 +247,15 @@ std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::Volum
 
 Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports) {
   std::uint64_t trim_sequence = record.trim_sequence();
+  // I7: a copy of a sealed fragment may have a trim point from a holder that destaged the dropped
+  // records, which would bring them back. Every later holder has trimmed the open fragment or etcd.
+  const bool has_dropped_records = std::ranges::any_of(
+      record.fragments(),
+      [](const proto::Fragment& fragment) { return fragment.dropped_record_count() > 0; });
+  const proto::Fragment* open = find_open_fragment(record);
   for (const auto& [host, report] : reports) {
-    if (has_copy_on_host(record, host)) {
+    if (has_dropped_records ? open != nullptr && has_copy_on_host(*open, host)
+                            : has_copy_on_host(record, host)) {
       trim_sequence = std::max(trim_sequence, report.body.trim_sequence());
     }
   }

@@ -294,6 +294,42 @@ TEST_F(SealedTailTest, DroppedTailThatWasPartlyDestagedHasEqualReplicas) {
   }
 }
 
+// The tail is destaged and trimmed on one copy of the next fragment, which then misses its drop.
+TEST_F(SealedTailTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
+  options.host_count = 6;
+  options.rack_count = 6;
+  start_with_backlog();
+  SimulatedNode& holder = find_spare_host();
+  write_tail_to_owner_only();
+  set_device_latency(*owner, 1s);
+  ASSERT_OK(run_operation(attach_volume(holder)));
+  cluster->get_metadata_server().set_available(false);
+  ASSERT_OK(run_operation(get_guest(holder).write_blocks({2, 2048}, 4)));
+  const proto::Fragment open = *find_open_fragment(read_record());
+  const SimulatedNode& trimmed_host =
+      cluster->get_node(open.copies(open.copies(0).host() == holder.name ? 1 : 0).host());
+  set_device_latency(*owner, 100us);
+  set_device_latency(holder, 1h);
+  set_backend_reachable(holder, true);
+  simulator->run_for(15s);
+  ASSERT_GE(query_trim_sequence(trimmed_host), read_record().fragments(0).last_sequence());
+
+  set_backend_reachable(holder, false);
+  cluster->wipe_node(*owner);
+  cluster->get_fabric().set_isolated(trimmed_host.name, true);
+  cluster->get_fabric().set_isolated(mirror->name, false);
+  simulator->run_for(15s);
+  cluster->get_metadata_server().set_available(true);
+  ASSERT_EQ(read_block(holder, kTailBlock), 1);
+  cluster->get_fabric().set_isolated(trimmed_host.name, false);
+  ASSERT_TRUE(has_copy_on_host(read_record(), trimmed_host.name));
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  set_backend_reachable(*mirror, true);
+  EXPECT_EQ(read_block(*mirror, kTailBlock), 1);
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_backend_block(kTailBlock), 1);
+}
+
 TEST_F(SealedTailTest, DiscardInDroppedTailTakesEffectWithoutDelay) {
   options.host_count = 2;
   volume_size_bytes = 8 * kGiB;
