@@ -76,6 +76,18 @@ INSTANTIATE_TEST_SUITE_P(
                                  "backend_saturated"}),
     testing::PrintToStringParamName());
 
+TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
+  spdlog::set_level(spdlog::level::off);
+  OverloadScenario scenario(
+      get_test_seed(),
+      {.bottleneck = Bottleneck::kStorageCpu,
+       .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 256}});
+  scenario.set_overloaded(true);
+  expect_at_least("worst_window",
+                  find_worst_window(scenario.get_large_volumes(), scenario.run_for(5s)), 0.9,
+                  ExpectedFailure{.regression_limit = 0.4, .is_deterministic = false});
+}
+
 TEST(GoodputCheckTest, FailsWhileOneStorageNodeInEachOfTwoRacksIsPaused) {
   spdlog::set_level(spdlog::level::off);
   OverloadScenario scenario(

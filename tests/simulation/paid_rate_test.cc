@@ -201,6 +201,15 @@ TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
   expect_at_least("worst_window", measure_worst_window(5s), kWindowTarget);
 }
 
+TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
+  start_guests({100, 100, 100}, 16 * kMiB);
+  set_floor_fraction(0.4);
+  simulator_.run_for(2s);
+  cluster_->set_paused(cluster_->get_node("storage0"), true);
+  expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
 TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
   start_guests({100, 100, 100}, kLargeCacheBytes);
   set_floor_fraction(0.6);

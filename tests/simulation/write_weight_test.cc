@@ -10,13 +10,14 @@ namespace {
 constexpr std::uint64_t kPaidIops = 100;
 constexpr int kDeviceIops = 1000;
 
-TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
+// Returns the lowest spare rate of three writers, divided by the share of its weight.
+double measure_worst_share(std::uint64_t cache_size_bytes) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   LoadScenario scenario(get_test_seed(),
                         {.host_count = 3,
                          .storage_count = 6,
-                         .cache_size_bytes = 128 * kMiB,
+                         .cache_size_bytes = cache_size_bytes,
                          .storage_size_bytes = 4 * kGiB,
                          .scrub_interval = 1h,
                          .placement = {.chunk_size_bytes = kMiB, .group_count = 64},
@@ -39,11 +40,22 @@ TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
   const double total_iops = compute_goodput(writers, interval);
   // Each write takes three of the six devices, and syncs take about a tenth of them.
   expect_at_least("utilization", total_iops / (2 * kDeviceIops), 0.75);
+  double worst_share = 1;
   for (std::size_t index = 0; index < writers.size(); ++index) {
     const double spare_iops = compute_goodput({&writers[index], 1}, interval) - kPaidIops;
-    expect_at_least(fmt::format("share{}", index),
-                    spare_iops / ((total_iops - 3 * kPaidIops) * (1 << index) / 7), 0.9);
+    worst_share =
+        std::min(worst_share, spare_iops / ((total_iops - 3 * kPaidIops) * (1 << index) / 7));
   }
+  return worst_share;
+}
+
+TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
+  expect_at_least("worst_share", measure_worst_share(128 * kMiB), 0.9);
+}
+
+TEST(WriteWeightTest, SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds) {
+  expect_at_least("worst_share", measure_worst_share(16 * kMiB), 0.9,
+                  ExpectedFailure{.regression_limit = 0.45});
 }
 
 }  // namespace
