@@ -16,7 +16,8 @@ spare traffic, but the floor divisor followed its length up to 2.5, and took 0.9
 | Also not while it drains | 0.92 | 0.61 to 0.65. A write backlog moves in whole commit rounds |
 | Both, for read backlogs only (chosen) | 0.98 | 0.64 to 0.65, as before |
 
-**Test.** `OverloadTest`, case `BackendWithReadBurst`.
+**Test.** `OverloadTest`, case `BackendWithReadBurst`. It gets 0.37 without this rule and the reserve. Without only this rule it gets
+0.93 to 0.96 and passes, so no test fails for this rule alone.
 
 **Cost.** Real oversubscription by readers is shared in proportion, and reported, 0.3 s later. One of ten seeds of the
 oversubscribed mixed load had a window of 0.632; none of ten was below 0.643 before.

@@ -8,4 +8,5 @@ price reacted slowly.
 
 **Fix.** The same. The script now misses no window.
 
-**Test.** `TenantRateTest.ReaderKeepsItsRateWhenANeighbourStartsLargeReads`, which was written after the fix.
+**Test.** `TenantRateTest.ReaderKeepsItsRateWhenANeighbourStartsLargeReads`, which was written after the fix. With the read window and the division of reads
+disabled it gets 0.74, and `ColdScansLeaveNeighbourItsPaidRateAndReadEachBlockOnce` 0.02.
