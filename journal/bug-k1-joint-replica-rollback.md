@@ -38,4 +38,5 @@ that it covers. The time for one B-tree insertion for each destaged extent was n
 
 **Tests.** `ReplicaRollbackTest.JointRollbackWithinOnePollIsDetected`,
 `OldReplicasServeNoStaleDataWhileTheCurrentOneIsDown`, `LostWriteFails*`, `LostDiscardShows*` and
-`CompletedWritesTest`. `JointRollbackWithinOnePollIsDetectedByAnotherHost` is an expected failure.
+`CompletedWritesTest`. `JointRollbackWithinOnePollIsDetectedByAnotherHost` and
+`OldReplicasAreDetectedByAnotherHost` are expected failures.

@@ -457,6 +457,7 @@ Future<Status> write_batch(ClientContext context, WritePacing& pacing, BatchId b
                            std::vector<Extent> extents) {
   const placement::Geometry geometry = context.placement.get_geometry();
   std::vector<Piece> pieces;
+  Status refusal;
   pieces.reserve(std::min(extents.size(), kMaxPieceCount));
   for (const Extent& extent : extents) {
     const std::uint64_t max_block_count =
@@ -465,7 +466,12 @@ Future<Status> write_batch(ClientContext context, WritePacing& pacing, BatchId b
       if (pieces.size() == kMaxPieceCount) {
         Future<Status> write = write_pieces(context, pacing, batch_id, std::exchange(pieces, {}));
         const Status status = co_await write;
-        CO_RETURN_IF_ERROR(status);
+        // A later piece may be a discard that frees space.
+        if (status.get_code() == ErrorCode::kNoSpace) {
+          refusal = status;
+        } else {
+          CO_RETURN_IF_ERROR(status);
+        }
       }
       const BlockRange range = geometry.clip_to_chunk(rest, max_block_count);
       const std::uint32_t chunk_index = geometry.get_chunk_index(range.first);
@@ -478,7 +484,8 @@ Future<Status> write_batch(ClientContext context, WritePacing& pacing, BatchId b
     co_return Status();
   }
   Future<Status> write = write_pieces(context, pacing, batch_id, std::move(pieces));
-  co_return co_await write;
+  const Status status = co_await write;
+  co_return status.is_ok() ? refusal : status;
 }
 
 }  // namespace twinblk::backend

@@ -85,6 +85,20 @@ TEST_F(FullStorageTest, PartialDiscardsOverAnImageLeaveSpaceForDeletion) {
   expect_space_for_another_volume();
 }
 
+TEST_F(FullStorageTest, RefusedPartOfALargeDiscardDoesNotKeepTheRestFromFreeingSpace) {
+  constexpr std::uint64_t kDataBlock = 4200 * kChunkBlockCount;
+  start_cluster({.node_count = 3, .device_size_bytes = kGiB});
+  set_file_system_sizes(16 * kMiB);
+  volume_->set_image_size(kGiB);
+  const std::uint64_t end_block =
+      write_until_full({kDataBlock, kChunkBlockCount}, kChunkBlockCount);
+  volume_->set_rate({.paid_iops = 10'000, .reports_no_space = true});
+  const Status status =
+      get_simulator().run_until_ready(start_write({1, end_block + kChunkBlockCount - 1}, 0));
+  EXPECT_EQ(status.get_code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(get_allocated_bytes(0), 0U);
+}
+
 TEST_F(FullStorageTest, JournalOfOverwritesLeavesSpaceForDeletion) {
   start_cluster({.node_count = 3, .device_size_bytes = 4 * kGiB});
   set_file_system_sizes(8 * kMiB);

@@ -50,6 +50,12 @@ class ReplicaRollbackTest : public BackendFixture {
     return get_simulator().run_until_ready(volume->read(range));
   }
 
+  void expect_known_stale_read() {
+    const auto extents = read_on_new_host({0, 1});
+    const bool is_stale = extents.is_ok() && decode_stamps(*extents) != Stamps{8};
+    expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
+  }
+
   bool is_readable() { return read_on_new_host({1, 1}).is_ok(); }
 
   void expect_overwrite_on_every_replica() {
@@ -122,9 +128,15 @@ TEST_F(ReplicaRollbackTest, LostDiscardShowsNeitherOldDataNorTheImage) {
 TEST_F(ReplicaRollbackTest, JointRollbackWithinOnePollIsDetectedByAnotherHost) {
   start_and_overwrite();
   start_on_old_images(3);
-  const auto extents = read_on_new_host({0, 1});
-  const bool is_stale = extents.is_ok() && decode_stamps(*extents) != Stamps{8};
-  expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
+  expect_known_stale_read();
+}
+
+TEST_F(ReplicaRollbackTest, OldReplicasAreDetectedByAnotherHost) {
+  start_and_overwrite();
+  stop_nodes_and_restart_manager();
+  start_on_old_images(2);
+  get_simulator().run_for(3s);
+  expect_known_stale_read();
 }
 
 TEST_F(ReplicaRollbackTest, LateReplicaThatWasReplacedIsMergedBeforeItIsErased) {
