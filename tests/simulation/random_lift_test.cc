@@ -6,6 +6,7 @@
 #include <set>
 #include <tuple>
 
+#include "manager/store/metadata_history.h"
 #include "manager/store/records.h"
 #include "simulation/restore_fixture.h"
 #include "simulation/scripted_fixture.h"
@@ -268,6 +269,10 @@ class LiftScenario : ModelCluster {
     RETURN_IF_ERROR(run_commands(true));
     RETURN_IF_ERROR(hide_evidence());
     RETURN_IF_ERROR(restore_metadata());
+    // Without a refusal, return_evidence() would roll the current replicas back.
+    if (!parse_record<proto::GenerationRecord>(server_.read_key(kGenerationKey))->is_unproven()) {
+      return verify_objects();
+    }
     const std::map<std::uint64_t, ModelObject> former_volumes = volumes;
     const std::map<std::uint64_t, ModelObject> former_images = images;
     deletion_count = 0;
