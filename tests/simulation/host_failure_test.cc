@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "manager/store/records.h"
 #include "simulation/scenario_fixture.h"
+#include "simulation/volume_records.h"
 
 namespace twinblk {
 namespace {
@@ -188,13 +190,8 @@ TEST_P(CorruptionAndCrashTest, CorruptCopyIsNotServedWhileTheOtherIsDown) {
   SimulatedNode& corrupt_host = is_owner_corrupt ? *owner : *mirror;
   inject_fault(corrupt_host, NodeFault::kPowerLoss);
   inject_fault(is_owner_corrupt ? *mirror : *owner, NodeFault::kPowerLoss);
-  // A corrupt last batch lowers the high-water mark. A manager that has just received that mark
-  // takes this for a rollback, and a loss with a crash stays refused (docs/guarantees.md).
-  for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
-    cluster->crash_node(*manager, CrashMode::kProcessKill);
-    cluster->start_node(*manager);
-  }
   SimulatedDevice& device = *corrupt_host.devices.front();
+  const SimulatedDevice::Snapshot intact_contents = device.take_snapshot();
   // The first blocks are the checkpoints, whose loss would only disable the device.
   for (const std::uint64_t block : device.get_written_blocks()) {
     if (block > 32 && block % 2 == 0) {
@@ -204,6 +201,20 @@ TEST_P(CorruptionAndCrashTest, CorruptCopyIsNotServedWhileTheOtherIsDown) {
   cluster->start_node(corrupt_host);
   simulator->run_for(15s);
   scenario->read_surviving_data();
+  const auto node = parse_record<proto::NodeRecord>(
+      cluster->get_metadata_server().read_key(make_node_key(corrupt_host.name)));
+  if (node->shards(0).device_generation() == 1) {
+    return;
+  }
+  // Corrupt batch headers have lowered the high-water mark below one that a manager had received.
+  // That is a loss with a crash, so the volume stays refused until the device returns intact.
+  ASSERT_EQ(byte_offset, 0U);
+  cluster->start_node(is_owner_corrupt ? *mirror : *owner);
+  simulator->run_for(15s);
+  scenario->read_surviving_data();
+  EXPECT_NE(read_volume_records(*cluster).front().refusal(), "");
+  inject_fault(corrupt_host, NodeFault::kPowerLoss);
+  device.restore_snapshot(intact_contents);
 }
 
 // Offset 0 damages batch headers and data, and offset 2000 only data.
