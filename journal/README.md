@@ -21,6 +21,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [foreign-state](foreign-state.md) | Nodes and devices of other clusters, and stale reads from etcd |
 | [manager-visibility](manager-visibility.md) | Telling dead hosts from a manager that is cut off |
 | [metadata-restore](metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
+| [lift-by-merging](lift-by-merging.md) | Lifting a restore's refusals by merging two histories |
 | [capabilities](capabilities.md) | Limiting a host to its own volumes, and rotating certificates |
 | [operations](operations.md) | Drains, planned stops, a full backend and the log scrub |
 | [fleet-scale](fleet-scale.md) | What broke first in a simulated fleet |
@@ -109,6 +110,8 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [load-generator](load-generator.md) | Open-loop load that verifies overlapping requests |
 | [ci-time](ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
 | [flaky-tests](flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
+| [storage-fix-mutations](storage-fix-mutations.md) | Whether the tests of the storage fixes fail without them |
+| [error-oracle](error-oracle.md) | Which errors a fault excuses, and the faults that the injector lacked |
 | [changed-tests](changed-tests.md) | Whether the tests that changed after 0.1.0 are as strict as before |
 | [data-path-review](data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
 | [real-process-faults](real-process-faults.md) | Power loss, disk faults and partitions on one machine |

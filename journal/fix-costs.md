@@ -22,13 +22,16 @@ An earlier series of `full-host` with 816e01f had waits of 45 to 342 s, and a p9
 
 | Cost | Reason |
 |---|---|
-| A planned stop has no fixed limit while its seals make progress; it was 13 s | [planned-stop-misses-seal](bug-planned-stop-misses-seal.md) |
-| A drained host can be used again, so `node drain` is repeated before it is switched off | [drained-last-mirror](bug-k13-drained-last-mirror.md) |
+| A planned stop has no fixed limit while its seals make progress | [planned-stop-misses-seal](bug-planned-stop-misses-seal.md) |
+| After both hosts crash, a volume with dirty data waits for its storage nodes | [joint-log-rollback](bug-joint-log-rollback.md) |
+| Reads of a tail with one copy wait until a second host or the backend has it | [lost-pending-tail-needs-operator](bug-lost-pending-tail-needs-operator.md) |
+| Without a write quorum of metadata replicas, a command that no host confirms times out | [restore-undoes-confirmed-commands](bug-restore-undoes-confirmed-commands.md) |
+| With a small dirty budget on a saturated backend, writes above the paid rate are delayed before half of the budget | [k14-small-budget-storage-failure](bug-k14-small-budget-storage-failure.md) |
 | `node remove` of a stopped storage node can need `--accept-rollback-risk` | [drain-ignores-retained-copy](bug-drain-ignores-retained-copy.md) |
 | A read stays at a storage node for 10 s or more while that node completes other reads | [read-retry-livelock](bug-read-retry-livelock.md) |
 | A short rollback of one log, with a crash of both hosts, refuses the volume | [joint-log-rollback](bug-joint-log-rollback.md) |
 | A host limits the mappings of all frontends together | [frontend-exhausts-address-space](bug-frontend-exhausts-address-space.md) |
-| Commands run without an audit line while standard error is blocked | [stalled-log-reader-blocks-host](bug-stalled-log-reader-blocks-host.md) |
+| A manager runs no command while its standard error is blocked | [blocked-log-loses-audit-lines](bug-blocked-log-loses-audit-lines.md) |
 | A command takes three more round trips and a sync on the metadata replicas | [abandoned-delete-hits-new-volume](bug-abandoned-delete-hits-new-volume.md), [restore-undoes-confirmed-commands](bug-restore-undoes-confirmed-commands.md) |
 
 ## Bugs in the fixes
@@ -40,3 +43,7 @@ own tests, and random faults found nothing in it. Reading found four fixes that 
 [half-closed-nbd-overwrites-reconnect](bug-half-closed-nbd-overwrites-reconnect.md) and
 [lifted-clone-reads-zeroes](bug-lifted-clone-reads-zeroes.md). The middle two came from fixes of minor errors, so a
 small fix needs a second reader as much as a large one.
+
+Later batches repeated this. [lift-drops-new-placement-map](bug-lift-drops-new-placement-map.md) read zeroes although a
+random model test covered the lift, and [unverified-seal-discards-log](bug-unverified-seal-discards-log.md) lost a write
+after a rollback had been detected. Fixes that make something wait for evidence most often added a stall elsewhere.
