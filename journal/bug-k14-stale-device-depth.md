@@ -22,3 +22,5 @@ waiter, so it stayed. The queue then formed inside the device, where neither dea
 18 ms instead of 22, with a gain of 0.3 instead of 0.25. That gained nothing that 20 seeds
 could show: the test's own seed passes, but two others get 0.62 and 0.64, and two of the mixed load 0.64. The mean is 0.66,
 and syncs limit it to 0.685. A writer that misses one commit round of its shards loses the rest of the margin.
+`RateControlTest.OversubscribedWritersKeepTheirShareInEveryWindow` has such a seed as an expected failure. Before these changes,
+none of ten seeds missed.

@@ -211,6 +211,17 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
                          ::testing::Combine(::testing::Values(1, 1'000'000'000),
                                             ::testing::Bool()));
 
+// With this seed, a writer misses commit rounds of its shards.
+TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
+  constexpr double kFloorFraction = 1.4;
+  TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/2);
+  load.set_total_iops(load.sum_floors().get_total() / kFloorFraction);
+  load.get_cluster().get_simulator().run_for(2s);
+  load.measure_for(2s);
+  expect_at_least("worst_window", load.get_worst_window() * kFloorFraction, kDisturbedWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
+}
+
 TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {
   TenantLoad load(std::vector{TenantOptions{.paid_iops = 1, .weight = 1, .read_depth = 512}});
   load.set_total_iops(20'000);

@@ -112,9 +112,9 @@ double Tenant::get_worst_window(Duration start_time, Duration end_time) const {
   return iops / static_cast<double>(options_.paid_iops);
 }
 
-TenantLoad::TenantLoad(const std::vector<TenantOptions>& tenants)
+TenantLoad::TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed)
     : cluster_(
-          {.seed = 1 + static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)),
+          {.seed = seed + static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)),
            .node_count = kNodeCount,
            .device_size_bytes = 4 * kGiB,
            .placement = {.chunk_size_bytes = kChunkBlockCount * kBlockSize, .group_count = 64}}) {

@@ -67,7 +67,7 @@ class TenantLoad {
  public:
   static constexpr std::size_t kNodeCount = 6;
 
-  explicit TenantLoad(const std::vector<TenantOptions>& tenants);
+  explicit TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed = 1);
 
   BackendCluster& get_cluster() { return cluster_; }
   std::deque<Tenant>& get_tenants() { return tenants_; }

@@ -88,6 +88,19 @@ TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
                   ExpectedFailure{.regression_limit = 0.4, .is_deterministic = false});
 }
 
+TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {
+  spdlog::set_level(spdlog::level::off);
+  OverloadScenario scenario(
+      get_test_seed(),
+      {.bottleneck = Bottleneck::kCacheDevice,
+       .large_count = 8,
+       .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 32}});
+  scenario.set_overloaded(true);
+  expect_at_least("worst_window",
+                  find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s)), 0.9,
+                  ExpectedFailure{.regression_limit = 0.4, .is_deterministic = false});
+}
+
 TEST(GoodputCheckTest, FailsWhileOneStorageNodeInEachOfTwoRacksIsPaused) {
   spdlog::set_level(spdlog::level::off);
   OverloadScenario scenario(

@@ -35,6 +35,7 @@ class StormTest : public testing::Test {
   // Twelve guests in the first rack saturate a backend of 12,000 IOPS and fill their dirty budgets.
   // Each other host has a bystander, whose reads mostly miss.
   void start_guests() {
+    options.cache_size_bytes = 320 * kMiB;
     scenario.emplace(get_test_seed(), options);
     for (std::size_t index = 0; index < 6; ++index) {
       bystanders.push_back(&scenario->add_volume(get_other_host(index), 64 * kMiB, kPaidIops));
@@ -51,7 +52,7 @@ class StormTest : public testing::Test {
     set_mover_load({.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 4});
     scenario->run_for(2s);
     EXPECT_GE(find_worst_window(bystanders, scenario->run_for(2s)), kWindowTarget);
-    EXPECT_GT(get_status().dirty_bytes(), 6 * kMiB);
+    EXPECT_GT(get_status().dirty_bytes(), 16 * kMiB);
     start_time = scenario->get_simulator().get_elapsed_time();
   }
 
