@@ -13,7 +13,8 @@ case, but their trim point made the log look empty, which skipped the check.
 ## Fix and cost
 
 The seal waits for the check. After a crash of both hosts, a detach therefore waits for the storage nodes too.
-If one host is lost and the holder restarts in that time, the volume needs `--accept-rollback-risk`.
+If the holder is lost in that time, or restarts after the other host's loss,
+[the volume is refused](bug-loss-during-backend-wait-refuses.md).
 
 ## Test
 

@@ -208,6 +208,20 @@ TEST_F(JointRollbackTest, LossOfOneCopyWhileStorageIsSilentNeedsNoOperator) {
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
+// Only the waiting holder knows where both restarted copies end.
+TEST_F(JointRollbackTest, LossOfHolderWhileStorageIsSilentNeedsNoOperator) {
+  start_and_overwrite_after_snapshots();
+  set_storage_paused(true);
+  restart_both_hosts();
+  simulator->run_for(5s);
+  cluster->wipe_node(*owner);
+  set_storage_paused(false);
+  const Status status = run_operation(attach_volume(*mirror));
+  ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
+  expect_at_most("loss_during_backend_wait_refuses", status.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 // The remaining state equals that after a power loss at the time of the snapshots.
 TEST_F(JointRollbackTest, WriteWithoutAnyWitnessIsNotServedStale) {
   start_and_overwrite_after_snapshots();
