@@ -75,7 +75,7 @@ class RestorePlanner {
       const proto::MetadataPosition& position = report.position();
       generation_ = std::max(generation_, position.generation() + 1);
       // A later generation is never a discarded branch: it may have released data.
-      if (!history.is_compatible_with(position) &&
+      if ((!history.is_compatible_with(position) || contradicts_source(report)) &&
           position.generation() == history.generation.generation()) {
         refuse_diverged_entries(shard.first, report);
         continue;
@@ -98,6 +98,27 @@ class RestorePlanner {
     for (const proto::MetadataEntry* entry : entries) {
       merge_entry(*entry);
     }
+  }
+
+  // A term after the source's end may belong to another branch, which only its records can show.
+  bool contradicts_source(const proto::RestoreReportRequest& report) const {
+    if (report.position().term_revision() <= plan_.history.revision) {
+      return false;
+    }
+    const auto cluster = find_record<proto::ClusterRecord>(plan_.values, std::string(kClusterKey));
+    return std::ranges::any_of(report.recent_entries(), [&](const proto::MetadataEntry& entry) {
+      proto::VolumeRecord later;
+      if (entry.revision() <= plan_.history.revision || !entry.has_value() ||
+          !entry.key().starts_with(kVolumeKeyPrefix) || !later.ParseFromString(entry.value())) {
+        return false;
+      }
+      const auto volume = find_record<proto::VolumeRecord>(plan_.values, entry.key());
+      if (!volume) {
+        return cluster && is_volume_id_allocated(*cluster, later.id());
+      }
+      return volume->name() != later.name() || volume->epoch() > later.epoch() ||
+             volume->size_bytes() > later.size_bytes();
+    });
   }
 
   // Returns false unless only `volume update` has changed the record, which a host alone may
@@ -138,8 +159,10 @@ class RestorePlanner {
     }
     has_discarded_branch_ = true;
     const Revision branch_revision = plan_.history.find_branch_revision(report.position());
+    // Otherwise the histories may have diverged before the position's term.
+    const bool is_branch_known = branch_revision > report.position().term_revision();
     for (const proto::MetadataEntry& entry : report.recent_entries()) {
-      if (revisions_[entry.key()] < branch_revision && merge_parameters(entry)) {
+      if (is_branch_known && revisions_[entry.key()] < branch_revision && merge_parameters(entry)) {
         continue;
       }
       if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {

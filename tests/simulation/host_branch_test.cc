@@ -1,0 +1,88 @@
+// I22: a rollback across a branch with two terms that only the hosts know.
+
+#include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
+
+namespace twinblk {
+namespace {
+
+class HostBranchRestoreTest : public RestoreTest {
+ protected:
+  // volume1 is detached in the copy of etcd. The hosts are paused afterwards.
+  void roll_back_after(absl::FunctionRef<void()> run_commands) {
+    ASSERT_OK(change_attachment(1, ""));
+    get_volumes()[0]->set_enabled(false);
+    get_volumes()[1]->set_enabled(false);
+    simulator.run_for(3s);
+    for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+      cluster.crash_node(*node, CrashMode::kProcessKill);
+    }
+    take_backups();
+    add_revisions(50);
+    crash_nodes(NodeType::kManager);
+    start_nodes(NodeType::kManager);
+    simulator.run_for(3s);
+    run_commands();
+    simulator.run_for(2s);
+    set_hosts_paused(true);
+    replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
+    simulator.run_for(3s);
+  }
+
+  void add_revisions(int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_OK(get_status(cluster.get_metadata_server().commit({.mutations = {{"filler", "1"}}})));
+    }
+  }
+
+  void set_hosts_paused(bool is_paused) {
+    for (SimulatedNode* node : cluster.list_nodes(NodeType::kHost)) {
+      cluster.set_paused(*node, is_paused);
+    }
+  }
+
+  void resume_and_restore() {
+    set_hosts_paused(false);
+    ASSERT_OK(get_status(restore_backup()));
+  }
+
+  bool is_update_undone(int later_revision_count) {
+    roll_back_after([this] { ASSERT_OK(change_paid_iops(0, 1234)); });
+    EXPECT_TRUE(change_paid_iops(0, 4321).is_ok());
+    add_revisions(later_revision_count);
+    simulator.run_for(2s);  // The keepers fetch them.
+    resume_and_restore();
+    return show_volume("volume0")->state() != "refused" &&
+           show_volume("volume0")->paid_iops() != 4321;
+  }
+};
+
+TEST_F(HostBranchRestoreTest, DeletedVolumeStaysDeleted) {
+  roll_back_after([this] { ASSERT_OK(change_attachment(1, "host1")); });
+  ASSERT_OK(delete_volume("volume1"));
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume1").get_status().get_code(), ErrorCode::kNotFound);
+}
+
+TEST_F(HostBranchRestoreTest, VolumeWhoseIdBothBranchesAllocatedIsRefused) {
+  roll_back_after([this] {
+    create_unconfirmed_volume("first");
+    VolumeWorkload first(cluster, "first", {});
+    ASSERT_OK(run_step("attach", first.change_attachment("host1", kProgressTimeout)));
+  });
+  create_spare_volume("second");
+  resume_and_restore();
+  EXPECT_EQ(show_volume("second")->state(), "refused");
+}
+
+TEST_F(HostBranchRestoreTest, UpdateOnTheLongerBranchIsNotUndone) {
+  EXPECT_FALSE(is_update_undone(100));
+}
+
+TEST_F(HostBranchRestoreTest, UpdateOnTheShorterBranchIsNotUndone) {
+  expect_at_most("host_branch_overrides_confirmed_commands", is_update_undone(0) ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+}  // namespace
+}  // namespace twinblk
