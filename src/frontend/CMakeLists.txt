@@ -1,4 +1,4 @@
-add_component(frontend LIBRARIES twinblk_io TEST_LIBRARIES twinblk_simulation PkgConfig::nbd)
+add_component(frontend LIBRARIES twinblk_io TEST_LIBRARIES twinblk_simulation twinblk_targets PkgConfig::nbd)
 
 add_executable(request_benchmark request_benchmark_main.cc)
 target_link_libraries(request_benchmark PRIVATE twinblk_frontend PkgConfig::jemalloc)

@@ -104,7 +104,7 @@ class MemoryVolume final : public BlockVolume {
   Future<> refresh_size() override {
     ++refresh_count_;
     size_bytes_ = std::max(size_bytes_, refreshed_size_bytes_);
-    return Future<>::make_ready();
+    return is_stalled_ ? stall_changed_.wait() : Future<>::make_ready();
   }
 
   // The volume grows at the next refresh_size().

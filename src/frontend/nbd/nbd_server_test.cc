@@ -1,4 +1,5 @@
 #include "frontend/nbd/test_client.h"
+#include "targets/target_check.h"
 
 namespace twinblk::nbd {
 namespace {
@@ -261,6 +262,16 @@ TEST_F(NbdServerTest, ClientThatStopsInsidePayloadsDoesNotBlockOthers) {
 TEST_F(NbdServerTest, RequestBeyondOutdatedSizeIsServed) {
   volume_.set_refreshed_size(2 * kVolumeBytes);
   EXPECT_EQ(connect_client()->write_data(kVolumeBytes, "a"), 0);
+}
+
+TEST_F(NbdServerTest, RequestThatWaitsForTheSizeDoesNotBlockItsConnection) {
+  const auto client = connect_client();
+  volume_.set_stalled(true);
+  client->send_write(kVolumeBytes, "a");
+  client->send_write(0, "a");
+  simulator_.run_for(1min);
+  expect_at_least("submitted_count", static_cast<double>(volume_.get_request_count()), 1,
+                  ExpectedFailure{.regression_limit = 0});
 }
 
 TEST_F(NbdServerTest, VolumeLimitAppliesAcrossConnections) {
