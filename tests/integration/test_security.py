@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from known_bugs import expect_known_bug
 from local_cluster import CACHE_SIZE_BYTES, KIB, MIB, LocalCluster, run_program, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 
@@ -213,3 +214,33 @@ def test_recycled_space_never_shows_a_deleted_volume(unstarted_cluster: LocalClu
     cluster.start()
     verify_bytes(second.attach().nbd_uri, expected)
     verify_bytes(second.attach("host1", "--force").nbd_uri, expected)
+
+
+@pytest.mark.parametrize("is_authority_expiring", [False, True])
+def test_expiry_of_an_etcd_member_is_reported(
+    cluster: LocalCluster, scratch_directory: Path, is_authority_expiring: bool
+) -> None:
+    """The member has the name of another node, as if both were named after their machine."""
+    cluster.run("certificate", "create-ca", "--directory", scratch_directory,
+                "--days", 1 if is_authority_expiring else 365)
+    replace_authorities(cluster, (cluster.directory / "ca.crt").read_bytes()
+                        + (scratch_directory / "ca.crt").read_bytes())
+    cluster.kill_nodes(["manager0"])
+    cluster.run("certificate", "issue", "manager0", "--role", "etcd", "--address", "127.0.0.1",
+                "--directory", scratch_directory, "--days", 365 if is_authority_expiring else 1)
+    for suffix in (".key", ".crt"):
+        replace_file(cluster.directory / f"etcd0/node{suffix}",
+                     (scratch_directory / f"manager0{suffix}").read_bytes())
+    config_path = cluster.directory / "manager0/node.toml"
+    config_path.write_text(config_path.read_text().replace("etcd0", "manager0"))
+    cluster.start_node("manager0")
+    cluster.run("volume", "list")
+
+    def is_reported() -> bool:
+        return "certificate of manager0" in str(get_problems(cluster))
+
+    if is_authority_expiring:
+        with expect_known_bug("etcd_expiry_not_reported"):
+            assert is_reported()
+    else:
+        wait_until(is_reported, "status names the member")

@@ -46,8 +46,12 @@ Future<std::vector<std::string>> list_expiring_certificates(ManagerContext& cont
   for (Future<>& query : queries) {
     co_await query;
   }
-  std::map<std::string, seconds> member_lifetimes = co_await members;
-  lifetimes.merge(member_lifetimes);
+  const std::map<std::string, seconds> member_lifetimes = co_await members;
+  // A member can have the name of a node.
+  for (const auto& [name, lifetime] : member_lifetimes) {
+    seconds& shortest = lifetimes.try_emplace(name, lifetime).first->second;
+    shortest = std::min(shortest, lifetime);
+  }
   for (const auto& [name, lifetime] : lifetimes) {
     if (lifetime < kWarningPeriod) {
       const auto days = std::chrono::ceil<std::chrono::days>(lifetime).count();
