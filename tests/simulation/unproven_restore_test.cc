@@ -222,6 +222,14 @@ class UpdatedVolumeRestoreTest : public UnprovenRestoreTest {
   api::UpdateVolumeRequest update;
 };
 
+TEST_F(UpdatedVolumeRestoreTest, LiftKeepsAnUpdateToTheValueOfTheBackup) {
+  update.set_paid_iops(show_volume("updated")->paid_iops());
+  ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  EXPECT_EQ(show_volume("updated")->paid_iops(), 100);
+}
+
 TEST_F(UpdatedVolumeRestoreTest, LiftKeepsTheUpdatesOfBothHistories) {
   update.clear_paid_iops();
   update.set_limit_iops(20000);

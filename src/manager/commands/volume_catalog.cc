@@ -392,7 +392,8 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   CO_RETURN_IF_ERROR(apply_update(record, request));
   proto::VolumeView view = volume->view;
   const std::vector<std::string> hosts = list_exporting_hosts(record);
-  if (!has_same_parameters(record, volume->get_record())) {
+  if (!has_same_parameters(record, volume->get_record()) ||
+      (is_unproven(record) && record.update_command_id() != operation.get_command_id())) {
     CO_RETURN_IF_ERROR(check_bound_update(operation, record));
     Transaction transaction;
     for (const std::string& host : hosts) {
