@@ -2,6 +2,7 @@
 
 #include "metadata/lease_transitions.h"
 #include "simulation/scripted_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -45,6 +46,29 @@ TEST_F(UnreadableLogTest, CopyLeavesDeviceWhoseRewrittenRecordsAreUnreadable) {
     return !has_copy_on_host(read_record(), mirror->name);
   };
   EXPECT_TRUE(simulator->run_until(renew_fault_and_check_copies, 80s));
+}
+
+TEST_F(UnreadableLogTest, RecordWhoseScrubReadHangsIsRepaired) {
+  ASSERT_OK(write_block(*owner, 1, 1));
+  SimulatedDevice& device = *owner->devices.front();
+  // The destage has read the records by now, so the next read is the scrub's.
+  simulator->run_for(45s);
+  const std::uint64_t read_count = device.get_counters().read_count;
+  set_device_latency(*owner, 1h);
+  ASSERT_TRUE(simulator->run_until([&] { return device.get_counters().read_count > read_count; },
+                                   kTimeout));
+  set_device_latency(*owner, 100us);
+  // The scrub begins with the newest record. Reads of the other keep the device healthy.
+  for (int count = 0; count < 60; ++count) {
+    ASSERT_EQ(read_block(*owner, 0), 1);
+    simulator->run_for(1s);
+  }
+  admin::v1::ShowVolumeRequest request;
+  request.set_name(kVolumeName);
+  const auto volume = run_operation(cluster->call_manager(&Manager::show_volume, request, 20s));
+  ASSERT_OK(volume.get_status());
+  expect_at_most("hung_sector_stops_log_scrub", volume->remirrored_bytes() > 0 ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(UnreadableLogTest, TransientReadErrorOfLastCopyDoesNotRefuseVolume) {
