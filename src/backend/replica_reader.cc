@@ -453,8 +453,11 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
     index = chunk_indexes.back() + 1;
     Semaphore::Permit permit;
     std::uint64_t initial_cost = 0;
+    bool was_queued = false;
     if (pacing != nullptr) {
-      permit = co_await pacing->concurrency.acquire();
+      Future<Semaphore::Permit> grant = pacing->concurrency.acquire();
+      was_queued = !grant.is_ready();
+      permit = co_await grant;
       const qos::VolumePacer::Turn turn = co_await pacing->pacer.acquire_turn(qos::Traffic::kRead);
       initial_cost = pacing->total_cost;
     }
@@ -466,6 +469,9 @@ Future<Result<WrittenRanges>> ReplicaReader::find_ranges(PacedVolume volume, Blo
     if (pacing != nullptr) {
       step_count = pacing->total_cost > initial_cost ? kMinPacedFindChunkCount
                                                      : std::min(2 * step_count, max_step_count);
+      if (was_queued && pacing->total_cost > initial_cost) {
+        pacing->throttling_end = context_.loop.get_time() + kQueryThrottlingMemory;
+      }
       ranges.is_throttled = context_.loop.get_time() < pacing->throttling_end;
     }
     // "May hold data" is always a correct answer.

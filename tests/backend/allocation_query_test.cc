@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "backend/extents.h"
 #include "image/clone_volume.h"
+#include "qos/signals.h"
 #include "stamped_blocks.h"
 #include "targets/target_check.h"
 #include "tenant_load.h"
@@ -104,6 +106,34 @@ TEST_F(AllocationQueryTest, ColdCloneAndItsNeighbourKeepTheirRates) {
   }
   verify_neighbour_rate();
   expect_at_least("clone_share", static_cast<double>(read_count_) / (3 * kRate.paid_iops), 0.9);
+}
+
+TEST_F(AllocationQueryTest, ColdCloneReadsConcurrentlyFromIdleDevicesWithAHighLatency) {
+  constexpr std::uint64_t kRegionBlockCount = 64 * kMiB / kBlockSize;
+  neighbour_.stop_load();
+  const auto open_volume = [this](std::uint64_t id, Epoch epoch) {
+    return simulator_.run_until_ready(host_->backend->open_volume(VolumeId{id}, epoch));
+  };
+  std::vector<Extent> extents(2048);
+  for (std::uint64_t index = 0; index < extents.size(); ++index) {
+    extents[index] = make_extent({index * kRegionBlockCount, 1}, 1);
+  }
+  CloneVolume clone(open_volume(4, Epoch{1}), open_volume(3, kImmutableEpoch),
+                    extents.size() * kRegionBlockCount * kBlockSize);
+  ASSERT_TRUE(simulator_.run_until_ready(clone.write(extents)).is_ok());
+  simulator_.run_for(10s);
+  for (TestStorageNode& node : cluster_.get_nodes()) {
+    node.devices[0]->get_options() = {.min_latency = 8ms, .max_latency = 8ms};
+  }
+  clone.set_rate(kRate);
+  const Duration start_time = simulator_.get_elapsed_time();
+  ExtentReads reads;
+  for (const Extent& extent : std::span(extents).first(64)) {
+    reads.push_back(clone.read(extent.range));
+  }
+  ASSERT_TRUE(simulator_.run_until_ready(collect_extents(std::move(reads), {})).is_ok());
+  // One table at a time would take 0.5 s.
+  expect_at_most("duration_s", qos::to_seconds(simulator_.get_elapsed_time() - start_time), 0.3);
 }
 
 }  // namespace
