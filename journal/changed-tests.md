@@ -150,6 +150,39 @@ because its fix was undone.
 Another second reader checked e06d5a4. Its test is as strict as the original, but the detection was incomplete
 ([the bug](bug-k5-truncated-mapped-cache.md)).
 
+## Changes after commit 72f3fb6
+
+Two second readers (models) each read changes that they did not write, up to d7add69. They ran no mutation.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StormTest::start_guests` | Caches of 320 instead of 128 MiB | As strict. The required backlog had fallen to 6 MiB, and is 16 MiB again after an objection |
+| `CorruptCopyIsNotServedWhileTheOtherIsDown` | If the corruption lowered a reported mark, it requires the refusal, then recovery on the intact device | Accepted after an objection to restarting the managers. That one case no longer requires recovery with the corrupt device, as documented |
+| `WriteWeightTest.SpareCapacityFollowsWeights` (new since 72f3fb6) | Requires only the best of three seeds; the worst is an expected failure | **Weaker** than its first version, so the bug must stay a known issue |
+| `random_lift_test.cc` (new since 72f3fb6) | A seed without a refusal ends after it verifies the objects | Accepted; this hunk does not count how many seeds still lift |
+| `CrashDuringRemirroringKeepsCompleteCopy` | The backend is reachable until the next fragment opens; asserts that nothing was trimmed | As strict for its subject, since the reads still come from the log. It no longer requires recovery from two crashed copies without the backend, which is a cost of the fix |
+| `DrainedHostMirrorsOnlyWhileNoOtherHostCan` | Replaced by `DrainedLastMirrorTest` | Its fix was undone, so its assertion is an expected failure again. `drain_faults.cc` is stricter |
+| `test_paused_guest.py` | Two expected failures became assertions; a third remains only if the holder is killed. The helper waits for a disconnect only then | Stricter outcomes. QEMU's reconnection during a pause is now covered only by the cases that kill the holder |
+| `CommandThatWasConfirmedWithout*` | The command must time out, and survive once confirmed | As strict. It costs availability while the replicas are silent |
+| Four restore setups; `restore_faults.cc` | `create_unconfirmed_volume` requires the timeout and the commit; an ignored call has 11 s | As strict |
+| `RegistrationFromAJournal*` | Reads the expected mark after 100 ms, and asserts that it is the new device's | As strict. This reader proposed the change, so the check is not independent |
+| `test_restore_completes_deleted_image.py`, `test_salvage_hides_deleted_image.py`, `test_half_closed_unread_write_changes_block.py` | Replaced by simulator and unit tests | As strict, with exact assertions. No real-process test of these remains |
+| `test_check_rejects_an_absent_cpu`, `OneHostWithAnInventedRevision*`, `ForwardAndBackwardScanKeepHotSet`, `MappingBudgetTest`, `NewConnectionDoesNotFailTheWrite*` | Moved or extended; the expected failure became an assertion | Stricter |
+| Tests of `JointRollbackTest`, `PendingTailTest`, `SealedTailTest`, `UnprovenRestoreTest`, `TenantRateTest`, `PaidRateTest`, `FleetTest`, `StormTest` and the overload tests | Expected failures became assertions at the same targets. One regression limit rose from 0.15 to 0.7 | Stricter |
+| `SourceResumesIfDestinationDiesAfterRelease` | Also checks the 2 s | Stricter |
+| `volume_workload.cc`, `ErrorChecker`, `test_random_faults.py` | Errors are accepted only where the faults explain them; some directed tests opt out | Stricter: nearly all were accepted before |
+| The random injector | More kinds of fault, a larger drift. One seed in six has unbounded loss instead of one in ten | Stricter for each seed; 7% fewer seeds have the checks for no loss |
+| `scenario.cc`, `simulated_cluster.cc` | The operator also replaces a device with read errors at its start; an empty device on a full file system may fail to start | Accepted: they excuse the new faults. The first also applies to the earlier injected read errors |
+| `test_package.py`, `upgrade_fixture.py` | An existing file replaces the example's device; the network adapters are hidden | As strict. The upgrade tests do not cover a machine with an adapter |
+| `test_stalled_log_reader.py`, `IdleImageDoesNotCancel*`, `ConnectionGroupTest`, `corrupt_device` | Setup or code moved | Unchanged |
+| `test_urgent_copy_waits_for_hung_source.py` | Replaced by `RecoveryProgressTest.UrgentCopiesLeaveAHungSource`. It depended on sleeps | As strict: the same fault, 15 s instead of 60, and it asserts that copying had begun. The second source restarts behind a partition instead of being paused, and no real-process test remains |
+| `OldReplicasServeNoStaleData*` | Reads through the writing host; requires `kRefused`, then the data. The fix needs that host as a witness | Stricter for that host, but **narrower**. `*ByAnotherHost` rolls back all three replicas, so no test has a reader without a witness while a current replica is only down. That case should stay in the known issues |
+| `JointRollbackWithinOnePollIsDetected` | Moved; the expected failure became `kRefused` for two blocks. Fixed for the writing host | Stricter |
+| `ReplicaRollbackTest::is_readable` | Reads through a new host. The witness would hide the managers' marks | As strict; one caller requires success, so it is not vacuous |
+| `ReadsAfterRestartDoNotWaitForRebuild` | The peers get the newer block; 64 groups instead of 32. It passed without its fix | Stricter: the node must now copy the block, with the same assertion |
+| `SlowDeviceDuringRebuild*` | `regression_limit` 40 to 15. Improved | Stricter |
+| `WriterKeepsItsRateAfterDiscardingALargeVolume` | `ExpectedFailure` removed. Fixed | Stricter. The delay has moved into the discards, which only the unchanged 300 s setup limit bounds |
+
 ## Accepted losses
 
 - Fixed seeds select other interleavings after each change of the random sequence, so
@@ -158,4 +191,3 @@ Another second reader checked e06d5a4. Its test is as strict as the original, bu
 - An `ExpectedFailure` with `is_deterministic = false` is not reported when it has become unnecessary.
 - The real-process fault tests stop the client of an ended export when its host is attached again.
   `test_ended_exports.py` and the simulator cover such clients.
-- No real-process test checks the oversubscription report with storage devices on a disk.
