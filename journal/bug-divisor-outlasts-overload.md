@@ -1,6 +1,6 @@
 # A light load kept the floors low after an overload
 
-The fixer (a model) found it when `FleetTest.ColdBootsOnASaturatedBackendDoNotMultiplyTheirReads` failed after the fixes for
+A developer (a model) found it when `FleetTest.ColdBootsOnASaturatedBackendDoNotMultiplyTheirReads` failed after the fixes for
 allocation queries and misaligned requests. Which part of that change exposed it is not known; undoing its query pacing, its
 depth rule or its controller constants did not help.
 

@@ -1,6 +1,6 @@
 # A burst of spare reads lowered every floor (K14)
 
-The fixer (a model) found it by measuring the overload seeds over windows of one second instead of two. When six idle
+A developer (a model) found it by measuring the overload seeds over windows of one second instead of two. When six idle
 volumes began to read at depth 256, all volumes fell to 0.42 to 0.60 of paid rates that fit (seeds 30 and 35).
 
 **Cause.** The reads that were sent at a zero price left 100 ms of backlog. It was already draining once the price had removed the

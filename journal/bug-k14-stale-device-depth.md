@@ -1,6 +1,6 @@
 # A device that became slower kept its depth (K14)
 
-Known from the documents as a reader at depth 1 that got 0.87 while a quota halved. The fixer (a model) found the cause by
+Known from the documents as a reader at depth 1 that got 0.87 while a quota halved. A developer (a model) found the cause by
 tracing each device operation for [cold_clone_starves_neighbour](bug-cold-clone-starves-neighbour.md).
 
 **Cause.** `DepthController` adapted only while operations waited for it. A depth that had grown beyond the whole load left no

@@ -183,6 +183,9 @@ Two second readers (models) each read changes that they did not write, up to d7a
 | `SlowDeviceDuringRebuild*` | `regression_limit` 40 to 15. Improved | Stricter |
 | `WriterKeepsItsRateAfterDiscardingALargeVolume` | `ExpectedFailure` removed. Fixed | Stricter. The delay has moved into the discards, which only the unchanged 300 s setup limit bounds |
 
+`map_change_without_manager.py` stops in its setup, because a command is no longer confirmed while every storage node is cut off.
+Its port lets that command time out and creates the second volume earlier. It failed on 200f777 and passes, one run each.
+
 ## Accepted losses
 
 - Fixed seeds select other interleavings after each change of the random sequence, so
