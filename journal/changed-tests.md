@@ -185,6 +185,11 @@ Two second readers (models) each read changes that they did not write, up to d7a
 
 `map_change_without_manager.py` stops in its setup, because a command is no longer confirmed while every storage node is cut off.
 Its port lets that command time out and creates the second volume earlier. It failed on 200f777 and passes, one run each.
+A second reader found the check the same, but nothing asserts that the command took effect.
+
+`LargeDiscardsDoNotLengthenThePause` took 160 s instead of 0.5 s once large discards waited for their destage, because its chunks had
+64 KiB. It now has the default 4 MiB, with the same requests and limit. No second reader has checked that, or whether
+it still fails without its fix.
 
 ## Accepted losses
 
