@@ -188,8 +188,8 @@ Its port lets that command time out and creates the second volume earlier. It fa
 A second reader found the check the same, but nothing asserts that the command took effect.
 
 `LargeDiscardsDoNotLengthenThePause` took 160 s instead of 0.5 s once large discards waited for their destage, because its chunks had
-64 KiB. It now has the default 4 MiB, with the same requests and limit. No second reader has checked that, or whether
-it still fails without its fix.
+64 KiB. It now has the default 4 MiB, with the same requests and limit. A second reader saw it fail without its fix
+(41 ms against 20), but could not show that it is as sensitive as before.
 
 ## Accepted losses
 

@@ -25,3 +25,10 @@ No run failed, on 0b7ffac or on commits shortly after it. The machine was never 
 
 With pauses of 1.5 to 6 s instead of at most 1 s, 13 tests failed, but each within seconds: a command refused a host or manager
 that did not answer. None hung, so a long stall explains a failure, but not that duration.
+
+## A ring stop that the host still answered
+
+`test_guest_survives_a_host_that_ends_during_its_ring_stop` once timed out in its setup, beside compilers: no unread message
+appeared. It sent SIGSTOP and paused the guest without waiting. A process stops only once one thread has taken the signal, so the
+shard had probably answered already. That cause is inferred, not reproduced. The test now waits for the stop, with the same
+assertions, and passed 16 of 16 runs on a saturated machine.

@@ -13,6 +13,7 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
+from volume_state import pause_and_wait
 
 
 def find_holder_pid(cluster: LocalCluster) -> int:
@@ -169,7 +170,7 @@ def test_guest_survives_a_host_that_ends_during_its_ring_stop(
     volume = cluster.create_volume(64 * MIB)
     with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
         guest.boot("host0")
-        cluster.signal_nodes(["host0"], signal.SIGSTOP)
+        pause_and_wait(cluster, ["host0"])
         ring_stop = threading.Thread(target=guest.source.execute_qmp, args=["stop"])
         ring_stop.start()
         wait_until(lambda: has_unread_message(cluster), "QEMU stops its ring")
