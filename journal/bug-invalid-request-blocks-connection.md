@@ -5,8 +5,8 @@ An independent tester (a model) found it. The script is `invalid_request_blocks_
 **Cause.** Since [an earlier fix](bug-growth-during-migration.md), any invalid request waited until a manager had confirmed the size.
 
 **Fix.** Only a request that a larger volume would accept waits. A guest can have learned a larger size only from the other
-host, so that host's answer is enough if it knows no larger one. If both it and the managers are silent, the connection still waits
-(`invalid_request_needs_destination`); letting later requests pass was not tried.
+host, so that host's answer is enough if it knows no larger one. If both it and the managers are silent,
+[later requests pass](bug-invalid-request-needs-destination.md).
 
 **Test.** `ConnectionGroupTest.UnsupportedRequestsDoNotWaitForTheSize` and
-`MigrationTest.RequestBeyondTheSizeOfBothHostsNeedsNoManager`. `NbdServerTest.RequestThatWaitsForTheSize*` is an expected failure.
+`MigrationTest.RequestBeyondTheSizeOfBothHostsNeedsNoManager`.

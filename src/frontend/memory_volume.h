@@ -104,7 +104,9 @@ class MemoryVolume final : public BlockVolume {
   Future<> refresh_size() override {
     ++refresh_count_;
     size_bytes_ = std::max(size_bytes_, refreshed_size_bytes_);
-    return is_stalled_ ? stall_changed_.wait() : Future<>::make_ready();
+    while (is_stalled_ || is_refresh_stalled_) {
+      co_await stall_changed_.wait();
+    }
   }
 
   // The volume grows at the next refresh_size().
@@ -115,6 +117,10 @@ class MemoryVolume final : public BlockVolume {
   }
   void set_stalled(bool is_stalled) {
     is_stalled_ = is_stalled;
+    stall_changed_.notify_all();
+  }
+  void set_refresh_stalled(bool is_stalled) {
+    is_refresh_stalled_ = is_stalled;
     stall_changed_.notify_all();
   }
   // While set, a write through modify_range() waits until it is cancelled or committed.
@@ -176,6 +182,7 @@ class MemoryVolume final : public BlockVolume {
   std::uint64_t guest_start_count_ = 0;
   Status error_;
   bool is_stalled_ = false;
+  bool is_refresh_stalled_ = false;
   bool is_full_ = false;
   std::list<WaitingWrite> waiting_writes_;
   std::list<WaitingWrite> admitted_writes_;

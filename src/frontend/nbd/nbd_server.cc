@@ -43,6 +43,10 @@ ByteSet::interval_type make_interval(ByteRange range) {
   return ByteSet::interval_type::right_open(range.offset, range.offset + range.size_bytes);
 }
 
+std::uint64_t get_cost_bytes(const RequestHeader& header) {
+  return std::max(kMinRequestCostBytes, RequestHandler::get_buffer_bytes(header));
+}
+
 struct Connection final : ConnectionGroup::Connection {
   explicit Connection(std::unique_ptr<Stream> accepted_stream)
       : stream(std::move(accepted_stream)), reader(*stream) {}
@@ -121,6 +125,13 @@ struct Connection final : ConnectionGroup::Connection {
   Future<Status> receiver;
 };
 
+// The requests of one connection that wait for BlockVolume::refresh_size(). Later ones pass them.
+struct DeferredRequests {
+  std::size_t count = 0;
+  Condition started;
+  TaskSet tasks;
+};
+
 class Server final : public Export {
  public:
   Server(EventLoop& loop, std::unique_ptr<Listener> listener, std::string export_name,
@@ -138,7 +149,13 @@ class Server final : public Export {
   Future<> accept_connections(std::unique_ptr<Listener> listener);
   Future<> serve_connection(std::unique_ptr<Stream> stream);
   Future<Status> run_session(Connection& connection);
-  Future<Status> receive_requests(Connection& connection);
+  Future<Status> receive_requests(Connection& connection, DeferredRequests& deferred);
+  Future<Result<bool>> defer_request(Connection& connection, DeferredRequests& deferred,
+                                     RequestHeader header);
+  Future<> start_deferred_request(Connection& connection, DeferredRequests& deferred,
+                                  Request request, Future<> size_refresh);
+  // Returns false, and leaves `request` unchanged, if it must wait for the group's progress.
+  bool try_start_request(Connection& connection, Request& request);
   Future<> drain_earlier_connections(const Connection& connection);
   Future<> finish_requests(Connection& connection);
   Future<Semaphore::Permit> acquire_volume_permit(Connection& connection, std::uint64_t cost_bytes);
@@ -151,6 +168,7 @@ class Server final : public Export {
   BlockVolume& volume_;
   const std::shared_ptr<ConnectionGroup> group_;
   Semaphore budget_{kVolumeBudgetBytes};
+  Semaphore deferred_budget_{kVolumeBudgetBytes};
   // For how long no waiting request has got its budget and no modification has finished.
   Duration budget_stall_duration_{};
   Condition drained_;
@@ -223,7 +241,13 @@ Future<Status> Server::run_session(Connection& connection) {
     group_->notify_progress();
   });
   co_await drain_earlier_connections(connection);
-  co_return co_await receive_requests(connection);
+  // They belong to the receiver, so I11 treats them like unread requests.
+  DeferredRequests deferred;
+  const Status status = co_await receive_requests(connection, deferred);
+  while (status.get_code() != ErrorCode::kInvalidArgument && deferred.count > 0) {
+    co_await deferred.started.wait();
+  }
+  co_return status;
 }
 
 Future<Semaphore::Permit> Server::acquire_volume_permit(Connection& connection,
@@ -236,7 +260,7 @@ Future<Semaphore::Permit> Server::acquire_volume_permit(Connection& connection,
   return permit;
 }
 
-Future<Status> Server::receive_requests(Connection& connection) {
+Future<Status> Server::receive_requests(Connection& connection, DeferredRequests& deferred) {
   bool was_small = false;
   while (true) {
     Request request;
@@ -253,12 +277,15 @@ Future<Status> Server::receive_requests(Connection& connection) {
     request.validation = connection.handler->validate_request(header, volume_.get_size_bytes());
     if (!request.validation.is_ok() &&
         connection.handler->validate_request(header, kMaxVolumeSizeBytes).is_ok()) [[unlikely]] {
-      co_await volume_.refresh_size();
+      const Result<bool> is_deferred = co_await defer_request(connection, deferred, header);
+      CO_RETURN_IF_ERROR(is_deferred);
+      if (*is_deferred) {
+        continue;
+      }
       request.validation = connection.handler->validate_request(header, volume_.get_size_bytes());
     }
     const bool is_valid = request.validation.is_ok();
-    const std::uint64_t cost_bytes =
-        std::max(kMinRequestCostBytes, is_valid ? RequestHandler::get_buffer_bytes(header) : 0);
+    const std::uint64_t cost_bytes = is_valid ? get_cost_bytes(header) : kMinRequestCostBytes;
     request.connection_permit = co_await connection.budget.acquire(cost_bytes);
     request.volume_permit = co_await acquire_volume_permit(connection, cost_bytes);
     connection.is_waiting_for_volume_budget = false;
@@ -282,16 +309,58 @@ Future<Status> Server::receive_requests(Connection& connection) {
       status = co_await connection.reader.skip_bytes(header.length);
       CO_RETURN_IF_ERROR(status);
     }
-    while (!connection.is_superseded(request) &&
-           !group_->may_start_request(connection, request.get_accessed_range())) {
+    while (!try_start_request(connection, request)) {
       co_await group_->wait_for_progress();
     }
-    if (connection.is_superseded(request)) [[unlikely]] {
-      request.validation = Status(ErrorCode::kUnavailable,
-                                  "another connection accessed the range after this one closed");
-    }
-    connection.handler->start_request(std::move(request));
   }
+}
+
+bool Server::try_start_request(Connection& connection, Request& request) {
+  if (connection.is_superseded(request)) [[unlikely]] {
+    request.validation = Status(ErrorCode::kUnavailable,
+                                "another connection accessed the range after this one closed");
+  } else if (!group_->may_start_request(connection, request.get_accessed_range())) {
+    return false;
+  }
+  connection.handler->start_request(std::move(request));
+  return true;
+}
+
+// Returns false, with the payload unread, if the size was refreshed first.
+Future<Result<bool>> Server::defer_request(Connection& connection, DeferredRequests& deferred,
+                                           RequestHeader header) {
+  Future<> size_refresh = volume_.refresh_size();
+  if (size_refresh.is_ready()) {
+    co_return false;
+  }
+  Future<Semaphore::Permit> permit = deferred_budget_.acquire(get_cost_bytes(header));
+  co_await wait_for_any(size_refresh, permit);
+  if (size_refresh.is_ready()) {
+    co_return false;
+  }
+  Request request{.header = header, .volume_permit = permit.take_value()};
+  if (header.type == kCommandWrite) {
+    Result<Buffer> data = co_await connection.reader.read_copy(header.length);
+    CO_RETURN_IF_ERROR(data);
+    request.data = *std::move(data);
+  }
+  deferred.tasks.add_task(
+      start_deferred_request(connection, deferred, std::move(request), std::move(size_refresh)));
+  co_return true;
+}
+
+Future<> Server::start_deferred_request(Connection& connection, DeferredRequests& deferred,
+                                        Request request, Future<> size_refresh) {
+  ++deferred.count;
+  co_await size_refresh;
+  request.validation =
+      connection.handler->validate_request(request.header, volume_.get_size_bytes());
+  request.connection_permit = co_await connection.budget.acquire(get_cost_bytes(request.header));
+  while (!try_start_request(connection, request)) {
+    co_await group_->wait_for_progress();
+  }
+  --deferred.count;
+  deferred.started.notify_all();
 }
 
 // A client that exits without awaiting its replies still expects the next one to read its writes.

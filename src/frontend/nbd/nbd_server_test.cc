@@ -1,5 +1,6 @@
+#include <set>
+
 #include "frontend/nbd/test_client.h"
-#include "targets/target_check.h"
 
 namespace twinblk::nbd {
 namespace {
@@ -270,8 +271,31 @@ TEST_F(NbdServerTest, RequestThatWaitsForTheSizeDoesNotBlockItsConnection) {
   client->send_write(kVolumeBytes, "a");
   client->send_write(0, "a");
   simulator_.run_for(1min);
-  expect_at_least("submitted_count", static_cast<double>(volume_.get_request_count()), 1,
-                  ExpectedFailure{.regression_limit = 0});
+  EXPECT_EQ(volume_.get_request_count(), 1);
+}
+
+TEST_F(NbdServerTest, LargestRequestsThatWaitForTheSizeLeaveTheBudgetsFree) {
+  const auto client = connect_client();
+  volume_.set_refresh_stalled(true);
+  const std::string data(kMaxRequestBytes, 'a');
+  client->send_write(kVolumeBytes, data);
+  client->send_write(2 * kVolumeBytes, data);
+  client->send_write(0, data);
+  simulator_.run_for(1min);
+  ASSERT_EQ(volume_.get_request_count(), 1);
+  EXPECT_EQ(client->receive_error_number(), 0);
+  // This one exceeds the limit of waiting payloads.
+  client->send_write(kVolumeBytes, "b");
+  simulator_.run_for(1min);
+
+  volume_.grow_volume(2 * kVolumeBytes);
+  volume_.set_refresh_stalled(false);
+
+  const std::multiset<std::uint32_t> error_numbers{client->receive_error_number(),
+                                                   client->receive_error_number(),
+                                                   client->receive_error_number()};
+  EXPECT_EQ(error_numbers, (std::multiset<std::uint32_t>{0, 0, kErrorNoSpace}));
+  EXPECT_EQ(volume_.get_request_count(), 3);
 }
 
 TEST_F(NbdServerTest, VolumeLimitAppliesAcrossConnections) {

@@ -74,28 +74,31 @@ void select_part(BlockRequest& request, ByteRange rest) {
   request.remaining_bytes = rest.size_bytes - request.range.size_bytes;
 }
 
+Status check_range(std::uint64_t sector, std::uint64_t size_bytes, std::uint64_t limit_bytes) {
+  if (sector > limit_bytes / kSectorBytes || size_bytes > limit_bytes - sector * kSectorBytes)
+      [[unlikely]] {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sector={} and size_bytes={} exceed the volume's limit_bytes={}", sector,
+                      size_bytes, limit_bytes);
+  }
+  return {};
+}
+
 Status set_range(BlockRequest& request, Operation operation, std::uint64_t sector,
-                 std::uint64_t size_bytes, std::uint64_t volume_size_bytes) {
+                 std::uint64_t size_bytes) {
   constexpr std::uint64_t kMaxBytes = kMaxSectorCount * kSectorBytes;
   if (size_bytes % kSectorBytes != 0 || size_bytes > kMaxBytes) {
     return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not a multiple of {} up to {}",
                       size_bytes, kSectorBytes, kMaxBytes);
   }
-  if (sector > volume_size_bytes / kSectorBytes ||
-      size_bytes > volume_size_bytes - sector * kSectorBytes) {
-    request.exceeds_volume = true;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "sector={} and size_bytes={} exceed the volume's size_bytes={}", sector,
-                      size_bytes, volume_size_bytes);
-  }
+  RETURN_IF_ERROR(check_range(sector, size_bytes, kMaxVolumeSizeBytes));
   request.operation = size_bytes > 0 ? operation : Operation::kNone;
   request.total_bytes = size_bytes;
   select_part(request, {sector * kSectorBytes, size_bytes});
   return {};
 }
 
-Status decode_zeroed_range(BlockRequest& request, std::uint32_t type,
-                           std::uint64_t volume_size_bytes) {
+Status decode_zeroed_range(BlockRequest& request, std::uint32_t type) {
   virtio_blk_discard_write_zeroes range{};
   if (!take_prefix(request.chain.readable, range) || !request.chain.readable.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "type={} requires exactly one range", type);
@@ -106,12 +109,11 @@ Status decode_zeroed_range(BlockRequest& request, std::uint32_t type,
     return make_error(ErrorCode::kUnsupported, "flags={:#x} are not valid for type={}", range.flags,
                       type);
   }
-  return set_range(request, Operation::kWriteZeroes, range.sector, range.num_sectors * kSectorBytes,
-                   volume_size_bytes);
+  return set_range(request, Operation::kWriteZeroes, range.sector,
+                   range.num_sectors * kSectorBytes);
 }
 
-Status decode_operation(BlockRequest& request, const virtio_blk_outhdr& header,
-                        std::uint64_t volume_size_bytes) {
+Status decode_operation(BlockRequest& request, const virtio_blk_outhdr& header) {
   const std::uint64_t readable_bytes = count_bytes(request.chain.readable);
   const std::uint64_t writable_bytes = request.writable_bytes;
   switch (header.type) {
@@ -123,7 +125,7 @@ Status decode_operation(BlockRequest& request, const virtio_blk_outhdr& header,
                           header.type);
       }
       return set_range(request, is_read ? Operation::kRead : Operation::kWrite, header.sector,
-                       readable_bytes + writable_bytes, volume_size_bytes);
+                       readable_bytes + writable_bytes);
     }
     case VIRTIO_BLK_T_FLUSH:
       // Every completed modification is durable.
@@ -134,7 +136,7 @@ Status decode_operation(BlockRequest& request, const virtio_blk_outhdr& header,
       return {};
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES:
-      return decode_zeroed_range(request, header.type, volume_size_bytes);
+      return decode_zeroed_range(request, header.type);
     default:
       return make_error(ErrorCode::kUnsupported, "type={} is not supported", header.type);
   }
@@ -237,7 +239,7 @@ Buffer make_serial_number(std::string_view volume_name) {
   return Buffer::copy_from(std::as_bytes(std::span(serial)));
 }
 
-Status BlockRequest::decode_chain(std::uint64_t volume_size_bytes) {
+Status BlockRequest::decode_chain() {
   virtio_blk_outhdr header{};
   if (!take_prefix(chain.readable, header) || chain.writable.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -245,8 +247,17 @@ Status BlockRequest::decode_chain(std::uint64_t volume_size_bytes) {
   }
   status_segment = take_last_byte(chain.writable);
   writable_bytes = count_bytes(chain.writable);
-  status = decode_operation(*this, header, volume_size_bytes);
+  status = decode_operation(*this, header);
   return {};
+}
+
+void BlockRequest::validate_range(std::uint64_t volume_size_bytes) {
+  if (exceeds_size(volume_size_bytes)) {
+    status = check_range(range.offset / kSectorBytes, total_bytes, volume_size_bytes);
+    operation = Operation::kNone;
+    range = {};
+    total_bytes = remaining_bytes = 0;
+  }
 }
 
 void BlockRequest::advance_range() {

@@ -21,7 +21,16 @@ struct BlockRequest {
 
   // Decodes `chain`, and reduces it to the data. Returns an error if the request cannot be
   // answered; one that can only be refused gets kNone and `status`. Requires a MappedAccess.
-  Status decode_chain(std::uint64_t volume_size_bytes);
+  Status decode_chain();
+
+  ByteRange get_remaining_range() const {
+    return {range.offset, range.size_bytes + remaining_bytes};
+  }
+  bool exceeds_size(std::uint64_t volume_size_bytes) const {
+    return range.offset + range.size_bytes + remaining_bytes > volume_size_bytes;
+  }
+  // Refuses a decoded request that exceeds_size().
+  void validate_range(std::uint64_t volume_size_bytes);
 
   // The memory that executing it takes.
   std::uint64_t get_buffer_bytes() const {
@@ -43,7 +52,6 @@ struct BlockRequest {
   DescriptorChain chain;
   Segment status_segment;
   Operation operation = Operation::kNone;
-  bool exceeds_volume = false;
   ByteRange range;                    // The part that is being executed.
   std::uint64_t total_bytes = 0;      // Of all parts.
   std::uint64_t remaining_bytes = 0;  // Of the parts after `range`.

@@ -41,6 +41,7 @@ struct ExportState {
   std::shared_ptr<ConnectionGroup> group;
   FrontendArbiter arbiter;
   Semaphore budget{kBudgetBytes};
+  std::size_t deferred_request_count = 0;  // See RequestQueue::serve_deferred_request().
   std::shared_ptr<MappingBudget> mapping_budget = std::make_shared<MappingBudget>();
   ClosedConnections closed_connections;
   // When the work that no paid I/O covers is paid off; see RequestQueue::charge_unpaid_work().

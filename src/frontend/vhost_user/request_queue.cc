@@ -22,6 +22,8 @@ constexpr std::uint64_t kUnpaidRequestDescriptorCount = 32;
 constexpr Duration kUnpaidBurstDuration = std::chrono::milliseconds(50);
 // The indirect table, the header, the range of a discard and the status.
 constexpr std::uint64_t kOverheadDescriptorCount = 4;
+// For each volume. Beyond it, a request that waits for the size stays in its ring.
+constexpr std::size_t kMaxDeferredRequestCount = 1024;
 
 std::uint64_t get_cost_bytes(const BlockRequest& request) {
   return std::max(kMinRequestCostBytes, request.get_buffer_bytes());
@@ -149,7 +151,6 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   device_.frontend.started_ring_count -= is_started() ? 1U : 0U;
   kick_.reset();
   set_halted(false);
-  has_refreshed_size_ = false;
   release_export();
   shared_.arbiter.record_stopped_frontend();
   is_stopping_ = false;
@@ -267,7 +268,7 @@ std::uint64_t RequestQueue::fetch_request() {
   const bool is_intact = device_.access_memory([&] {
     status = ring_->read_request(device_.memory, request.chain);
     if (status.is_ok()) {
-      status = request.decode_chain(shared_.volume.get_size_bytes());
+      status = request.decode_chain();
     }
   });
   if (is_intact && !status.is_ok()) {
@@ -276,17 +277,21 @@ std::uint64_t RequestQueue::fetch_request() {
   if (!is_intact || !status.is_ok()) {
     return 0;
   }
-  if (request.exceeds_volume && !std::exchange(has_refreshed_size_, true)) [[unlikely]] {
-    pause_ = pause_fetching(shared_.volume.refresh_size());
-    return 0;
+  Future<> size_refresh;
+  if (request.exceeds_size(shared_.volume.get_size_bytes())) [[unlikely]] {
+    size_refresh = shared_.volume.refresh_size();
+    if (size_refresh.is_ready()) {
+      request.validate_range(shared_.volume.get_size_bytes());
+    } else if (shared_.deferred_request_count >= kMaxDeferredRequestCount) {
+      pause_ = pause_fetching(std::move(size_refresh));
+      return 0;
+    }
   }
-  const ByteRange range{request.range.offset, request.range.size_bytes + request.remaining_bytes};
-  if (!shared_.group->may_start_request(device_, range)) [[unlikely]] {
+  if (!shared_.group->may_start_request(device_, request.get_remaining_range())) [[unlikely]] {
     COUNT_PROBE("vhost_user.waited_for_abandoned_modification");
     pause_ = pause_fetching(shared_.group->wait_for_progress());
     return 0;
   }
-  has_refreshed_size_ = false;
   if (!device_.access_memory([&] { ring_->consume_request(request.chain.head); })) {
     return 0;
   }
@@ -294,6 +299,10 @@ std::uint64_t RequestQueue::fetch_request() {
   ++inflight_count_;
   const std::uint64_t cost_bytes = get_cost_bytes(request);
   const std::uint16_t head = request.chain.head;
+  if (size_refresh.is_pending()) [[unlikely]] {
+    requests_[head] = serve_deferred_request(std::move(request), std::move(size_refresh));
+    return cost_bytes;
+  }
   Future<Semaphore::Permit> permit = shared_.budget.acquire(cost_bytes);
   if (request.is_small() && permit.is_ready()) [[likely]] {
     fetched->permit = permit.take_value();
@@ -383,6 +392,19 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
     request.advance_range();
   }
   complete_request(request);
+}
+
+Future<> RequestQueue::serve_deferred_request(BlockRequest request, Future<> size_refresh) {
+  ++shared_.deferred_request_count;
+  const absl::Cleanup decrement_count = [this] { --shared_.deferred_request_count; };
+  co_await size_refresh;
+  request.validate_range(shared_.volume.get_size_bytes());
+  while (!shared_.group->may_start_request(device_, request.get_remaining_range())) {
+    co_await shared_.group->wait_for_progress();
+  }
+  Future<Semaphore::Permit> permit = shared_.budget.acquire(get_cost_bytes(request));
+  co_await wait_for_any(permit);
+  co_await serve_request(std::move(request), std::move(permit));
 }
 
 void RequestQueue::complete_request(const BlockRequest& request) {

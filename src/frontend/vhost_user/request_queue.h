@@ -91,6 +91,8 @@ class RequestQueue final {
   std::uint64_t fetch_request();
   // For any request. A FetchedRequest serves small ones without a coroutine.
   Future<> serve_request(BlockRequest request, Future<Semaphore::Permit> permit);
+  // For a request beyond the volume's known size. Later ones pass it.
+  Future<> serve_deferred_request(BlockRequest request, Future<> size_refresh);
   void complete_request(const BlockRequest& request);
   void publish_completions();
 
@@ -110,7 +112,6 @@ class RequestQueue final {
   bool is_waiting_for_budget_ = false;
   bool is_fetching_ = false;
   bool is_paused_ = false;
-  bool has_refreshed_size_ = false;  // For the next request in the ring.
   std::size_t inflight_count_ = 0;
   Promise<void> progress_;  // For stop_queue().
   RingPoller poller_{*this};

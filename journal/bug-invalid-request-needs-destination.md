@@ -1,0 +1,13 @@
+# A request past the end blocked its connection while the managers and the other host were down
+
+An independent tester (a model) found it. The script is `invalid_request_needs_destination`. It needed an open migration.
+
+**Cause.** Both frontends awaited the confirmation of the size in the loop that receives requests.
+
+**Fix.** Such a request waits outside that loop, with a budget of its own: 64 MiB for each volume over NBD, and 1,024 requests over
+vhost-user. With the ordinary budget, one request of 32 MiB would have blocked its connection again. A waiting NBD request belongs to the
+receiver, so the rules for the unread requests of a closed connection (I11) cover it.
+
+**Test.** `SizeRefreshTest` and `NbdServerTest.*ForTheSize*`.
+
+**Cost.** The request itself still waits, since nobody can tell whether it is valid. It has left the ring, so a ring stop now waits for it too.
