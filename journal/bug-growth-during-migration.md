@@ -23,5 +23,4 @@ protocol.
 
 ## Costs and alternatives
 
-During a migration, an invalid request takes 10 ms and waits while no manager answers, and so do the requests
-behind it.
+During a migration, an invalid request takes 10 ms and [can wait](bug-invalid-request-needs-destination.md) for a manager.

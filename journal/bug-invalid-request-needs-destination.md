@@ -8,6 +8,7 @@ An independent tester (a model) found it. The script is `invalid_request_needs_d
 vhost-user. With the ordinary budget, one request of 32 MiB would have blocked its connection again. A waiting NBD request belongs to the
 receiver, so the rules for the unread requests of a closed connection (I11) cover it.
 
-**Test.** `SizeRefreshTest` and `NbdServerTest.*ForTheSize*`.
+**Test.** `SizeRefreshTest` and `NbdServerTest.*ForTheSize*`. The script and `invalid_request_blocks_connection` expected the replies in
+the order of the requests, which NBD does not promise. Their ports accept either order, and this one's requires only the valid write's reply during the outage.
 
 **Cost.** The request itself still waits, since nobody can tell whether it is valid. It has left the ring, so a ring stop now waits for it too.
