@@ -10,7 +10,7 @@ it in the log, and filled the dirty budget.
 
 **Fix.** A discard waits while the destage cost of the earlier ones exceeds half of the small writes that the
 budget holds. Writes at the paid rate then fit behind them. That cost also makes destage urgent, and counts
-towards the size of a round. [Only whole chunks count](bug-waiting-discard-stalls-writes.md).
+towards the size of a round. [Writes pass a waiting discard](bug-waiting-discard-stalls-writes.md).
 
 **Failed attempt.** Charging 1/256 for a whole chunk raised the test's worst window only from 0.10 to 0.29,
 and is below the device's cost.

@@ -17,14 +17,15 @@ constexpr std::uint64_t count_partial_discard_ios(std::uint64_t block_count) {
   return count_paid_ios(block_count * kDeviceBytesPerBlock);
 }
 
-// What destaging the whole chunks of a discard costs with the default chunk size, in paid I/Os.
-// Partial chunks do not count (journal/bug-waiting-discard-stalls-writes.md).
+// What destaging a discard costs with the default chunk size, in paid I/Os, beyond the one that
+// every record counts as.
 constexpr std::uint64_t estimate_extra_discard_ios(BlockRange range) {
   constexpr std::uint64_t kChunkBlockCount = 4 * kMiB / kBlockSize;
   const std::uint64_t first_chunk = divide_rounding_up(range.first, kChunkBlockCount);
   const std::uint64_t chunk_count =
       std::max((range.first + range.count) / kChunkBlockCount, first_chunk) - first_chunk;
-  return chunk_count / kDiscardedChunksPerIo;
+  return chunk_count / kDiscardedChunksPerIo +
+         count_partial_discard_ios(range.count - chunk_count * kChunkBlockCount) - 1;
 }
 static_assert(estimate_extra_discard_ios({0, 1}) == 0);
 static_assert(estimate_extra_discard_ios({0, kGiB / kBlockSize}) == 16);

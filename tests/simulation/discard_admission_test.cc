@@ -1,7 +1,6 @@
 // Writes beside discards that cannot be destaged.
 
 #include "simulation/scripted_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -45,12 +44,10 @@ TEST_F(DiscardAdmissionTest, WriteDoesNotWaitForDiscardsOfPartialChunks) {
   EXPECT_TRUE(is_write_prompt());
 }
 
-// journal/bug-waiting-discard-stalls-writes.md
 TEST_F(DiscardAdmissionTest, WriteDoesNotWaitForADelayedDiscard) {
   start_without_destage(16 * kGiB);
   start_discard({1, 16 * kGiB / kBlockSize - 1});
-  expect_at_most("delayed_write_count", is_write_prompt() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_TRUE(is_write_prompt());
 }
 
 }  // namespace

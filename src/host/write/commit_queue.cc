@@ -5,6 +5,7 @@
 
 #include "base/block_ranges.h"
 #include "base/probe.h"
+#include "placement/discard_cost.h"
 
 namespace twinblk {
 
@@ -84,6 +85,15 @@ void CommitQueue::fail_completions(const Status& error) {
   for (Entry& entry : std::exchange(superseded_, {})) {
     entry.completion.set_value(error);
   }
+}
+
+std::uint64_t CommitQueue::count_discard_ios() const {
+  std::uint64_t io_count = 0;
+  for (const Entry& entry : entries_) {
+    io_count +=
+        entry.header.is_zero ? placement::estimate_extra_discard_ios(entry.header.range) : 0;
+  }
+  return io_count;
 }
 
 std::optional<Buffer> CommitQueue::find_block(std::uint64_t block) const {

@@ -19,6 +19,8 @@ constexpr Duration kStagingDuration = std::chrono::milliseconds(100);
 // How far discards may exceed the dirty budget while the backend is full.
 constexpr std::uint64_t kDiscardReserveDivisor = 8;
 constexpr std::uint64_t kMinDiscardReserveBytes = 512 * kKiB;
+// Destage lowers the discard backlog before a trim signals progress.
+constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(100);
 
 // The size of the first record's share of `range`.
 std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
@@ -47,6 +49,10 @@ Future<Status> wait_for_all(std::vector<Future<Status>> completions, RequestTime
 }  // namespace
 
 BlockRange WriteScheduler::Piece::get_blocks() const { return get_covering_blocks(range); }
+
+bool WriteScheduler::Piece::is_large_discard() const {
+  return data.is_empty() && placement::estimate_extra_discard_ios(get_blocks()) > 0;
+}
 
 WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, RequestTracker& tracker,
                                Callbacks callbacks)
@@ -111,27 +117,31 @@ void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange r
   const auto is_cancelled = [&](const Piece& piece) {
     return piece.origin.submitter_id == submitter_id && piece.origin.range.overlaps(range);
   };
-  if (std::ranges::none_of(waiting_, is_cancelled)) {
+  if (std::ranges::none_of(waiting_, is_cancelled) &&
+      std::ranges::none_of(deferred_, is_cancelled)) {
     return;
   }
   const Status error(ErrorCode::kUnavailable,
                      "the connection closed before the modification was admitted");
-  for (Piece& piece : std::exchange(waiting_, {})) {
-    if (is_cancelled(piece)) {
-      COUNT_PROBE("host.waiting_piece_cancelled");
-      piece.completion.set_value(error);
-    } else {
-      waiting_.push_back(std::move(piece));
+  for (std::deque<Piece>* queue : {&deferred_, &waiting_}) {
+    for (Piece& piece : std::exchange(*queue, {})) {
+      if (is_cancelled(piece)) {
+        COUNT_PROBE("host.waiting_piece_cancelled");
+        piece.completion.set_value(error);
+      } else {
+        queue->push_back(std::move(piece));
+      }
     }
   }
   commit_queue_.notify_progress();
 }
 
 void WriteScheduler::fail_waiting_writes(const Status& error) {
-  for (Piece& piece : waiting_) {
-    piece.completion.set_value(error);
+  for (std::deque<Piece>* queue : {&deferred_, &waiting_}) {
+    for (Piece& piece : std::exchange(*queue, {})) {
+      piece.completion.set_value(error);
+    }
   }
-  waiting_.clear();
   ++failure_count_;
   last_failure_ = error;
   commit_queue_.notify_progress();
@@ -139,6 +149,13 @@ void WriteScheduler::fail_waiting_writes(const Status& error) {
 
 std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece, TimePoint now,
                                                          bool has_waited) {
+  if (must_defer_piece(piece)) {
+    deferred_.push_back(std::move(piece));
+    if (!deferred_release_.is_pending()) {
+      deferred_release_ = release_deferred_pieces();
+    }
+    return std::nullopt;
+  }
   std::optional<DirtyUsage> usage = callbacks_.get_usage();
   const std::uint64_t uncommitted_bytes = commit_queue_.get_cost_bytes() + blocked_cost_bytes_;
   if (!usage || uncommitted_bytes >= kMaxUncommittedBytes ||
@@ -147,11 +164,6 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece, TimePoint
     return TimePoint::max();
   }
   usage->cost_bytes += uncommitted_bytes;
-  if (piece.data.is_empty()) {
-    // The uncommitted records may be discards of the same size.
-    usage->discard_io_count += commit_queue_.get_record_count() *
-                               placement::estimate_extra_discard_ios(piece.get_blocks());
-  }
   const VolumeAdmission::Write write{
       .data_bytes = piece.data.get_size(),
       .cost_bytes = RecordHeader{piece.get_blocks(), piece.data.is_empty()}.get_cost_bytes(),
@@ -194,12 +206,54 @@ Future<> WriteScheduler::admit_waiting_pieces() {
   }
 }
 
+bool WriteScheduler::exceeds_discard_backlog(const Piece& piece) {
+  std::optional<DirtyUsage> usage =
+      piece.is_large_discard() ? callbacks_.get_usage() : std::nullopt;
+  if (!usage) {
+    return false;
+  }
+  usage->discard_io_count += commit_queue_.count_discard_ios();
+  return !admission_.check_discard_backlog(*usage, loop_.get_time());
+}
+
+bool WriteScheduler::must_defer_piece(const Piece& piece) {
+  if (piece.was_deferred) {
+    return false;
+  }
+  if (deferred_.empty()) {
+    return exceeds_discard_backlog(piece);
+  }
+  return piece.is_large_discard() ||
+         std::ranges::any_of(deferred_, std::bind_front(&BlockRange::overlaps, piece.get_blocks()),
+                             &Piece::get_blocks);
+}
+
+// Returns deferred pieces to the front of waiting_. Unless the backend is full, large discards go
+// one at a time, so that the backlog includes the previous one.
+Future<> WriteScheduler::release_deferred_pieces() {
+  while (!deferred_.empty()) {
+    co_await wait_at_most(loop_, kDeferralCheckInterval, commit_queue_.wait_for_progress());
+    const bool is_backend_full = callbacks_.get_usage().value_or(DirtyUsage()).is_backend_full;
+    auto position = std::ranges::find_if_not(waiting_, &Piece::was_deferred);
+    while (!deferred_.empty() &&
+           (is_backend_full || !deferred_.front().is_large_discard() ||
+            (position == waiting_.begin() && !exceeds_discard_backlog(deferred_.front())))) {
+      deferred_.front().was_deferred = true;
+      position = std::next(waiting_.insert(position, std::move(deferred_.front())));
+      deferred_.pop_front();
+      piece_enqueued_.notify_all();
+      commit_queue_.notify_progress();
+    }
+  }
+}
+
 void WriteScheduler::admit_discards_early() {
   const std::optional<DirtyUsage> usage = callbacks_.get_usage();
   const auto is_discard = [](const Piece& piece) {
     return piece.data.is_empty() || piece.is_discard_edge;
   };
-  if (!usage || !usage->is_backend_full || std::ranges::none_of(waiting_, is_discard)) {
+  if (!usage || !usage->is_backend_full || !deferred_.empty() ||
+      std::ranges::none_of(waiting_, is_discard)) {
     return;
   }
   const std::uint64_t reserve_bytes =
@@ -231,7 +285,8 @@ void WriteScheduler::admit_discards_early() {
     const auto make_part = [&](BlockRange range) {
       Piece part{.range = {range.first * kBlockSize, range.get_size_bytes()},
                  .limit_position = piece.limit_position,
-                 .origin = piece.origin};
+                 .origin = piece.origin,
+                 .was_deferred = piece.was_deferred};
       completions.push_back(part.completion.get_future());
       return part;
     };

@@ -22,6 +22,9 @@ namespace twinblk {
 //
 // While the backend is full, a discard passes the waiting writes that it does not overlap, because
 // they may be waiting for the space that it frees.
+//
+// A large discard is deferred while earlier ones await their destage. Only the pieces that overlap
+// it, and later large discards, wait behind it.
 class WriteScheduler {
  public:
   struct Callbacks {
@@ -43,10 +46,15 @@ class WriteScheduler {
   void cancel_waiting_pieces(SubmitterId submitter_id, ByteRange range = kWholeVolume);
   // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
-  bool has_waiting_writes() const { return !waiting_.empty() || !blocked_ranges_.empty(); }
+  bool has_waiting_writes() const {
+    return !waiting_.empty() || !deferred_.empty() || !blocked_ranges_.empty();
+  }
   // Why the first waiting piece was not admitted. Nothing if it waits only for earlier records.
   std::optional<VolumeAdmission::Reason> find_delay_reason() const {
-    return waiting_.empty() ? std::nullopt : delay_reason_;
+    if (!waiting_.empty()) {
+      return delay_reason_;
+    }
+    return deferred_.empty() ? std::nullopt : std::optional(VolumeAdmission::Reason::kDirtyBudget);
   }
 
  private:
@@ -64,9 +72,11 @@ class WriteScheduler {
     RequestTimer timer;  // Set if the piece is a whole request.
     Promise<Status> completion;
     bool is_discard_edge = false;  // The partial first or last block of a discard.
+    bool was_deferred = false;     // It precedes every piece that is still deferred.
 
     BlockRange get_blocks() const;
     bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
+    bool is_large_discard() const;
     bool is_large() const { return data.get_size() > kMaxSmallBytes; }
   };
   struct BlockedRange {
@@ -77,9 +87,13 @@ class WriteScheduler {
 
   Future<Status> enqueue_piece(ByteRange range, Buffer data, Origin origin, TimePoint now,
                                RequestTimer timer = {});
-  // Admits the piece, or returns when to try again; TimePoint::max() means after progress.
+  // Admits or defers the piece, or returns when to try again; TimePoint::max() means after
+  // progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece, TimePoint now, bool has_waited);
   Future<> admit_waiting_pieces();
+  bool exceeds_discard_backlog(const Piece& piece);
+  bool must_defer_piece(const Piece& piece);
+  Future<> release_deferred_pieces();
   void admit_discards_early();
   // Returns false if the piece must keep waiting.
   bool admit_edge_early(Piece& piece, std::vector<BlockRange>& earlier_ranges);
@@ -99,6 +113,7 @@ class WriteScheduler {
   RequestTracker& tracker_;
   Callbacks callbacks_;
   std::deque<Piece> waiting_;
+  std::deque<Piece> deferred_;  // In call order.
   std::optional<VolumeAdmission::Reason> delay_reason_;
   Condition piece_enqueued_;
   TimePoint last_small_write_time_ = TimePoint::min();
@@ -110,6 +125,7 @@ class WriteScheduler {
   std::uint64_t failure_count_ = 0;        // Calls of fail_waiting_writes().
   Status last_failure_;
   TaskSet tasks_;
+  Future<> deferred_release_;
 };
 
 }  // namespace twinblk

@@ -25,6 +25,11 @@ class WriteSchedulerTest : public testing::Test {
     run_ready_coroutines();
   }
 
+  void start_discard(ByteRange range) {
+    writes.push_back(scheduler.modify_range(range, {}));
+    run_ready_coroutines();
+  }
+
   void complete_read(std::uint64_t block, Result<BufferList> result) {
     edge_reads.at(block).set_value(std::move(result));
     edge_reads.erase(block);
@@ -96,6 +101,67 @@ TEST_F(WriteSchedulerTest, WriteToTheEndOfTheVolumeIsPaddedWithZeroes) {
   EXPECT_EQ(get_byte(kGiB + 511), kOldValue);
   EXPECT_EQ(get_byte(kGiB + 1023), 1);
   EXPECT_EQ(get_byte(kGiB + 1024), 0);
+}
+
+TEST_F(WriteSchedulerTest, OnlyOverlappingWritesWaitForADeferredDiscardOfAPartialChunk) {
+  usage.discard_io_count = kGiB;
+  start_discard({0, 3 * kMiB});
+  start_write(3 * kMiB - kBlockSize, 2 * kBlockSize, 1);
+  start_write(3 * kMiB, kBlockSize, 2);
+  EXPECT_EQ(commit_queue.get_record_count(), 0);
+  start_write(4 * kMiB, kBlockSize, 3);
+  start_discard({5 * kMiB, kBlockSize});
+  EXPECT_EQ(commit_queue.get_record_count(), 2);
+  EXPECT_TRUE(scheduler.has_waiting_writes());
+  usage.discard_io_count = 0;
+  simulator.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_byte(3 * kMiB - 1), 1);
+  EXPECT_EQ(get_byte(3 * kMiB), 2);
+}
+
+TEST_F(WriteSchedulerTest, DeferredDiscardsAreCancelledAndFailed) {
+  usage.discard_io_count = kGiB;
+  start_discard({0, 3 * kMiB});
+  scheduler.cancel_waiting_pieces(SubmitterId::kNone);
+  start_discard({0, 3 * kMiB});
+  scheduler.fail_waiting_writes({ErrorCode::kFenced, "the lease has moved"});
+  usage.discard_io_count = 0;
+  simulator.run_for(std::chrono::seconds(1));
+  ASSERT_EQ(commit_queue.get_record_count(), 0);
+  EXPECT_EQ(writes[0].get_value().get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(writes[1].get_value().get_code(), ErrorCode::kFenced);
+}
+
+TEST_F(WriteSchedulerTest, OverlappingModificationsKeepTheirOrderUnderRandomLimits) {
+  constexpr std::uint64_t kUnitCount = 12;
+  for (int round = 0; round < 500; ++round) {
+    std::map<std::uint64_t, int> expected_values;
+    for (int value = 1; value <= 20; ++value) {
+      usage.discard_io_count = loop.generate_random() % 4 == 0 ? 0 : kGiB;
+      usage.cost_bytes = loop.generate_random() % 2 * 2 * kGiB;
+      usage.is_backend_full = loop.generate_random() % 4 == 0;
+      const std::uint64_t offset = loop.generate_random() % kUnitCount * kMiB;
+      if (loop.generate_random() % 2 == 0) {
+        start_discard({offset, 2 * kMiB});
+        expected_values[offset] = expected_values[offset + kMiB] = 0;
+      } else {
+        start_write(offset, kBlockSize, value);
+        expected_values[offset] = value;
+      }
+      commit_queue.notify_progress();
+      run_ready_coroutines();
+    }
+    usage = {.budget_bytes = kGiB};
+    commit_queue.notify_progress();
+    ASSERT_TRUE(simulator.run_until([this] { return !scheduler.has_waiting_writes(); },
+                                    std::chrono::seconds(10)));
+    for (const auto& [offset, value] : expected_values) {
+      ASSERT_EQ(get_byte(offset), value);
+    }
+    while (commit_queue.get_record_count() > 0) {
+      commit_queue.pop_record().completion.set_value(Status());
+    }
+  }
 }
 
 TEST_F(WriteSchedulerTest, FailedEdgeReadFailsOnlyItsOwnWrite) {

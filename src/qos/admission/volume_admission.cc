@@ -68,11 +68,8 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
     return Delay{Reason::kLimit, start_time};
   }
   const WritePacer::Write paced_write{count_paid_ios(write.data_bytes), write.cost_bytes};
-  std::optional<TimePoint> time = pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
-  if (write.data_bytes == 0 && !usage.is_backend_full &&
-      usage.get_discard_fraction(paid_iops_) > kMaxDiscardFraction) {
-    time.reset();
-  }
+  const std::optional<TimePoint> time =
+      pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
   if (!time) {
     COUNT_PROBE("host.dirty_budget_full");
   }
@@ -90,6 +87,14 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
   }
   record_delivery(paced_write.paid_io_count, now);
   return std::nullopt;
+}
+
+bool VolumeAdmission::check_discard_backlog(const DirtyUsage& usage, TimePoint now) {
+  if (usage.is_backend_full || usage.get_discard_fraction(paid_iops_) <= kMaxDiscardFraction) {
+    return true;
+  }
+  budget_delay_time_ = std::max(budget_delay_time_, now);
+  return false;
 }
 
 void VolumeAdmission::record_delivery(std::uint64_t io_count, TimePoint now) {
