@@ -1,14 +1,16 @@
-# A read fails instead of waiting for the stopped node that has the intact block (open)
+# A read failed instead of waiting for the stopped node that had the intact block
 
 **Found by.** Seed 28483 of `twinblk_simulate` at commit e6fb70a: one storage node was corrupt, one refused and one hung.
 
 **Symptom.** A guest got `kCorruption`, although two nodes that would return had the block.
 
-**Cause.** In a directed test with the same symptom, new replicas copy the group from its only running replica, bad
-block included, and are promoted. The stopped nodes are then evicted, so every in-sync replica has the bad block. The
-seed itself was not traced. Its hang was shorter than the 5 s after which a source ends a copy, so that rule played no part.
+**Cause.** New replicas copied the group from its only running replica, bad block included, and were promoted. The
+stopped nodes were then evicted, so every in-sync replica had the bad block, and hosts ask no others.
 
-**State.** No fix was tried. In the test nothing is lost: the block is repaired once one of the stopped nodes returns.
-A fix would let the read wait while a holder of the group has not been asked.
+**Fix.** A replica answers `kUnavailable` for a single bad block until its repair has asked every holder that is not in
+sync, so the host keeps trying. The map now records which nodes were removed, and those do not count. The host cannot
+decide this: it would fail the read between a holder's return and the repair.
 
-**Test.** `KnownLimitsTest.ReadOfARebuiltBadBlockWaitsForItsStoppedHolders` is an expected failure.
+**Cost.** A read of a block that is bad everywhere, and so a salvage, waits until a stopped holder returns or is removed.
+
+**Tests.** `RebuiltBadBlockTest`; its first test was an expected failure. The seed fails before the fix and passes with it.

@@ -211,6 +211,7 @@ void ShardMonitor::update_shards(proto::PlacementMap& map,
     ShardObservation& observation = observations[shard.id()];
     const std::string previous_encoding = shard.SerializeAsString();
     const bool was_suspended = shard.is_suspended();
+    shard.set_is_removed(observation.is_removed);
     if (observation.status) {
       shard.set_rack(observation.rack);
       shard.set_address(observation.address);

@@ -141,8 +141,12 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
   const BlockState default_state = get_default_state(result->contents.zero_version);
   for (BlockRun& run : result->contents.runs) {
     if (run.kind == BlockRun::Kind::kBad) {
-      co_return make_error(ErrorCode::kCorruption, "volume_id={} block={} fails its checksum",
-                           key->volume_id, range.first - selection.first_block + run.first_block);
+      // After kCorruption the host divides a read of several blocks, and fails one of a single
+      // block.
+      const bool may_be_repaired = range.count == 1 && replicas.has_untried_repair_source(*key);
+      const ErrorCode code = may_be_repaired ? ErrorCode::kUnavailable : ErrorCode::kCorruption;
+      co_return make_error(code, "volume_id={} block={} fails its checksum", key->volume_id,
+                           range.first - selection.first_block + run.first_block);
     }
     const bool has_data = run.kind == BlockRun::Kind::kData;
     append_run(response.body, default_state, run.first_block - next_block);

@@ -121,6 +121,16 @@ void ReplicaSet::record_repair(const ChunkKey& key, SessionIds exhausted_session
   }
 }
 
+bool ReplicaSet::has_untried_repair_source(const ChunkKey& key) const {
+  const proto::PlacementGroup& group = context_.placement.get_group(key.group_index);
+  return std::ranges::any_of(placement::list_holder_ids(group), [&](std::uint32_t shard_id) {
+    const proto::Replica* entry = placement::find_replica(group, shard_id);
+    const proto::PlacementShard& shard = context_.get_shard(shard_id);
+    return (entry == nullptr || !placement::is_in_sync(*entry)) && !shard.is_removed() &&
+           !replicas_.at(key.group_index).has_exhausted_session(key, shard.session_id());
+  });
+}
+
 const ReplicaSet::Replica* ReplicaSet::find_replica(std::uint32_t group_index) const {
   const auto replica = replicas_.find(group_index);
   return replica == replicas_.end() ? nullptr : &replica->second;
@@ -331,8 +341,7 @@ void ReplicaSet::fill_holder_status(const Replica& replica, proto::ReplicaStatus
       entry.add_unmerged_shard_ids(shard_id);
     }
     const auto is_exhausted = [&](const ChunkKey& key) {
-      const auto chunk = replica.exhausted_session_ids.find(key);
-      return chunk != replica.exhausted_session_ids.end() && chunk->second.contains(session_id);
+      return replica.has_exhausted_session(key, session_id);
     };
     if (entry.has_bad_blocks() &&
         std::all_of(bad_keys.lower_bound({.group_index = entry.group_index()}),

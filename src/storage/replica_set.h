@@ -69,6 +69,9 @@ class ReplicaSet {
 
   // Records the sessions that a repair of the chunk has asked in vain.
   void record_repair(const ChunkKey& key, SessionIds exhausted_session_ids);
+  // True if a holder that hosts do not read may have intact copies of the chunk's bad blocks.
+  // Requires a replica of the group.
+  bool has_untried_repair_source(const ChunkKey& key) const;
 
   // Requires a replica of the group. It serves none of these blocks.
   const MissingBlocks& get_missing_blocks(std::uint32_t group_index) const {
@@ -104,6 +107,11 @@ class ReplicaSet {
     Future<> catch_up;
     Future<> reconciliation;
     Future<> verification;
+
+    bool has_exhausted_session(const ChunkKey& key, std::uint64_t session_id) const {
+      const auto chunk = exhausted_session_ids.find(key);
+      return chunk != exhausted_session_ids.end() && chunk->second.contains(session_id);
+    }
   };
   // The source's state when the merge started.
   struct SourceState {

@@ -70,27 +70,6 @@ TEST_F(KnownLimitsTest, LostWriteOfFirstReleaseIsDetected) {
   expect_at_most("stale_read_count", is_stale ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
 }
 
-// journal/bug-rebuilt-bad-block-fails-reads.md
-TEST_F(KnownLimitsTest, ReadOfARebuiltBadBlockWaitsForItsStoppedHolders) {
-  start_three_nodes();
-  write_blocks({0, 1}, 7);
-  corrupt_stamp(0, 7);
-  for (int count = 0; count < 3; ++count) {
-    cluster_->add_node();
-  }
-  cluster_->stop_node(get_node(1));
-  cluster_->stop_node(get_node(2));
-  get_simulator().run_for(3s);
-  ASSERT_EQ(std::ranges::count(cluster_->find_replica_nodes(kVolumeId, 0), &get_node(1)), 0);
-  auto read = volume_->read({0, 1});
-  const bool has_failed = completes_within(read, 2s) && !read.get_value().is_ok();
-  expect_at_most("failed_read_count", has_failed ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
-  cluster_->start_node(get_node(1));
-  get_simulator().run_for(15s);
-  EXPECT_EQ(read_blocks({0, 1}), Stamps{7});
-}
-
 // journal/bug-k13-slow-disk-during-rebuild.md
 TEST_F(KnownLimitsTest, SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction) {
   constexpr BlockRange kRange{0, 512 * kChunkBlockCount};
