@@ -23,8 +23,7 @@ rose by up to 100%.
 
 **Still open.** The seeds require half of the paid rate over two seconds. Over one second, deep queues of 64 KiB reads and writes
 still get 0.52 to 0.79 with saturated storage CPUs; `StorageCpuOverloadTest` is the expected failure. Their rate swings between 0.3 and 2.5
-of the paid one, and the cause was not traced. In seed 93, with a saturated cache device, the small volumes' writes stopped for 0.7 s; neither was that.
-`CacheDeviceOverloadTest` shows it as an expected failure: 7 of 15 seeds get 0.58 to 0.78.
+of the paid one, and the cause was not traced. Seed 93 had [another cause](bug-bulk-stream-starves-small-writes.md).
 
 **Goodput on a saturated host CPU.** Counting a small read as 5 KiB of a window instead of 8 raised `OverloadTest`'s readers from 0.88 to
 0.91 of the peak. The mixed load stays at 0.89 to 0.91. Letting a writer report pressure only below 1.2 times its rate gave 0.89 to 0.93, and was dropped.

@@ -101,6 +101,7 @@ void CommitStream::resume() {
     return;
   }
   if (!std::exchange(is_waiting_for_segment_, true)) {
+    wait_number_ = peer_ != nullptr ? peer_->wait_number_ + 1 : 0;
     state_.segments.notify_change();
   }
   wait_ = Wait::kSegmentChange;
@@ -119,6 +120,10 @@ bool CommitStream::ensure_segment() {
     return true;
   }
   close_segment();
+  if (peer_ != nullptr && peer_->is_waiting_for_segment() &&
+      (!is_waiting_for_segment_ || peer_->wait_number_ < wait_number_)) {
+    return false;
+  }
   const std::optional<std::uint32_t> index = state_.segments.open_segment(reserve_count_);
   if (!index) {
     return false;

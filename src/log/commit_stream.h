@@ -50,6 +50,12 @@ class CommitStream final : private Continuation {
 
   // The number of ready segments that the stream must leave.
   void set_reserve_count(std::uint32_t reserve_count) { reserve_count_ = reserve_count; }
+  // Makes both streams open segments in the order in which they began to wait. Their reserve counts
+  // must be equal.
+  void share_segments_with(CommitStream& peer) {
+    peer_ = &peer;
+    peer.peer_ = this;
+  }
   // True from a failure to open a segment, which it signals as a change of the segment table, until
   // it has opened one or has nothing left to write.
   bool is_waiting_for_segment() const { return is_waiting_for_segment_ && !queue_.empty(); }
@@ -106,6 +112,8 @@ class CommitStream final : private Continuation {
   std::uint32_t commit_count_ = 0;
   std::uint32_t reserve_count_ = 1;
   bool is_waiting_for_segment_ = false;
+  const CommitStream* peer_ = nullptr;
+  std::uint64_t wait_number_ = 0;  // Higher than that of peer_ if this stream began to wait later.
   Wait wait_ = Wait::kNone;
   Future<> event_;  // Of `wait_`.
   std::vector<Commit> commits_;

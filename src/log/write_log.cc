@@ -48,7 +48,9 @@ class SegmentedWriteLog final : public WriteLog {
       : state_(std::move(state)),
         appends_(*state_),
         small_stream_(*state_, kSmallStreamOptions),
-        bulk_stream_(*state_, kBulkStreamOptions) {}
+        bulk_stream_(*state_, kBulkStreamOptions) {
+    small_stream_.share_segments_with(bulk_stream_);
+  }
 
   Future<Status> start(std::uint64_t initial_limit_bytes) {
     const std::uint32_t limit = std::max(state_->geometry.count_segments_below(initial_limit_bytes),
