@@ -184,9 +184,9 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   Status check_log() const {
     return flush_log_()
                ? Status()
-               : Status(
-                     ErrorCode::kUnavailable,
-                     "the call cannot be audited, because the manager's standard error is blocked");
+               : Status(ErrorCode::kUnavailable,
+                        "the call cannot be audited, because writes to the manager's standard "
+                        "error block or fail; free space for its log, or restart the log's reader");
   }
 
   Status write_start_line(const AuditRecord& audit) const {

@@ -1,7 +1,10 @@
 #include <cstdlib>
+#include <string_view>
 
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "frontend/vhost_user/connection_holder.h"
+#include "frontend/vhost_user/holder_supervisor.h"
 
 // Read by jemalloc. By default it returns each buffer of 8 MiB or more to the kernel when it is
 // freed, so a large request faults in all of its pages (journal/partial-writes.md). Its default
@@ -10,6 +13,10 @@
 const char* malloc_conf = "oversize_threshold:0,slab_sizes:4096-14336:64,tcache_max:262144";
 
 int main(int argument_count, char** arguments) {
+  if (std::string_view(arguments[0]) == twinblk::vhost_user::kHolderProgramName) {
+    twinblk::vhost_user::run_connection_holder();
+    std::_Exit(0);
+  }
   // gRPC's own resolver waits for DNS even if /etc/hosts has the name, and then exceeds every RPC
   // timeout while DNS is down. Only the environment selects getaddrinfo. No thread exists yet.
   setenv("GRPC_DNS_RESOLVER", "native", 0);  // NOLINT(concurrency-mt-unsafe)

@@ -12,6 +12,7 @@
 #include "backend/replicated_backend.h"
 #include "base/back_thread_count.h"
 #include "daemon/back_thread.h"
+#include "daemon/detached_thread.h"
 #include "daemon/disk_journal_file.h"
 #include "daemon/heap_reserve.h"
 #include "daemon/log_thread.h"
@@ -23,7 +24,7 @@
 #include "daemon/threaded_network.h"
 #include "etcd/etcd_store.h"
 #include "frontend/export_socket.h"
-#include "frontend/vhost_user/connection_holder.h"
+#include "frontend/vhost_user/holder_supervisor.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
 #include "manager/manager.h"
@@ -65,6 +66,10 @@ class ShardedNode {
   static Result<ShardedNode> open(ShardedNodeConfig config, DeviceRole role) {
     prepare_process(config.name, config.log_level);
     start_log_thread();
+    // A new process closes its inherited descriptors, which can block for a hung device's file.
+    if (role == DeviceRole::kCache) {
+      start_detached_thread(vhost_user::supervise_connection_holder);
+    }
     Result<StateDirectory> state = lock_state_directory(config.state_directory, config.name);
     RETURN_IF_ERROR(state);
     config.state_directory = state->path;
@@ -300,8 +305,6 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
 }  // namespace
 
 Status run_host_daemon(const HostConfig& config) {
-  raise_file_limit();
-  RETURN_IF_ERROR(vhost_user::start_connection_holder());
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kCache);
   RETURN_IF_ERROR(node);
   RETURN_IF_ERROR(create_socket_directory(config.socket_directory, config.socket_group));
@@ -333,7 +336,7 @@ Status run_storage_daemon(const StorageConfig& config) {
 
 Status run_manager_daemon(const ManagerConfig& config) {
   prepare_process(config.node.name, config.node.log_level);
-  start_log_thread();
+  start_log_thread(/*should_reserve_space=*/true);
   MetricsServer metrics(1, kManagerScrapeTimeout);
   return run_shard_threads(
       1, {}, make_metrics_starter(metrics, config.node),

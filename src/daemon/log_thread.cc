@@ -1,8 +1,10 @@
 #include "daemon/log_thread.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -20,28 +22,61 @@ namespace twinblk {
 namespace {
 
 constexpr std::size_t kMaxBacklogBytes = 4 * kMiB;
-// Reached only while writes fail, because a blocked log admits no audited call.
-constexpr std::size_t kMaxAuditBacklogBytes = 64 * kMiB;
+// Holds the audit lines of about a thousand commands, which can then free a full file system.
+constexpr off_t kReservedBytes = kMiB;
 constexpr std::chrono::milliseconds kWriteRetryInterval(100);
 constexpr std::chrono::seconds kFlushTimeout(1);
 
+// Allocates `size_bytes` and kReservedBytes past the end of standard error, if that is a file.
+// Returns false if its file system has no space for them.
+bool reserve_log_space(std::size_t size_bytes) {
+  struct stat file{};
+  return ::fstat(STDERR_FILENO, &file) != 0 || !S_ISREG(file.st_mode) ||
+         ::fallocate(STDERR_FILENO, FALLOC_FL_KEEP_SIZE, file.st_size,
+                     static_cast<off_t>(size_bytes) + kReservedBytes) == 0 ||
+         (errno != ENOSPC && errno != EDQUOT);
+}
+
+void write_to_standard_error(std::string_view text) {
+  while (!text.empty()) {
+    if (const ssize_t written_bytes = ::write(STDERR_FILENO, text.data(), text.size());
+        written_bytes >= 0) {
+      text.remove_prefix(static_cast<std::size_t>(written_bytes));
+    } else {
+      std::this_thread::sleep_for(kWriteRetryInterval);
+    }
+  }
+}
+
+struct Backlog {
+  std::string text;
+  std::string audit_text;  // The audit lines of `text`.
+  std::uint64_t other_line_count = 0;
+  std::uint64_t dropped_count = 0;
+};
+
 class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  [[noreturn]] void write_lines() {
+  [[noreturn]] void write_lines(bool should_reserve_space) {
     ::pthread_setname_np(::pthread_self(), "log");
+    std::uint64_t dropped_count = 0;
     std::unique_lock lock(mutex_);
     while (true) {
-      changed_.wait(lock, [this] { return !backlog_.empty(); });
-      const std::string text = std::exchange(backlog_, {});
-      const std::uint64_t dropped_count = std::exchange(dropped_count_, 0);
+      changed_.wait(lock, [this] { return !backlog_.text.empty(); });
+      Backlog backlog = std::exchange(backlog_, {});
       writing_deadline_ = std::exchange(backlog_deadline_, std::nullopt);
       const std::uint64_t line_count = queued_line_count_;
       lock.unlock();
-      write_to_standard_error(text);
-      if (dropped_count > 0) {
-        write_to_standard_error(
-            fmt::format("dropped line_count={} while standard error was blocked\n", dropped_count));
+      dropped_count += backlog.dropped_count;
+      if (should_reserve_space && !reserve_log_space(backlog.text.size())) {
+        backlog.text = backlog.audit_text;
+        dropped_count += backlog.other_line_count;
+      } else if (dropped_count > 0) {
+        backlog.text +=
+            fmt::format("dropped line_count={} while standard error was blocked or full\n",
+                        std::exchange(dropped_count, 0));
       }
+      write_to_standard_error(backlog.text);
       lock.lock();
       writing_deadline_.reset();
       written_line_count_ = line_count;
@@ -55,35 +90,23 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
   }
 
  private:
-  void write_to_standard_error(std::string_view text) {
-    while (!text.empty()) {
-      const ssize_t written_bytes = ::write(STDERR_FILENO, text.data(), text.size());
-      set_write_error(written_bytes < 0 && errno != EINTR && errno != EAGAIN);
-      if (written_bytes >= 0) {
-        text.remove_prefix(static_cast<std::size_t>(written_bytes));
-      } else {
-        std::this_thread::sleep_for(kWriteRetryInterval);
-      }
-    }
-  }
-
-  void set_write_error(bool has_error) {
-    const std::scoped_lock lock(mutex_);
-    has_write_error_ = has_error;
-    changed_.notify_all();
-  }
-
   // The base class calls these two with mutex_ locked.
   void sink_it_(const spdlog::details::log_msg& message) override {
     const bool is_audit_line = std::string_view(message.payload.data(), message.payload.size())
                                    .starts_with(kAuditLinePrefix);
-    if (backlog_.size() >= (is_audit_line ? kMaxAuditBacklogBytes : kMaxBacklogBytes)) {
-      ++dropped_count_;
+    // Audit lines need no limit, because no audited call starts while lines are delayed.
+    if (!is_audit_line && backlog_.text.size() >= kMaxBacklogBytes) {
+      ++backlog_.dropped_count;
       return;
     }
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    backlog_.append(line.data(), line.size());
+    backlog_.text.append(line.data(), line.size());
+    if (is_audit_line) {
+      backlog_.audit_text.append(line.data(), line.size());
+    } else {
+      ++backlog_.other_line_count;
+    }
     ++queued_line_count_;
     if (!backlog_deadline_) {
       backlog_deadline_ = std::chrono::steady_clock::now() + kFlushTimeout;
@@ -96,15 +119,12 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
   bool wait_for_queued_lines() {
     const std::uint64_t line_count = queued_line_count_;
     const auto deadline = writing_deadline_ ? writing_deadline_ : backlog_deadline_;
-    return !deadline || changed_.wait_until(mutex_, *deadline, [&] {
-      return has_write_error_ || written_line_count_ >= line_count;
-    });
+    return !deadline || changed_.wait_until(mutex_, *deadline,
+                                            [&] { return written_line_count_ >= line_count; });
   }
 
   std::condition_variable_any changed_;
-  std::string backlog_;
-  std::uint64_t dropped_count_ = 0;
-  bool has_write_error_ = false;
+  Backlog backlog_;
   std::uint64_t queued_line_count_ = 0;
   std::uint64_t written_line_count_ = 0;
   // When the oldest line that is being written, and that of the backlog, is kFlushTimeout old.
@@ -118,11 +138,11 @@ void set_log_pattern() {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n[%t] %v", spdlog::pattern_time_type::utc);
 }
 
-void start_log_thread() {
+void start_log_thread(bool should_reserve_space) {
   const auto sink = std::make_shared<QueuedSink>();
   spdlog::default_logger()->sinks() = {sink};
   set_log_pattern();
-  start_detached_thread([sink] { sink->write_lines(); });
+  start_detached_thread([=] { sink->write_lines(should_reserve_space); });
 }
 
 bool flush_log() {

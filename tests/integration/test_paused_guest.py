@@ -16,13 +16,20 @@ from migrating_guest import MigratingGuest, MonitoredGuest
 from volume_state import pause_and_wait
 
 
-def find_holder_pid(cluster: LocalCluster) -> int:
-    pattern = re.compile(rf"\(twinblk-holder\) . {cluster.get_pids()['host0']} ")
+def find_holder_pid(cluster: LocalCluster) -> int | None:
+    pattern = re.compile(rf"\(twinblk-holder\) [^Z] {cluster.get_pids()['host0']} ")
     for path in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             if pattern.search((path / "stat").read_text(errors="replace")):
                 return int(path.name)
-    raise AssertionError("host0 has no connection holder")
+    return None
+
+
+def kill_holder(cluster: LocalCluster) -> None:
+    pid = find_holder_pid(cluster)
+    assert pid is not None
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: find_holder_pid(cluster) != pid, "the holder exits")
 
 
 def has_unread_message(cluster: LocalCluster) -> bool:
@@ -40,7 +47,8 @@ def restart_host_during_pause(
 
     guest.execute_qmp("stop")
     if should_kill_holder:
-        os.kill(find_holder_pid(cluster), signal.SIGKILL)
+        pause_and_wait(cluster, ["host0"])  # It would replace the holder.
+        kill_holder(cluster)
     cluster.kill_nodes(["host0"])
     if should_kill_holder or expects_close:
         wait_until(is_disconnected, "QEMU has noticed the host's end")
@@ -145,6 +153,26 @@ def test_resumed_guest_survives_later_restarts(
             assert has_progress()
 
 
+def test_killed_holder_is_replaced_with_its_connections(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0")
+
+        for _ in range(2):
+            kill_holder(cluster)
+            # Descriptor 0 is the channel, and 1 the first connection.
+            wait_until(lambda: Path(f"/proc/{find_holder_pid(cluster)}/fd/1").is_socket(),
+                       "a new holder has the connection")
+
+        assert "twinblk-holder" in Path(cluster.get_nodes()["host0"]["log_file"]).read_text()
+        restart_host_during_pause(cluster, guest.source)
+        cluster.run("volume", "update", volume.name, "--size", GIB)
+        wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size")
+        guest.verify_progress()
+
+
 def test_guest_that_resumes_during_a_planned_stop_only_stalls(
     cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
 ) -> None:
@@ -152,6 +180,7 @@ def test_guest_that_resumes_during_a_planned_stop_only_stalls(
     with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
         guest.boot("host0")
         holder_program = Path(f"/proc/{find_holder_pid(cluster)}/exe")
+        assert holder_program.exists()
         guest.source.execute_qmp("stop")
         cluster.signal_nodes(["host0"], signal.SIGTERM)
         wait_until(lambda: cluster.get_pids()["host0"] is None, "host0 exits")

@@ -7,8 +7,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from known_bugs import expect_known_bug
-from local_cluster import BINARY, MIB, LocalCluster, wait_until
+import pytest
+
+from local_cluster import BINARY, MIB, LocalCluster, run_program, wait_until
+from namespaces import enter_namespace
 from nbd_client import verify_bytes, write_bytes
 
 
@@ -50,7 +52,7 @@ def test_manager_with_a_full_log_pipe_runs_no_command(cluster: LocalCluster) -> 
         assert cluster.run_json("status")["volume_count"] == 0
 
 
-def test_audit_lines_outlast_an_absent_log_reader(cluster: LocalCluster, tmp_path: Path) -> None:
+def test_commands_wait_for_an_absent_log_reader(cluster: LocalCluster, tmp_path: Path) -> None:
     config_path = cluster.get_nodes()["manager0"]["config_file"]
     cluster.kill_nodes(["manager0"])
     log_path = tmp_path / "log"
@@ -59,14 +61,16 @@ def test_audit_lines_outlast_an_absent_log_reader(cluster: LocalCluster, tmp_pat
         manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=writer)
     try:
         cluster.wait_until_healthy()
-        cluster.create_volume(MIB)
+        cluster.run("volume", "delete", "absent", "--timeout", 2, expected_exit_code=1)
         text = bytearray()
         with open(os.open(log_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
-            def has_audit_line() -> bool:
+            def has_text(expected: bytes) -> bool:
                 text.extend(reader.read() or b"")
-                return b"method=CreateVolume" in text
+                return expected in text
 
-            wait_until(has_audit_line, "the manager repeats its write")
+            wait_until(lambda: has_text(b"listening on"), "the manager repeats its write")
+            cluster.create_volume(MIB)
+            assert has_text(b"method=CreateVolume")
     finally:
         manager.kill()
         manager.wait()
@@ -79,11 +83,31 @@ def test_manager_with_a_full_log_device_runs_no_command(cluster: LocalCluster) -
         manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=log)
     try:
         cluster.wait_until_healthy()
-        cluster.run("volume", "create", "unaudited", "--size", MIB, "--iops", 500,
-                    expected_exit_code=None)
+        cluster.run("volume", "create", "unaudited", "--size", MIB, "--iops", 500, "--timeout", 2,
+                    expected_exit_code=1)
         volume_count = cluster.run_json("status")["volume_count"]
     finally:
         manager.kill()
         manager.wait()
-    with expect_known_bug("failed_log_write_skips_audit"):
-        assert volume_count == 0
+    assert volume_count == 0
+
+
+def test_commands_on_a_full_file_system_are_audited(cluster: LocalCluster, tmp_path: Path) -> None:
+    config_path = cluster.get_nodes()["manager0"]["config_file"]
+    cluster.kill_nodes(["manager0"])
+    with enter_namespace("mnt"):
+        run_program("mount", "-t", "tmpfs", "-o", f"size={4 * MIB}", "tmpfs", tmp_path)
+        for name in ("first", "after-restart"):
+            with open(tmp_path / "log", "ab") as log:
+                manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=log)
+            try:
+                cluster.wait_until_healthy()
+                with pytest.raises(OSError, match="No space"):
+                    (tmp_path / name).write_bytes(bytes(4 * MIB))
+                # These lines exceed the rest of the log's last page.
+                for index in range(4):
+                    cluster.create_volume(MIB, f"{name}{index}").delete()
+            finally:
+                manager.kill()
+                manager.wait()
+            assert f'DeleteVolume request={{ name: "{name}3" ' in (tmp_path / "log").read_text()

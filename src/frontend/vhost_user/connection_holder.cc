@@ -6,26 +6,17 @@
 #include <unistd.h>
 
 #include <list>
-#include <tuple>
 #include <vector>
 
+#include "frontend/vhost_user/holder_supervisor.h"
 #include "frontend/vhost_user/message.h"
 
 namespace twinblk::vhost_user {
 namespace {
 
-// Each message to the holder has one socket, which the host serves or has stopped serving.
-constexpr MessageType kServedConnection{1};
-constexpr MessageType kUnservedConnection{2};
 // These have no effect on a Unix socket. As its state, they are current when the host is killed.
 constexpr int kIdleOption = SO_KEEPALIVE;
 constexpr int kRingStoppingOption = SO_BROADCAST;
-
-int holder_channel = -1;
-
-bool send_connection(MessageType type, int socket) {
-  return holder_channel >= 0 && send_message(holder_channel, type, 0, {}, {&socket, 1}).is_ok();
-}
 
 bool get_option(int socket, int option) {
   int value = 0;
@@ -147,42 +138,16 @@ class Holder {
   std::list<Connection> connections_;
 };
 
-[[noreturn]] void run_holder(int channel) {
-  // A signal that stops the host's process group must not keep the connections open.
-  setsid();
-  prctl(PR_SET_NAME, "twinblk-holder");
-  std::ignore = chdir("/");
-  dup2(channel, STDIN_FILENO);
-  closefrom(STDOUT_FILENO);
-  Holder(STDIN_FILENO).hold_connections();
-  _exit(0);
-}
-
 }  // namespace
 
-Status start_connection_holder() {
-  std::array<int, 2> channel{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, channel.data()) != 0) {
-    return make_system_error(ErrorCode::kUnavailable, "connect to", "the connection holder");
-  }
-  const FileDescriptor child_end(channel[0]);
-  holder_channel = channel[1];
-  const pid_t pid = fork();
-  if (pid == 0) {
-    run_holder(child_end.get());
-  }
-  return pid > 0 ? Status()
-                 : make_system_error(ErrorCode::kUnavailable, "start", "the connection holder");
+void run_connection_holder() {
+  prctl(PR_SET_NAME, kHolderProgramName);
+  Holder(STDIN_FILENO).hold_connections();
 }
 
-HeldConnection::HeldConnection(int socket)
-    : socket_(socket), is_shared_(send_connection(kServedConnection, socket)) {}
+HeldConnection::HeldConnection(int socket) : socket_(socket) { share_with_holder(socket); }
 
-HeldConnection::~HeldConnection() {
-  if (is_shared_ && (is_disabled_ || !send_connection(kUnservedConnection, socket_))) {
-    shutdown(socket_, SHUT_RDWR);
-  }
-}
+HeldConnection::~HeldConnection() { release_to_holder(socket_, /*should_hold=*/!is_disabled_); }
 
 void HeldConnection::set_idle(bool is_idle) {
   if (!is_disabled_ && std::exchange(is_idle_, is_idle) != is_idle) {

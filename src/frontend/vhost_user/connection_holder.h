@@ -4,13 +4,11 @@
 // It does recover from a close during a start of the device. So a child process holds the idle
 // connections after the host has exited, and closes each when its frontend next starts the device.
 
-#include "base/status.h"
-
 namespace twinblk::vhost_user {
 
-// Forks that process, which exits after this one once it holds no connection. Call it before any
-// thread starts.
-Status start_connection_holder();
+// The main function of that process. It returns once the host has exited and it holds no
+// connection.
+void run_connection_holder();
 
 // Shares one connection with that process, if there is one. The socket outlives this object.
 class HeldConnection {

@@ -1,6 +1,7 @@
 #include "frontend/vhost_user/vhost_user_server.h"
 
 #include "frontend/export_socket.h"
+#include "frontend/vhost_user/holder_supervisor.h"
 #include "frontend/vhost_user/session.h"
 
 namespace twinblk::vhost_user {
@@ -26,7 +27,15 @@ class Server final : public Export {
     }
   }
 
-  std::string describe_guest_problem() const override { return shared_.arbiter.describe_problem(); }
+  std::string describe_guest_problem() const override {
+    std::string problem = shared_.arbiter.describe_problem();
+    if (const Status holder = get_holder_status();
+        problem.empty() && connection_count_ > 0 && !holder.is_ok()) {
+      problem = fmt::format(
+          "a restart of the host can hang the vhost-user guest if it is paused: {}", holder);
+    }
+    return problem;
+  }
   void notify_end() override { shared_.has_ended = true; }
 
   Status start_listening(const std::filesystem::path& socket_path,

@@ -1,0 +1,27 @@
+#pragma once
+
+// The host's side of the process that connection_holder.h describes. All functions are thread-safe.
+
+#include "base/status.h"
+#include "frontend/vhost_user/protocol.h"
+
+namespace twinblk::vhost_user {
+
+// The holder is this program with this name as argv[0], and its channel as standard input.
+inline constexpr const char* kHolderProgramName = "twinblk-holder";
+// Each message to the holder has one socket, which the host serves or has stopped serving.
+inline constexpr MessageType kServedConnection{1};
+inline constexpr MessageType kUnservedConnection{2};
+
+// Starts the holder, and replaces it whenever it exits. It needs a thread of its own.
+[[noreturn]] void supervise_connection_holder();
+
+// Every holder gets `socket` until release_to_holder(), which must precede its close.
+void share_with_holder(int socket);
+// The connection ends unless `should_hold` is set and a holder runs.
+void release_to_holder(int socket, bool should_hold);
+
+// An error from a holder's exit or failed start until the next start.
+Status get_holder_status();
+
+}  // namespace twinblk::vhost_user
