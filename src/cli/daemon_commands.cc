@@ -2,9 +2,23 @@
 #include "daemon/daemons.h"
 #include "daemon/hardware_check.h"
 #include "daemon/process_restart.h"
+#include "io/tls_handshake.h"
 
 namespace twinblk {
 namespace {
+
+// Checks the files and the hardware that `config` names.
+template <typename Config>
+Status check_resources(const Config& config) {
+  if constexpr (requires { config.node.device; }) {
+    RETURN_IF_ERROR(check_hardware(config.node));
+  }
+  if constexpr (requires { config.node; }) {
+    return create_tls_context(config.node.tls).get_status();
+  } else {
+    return create_tls_context(config.tls).get_status();
+  }
+}
 
 template <typename Config>
 void add_daemon_command(Command root, const std::string& name, const std::string& description,
@@ -21,10 +35,8 @@ void add_daemon_command(Command root, const std::string& name, const std::string
     if (!*is_check_only) {
       return run_restartable_daemon([&] { return run_daemon(*config); });
     }
-    if constexpr (requires { config->node.device; }) {
-      if (const Status status = check_hardware(config->node); !status.is_ok()) {
-        return make_error(status.get_code(), "{}: {}", invocation.config_path, status);
-      }
+    if (const Status status = check_resources(*config); !status.is_ok()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: {}", invocation.config_path, status);
     }
     return {};
   };

@@ -189,7 +189,7 @@ class EtcdStore final : public MetadataStore {
     call->reader->Finish(&call->response, &call->status, dispatcher_.create_tag(call, completion));
     const CallGuard guard(&call->context);
     co_await completion;
-    if (const auto lifetime = get_server_certificate_lifetime(call->context)) {
+    if (const auto lifetime = get_server_certificate_lifetime(credentials_, call->context)) {
       lifetimes[member.name] = *lifetime;
     }
   }

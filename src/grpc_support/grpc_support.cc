@@ -10,6 +10,7 @@
 
 #include "grpc_support/validated_tls_files.h"
 #include "io/openssl_support.h"
+#include "io/tls_credentials.h"
 #include "io/tls_session.h"
 
 namespace twinblk {
@@ -23,12 +24,10 @@ namespace {
 constexpr unsigned kFileCheckIntervalSeconds = 1;
 constexpr int kReconnectDelayMs = 100;
 
-CertificatePointer find_peer_certificate(const grpc::AuthContext* context) {
-  const auto certificates = context != nullptr
-                                ? context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)
-                                : std::vector<grpc::string_ref>();
-  return certificates.empty() ? nullptr
-                              : parse_certificate({certificates[0].data(), certificates[0].size()});
+std::string find_peer_property(const grpc::AuthContext* context, const char* name) {
+  const auto values =
+      context != nullptr ? context->FindPropertyValues(name) : std::vector<grpc::string_ref>();
+  return values.empty() ? std::string() : std::string(values[0].data(), values[0].size());
 }
 
 void forward_log_message(gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", entry->message); }
@@ -53,7 +52,7 @@ Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls) {
   server_options.watch_identity_key_cert_pairs();
   server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   return GrpcCredentials{grpc::experimental::TlsCredentials(client_options),
-                         grpc::experimental::TlsServerCredentials(server_options)};
+                         grpc::experimental::TlsServerCredentials(server_options), *files};
 }
 
 std::shared_ptr<grpc::Channel> create_grpc_channel(const GrpcCredentials& credentials,
@@ -90,14 +89,18 @@ Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& c
 }
 
 PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context) {
-  const CertificatePointer certificate = find_peer_certificate(context.auth_context().get());
+  const std::string pem =
+      find_peer_property(context.auth_context().get(), GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  const CertificatePointer certificate = pem.empty() ? nullptr : parse_certificate(pem);
   return certificate ? get_certificate_identity(*certificate) : PeerIdentity();
 }
 
 std::optional<std::chrono::seconds> get_server_certificate_lifetime(
-    const grpc::ClientContext& context) {
-  const CertificatePointer certificate = find_peer_certificate(context.auth_context().get());
-  return certificate ? std::optional(get_remaining_lifetime(*certificate)) : std::nullopt;
+    const GrpcCredentials& credentials, const grpc::ClientContext& context) {
+  // On a client, the chain begins with the server's own certificate.
+  return compute_peer_lifetime(
+      credentials.files,
+      find_peer_property(context.auth_context().get(), GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
 }
 
 void set_grpc_timeout(grpc::ClientContext& context, Duration timeout) {

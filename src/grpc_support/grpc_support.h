@@ -19,6 +19,7 @@ namespace twinblk {
 struct GrpcCredentials {
   std::shared_ptr<grpc::ChannelCredentials> client;
   std::shared_ptr<grpc::ServerCredentials> server;  // Requires a client certificate.
+  TlsOptions files;                                 // In-memory copies of the latest valid files.
 };
 
 // New connections follow valid changes of the files after about a second.
@@ -39,9 +40,9 @@ Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& c
 // The name and role in the client's certificate; empty if it has none.
 PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context);
 
-// Call it after the call has ended. Empty if the call did not reach the server.
+// Includes the authorities. Call it after the call has ended. Empty if it did not reach the server.
 std::optional<std::chrono::seconds> get_server_certificate_lifetime(
-    const grpc::ClientContext& context);
+    const GrpcCredentials& credentials, const grpc::ClientContext& context);
 
 void set_grpc_timeout(grpc::ClientContext& context, Duration timeout);
 

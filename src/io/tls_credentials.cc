@@ -39,6 +39,18 @@ STACK_OF(X509) * get_own_intermediates(const TlsContext& context) {
   return intermediates;
 }
 
+std::chrono::seconds compute_chain_lifetime(const TlsContext& context, X509* certificate,
+                                            STACK_OF(X509) * intermediates) {
+  std::chrono::seconds lifetime = get_remaining_lifetime(*certificate);
+  if (const VerificationPointer verification = verify_issuer(context, certificate, intermediates)) {
+    const auto* chain = X509_STORE_CTX_get0_chain(verification.get());
+    for (int index = 0; index < sk_X509_num(chain); ++index) {
+      lifetime = std::min(lifetime, get_remaining_lifetime(*sk_X509_value(chain, index)));
+    }
+  }
+  return lifetime;
+}
+
 void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
 
 void append_certificate(std::string& output, const X509* certificate) {
@@ -201,15 +213,25 @@ Result<PeerIdentity> TlsCredentials::verify_signature(std::string_view message,
 
 std::chrono::seconds TlsCredentials::get_certificate_lifetime() {
   const TlsContext& context = get_context();
-  X509* certificate = SSL_CTX_get0_certificate(context.get());
-  std::chrono::seconds lifetime = get_remaining_lifetime(*certificate);
-  if (const VerificationPointer verification =
-          verify_issuer(context, certificate, get_own_intermediates(context))) {
-    const auto* chain = X509_STORE_CTX_get0_chain(verification.get());
-    for (int index = 0; index < sk_X509_num(chain); ++index) {
-      lifetime = std::min(lifetime, get_remaining_lifetime(*sk_X509_value(chain, index)));
-    }
+  return compute_chain_lifetime(context, SSL_CTX_get0_certificate(context.get()),
+                                get_own_intermediates(context));
+}
+
+std::optional<std::chrono::seconds> compute_peer_lifetime(const TlsOptions& options,
+                                                          std::string_view chain_pem) {
+  const BioPointer input(BIO_new_mem_buf(chain_pem.data(), static_cast<int>(chain_pem.size())));
+  const OpensslPointer<STACK_OF(X509), free_chain> chain(sk_X509_new_null());
+  while (X509* element = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+    sk_X509_push(chain.get(), element);
   }
+  std::optional<std::chrono::seconds> lifetime;
+  if (const TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+      context && sk_X509_num(chain.get()) > 0) {
+    // If this fails, only the peer's own certificate counts.
+    SSL_CTX_load_verify_file(context.get(), options.ca_certificate_path.c_str());
+    lifetime = compute_chain_lifetime(context, sk_X509_value(chain.get(), 0), chain.get());
+  }
+  ERR_clear_error();
   return lifetime;
 }
 

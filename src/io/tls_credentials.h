@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -41,5 +42,9 @@ class TlsCredentials {
   // Trusted by context_, by their encoding. Decoding and checking one costs five signatures.
   std::map<std::string, CertificatePointer> signers_;
 };
+
+// The time until the first certificate of `chain_pem` expires, or an authority that it depends on.
+std::optional<std::chrono::seconds> compute_peer_lifetime(const TlsOptions& options,
+                                                          std::string_view chain_pem);
 
 }  // namespace twinblk

@@ -29,11 +29,19 @@ Result<TlsContext> create_tls_context(const TlsOptions& options) {
     return make_openssl_error(ErrorCode::kInvalidArgument, "load the certificate",
                               options.certificate_path.native());
   }
-  if (SSL_CTX_use_PrivateKey_file(context.get(), options.private_key_path.c_str(),
-                                  SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1) {
+  const bool is_key_loaded =
+      SSL_CTX_use_PrivateKey_file(context.get(), options.private_key_path.c_str(),
+                                  SSL_FILETYPE_PEM) == 1;
+  if (!is_key_loaded && ERR_GET_REASON(ERR_peek_error()) != X509_R_KEY_VALUES_MISMATCH) {
     return make_openssl_error(ErrorCode::kInvalidArgument, "load the private key",
                               options.private_key_path.native());
+  }
+  // A rotation replaces the two files one after the other, so another attempt can succeed.
+  if (!is_key_loaded || SSL_CTX_check_private_key(context.get()) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot load the private key {}: key values mismatch with the certificate {}",
+                      options.private_key_path.native(), options.certificate_path.native());
   }
   return context;
 }

@@ -13,8 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from known_bugs import expect_known_bug
-from local_cluster import CACHE_SIZE_BYTES, KIB, MIB, LocalCluster, run_program, wait_until
+from local_cluster import (
+    CACHE_SIZE_BYTES, KIB, MIB, LocalCluster, run_program, run_twinblk, wait_until,
+)
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 
 CREDENTIALS_CHECK_SECONDS = 1
@@ -216,6 +217,21 @@ def test_recycled_space_never_shows_a_deleted_volume(unstarted_cluster: LocalClu
     verify_bytes(second.attach("host1", "--force").nbd_uri, expected)
 
 
+def test_start_between_the_two_files_of_a_rotation_can_be_repeated(cluster: LocalCluster) -> None:
+    """systemd restarts a daemon after every exit code but 2."""
+    nodes = cluster.get_nodes()
+    cluster.stop()
+    for name in ("etcd0", "manager0", "storage0", "host0"):
+        key_path = cluster.directory / name / "node.key"
+        key = key_path.read_bytes()
+        replace_file(key_path, (cluster.directory / "admin.key").read_bytes())
+        command = (nodes[name]["role"], "--config", nodes[name]["config_file"])
+        assert "mismatch" in run_twinblk(*command, expected_exit_code=1).stderr
+        assert "mismatch" in run_twinblk(*command, "--check", expected_exit_code=2).stderr
+        replace_file(key_path, key)
+    cluster.start()
+
+
 @pytest.mark.parametrize("is_authority_expiring", [False, True])
 def test_expiry_of_an_etcd_member_is_reported(
     cluster: LocalCluster, scratch_directory: Path, is_authority_expiring: bool
@@ -235,12 +251,5 @@ def test_expiry_of_an_etcd_member_is_reported(
     config_path.write_text(config_path.read_text().replace("etcd0", "manager0"))
     cluster.start_node("manager0")
     cluster.run("volume", "list")
-
-    def is_reported() -> bool:
-        return "certificate of manager0" in str(get_problems(cluster))
-
-    if is_authority_expiring:
-        with expect_known_bug("etcd_expiry_not_reported"):
-            assert is_reported()
-    else:
-        wait_until(is_reported, "status names the member")
+    wait_until(lambda: "certificate of manager0" in str(get_problems(cluster)),
+               "status names the member")
