@@ -29,6 +29,8 @@ copy, and 10% of clock drift.
 
 - Five of the first 1,000 seeds seemed to refuse a volume after all faults had ended. In each one that was traced, a
   duplicate still had the returning host's registration. That now counts as an outage of the host.
+- Seed 1117836 at bdb7162 refused a volume although its mirror was healthy. The guest ran on a duplicate that the injector
+  had cut off from all hosts, so both copies were unreachable. The checker had only looked at links between original machines.
 - Nodes that "failed to start" were empty ones on a file system without room for a label, or had lost both labels. The
   documents leave both cases to the operator.
 - The first run with `--error-interval` failed because the option also consumed the file names.

@@ -41,11 +41,22 @@ bool ErrorChecker::is_impaired(const SimulatedNode& node,
          });
 }
 
+std::vector<SimulatedNode*> ErrorChecker::list_serving_machines() const {
+  std::vector<SimulatedNode*> machines = cluster_.list_nodes(NodeType::kHost);
+  for (const std::unique_ptr<SimulatedNode>& duplicate : cluster_.get_duplicates()) {
+    if (duplicate->type == NodeType::kHost && SimulatedCluster::is_running(*duplicate) &&
+        cluster_.is_displaced(cluster_.get_node(duplicate->configured_name))) {
+      machines.push_back(duplicate.get());
+    }
+  }
+  return machines;
+}
+
 Future<> ErrorChecker::record_samples() {
   while (true) {
     Sample& sample = samples_.emplace_front();
-    const std::vector<SimulatedNode*> hosts = cluster_.list_nodes(NodeType::kHost);
-    for (const SimulatedNode* node : hosts) {
+    const std::vector<SimulatedNode*> hosts = list_serving_machines();
+    for (const SimulatedNode* node : cluster_.list_nodes(NodeType::kHost)) {
       std::weak_ptr<NodeProcess>& process =
           processes_.try_emplace(node, node->process).first->second;
       if (std::exchange(process, node->process).expired() || is_impaired(*node, hosts)) {

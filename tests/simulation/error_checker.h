@@ -30,6 +30,8 @@ class ErrorChecker {
   using Sample = std::set<const SimulatedNode*>;  // The impaired hosts.
 
   Future<> record_samples();
+  // The hosts, and the duplicates of displaced ones: the machines on which a guest can run.
+  std::vector<SimulatedNode*> list_serving_machines() const;
   bool is_impaired(const SimulatedNode& node, const std::vector<SimulatedNode*>& hosts) const;
   bool is_refusal_permitted() const;
 

@@ -42,6 +42,17 @@ TEST_F(ErrorCheckerTest, RefusalNeedsLongAndRecentOutage) {
   EXPECT_FALSE(checker.is_permitted(refusal));
 }
 
+TEST_F(ErrorCheckerTest, PartitionOfARegisteredDuplicateIsAFaultOfItsPeer) {
+  SimulatedNode& duplicate = cluster.add_duplicate(cluster.get_node("host0"));
+  cluster.start_node(duplicate);
+  pause_host("host0", true, 10s);
+  ASSERT_TRUE(cluster.is_displaced(cluster.get_node("host0")));
+  EXPECT_FALSE(checker.is_permitted(refusal));
+  cluster.get_fabric().set_partitioned(duplicate.name, "host1", true);
+  scenario.get_simulator().run_for(200ms);
+  EXPECT_TRUE(checker.is_permitted(refusal));
+}
+
 TEST_F(ErrorCheckerTest, UnannouncedGroupLossIsAViolation) {
   VolumeWorkload& volume = *scenario.get_volumes()[0];
   scenario.get_simulator().run_for(3s);

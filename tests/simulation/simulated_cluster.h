@@ -112,6 +112,7 @@ class SimulatedCluster {
   // Creates a stopped machine with the configuration of `original`, another address and empty
   // devices. list_nodes() omits it.
   SimulatedNode& add_duplicate(const SimulatedNode& original);
+  const std::vector<std::unique_ptr<SimulatedNode>>& get_duplicates() const { return duplicates_; }
   // Exchanges the contents of the devices of two stopped machines.
   static void swap_devices(SimulatedNode& first, SimulatedNode& second);
   // Restores power and starts the process, unless it runs.
