@@ -5,9 +5,10 @@ and up to 24 volumes with 4 MiB cached then missed it.
 
 **Cause.** Listing a hot set visited all 1.5 million sets three times, however few blocks the volume had.
 
-**Fix.** Each volume has a bitmap of the sets that it has used, and the listing visits only those.
+**Fix.** For each of the three queues, a volume has a bitmap of the sets that hold its blocks, and the listing visits only those.
+The first fix had one bitmap and never cleared it, so a volume that had read about 100 GB needed the whole sweep again. Clearing alone
+would not have helped while such a scan is resident.
 
-**Test.** `HotSetListingTest`, whose second case is an expected failure.
+**Test.** `HotSetListingTest` and `CacheIndexTest.UsedSetsFollowInsertionsPromotionsAndRemovals`.
 
-**Cost.** 190 KiB for each volume at that size. Bits are not cleared, so a volume that has once read about 100 GB since its attach
-needs the whole sweep again.
+**Cost.** Up to 570 KiB for each volume at that size. A miss with an eviction took 3.5 µs instead of 3.45 in `cache_cpu_benchmark`.

@@ -33,39 +33,60 @@ bool AccessTracker::is_continuation(const Stream& stream, BlockRange range) {
          range.first <= last.get_end() + kMaxGapBlockCount;
 }
 
-// Each read of a descending stream replaces the previous one.
-AccessPattern AccessTracker::start_stream(BlockRange range, TimePoint time) {
-  auto* stream = std::ranges::find_if(streams_, [&](const Stream& candidate) {
-    const std::uint64_t max_gap_count = candidate.descended_count >= kSequentialBlockCount
-                                            ? kMaxSequentialGapBlockCount
-                                            : kMaxGapBlockCount;
-    const std::uint64_t first = candidate.last_range.first;
-    // Misaligned reads share a block.
-    return candidate.block_count == 0 && range.first < first && range.get_end() <= first + 1 &&
-           first <= range.get_end() + max_gap_count;
-  });
-  std::uint64_t descended_count = 0;
-  if (stream == streams_.end()) {
+bool AccessTracker::is_next_step(const Stream& stream, BlockRange range) {
+  const std::uint64_t first = stream.first_block;
+  if (range.first >= first) {
+    return false;
+  }
+  if (stream.block_count > 0) {
+    // Only its first read is known, so the step is assumed to be as long as the previous one.
+    const std::uint64_t end = range.first + (stream.last_range.get_end() - first);
+    return end == first || end == first + 1;
+  }
+  const std::uint64_t max_gap_count = stream.descended_count >= kSequentialBlockCount
+                                          ? kMaxSequentialGapBlockCount
+                                          : kMaxGapBlockCount;
+  // Misaligned reads share a block.
+  return range.get_end() <= first + 1 && first <= range.get_end() + max_gap_count;
+}
+
+void AccessTracker::start_stream(BlockRange range, TimePoint time, Stream* previous_step) {
+  Stream next{.last_range = range, .last_time = time, .first_block = range.first};
+  Stream* stream = previous_step;
+  if (stream == nullptr) {
     stream = std::ranges::min_element(streams_, {}, &Stream::expiry);
   } else {
-    descended_count = stream->descended_count + stream->last_range.count;
+    next.step_end = stream->first_block;
+    next.descended_count = stream->descended_count + stream->block_count + stream->last_range.count;
   }
+  next.expiry = read_count_ + std::min(next.descended_count * 8, kStreamLifetimeReadCount);
   last_stream_index_ = static_cast<std::size_t>(stream - streams_.begin());
-  *stream = {.last_range = range,
-             .last_time = time,
-             .descended_count = descended_count,
-             .expiry = read_count_ + std::min(descended_count * 8, kStreamLifetimeReadCount)};
-  return {.is_descending = descended_count >= kSequentialBlockCount};
+  *stream = next;
 }
 
 AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
                                          std::uint64_t cache_slot_count) {
   ++read_count_;
+  AccessPattern pattern;
   auto* stream = std::ranges::find_if(
       streams_, [&](const Stream& candidate) { return is_continuation(candidate, range); });
-  if (stream == streams_.end()) {
-    return start_stream(range, time);
+  if (stream != streams_.end() && !is_next_step(*stream, range)) {
+    pattern = continue_stream(stream, range, time, cache_slot_count);
+  } else {
+    stream = std::ranges::find_if(
+        streams_, [&](const Stream& candidate) { return is_next_step(candidate, range); });
+    start_stream(range, time, stream == streams_.end() ? nullptr : stream);
   }
+  if (const Stream& current = streams_[last_stream_index_];
+      current.descended_count >= kSequentialBlockCount) {
+    pattern.step_end = current.step_end;
+    pattern.read_ahead = {};
+  }
+  return pattern;
+}
+
+AccessPattern AccessTracker::continue_stream(Stream* stream, BlockRange range, TimePoint time,
+                                             std::uint64_t cache_slot_count) {
   last_stream_index_ = static_cast<std::size_t>(stream - streams_.begin());
   const BlockRange last = stream->last_range;
   const bool is_recent = time - stream->last_time < kRepetitionWindow;
@@ -73,7 +94,10 @@ AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
     stream->skipped_count -= std::min(stream->skipped_count, range.count);
     // A stream that has stopped must not prevent the promotion of blocks near its end.
     if (!is_recent) {
-      *stream = {.last_range = range, .last_time = time, .expiry = read_count_};
+      *stream = {.last_range = range,
+                 .last_time = time,
+                 .first_block = range.first,
+                 .expiry = read_count_};
     }
     return {.is_sequential = stream->block_count >= kSequentialBlockCount,
             .first_counted_block = is_recent ? last.get_end() : 0};
@@ -87,7 +111,11 @@ AccessPattern AccessTracker::record_read(BlockRange range, TimePoint time,
       allowance;
   stream->last_range = range;
   stream->last_time = time;
-  stream->expiry = read_count_ + std::min(stream->block_count * 8, kStreamLifetimeReadCount);
+  if (range.get_end() > stream->step_end + 1) {
+    stream->descended_count = 0;
+  }
+  stream->expiry = read_count_ + std::min((stream->block_count + stream->descended_count) * 8,
+                                          kStreamLifetimeReadCount);
   AccessPattern pattern{.is_sequential = stream->block_count >= kSequentialBlockCount,
                         .first_counted_block = last.get_end()};
   if (!pattern.is_sequential || !stream->has_missed || stream->skipped_count > kMaxSkippedCount) {

@@ -10,14 +10,15 @@ namespace twinblk {
 
 struct AccessPattern {
   FillCause get_fill_cause() const {
-    if (is_descending) {
+    if (step_end > 0) {
       return FillCause::kDescendingRead;
     }
     return is_sequential ? FillCause::kSequentialRead : FillCause::kRandomRead;
   }
 
   bool is_sequential = false;
-  bool is_descending = false;
+  // Above zero for a descending stream: where its previous step began.
+  std::uint64_t step_end = 0;
   // Earlier blocks were part of a recent read, as with unaligned or 512-byte reads of a stream.
   // They are not new hits.
   std::uint64_t first_counted_block = 0;
@@ -36,8 +37,11 @@ class AccessTracker {
   struct Stream {
     BlockRange last_range;
     TimePoint last_time;
-    std::uint64_t block_count = 0;      // Read before `last_range`.
-    std::uint64_t descended_count = 0;  // Read before `last_range`, in descending order.
+    std::uint64_t block_count = 0;  // Read before `last_range`.
+    // A descending stream consists of steps, each of which is one read or an ascending stream.
+    std::uint64_t first_block = 0;
+    std::uint64_t step_end = 0;         // The first block of the previous step.
+    std::uint64_t descended_count = 0;  // Read in earlier steps.
     std::uint64_t read_ahead_end = 0;
     std::uint64_t skipped_count = 0;  // Recent blocks that it passed without reading them.
     std::uint64_t expiry = 0;         // The stream with the lowest value is replaced.
@@ -45,7 +49,11 @@ class AccessTracker {
   };
 
   static bool is_continuation(const Stream& stream, BlockRange range);
-  AccessPattern start_stream(BlockRange range, TimePoint time);
+  static bool is_next_step(const Stream& stream, BlockRange range);
+  // It replaces `previous_step`, or the stream that expires first if that is null.
+  void start_stream(BlockRange range, TimePoint time, Stream* previous_step);
+  AccessPattern continue_stream(Stream* stream, BlockRange range, TimePoint time,
+                                std::uint64_t cache_slot_count);
 
   std::array<Stream, 16> streams_;
   std::size_t last_stream_index_ = 0;

@@ -91,6 +91,10 @@ void CacheIndex::set_weight(TenantId tenant_id, std::uint64_t weight, bool is_sh
   }
 }
 
+std::uint64_t CacheIndex::get_weight(TenantId tenant_id) const {
+  return static_cast<std::uint64_t>(tenants_[to_integer(tenant_id) - 1].weight);
+}
+
 void CacheIndex::record_activity(TenantId tenant_id, TimePoint time) {
   get_tenant(tenant_id).last_activity_time = time;
   last_activity_time_ = time;
@@ -140,13 +144,16 @@ void CacheIndex::prefetch_sets(TenantId tenant_id, BlockRange range, bool may_in
 }
 
 void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
-                             std::uint64_t first_counted_block,
-                             std::span<BlockLocation> locations) {
+                             std::uint64_t first_counted_block, std::span<BlockLocation> locations,
+                             std::uint64_t step_end) {
   visit_entries(tenant_id, range,
                 [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
                   locations[offset] = {get_slot(set_index, way), set.get_checksum(way)};
-                  if (range.first + offset >= first_counted_block) {
+                  const std::uint64_t block = range.first + offset;
+                  if (block >= first_counted_block && step_end == 0) {
                     set.record_hit(way);
+                  } else if (block >= first_counted_block && block < step_end) {
+                    set.record_descending_hit(way);
                   }
                 });
 }
@@ -179,9 +186,10 @@ std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
   std::uint64_t slot = kNoSlot;
   if (set.get_entry_count() < get_way_count(address.set_index) ||
       evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream)) {
-    slot = get_slot(address.set_index,
-                    set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced));
-    record_entry(tenant_id, address.set_index);
+    const std::uint32_t way =
+        set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced);
+    slot = get_slot(address.set_index, way);
+    record_entry(set, way);
   }
   set_heap_size_bytes_ += set.get_heap_size_bytes();
   return slot;
@@ -205,16 +213,37 @@ void CacheIndex::remove_blocks_in_set(TenantId tenant_id, BlockRange range,
   }
 }
 
-void CacheIndex::record_entry(TenantId tenant_id, std::uint64_t set_index) {
-  Tenant& tenant = get_tenant(tenant_id);
-  if (tenant.entry_count++ == 0) {
-    tenant.used_sets.resize(sets_.size());
-  }
-  tenant.used_sets.set(set_index);
+void CacheIndex::record_entry(const CacheSet& set, std::uint32_t way) {
+  ++get_tenant(get_tenant_id(set.get_key(way).tag)).entry_count;
+  mark_set_used(set, way);
 }
 
-std::uint64_t CacheIndex::find_used_set(TenantId tenant_id, std::uint64_t set_index) const {
-  const boost::dynamic_bitset<>& used_sets = tenants_[to_integer(tenant_id) - 1].used_sets;
+void CacheIndex::mark_set_used(const CacheSet& set, std::uint32_t way) {
+  boost::dynamic_bitset<>& used_sets =
+      get_tenant(get_tenant_id(set.get_key(way).tag)).used_sets[to_integer(set.get_queue(way))];
+  if (used_sets.empty()) {
+    used_sets.resize(sets_.size());
+  }
+  used_sets.set(static_cast<std::size_t>(&set - sets_.data()));
+}
+
+void CacheIndex::update_set_usage(const CacheSet& set, std::uint32_t way, CacheSet::Queue queue) {
+  const TenantId tenant_id = get_tenant_id(set.get_key(way).tag);
+  // The next way usually has the same line, which ends the search.
+  const std::uint32_t way_mask = set.get_allocated_way_count() - 1;
+  for (std::uint32_t other = (way + 1) & way_mask; other != way; other = (other + 1) & way_mask) {
+    if (get_tenant_id(set.get_key(other).tag) == tenant_id && set.get_queue(other) == queue) {
+      return;
+    }
+  }
+  get_tenant(tenant_id).used_sets[to_integer(queue)].reset(
+      static_cast<std::size_t>(&set - sets_.data()));
+}
+
+std::uint64_t CacheIndex::find_used_set(TenantId tenant_id, std::uint64_t set_index,
+                                        CacheSet::Queue queue) const {
+  const boost::dynamic_bitset<>& used_sets =
+      tenants_[to_integer(tenant_id) - 1].used_sets[to_integer(queue)];
   return std::min(set_index == 0 ? used_sets.find_first() : used_sets.find_next(set_index - 1),
                   sets_.size());
 }
@@ -282,14 +311,15 @@ void CacheIndex::restore_entry(std::uint64_t set_index, const CacheSet::Entry& e
   CacheSet& set = sets_[set_index];
   set_heap_size_bytes_ -= set.get_heap_size_bytes();
   if (set.restore_entry(entry)) {
-    record_entry(tenant_id, set_index);
+    record_entry(set, entry.way);
   }
   set_heap_size_bytes_ += set.get_heap_size_bytes();
 }
 
 std::uint64_t CacheIndex::get_size_bytes() const {
   return sets_.size() * sizeof(CacheSet) + set_heap_size_bytes_ +
-         tenants_.capacity() * sizeof(Tenant) + tenants_.size() * sets_.size() / 8;
+         tenants_.capacity() * sizeof(Tenant) +
+         tenants_.size() * sets_.size() * CacheSet::kQueueCount / 8;
 }
 
 CacheIndex::LineAddress CacheIndex::get_line_address(TenantId tenant_id, std::uint64_t line) const {
@@ -337,10 +367,16 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool i
       .stream_count = is_stream ? kStreamTargetCount : 0,
       .unread_stream_count = should_keep_unread ? kStreamTargetCount : 0,
       .probation_count = compute_probation_target(set)};
-  const std::optional<std::uint32_t> way = set.choose_victim(targets, [&](std::uint32_t tag) {
+  const auto is_protected = [&](std::uint32_t tag) {
     const TenantId tenant_id = get_tenant_id(tag);
     return tenant_id != inserting_tenant_id && is_within_reservation(get_tenant(tenant_id));
-  });
+  };
+  const auto record_promotion = [&](std::uint32_t promoted_way, CacheSet::Queue previous_queue) {
+    update_set_usage(set, promoted_way, previous_queue);
+    mark_set_used(set, promoted_way);
+  };
+  const std::optional<std::uint32_t> way =
+      set.choose_victim(targets, is_protected, record_promotion);
   if (!way) {
     return false;
   }
@@ -413,6 +449,7 @@ void CacheIndex::adapt_probation_fraction(const CacheSet& set, GhostLists::List 
 
 void CacheIndex::remove_entry(CacheSet& set, std::uint32_t way) {
   --get_tenant(get_tenant_id(set.get_key(way).tag)).entry_count;
+  update_set_usage(set, way, set.get_queue(way));
   set.remove_entry(way);
 }
 

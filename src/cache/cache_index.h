@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/dynamic_bitset.hpp>
 #include <cstdint>
 #include <limits>
@@ -54,6 +55,7 @@ class CacheIndex {
   // which is proportional to `weight`. Zero reserves nothing. A shared weight, which other tenants
   // also have, does not reduce the reservations of unshared ones.
   void set_weight(TenantId tenant_id, std::uint64_t weight, bool is_shared = false);
+  std::uint64_t get_weight(TenantId tenant_id) const;
   void record_activity(TenantId tenant_id, TimePoint time);
   std::uint64_t get_entry_count(TenantId tenant_id) const;
   // Requires that the tenant has no entries.
@@ -63,9 +65,9 @@ class CacheIndex {
   void prefetch_sets(TenantId tenant_id, BlockRange range, bool may_insert) const;
 
   // These set the element of `locations` for each resident block of `range`. The first also
-  // records a read of those from `first_counted_block` on.
+  // records a read of those from `first_counted_block` on. `step_end` is that of AccessPattern.
   void find_blocks(TenantId tenant_id, BlockRange range, std::uint64_t first_counted_block,
-                   std::span<BlockLocation> locations);
+                   std::span<BlockLocation> locations, std::uint64_t step_end = 0);
   void update_checksums(TenantId tenant_id, BlockRange range,
                         std::span<const std::uint32_t> checksums,
                         std::span<BlockLocation> locations);
@@ -82,8 +84,9 @@ class CacheIndex {
   void remove_blocks(TenantId tenant_id, BlockRange range);
   void remove_blocks_in_set(TenantId tenant_id, BlockRange range, std::uint64_t set_index);
 
-  // Returns the first set from `set_index` on that the tenant has ever used, or get_set_count().
-  std::uint64_t find_used_set(TenantId tenant_id, std::uint64_t set_index) const;
+  // Returns the first set from `set_index` on that has the tenant in `queue`, or get_set_count().
+  std::uint64_t find_used_set(TenantId tenant_id, std::uint64_t set_index,
+                              CacheSet::Queue queue) const;
   std::vector<std::uint64_t> list_blocks_in_set(TenantId tenant_id, std::uint64_t set_index,
                                                 CacheSet::Queue queue) const;
 
@@ -112,7 +115,8 @@ class CacheIndex {
     float weight = 0;
     std::uint64_t entry_count = 0;
     TimePoint last_activity_time;
-    boost::dynamic_bitset<> used_sets;  // Empty until its first entry.
+    // By queue. Each is empty until its first entry.
+    std::array<boost::dynamic_bitset<>, CacheSet::kQueueCount> used_sets;
   };
 
   struct LineAddress {
@@ -141,7 +145,10 @@ class CacheIndex {
                                             FillCause cause);
   void adapt_probation_fraction(const CacheSet& set, GhostLists::List ghost_list);
   std::uint32_t compute_probation_target(const CacheSet& set) const;
-  void record_entry(TenantId tenant_id, std::uint64_t set_index);
+  void record_entry(const CacheSet& set, std::uint32_t way);
+  void mark_set_used(const CacheSet& set, std::uint32_t way);
+  // Call it when the entry in `way` leaves `queue`.
+  void update_set_usage(const CacheSet& set, std::uint32_t way, CacheSet::Queue queue);
   void remove_entry(CacheSet& set, std::uint32_t way);
 
   std::uint64_t end_slot_;

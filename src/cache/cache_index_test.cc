@@ -85,6 +85,35 @@ TEST(CacheIndexTest, FullCacheAdmitsOnlyWrittenBlocksThatHaveGhosts) {
   }
 }
 
+TEST(CacheIndexTest, UsedSetsFollowInsertionsPromotionsAndRemovals) {
+  using enum CacheSet::Queue;
+  CacheIndex index(16 * kMiB, 4 * kMiB);
+  const std::array tenant_ids{*index.add_tenant(), *index.add_tenant()};
+  RandomSource random(1);
+  for (int round = 0; round < 100; ++round) {
+    index.move_start_offset(random.generate_between(4, 6) * kMiB);
+    for (int count = 0; count < 500; ++count) {
+      const bool is_rare = random.generate_bool(0.02);
+      const TenantId tenant_id = tenant_ids.at(is_rare ? 1 : 0);
+      const std::uint64_t block = random.generate_below(is_rare ? 50 : 8000) * 7;
+      BlockLocation location;
+      index.find_blocks(tenant_id, {block, 1}, 0, {&location, 1});
+      index.insert_block(
+          tenant_id, block, 0,
+          random.generate_bool(0.3) ? FillCause::kSequentialRead : FillCause::kRandomRead);
+      index.remove_blocks(tenant_id, {block + 7, 1});
+    }
+    for (const TenantId tenant_id : tenant_ids) {
+      for (const CacheSet::Queue queue : {kStream, kProbation, kMain}) {
+        for (std::uint64_t set_index = 0; set_index < index.get_set_count(); ++set_index) {
+          ASSERT_EQ(index.find_used_set(tenant_id, set_index, queue) != set_index,
+                    index.list_blocks_in_set(tenant_id, set_index, queue).empty());
+        }
+      }
+    }
+  }
+}
+
 TEST(CacheIndexTest, SweepRemovesOnlyGivenRangeOfGivenTenant) {
   CacheIndex index(64 * kMiB, 16 * kMiB);
   ASSERT_TRUE(index.move_start_offset(16 * kMiB));

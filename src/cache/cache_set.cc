@@ -54,6 +54,17 @@ void CacheSet::record_hit(std::uint32_t way) {
   }
 }
 
+// A scan that reverses meets its own latest blocks, which is no sign of reuse. An ascending stream
+// leaves them with one read, and a descending one with none.
+void CacheSet::record_descending_hit(std::uint32_t way) {
+  State& state = states_[way];
+  if (state.queue != Queue::kStream || state.read_count >= kPromotionReadCount) {
+    record_hit(way);
+  } else if (state.read_count == 0) {
+    state.read_count = kPromotionReadCount;
+  }
+}
+
 std::uint32_t CacheSet::insert_entry(Key key, std::uint32_t checksum, Queue queue,
                                      bool is_referenced) {
   CHECK(entry_count_ < kMaxWayCount);
@@ -104,7 +115,8 @@ bool CacheSet::restore_entry(const Entry& entry) {
   return true;
 }
 
-std::optional<std::uint32_t> CacheSet::choose_stream_victim(Targets targets) {
+std::optional<std::uint32_t> CacheSet::choose_stream_victim(Targets targets,
+                                                            PromotionCallback on_promotion) {
   while (stream_count_ > targets.stream_count) {
     const State state = states_[find_oldest_way(Queue::kStream)];
     if (state.read_count == 0 && stream_count_ <= targets.unread_stream_count) {
@@ -114,14 +126,15 @@ std::optional<std::uint32_t> CacheSet::choose_stream_victim(Targets targets) {
     if (state.read_count < kPromotionReadCount) {
       return way;
     }
-    promote_entry(way);
+    promote_entry(way, on_promotion);
   }
   return std::nullopt;
 }
 
 std::optional<std::uint32_t> CacheSet::choose_victim(
-    Targets targets, absl::FunctionRef<bool(std::uint32_t)> is_protected) {
-  if (const std::optional<std::uint32_t> way = choose_stream_victim(targets)) {
+    Targets targets, absl::FunctionRef<bool(std::uint32_t)> is_protected,
+    PromotionCallback on_promotion) {
+  if (const std::optional<std::uint32_t> way = choose_stream_victim(targets, on_promotion)) {
     return way;
   }
   // The number of consecutive protected entries that the main hand has passed.
@@ -137,7 +150,7 @@ std::optional<std::uint32_t> CacheSet::choose_victim(
       return way;
     }
     if (use_probation) {
-      promote_entry(way);
+      promote_entry(way, on_promotion);
       protected_count = is_retained && !has_main_candidate ? main_count_ : 0;
     } else if (is_retained) {
       ++protected_count;
@@ -146,15 +159,17 @@ std::optional<std::uint32_t> CacheSet::choose_victim(
       protected_count = 0;
     }
   }
-  return choose_stream_victim({});
+  return choose_stream_victim({}, on_promotion);
 }
 
 std::optional<GhostLists::List> CacheSet::take_ghost(Key key) {
   return ghosts_ ? ghosts_->take_ghost(compute_fingerprint(key)) : std::nullopt;
 }
 
-void CacheSet::promote_entry(std::uint32_t way) {
+void CacheSet::promote_entry(std::uint32_t way, PromotionCallback on_promotion) {
+  const Queue previous_queue = get_queue(way);
   set_queue(way, Queue::kMain);
+  on_promotion(way, previous_queue);
   states_[way].read_count = states_[way].read_count > kPromotionReadCount;
 }
 

@@ -24,6 +24,8 @@ class CacheSet {
   // New blocks enter the stream queue if they are sequential, and otherwise the probation queue.
   // Blocks that are read twice move to the main queue.
   enum class Queue : std::uint8_t { kStream, kProbation, kMain };
+  static constexpr std::size_t kQueueCount = 3;
+  using PromotionCallback = absl::FunctionRef<void(std::uint32_t way, Queue previous_queue)>;
 
   // A queue gives up entries while it has more than its target.
   struct Targets {
@@ -72,6 +74,7 @@ class CacheSet {
   }
 
   void record_hit(std::uint32_t way);
+  void record_descending_hit(std::uint32_t way);
 
   // Uses the lowest free way and returns it. `is_referenced` counts as one read.
   // Requires get_entry_count() < kMaxWayCount.
@@ -85,7 +88,8 @@ class CacheSet {
   // Chooses the entry to evict; the caller removes it. Returns nothing if
   // `is_protected` holds for the tag of every candidate.
   std::optional<std::uint32_t> choose_victim(Targets targets,
-                                             absl::FunctionRef<bool(std::uint32_t)> is_protected);
+                                             absl::FunctionRef<bool(std::uint32_t)> is_protected,
+                                             PromotionCallback on_promotion);
 
   void record_ghost(std::uint32_t way);
   // Removes the ghost of `key` if it was evicted recently.
@@ -102,9 +106,10 @@ class CacheSet {
   static_assert(sizeof(State) + 2 * sizeof(std::uint32_t) == kEntrySizeBytes);
 
   void double_capacity();
-  void promote_entry(std::uint32_t way);
+  void promote_entry(std::uint32_t way, PromotionCallback on_promotion);
   void set_queue(std::uint32_t way, Queue queue);
-  std::optional<std::uint32_t> choose_stream_victim(Targets targets);
+  std::optional<std::uint32_t> choose_stream_victim(Targets targets,
+                                                    PromotionCallback on_promotion);
   // Moves the hand of `queue` to its next entry, if it is not on one. Requires an entry in `queue`.
   std::uint32_t find_oldest_way(Queue queue);
   std::uint32_t advance_hand(Queue queue);
@@ -117,7 +122,7 @@ class CacheSet {
   std::uint32_t stream_count_ : 9 = 0;
   std::uint32_t main_count_ : 9 = 0;
   std::uint32_t line_capacity_ : 5 = 0;
-  std::array<std::uint8_t, 3> hands_{};  // By queue.
+  std::array<std::uint8_t, kQueueCount> hands_{};  // By queue.
 };
 
 }  // namespace twinblk

@@ -175,7 +175,8 @@ void CachedVolume::start_parts(BlockRange range, AccessPattern pattern, ReadPart
                                std::vector<BlockRange>* deferred_hits) {
   Locations locations(range.count);
   if (is_enabled()) {
-    cache_.index.find_blocks(*tenant_id_, range, pattern.first_counted_block, locations);
+    cache_.index.find_blocks(*tenant_id_, range, pattern.first_counted_block, locations,
+                             pattern.step_end);
   }
   discard_separating_hits(locations);
   const FillCause cause = pattern.get_fill_cause();

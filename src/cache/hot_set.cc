@@ -39,7 +39,7 @@ Future<std::vector<HotBlock>> HotSet::list_blocks(Cursor& cursor, std::size_t mi
          cache_.index.list_blocks_in_set(*tenant_id_, set_index, queue)) {
       blocks.push_back({block, queue == CacheSet::Queue::kMain});
     }
-    cursor.step += cache_.index.find_used_set(*tenant_id_, set_index + 1) - set_index;
+    cursor.step += cache_.index.find_used_set(*tenant_id_, set_index + 1, queue) - set_index;
     cache_.limiter.charge_cost(kSetSweepCost);
   }
   co_return blocks;

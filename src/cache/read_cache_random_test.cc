@@ -203,7 +203,7 @@ class RandomScenario {
 
 TEST(ReadCacheRandomTest, ReadsReflectCompletedWritesUnderFaults) {
   std::uint64_t hit_bytes = 0;
-  for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 80 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     hit_bytes += RandomScenario(seed).run();
   }

@@ -5,7 +5,6 @@
 #include "cache/cache_state.h"
 #include "cache/model_backend.h"
 #include "simulation/simulated_device.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -231,15 +230,20 @@ TEST_F(ReadCacheTest, ZeroingWholeVolumeTakesFewSteps) {
 
 class HotSetListingTest : public ReadCacheTest {
  protected:
-  // The volume has 100 blocks, and has earlier had one in each of `former_line_count` lines.
-  std::uint64_t count_listing_steps(std::uint64_t former_line_count) {
-    CacheState state(loop, device, kStartOffset);
+  static TenantId insert_hot_blocks(CacheState& state) {
     state.index = CacheIndex(2 * kTiB, 0);
     EXPECT_TRUE(state.index.move_start_offset(0));
     const TenantId tenant_id = *state.index.add_tenant();
     for (std::uint64_t index = 1; index <= 100; ++index) {
       state.index.insert_block(tenant_id, index * 100'003, 0, FillCause::kRandomRead);
     }
+    return tenant_id;
+  }
+
+  // The volume has 100 blocks, and has earlier had one in each of `former_line_count` lines.
+  std::uint64_t count_listing_steps(std::uint64_t former_line_count) {
+    CacheState state(loop, device, kStartOffset);
+    const TenantId tenant_id = insert_hot_blocks(state);
     for (std::uint64_t line = 0; line < former_line_count; ++line) {
       state.index.insert_block(tenant_id, line * kLineBlockCount, 0, FillCause::kRandomRead);
       state.index.remove_blocks(tenant_id, {line * kLineBlockCount, 1});
@@ -257,9 +261,22 @@ TEST_F(HotSetListingTest, SmallHotSetOfLargeCacheTakesFewSteps) {
   EXPECT_LT(count_listing_steps(0), 1000);
 }
 
-TEST_F(HotSetListingTest, RemovedBlocksTakeNoSteps) {
-  expect_at_most("step_count", static_cast<double>(count_listing_steps(5000)), 1000,
-                 ExpectedFailure{.regression_limit = 20'000});
+TEST_F(HotSetListingTest, RemovedBlocksTakeNoSteps) { EXPECT_LT(count_listing_steps(5000), 1000); }
+
+TEST_F(HotSetListingTest, ResidentScanDoesNotDelayHotBlocks) {
+  CacheState state(loop, device, kStartOffset);
+  const TenantId tenant_id = insert_hot_blocks(state);
+  for (std::uint64_t line = 0; line < 5000; ++line) {
+    state.index.insert_block(tenant_id, line * kLineBlockCount, 0, FillCause::kSequentialRead);
+  }
+  HotSet hot_set(state, tenant_id, {0, kVolumeSizeBytes / kBlockSize});
+  HotSet::Cursor cursor;
+  const std::uint64_t previous_event_count = simulator.get_event_count();
+  for (const HotBlock& hot : simulator.run_until_ready(hot_set.list_blocks(cursor, 100))) {
+    EXPECT_EQ(hot.block % 100'003, 0);
+  }
+  EXPECT_LT(simulator.get_event_count() - previous_event_count, 1000);
+  EXPECT_EQ(simulator.run_until_ready(hot_set.list_blocks(cursor, 10'000)).size(), 5000);
 }
 
 TEST_F(ReadCacheTest, SequentialStreamIsReadAhead) {
@@ -327,8 +344,15 @@ TEST_F(ReversedScanTest, ForwardAndBackwardScanKeepHotSet) {
   EXPECT_GE(read_hot_set(3500), 0.9);
   read_stream(*view, kRange, 16);
   read_backward(16, 17);
-  expect_at_least("second_hit_ratio", read_hot_set(3500), 0.9,
-                  ExpectedFailure{.regression_limit = 0});
+  EXPECT_GE(read_hot_set(3500), 0.9);
+}
+
+TEST_F(ReversedScanTest, ManyReversalsKeepIdleHotSet) {
+  for (const std::uint64_t step_block_count : {16U, 32U, 160U, 16U}) {
+    read_stream(*view, kRange, 16);
+    read_backward(step_block_count, 16);
+  }
+  EXPECT_GE(read_hot_set(3500), 0.9);
 }
 
 TEST_F(ReversedScanTest, BackwardRequestsThatShareABlockKeepHotSet) {
@@ -346,7 +370,7 @@ TEST_F(ReversedScanTest, BackwardAndForwardScanKeepHotSet) {
 TEST_F(ReversedScanTest, BackwardStepsOfAscendingRequestsKeepHotSet) {
   read_stream(*view, kRange, 16);
   read_backward(256, 16);
-  expect_at_least("hit_ratio", read_hot_set(3500), 0.9, ExpectedFailure{.regression_limit = 0});
+  EXPECT_GE(read_hot_set(3500), 0.9);
 }
 
 TEST_F(ReadCacheTest, RepeatedReadsWithinWindowDoNotPromote) {

@@ -6,7 +6,6 @@
 #include "cache/model_backend.h"
 #include "cache/read_cache.h"
 #include "simulation/simulated_device.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -99,11 +98,8 @@ TEST_P(SavedReservationTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
   }
   if (GetParam()) {
     view->adopt_kept_blocks(kStamp);
-    expect_at_least("hit_count", static_cast<double>(count_scattered_hits()), 490,
-                    ExpectedFailure{.regression_limit = 0});
-  } else {
-    EXPECT_GE(count_scattered_hits(), 490);
   }
+  EXPECT_GE(count_scattered_hits(), 490);
 }
 
 TEST_F(SavedCacheTest, OutdatedBlocksOfAVolumeDoNotHideItsCurrentOnes) {

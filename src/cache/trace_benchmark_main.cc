@@ -161,9 +161,10 @@ class IndexReplay {
 
  private:
   // Returns the number of blocks that were not resident.
-  std::uint64_t fill_range(BlockRange range, std::uint64_t first_counted_block, FillCause cause) {
+  std::uint64_t fill_range(BlockRange range, std::uint64_t first_counted_block, FillCause cause,
+                           std::uint64_t step_end = 0) {
     std::vector<BlockLocation> locations(range.count);
-    index_.find_blocks(tenant_id_, range, first_counted_block, locations);
+    index_.find_blocks(tenant_id_, range, first_counted_block, locations, step_end);
     std::uint64_t fill_count = 0;
     for (std::uint64_t offset = 0; offset < range.count; ++offset) {
       if (!locations[offset].is_resident()) {
@@ -180,7 +181,7 @@ class IndexReplay {
     const AccessPattern pattern =
         tracker_.record_read(range, time_, is_complete_ ? index_.get_slot_count() : 0);
     const auto miss_count =
-        fill_range(range, pattern.first_counted_block, pattern.get_fill_cause());
+        fill_range(range, pattern.first_counted_block, pattern.get_fill_cause(), pattern.step_end);
     counts_.miss_count += miss_count;
     if (miss_count > 0) {
       tracker_.record_miss();
