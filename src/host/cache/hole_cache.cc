@@ -1,5 +1,7 @@
 #include "host/cache/hole_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -74,13 +76,17 @@ Future<> HoleCache::fetch_holes(std::uint64_t block) {
 }
 
 Future<Result<std::vector<BlockRange>>> HoleCache::find_allocated_ranges(BlockRange range) {
+  const BlockRange previous = std::exchange(last_query_, range);
   if (loop_.get_time() < last_map_expiry_ && last_map_.range.first <= range.first &&
       range.get_end() <= last_map_.range.get_end()) {
     co_return clip_ranges(last_map_.allocated, range);
   }
-  if (range.count > kRegionBlockCount) {
+  const bool is_sequential = previous.first <= range.first && range.first <= previous.get_end();
+  if (range.count > kRegionBlockCount || !is_sequential || is_loading_map_) {
     co_return co_await backend_->find_allocated_ranges(range);
   }
+  is_loading_map_ = true;
+  const absl::Cleanup end_load = [this] { is_loading_map_ = false; };
   const BlockRange extended{
       range.first, std::min(kRegionBlockCount, kMaxVolumeSizeBytes / kBlockSize - range.first)};
   const TimePoint request_time = loop_.get_time();

@@ -26,7 +26,8 @@ class HoleCache final : public BackendVolume {
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override;
   Future<Status> write(std::vector<Extent> extents) override;
-  // QEMU asks once for each extent, so a short query is answered from the map of the last one.
+  // QEMU asks once for each extent, so one short, sequential query at a time loads the map of a
+  // whole region for the next ones.
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   void set_rate(const VolumeRate& rate) override { backend_->set_rate(rate); }
   Future<BackendThrottling> wait_for_throttling() override {
@@ -62,6 +63,8 @@ class HoleCache final : public BackendVolume {
   std::uint32_t skip_count_ = 0;
   AllocationMap last_map_;  // Empty if a write has completed since it was requested.
   TimePoint last_map_expiry_;
+  BlockRange last_query_;
+  bool is_loading_map_ = false;
   std::uint64_t write_count_ = 0;
   Future<> fetch_;
 };

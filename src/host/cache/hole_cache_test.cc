@@ -35,6 +35,7 @@ class SparseBackend final : public BackendVolume {
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
     ++map_count;
+    mapped_block_count += range.count;
     std::vector<BlockRange> ranges;
     for (const std::uint64_t block : data_blocks) {
       if (range.overlaps({block, 1})) {
@@ -56,6 +57,7 @@ class SparseBackend final : public BackendVolume {
   std::set<std::uint64_t> data_blocks;
   int read_count = 0;
   int map_count = 0;
+  std::uint64_t mapped_block_count = 0;
   Condition map_released;
 };
 
@@ -134,6 +136,15 @@ TEST_F(HoleCacheTest, AllocationQueriesShareOneMapUntilNextWrite) {
   write_block(4, true);
   complete_fetch();
   EXPECT_EQ(find_allocated_ranges({2, 4}), std::vector<BlockRange>({{2, 1}, {4, 1}}));
+}
+
+TEST_F(HoleCacheTest, RandomOrConcurrentAllocationQueriesLoadOnlyTheirRanges) {
+  find_allocated_ranges({900, 1});
+  find_allocated_ranges({500, 1});
+  ASSERT_EQ(backend->mapped_block_count, 2U);
+  const auto first_query = cache.find_allocated_ranges({501, 1});
+  const auto second_query = cache.find_allocated_ranges({502, 1});
+  EXPECT_EQ(backend->mapped_block_count, 3 + HoleCache::kRegionBlockCount);
 }
 
 TEST_F(HoleCacheTest, ConservativeAllocationMapIsNotKept) {
