@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdint>
+#include <map>
 
+#include "base/task_set.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "log/record_index.h"
@@ -83,6 +85,9 @@ struct LogState {
   std::optional<Checkpoint> replayed_checkpoint;
   SegmentTable segments;
   RecordIndex index{segments};
+  // The number of abandoned reads that are still pending, by their record's first page.
+  std::map<std::uint64_t, std::uint32_t> hung_read_counts;
+  TaskSet hung_reads;
 };
 
 }  // namespace twinblk::log_internal

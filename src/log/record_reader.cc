@@ -11,6 +11,7 @@ namespace {
 
 // Reading this many pages in vain costs less than another device read.
 constexpr std::uint64_t kMaxGapPages = 2;
+constexpr Duration kHungReadTimeout = std::chrono::seconds(10);
 
 struct RequestedRecord {
   std::size_t output_index;
@@ -83,7 +84,41 @@ Future<> wait_until_readable(LogState& state) {
   }
 }
 
+// I28: the probe waits behind a read that is only queued.
+Future<> wait_until_overtaken(LogState& state) {
+  co_await state.loop.sleep_for(kHungReadTimeout / 2);
+  co_await wait_until_readable(state);
+  co_await state.loop.sleep_for(kHungReadTimeout / 2);
+}
+
+Future<> track_hung_read(LogState& state, std::uint64_t page, Future<Result<BlockData>> read) {
+  ++state.hung_read_counts[page];
+  state.record_read_start();
+  const Result<BlockData> data = co_await read;
+  state.record_read_end(data.is_ok());
+  if (--state.hung_read_counts[page] == 0) {
+    state.hung_read_counts.erase(page);
+  }
+}
+
 }  // namespace
+
+Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range) {
+  if (!state.hung_read_counts.contains(slot.page)) {
+    const SegmentIdentity identity =
+        state.segments.get_identity(state.geometry.get_segment_index(slot.page));
+    auto read = read_record_data(state.loop, state.device, identity, slot, range);
+    Future<> overtaken = read.is_ready() ? Future<>() : wait_until_overtaken(state);
+    co_await wait_for_any(read, overtaken);
+    if (read.is_ready()) {
+      co_return read.take_value();
+    }
+    COUNT_PROBE("log.hung_read_abandoned");
+    state.hung_reads.add_task(track_hung_read(state, slot.page, std::move(read)));
+  }
+  co_return make_error(ErrorCode::kTimeout, "a read of page={} exceeded timeout_s={}", slot.page,
+                       kHungReadTimeout / std::chrono::seconds(1));
+}
 
 Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view cause) {
   return make_error(code, "write log record volume_id={} epoch={} sequence={}: {}", key.volume_id,
@@ -93,11 +128,9 @@ Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view 
 Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
                      Promise<Result<BlockData>> result) {
   const std::uint32_t index = state.geometry.get_segment_index(entry.slot.page);
-  const SegmentIdentity identity = state.segments.get_identity(index);
   state.segments.pin_segment(index);
   state.record_read_start();
-  Result<BlockData> data =
-      co_await read_record_data(state.loop, state.device, identity, entry.slot, range);
+  Result<BlockData> data = co_await read_unless_hung(state, entry.slot, range);
   state.segments.unpin_segment(index);
   if (!data.is_ok()) {
     const RecordSlot* slot = state.index.find_slot(entry.key);
@@ -111,9 +144,10 @@ Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
              state.index.find_slot(entry.key)->page == entry.slot.page) {
     state.index.mark_intact(entry.key);
   }
-  bool has_returned_data = data.get_status().get_code() != ErrorCode::kIoError;
+  const ErrorCode code = data.get_status().get_code();
+  bool has_returned_data = code != ErrorCode::kIoError && code != ErrorCode::kTimeout;
   result.set_value(std::move(data));
-  if (!has_returned_data && !std::exchange(state.is_probing_reads, true)) {
+  if (code == ErrorCode::kIoError && !std::exchange(state.is_probing_reads, true)) {
     co_await wait_until_readable(state);
     state.is_probing_reads = false;
     has_returned_data = true;

@@ -12,6 +12,10 @@ namespace twinblk::log_internal {
 
 Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view cause);
 
+// As read_record_data(), but fails with kTimeout if the read hangs while the device completes a
+// later one. Until that read ends, the same record fails at once. The caller pins the segment.
+Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range);
+
 // See WriteLog::read(). `range` lies inside the data record `entry`.
 Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
                      Promise<Result<BlockData>> result);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "log/record_reader.h"
 #include "log/segment_io.h"
 
 namespace twinblk::log_internal {
@@ -226,20 +227,24 @@ Future<Result<BlockData>> Relocator::read_with_retries(LogEntry entry) {
     co_return BlockData();
   }
   const BlockRange range = slot.get_header().range;
-  Result<BlockData> data =
-      co_await read_record_data(state_.loop, state_.device, source_, slot, range);
+  Result<BlockData> data = co_await read_unless_hung(state_, slot, range);
+  Duration error_duration{};
   for (int attempt = 1; !data.is_ok(); ++attempt) {
+    const ErrorCode code = data.get_status().get_code();
+    error_duration += code == ErrorCode::kIoError ? kReadRetryDelay : Duration();
     if (attempt >= kReadAttemptCount) {
+      const bool may_recover =
+          code == ErrorCode::kTimeout ||
+          (code == ErrorCode::kIoError && error_duration < kMaxReadErrorDuration);
       // I12: the record's repair from another copy may be waiting for this relocation.
-      if (data.get_status().get_code() != ErrorCode::kIoError || !is_live(entry) ||
-          appends_.has_record(entry.key) || attempt * kReadRetryDelay >= kMaxReadErrorDuration) {
+      if (!may_recover || !is_live(entry) || appends_.has_record(entry.key)) {
         break;
       }
       // The lease holder then rewrites it from the other copy, if there is one.
       state_.index.mark_damaged(entry.key);
     }
     co_await state_.loop.sleep_for(kReadRetryDelay);
-    data = co_await read_record_data(state_.loop, state_.device, source_, slot, range);
+    data = co_await read_unless_hung(state_, slot, range);
   }
   co_return data;
 }

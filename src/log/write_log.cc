@@ -69,6 +69,7 @@ class SegmentedWriteLog final : public WriteLog {
   std::uint64_t get_high_water_mark() const override { return state_->high_water_mark; }
   Status get_device_status() const override { return state_->device_status; }
   WriteLoad get_write_load() const override { return state_->write_load; }
+  std::size_t count_hung_locations() const override { return state_->hung_read_counts.size(); }
   std::optional<TimePoint> find_read_stall_start_time() const override {
     return state_->read_stall_start_time;
   }

@@ -49,6 +49,8 @@ class WriteLog {
   virtual WriteLoad get_write_load() const = 0;
   // Since when every read has been pending or has failed with a device error.
   virtual std::optional<TimePoint> find_read_stall_start_time() const = 0;
+  // The locations on the device whose read has failed with kTimeout and is still pending.
+  virtual std::size_t count_hung_locations() const = 0;
 
   // Completes when the record is durable. Concurrent appends share one device write. Records may
   // arrive in any order and with gaps. A duplicate completes when the original is durable, or
@@ -80,8 +82,9 @@ class WriteLog {
   // Answers from memory, for durable records only.
   virtual std::optional<RecordHeader> find_header(const RecordKey& key) const = 0;
   // Returns blocks of a data record, verified against their checksums and identity. `range` is in
-  // volume blocks. Fails with kNotFound, kInvalidArgument, kIoError or kCorruption; the last two
-  // mark the record as damaged. Freeing the record does not affect a read that has started.
+  // volume blocks. Fails with kNotFound, kInvalidArgument, kIoError, kCorruption, or kTimeout if it
+  // hangs on a device that completes later reads; the last three mark the record as damaged.
+  // Freeing the record does not affect a read that has started.
   virtual Future<Result<BlockData>> read(RecordKey key, BlockRange range) = 0;
   // Returns the verified data of each whole record, or no bytes if it cannot; read() then names the
   // cause. Consecutive keys whose records are close on the device share one device read.

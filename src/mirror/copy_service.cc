@@ -19,6 +19,8 @@ constexpr Duration kRestartTimeout = std::chrono::seconds(15);
 constexpr Duration kDeviceStallTimeout = std::chrono::seconds(3);
 // It is longer, because a saturated device may let writes pass the reads.
 constexpr Duration kReadStallTimeout = std::chrono::seconds(10);
+// The scrub needs 10 s for each, so it would not finish a larger area.
+constexpr std::size_t kMaxHungLocationCount = 3;
 // How long a device counts as failed after its rewrites were unreadable for kReadStallTimeout.
 constexpr Duration kRewriteFailureMemory = std::chrono::seconds(30);
 
@@ -76,6 +78,9 @@ Status CopyService::validate_readable() const {
   if (first_rewrite_failure_time_ + kReadStallTimeout <= last_rewrite_failure_time_ &&
       loop_.get_time() < last_rewrite_failure_time_ + kRewriteFailureMemory) {
     return make_error(ErrorCode::kIoError, "the device cannot read the records that it rewrites");
+  }
+  if (const std::size_t count = (*log_)->count_hung_locations(); count > kMaxHungLocationCount) {
+    return make_error(ErrorCode::kIoError, "reads of the device hang at location_count={}", count);
   }
   if (has_stalled_reads()) {
     return make_error(ErrorCode::kIoError, "the device completed no read within timeout_s={}",

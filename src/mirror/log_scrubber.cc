@@ -17,6 +17,7 @@ constexpr Duration kPassInterval = std::chrono::seconds(30);
 constexpr Duration kRereadInterval = std::chrono::seconds(2);
 // The pause after a record, absolute and relative to its read time.
 constexpr Duration kMinPause = std::chrono::milliseconds(2);
+constexpr Duration kMaxPause = std::chrono::seconds(2);
 constexpr int kIdleFactor = 20;
 
 struct RecordRun {
@@ -53,7 +54,8 @@ Future<> scrub_run(EventLoop& loop, WriteLog& log, RecordRun run) {
         spdlog::warn("the scrub found a bad record in the write log: {}", data.get_status());
       }
     }
-    co_await loop.sleep_for(std::max(kMinPause, kIdleFactor * (loop.get_time() - start_time)));
+    const Duration pause = kIdleFactor * (loop.get_time() - start_time);
+    co_await loop.sleep_for(std::clamp(pause, kMinPause, kMaxPause));
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "metadata/lease_transitions.h"
 #include "simulation/scripted_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -67,8 +66,23 @@ TEST_F(UnreadableLogTest, RecordWhoseScrubReadHangsIsRepaired) {
   request.set_name(kVolumeName);
   const auto volume = run_operation(cluster->call_manager(&Manager::show_volume, request, 20s));
   ASSERT_OK(volume.get_status());
-  expect_at_most("hung_sector_stops_log_scrub", volume->remirrored_bytes() > 0 ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_GT(volume->remirrored_bytes(), 0U);
+}
+
+TEST_F(UnreadableLogTest, CopyLeavesDeviceWithSeveralHungRecords) {
+  constexpr std::uint64_t kHungRecordCount = 4;
+  for (std::uint64_t block = 1; block <= kHungRecordCount; ++block) {
+    ASSERT_OK(write_block(*owner, block, 1));
+  }
+  set_device_latency(*owner, 1h);
+  const Future<Result<int>> read = get_guest(*owner).read_blocks({1, kHungRecordCount});
+  simulator->run_for(2ms);
+  set_device_latency(*owner, 100us);
+  for (int count = 0; count < 14; ++count) {
+    ASSERT_EQ(read_block(*owner, 0), 1);
+    simulator->run_for(1s);
+  }
+  EXPECT_FALSE(has_copy_on_host(read_record(), owner->name));
 }
 
 TEST_F(UnreadableLogTest, TransientReadErrorOfLastCopyDoesNotRefuseVolume) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/synchronization.h"
 #include "log/log_format.h"
 #include "log/write_log.h"
 #include "simulation/simulated_device.h"
@@ -66,6 +67,9 @@ class InterceptingDevice final : public Device {
     if (page != unreadable_pages.end() && *page * kBlockSize < offset + size_bytes) {
       return Future<Result<Buffer>>::make_ready(Status(ErrorCode::kIoError, "unreadable page"));
     }
+    if (hung_pages.contains(offset / kBlockSize)) {
+      return read_after_release(offset, size_bytes);
+    }
     return device_.read(offset, size_bytes);
   }
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override {
@@ -77,9 +81,16 @@ class InterceptingDevice final : public Device {
 
   std::function<void(std::uint64_t offset, const BufferList& data, Durability&)> on_write;
   std::set<std::uint64_t> unreadable_pages;
+  std::set<std::uint64_t> hung_pages;  // A read that begins on one waits for `reads_released`.
+  Condition reads_released;
   bool is_sync_dropped = false;
 
  private:
+  Future<Result<Buffer>> read_after_release(std::uint64_t offset, std::uint64_t size_bytes) {
+    co_await reads_released.wait();
+    co_return co_await device_.read(offset, size_bytes);
+  }
+
   SimulatedDevice& device_;
 };
 

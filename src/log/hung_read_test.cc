@@ -1,0 +1,65 @@
+// Reads that hang on a device that completes others.
+
+#include "log/testing/assertions.h"
+#include "log/testing/log_harness.h"
+
+namespace twinblk::log_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HungReadTest : public testing::Test, protected LogHarness {
+ protected:
+  static constexpr std::uint64_t kBlockCount = 64;
+
+  void SetUp() override {
+    ASSERT_TRUE(is_ok(open_log()));
+    ASSERT_TRUE(is_ok(append_records(1, 1, 20, kBlockCount)));
+    ASSERT_TRUE(is_ok(trim_volume(1, 18)));
+  }
+
+  Future<Result<BlockData>> read_last_record() {
+    return log->read(last_key, log->find_header(last_key)->range);
+  }
+
+  std::size_t count_damaged_records() { return log->list_fragments(VolumeId{1})[0].damaged.size(); }
+
+  const RecordKey last_key = make_key(1, 20);
+};
+
+TEST_F(HungReadTest, RecordIsDamagedUntilItsReadEnds) {
+  interceptor.hung_pages = {find_data_page(last_key)};
+  Future<Result<BlockData>> read = read_last_record();
+  simulator.run_for(11s);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_TRUE(has_code(read.get_value(), ErrorCode::kTimeout));
+  EXPECT_TRUE(read_last_record().is_ready());
+  EXPECT_EQ(count_damaged_records(), 1U);
+  EXPECT_EQ(log->count_hung_locations(), 1U);
+  interceptor.hung_pages.clear();
+  interceptor.reads_released.notify_all();
+  simulator.run_for(1s);
+  EXPECT_TRUE(is_ok(verify_record(last_key, kBlockCount)));
+  EXPECT_EQ(count_damaged_records(), 0U);
+  EXPECT_FALSE(log->find_read_stall_start_time());
+}
+
+TEST_F(HungReadTest, QueuedReadSucceeds) {
+  device.get_options().service_time = 2s;
+  EXPECT_TRUE(is_ok(verify_record(last_key, kBlockCount)));
+}
+
+TEST_F(HungReadTest, RelocationKeepsRecordUntilItIsRepaired) {
+  interceptor.hung_pages = {find_data_page(last_key)};
+  log->set_space_limit(4 * kMiB);
+  simulator.run_for(100s);
+  ASSERT_EQ(count_damaged_records(), 1U);
+  ASSERT_GT(log->get_used_end(), 4 * kMiB);
+  ASSERT_TRUE(is_ok(append_record(last_key, kBlockCount)));
+  simulator.run_for(10s);
+  EXPECT_LE(log->get_used_end(), 4 * kMiB);
+  EXPECT_TRUE(is_ok(verify_record(last_key, kBlockCount)));
+}
+
+}  // namespace
+}  // namespace twinblk::log_internal
