@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "host/recovery/log_recovery.h"
+#include "host/recovery/tail_append.h"
 #include "metadata/lease_transitions.h"
 #include "mirror/recovery_plan.h"
 
@@ -102,6 +103,12 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   Future<> record_updates = follow_record();
   if (commit_queue_ == nullptr) {
     co_await release_when_empty();
+  } else {
+    std::function<bool()> has_budget = [this] {
+      const std::optional<DirtyUsage> usage = get_usage();
+      return usage && usage->cost_bytes + commit_queue_->get_cost_bytes() < usage->budget_bytes;
+    };
+    co_await append_pending_tails(scope_, *contents_, *commit_queue_, std::move(has_budget));
   }
   co_await record_updates;
 }
@@ -204,7 +211,7 @@ Future<> LeaseSession::release_when_empty() {
 void LeaseSession::handle_commit() {
   const bool was_resending = commit_queue_->is_resending();
   CommitQueue::Entry entry = commit_queue_->pop_record();
-  statistics_.write_bytes += entry.data.bytes.get_size();
+  statistics_.write_bytes += entry.is_tail_copy ? 0 : entry.data.bytes.get_size();
   contents_->add_record(entry.header, std::move(entry.data));
   dirty_age_.record_commit(contents_->get_index(), scope_.context.monitor.get_sample_count());
   entry.completion.set_value(Status());

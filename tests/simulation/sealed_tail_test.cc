@@ -41,6 +41,14 @@ class SealedTailTest : public ScriptedFixture {
         run_operation(cluster->call_manager(&Manager::migrate_volume, request, kTimeout)));
   }
 
+  void remove_lost_host(const SimulatedNode& host) {
+    admin::v1::RemoveNodeRequest request;
+    request.set_name(host.name);
+    request.set_accept_rollback_risk(true);
+    ASSERT_OK(get_status(run_operation(
+        cluster->call_manager_with_retries(&Manager::remove_node, request, kTimeout))));
+  }
+
   void write_tail_to_owner_only() {
     cluster->get_fabric().set_isolated(mirror->name, true);
     cluster->get_fabric().set_partitioned(owner->name, mirror->name, true);
@@ -386,6 +394,13 @@ class SlowTailCopyTest : public SealedTailTest {
     ASSERT_EQ(read_block(*mirror, 0), 1);
     ASSERT_TRUE(has_single_copy_tail(read_record().fragments(0)));
   }
+
+  void stop_metadata_and_restore_latency() {
+    cluster->get_metadata_server().set_available(false);
+    for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      set_device_latency(*host, 100us);
+    }
+  }
 };
 
 TEST_F(SlowTailCopyTest, ReadOfTailWaitsForItsSecondCopy) {
@@ -394,16 +409,38 @@ TEST_F(SlowTailCopyTest, ReadOfTailWaitsForItsSecondCopy) {
 }
 
 TEST_F(SlowTailCopyTest, TailIsReadWithoutManagers) {
-  cluster->get_metadata_server().set_available(false);
-  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
-    set_device_latency(*host, 100us);
-  }
+  stop_metadata_and_restore_latency();
   const Result<int> value = run_operation(get_guest(*mirror).read_block(kTailBlock), 10s);
-  // The second copy counts only once etcd lists it.
-  expect_at_most("pending_tail_needs_manager", value.is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(value.get_status());
+  EXPECT_EQ(*value, 2);
   set_backend_reachable_from_hosts(true);
+  simulator->run_for(10s);
   EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
+}
+
+TEST_F(SlowTailCopyTest, TailThatWasReadWithoutManagersSurvivesLossOfItsCopy) {
+  stop_metadata_and_restore_latency();
+  ASSERT_EQ(read_block(*mirror, kTailBlock), 2);
+  cluster->wipe_node(*mirror);
+  cluster->crash_node(*owner, CrashMode::kDiscardUnsyncedWrites);
+  cluster->start_node(*owner);
+  cluster->get_metadata_server().set_available(true);
+  remove_lost_host(*mirror);
+  const SimulatedNode& new_owner = find_spare_host();
+  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  ASSERT_TRUE(has_dropped_records(read_record()));
+  expect_contents(new_owner, 2);
+}
+
+// The slow devices keep the write uncommitted while the tail's blocks are appended again.
+TEST_F(SlowTailCopyTest, TailDoesNotReplaceUncommittedWriteWithoutManagers) {
+  cluster->get_metadata_server().set_available(false);
+  for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    host->devices.front()->get_options() = {.sync_latency = host == mirror ? 0s : 6s};
+  }
+  ASSERT_OK(write_block(*mirror, kTailBlock, 3));
+  simulator->run_for(20s);
+  EXPECT_EQ(read_block(*mirror, kTailBlock), 3);
 }
 
 TEST_F(SealedTailTest, EmptiedOwnerOfTwoHostsStoresTailBeforeBacklog) {
@@ -436,11 +473,7 @@ class DroppedTailTest : public SealedTailTest {
     simulator->run_for(20s);
     ASSERT_NE(read_record().refusal(), "");
 
-    admin::v1::RemoveNodeRequest request;
-    request.set_name(owner->name);
-    request.set_accept_rollback_risk(true);
-    ASSERT_OK(get_status(run_operation(
-        cluster->call_manager_with_retries(&Manager::remove_node, request, kTimeout))));
+    remove_lost_host(*owner);
     simulator->run_for(10s);
   }
 

@@ -74,6 +74,12 @@ Future<> HiddenBlocks::wait_until_visible(BlockRange range) {
   }
 }
 
+std::vector<SequenceRange> HiddenBlocks::list_tails() const {
+  std::vector<SequenceRange> sequences(tails_.size());
+  std::ranges::transform(tails_, sequences.begin(), &Tail::sequences);
+  return sequences;
+}
+
 void HiddenBlocks::apply_record(const proto::VolumeRecord& record) {
   const auto is_visible = [&](const Tail& tail) {
     const proto::Fragment* fragment = find_fragment(record, tail.sequences.last);

@@ -22,6 +22,9 @@ class HiddenBlocks {
   // Completes once no block of `range` is hidden.
   Future<> wait_until_visible(BlockRange range);
 
+  std::vector<SequenceRange> list_tails() const;
+  // Resumes the reads whose blocks later records have overwritten.
+  void notify_overwrite() { changed_.notify_all(); }
   // Removes the tails that are trimmed, or no longer pending in `record`.
   void apply_record(const proto::VolumeRecord& record);
   // Sorted. They must be rewritten on the backend before any record counts as destaged.

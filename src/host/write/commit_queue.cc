@@ -77,6 +77,23 @@ void CommitQueue::set_writer(FragmentWriter& writer, TimePoint now) {
   notify_progress();
 }
 
+// Another holder may drop the tail, and serve its blocks' earlier contents, before the next writer
+// starts.
+void CommitQueue::remove_writer() {
+  writer_ = nullptr;
+  if (std::ranges::none_of(entries_, &Entry::is_tail_copy)) {
+    return;
+  }
+  for (Entry& entry : std::exchange(entries_, {})) {
+    if (entry.is_tail_copy) {
+      cost_bytes_ -= entry.header.get_cost_bytes();
+      entry.completion.set_value(Status(ErrorCode::kUnavailable, "the fragment has ended"));
+    } else {
+      entries_.push_back(std::move(entry));
+    }
+  }
+}
+
 void CommitQueue::fail_completions(const Status& error) {
   for (Entry& entry : entries_) {
     entry.completion.set_value(error);

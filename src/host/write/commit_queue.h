@@ -21,7 +21,8 @@ class CommitQueue {
     RecordHeader header;
     BlockData data;
     Promise<Status> completion;
-    RequestTimer timer;  // Set if the record is a whole request.
+    RequestTimer timer;         // Set if the record is a whole request.
+    bool is_tail_copy = false;  // From append_pending_tails(). Only one writer receives it.
   };
 
   using Entries = std::deque<Entry, PoolAllocator<Entry>>;
@@ -36,7 +37,7 @@ class CommitQueue {
   // Removes the oldest record, which the writer has committed.
   Entry pop_record();
   void set_writer(FragmentWriter& writer, TimePoint now);
-  void remove_writer() { writer_ = nullptr; }
+  void remove_writer();
   const FragmentWriter* get_writer() const { return writer_; }
   // Reports the error to every waiting guest. The records stay, and may still commit.
   void fail_completions(const Status& error);
