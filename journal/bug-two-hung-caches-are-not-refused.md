@@ -10,8 +10,11 @@ Both hosts still listed the records from memory.
 ## Fix
 
 The records of [a device that completes no read](bug-unreadable-cache-stays-a-copy.md) count as missing, so the
-refusal follows about 20 s after the first read. They still decide where an open fragment ends. A device that
-only fails writes still counts. The script's `--errors` variant expects the refusal at once, and so still fails.
+volume is refused. They still decide where an open fragment ends. A device that only fails writes still counts.
+
+At first the refusal took 20 s, because the 8 s for missing copies began after the 10 s that make a device unreadable.
+If both devices of a fragment are unreadable, it now follows after 0.5 s. It is not immediate, because two hosts
+that were paused together report a stall until they have polled their devices.
 
 ## Test
 

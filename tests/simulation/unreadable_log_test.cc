@@ -26,7 +26,7 @@ class UnreadableLogTest : public ScriptedFixture {
 TEST_F(UnreadableLogTest, TwoHungDevicesRefuseVolume) {
   set_device_latency(*owner, 1h);
   set_device_latency(*mirror, 1h);
-  const Result<int> value = run_operation(get_guest(*owner).read_block(0), 30s);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0), 16s);
   EXPECT_EQ(value.get_status().get_code(), ErrorCode::kRefused);
   EXPECT_EQ(write_block(*owner, 1, 1).get_code(), ErrorCode::kRefused);
 }

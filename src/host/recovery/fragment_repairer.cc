@@ -137,7 +137,7 @@ Future<bool> FragmentRepairer::run_round() {
       degraded.push_back(&fragment);
     }
   }
-  co_await refusal_tracker_.record_availability(availability);
+  co_await refusal_tracker_.record_availability(availability, reports);
   const bool should_restart = co_await repair_tails(record, reports);
   if (should_restart) {
     co_return false;

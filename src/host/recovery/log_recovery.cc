@@ -198,7 +198,7 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
     const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
-    co_await refusal_tracker.record_availability(plan.get_status());
+    co_await refusal_tracker.record_availability(plan.get_status(), reports);
     if (const auto request = find_tail_resolution(record, reports)) {
       COUNT_PROBE("host.tail_resolved_by_survivor");
       spdlog::warn("volume={}: ending fragment epoch={} at last_kept_sequence={}", record.name(),

@@ -12,6 +12,9 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kGracePeriod = std::chrono::seconds(8);
+// Unreadable devices have stalled the volume for 10 s already. This excludes the first reports of
+// hosts that were paused together.
+constexpr Duration kUnreadableGracePeriod = std::chrono::milliseconds(500);
 // A longer gap between inspections means that this process was paused, which proves nothing.
 constexpr Duration kMaxCountedInterval = std::chrono::seconds(2);
 
@@ -23,9 +26,21 @@ bool has_declining_copy(const LeaseScope& scope) {
       });
 }
 
+Duration choose_grace_period(const proto::VolumeRecord& record, const CopyReports& reports) {
+  const auto is_unreadable = [&](const proto::Copy& copy) {
+    const auto report = reports.find(copy.host());
+    return report != reports.end() && report->second.body.is_unreadable();
+  };
+  const auto has_unreadable_copies = [&](const proto::Fragment& fragment) {
+    return std::ranges::all_of(fragment.copies(), is_unreadable);
+  };
+  return std::ranges::any_of(record.fragments(), has_unreadable_copies) ? kUnreadableGracePeriod
+                                                                        : kGracePeriod;
+}
+
 }  // namespace
 
-Future<> RefusalTracker::record_availability(Status availability) {
+Future<> RefusalTracker::record_availability(Status availability, const CopyReports& reports) {
   const TimePoint now = scope_.context.loop.get_time();
   const bool was_missing = !availability_.is_ok();
   const Duration interval = now - std::exchange(last_inspection_time_, now);
@@ -35,13 +50,14 @@ Future<> RefusalTracker::record_availability(Status availability) {
     co_await publish_refusal(availability);
     co_return;
   }
+  const Duration grace_period = choose_grace_period(scope_.metadata.get_record(), reports);
   const Status manager_status = co_await scope_.metadata.refresh_record();
   if (!manager_status.is_ok() || has_declining_copy(scope_)) {
     missing_duration_ = {};
   } else if (was_missing) {
     missing_duration_ += std::min(interval, kMaxCountedInterval);
   }
-  if (missing_duration_ >= kGracePeriod) {
+  if (missing_duration_ >= grace_period) {
     co_await publish_refusal(availability);
   }
 }

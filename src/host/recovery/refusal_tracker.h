@@ -12,7 +12,7 @@ class RefusalTracker {
   explicit RefusalTracker(LeaseScope& scope) : scope_(scope) {}
 
   // Takes the outcome of one inspection of the copies, and keeps the volume's record up to date.
-  Future<> record_availability(Status availability);
+  Future<> record_availability(Status availability, const CopyReports& reports);
 
   // The last outcome, which may still be within the grace period.
   const Status& get_availability() const { return availability_; }
