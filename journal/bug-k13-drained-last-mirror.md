@@ -19,8 +19,13 @@ nothing tells the cluster when the operator will act on its answer.
 | Variant | Why it fails |
 |---|---|
 | Destage each write before its acknowledgement | A restarted owner still needs the other copy to end the open fragment (I9) |
+| The same, and recovery ignores such a fragment's records | If the owner is lost after the switch-off, no copy is left to fence. That equals a partition behind which both hosts still renew the read lease, so a forced attach must wait or permit stale reads (I6) |
+| Rely on the seal of the drained host's planned stop | "Can be switched off" includes cutting its power |
 | End the drain automatically | The operator has already been told that the host can be switched off |
 | Refuse a drain that leaves one possible mirror | A cluster of three hosts could never drain one, which the documents permit |
+
+So every rule that acknowledges a write there needs a third machine to store it and to grant the read lease. Only storage
+nodes are left, and that is a second write path without a cache, with a lease protocol of its own.
 
 Waiting loses nothing. The volume's `problem` now names `node undrain`, which ends the wait within 3 s.
 

@@ -12,7 +12,7 @@ then returned, and its trim point made that record count as destaged.
 ## Fix
 
 While a fragment has dropped records, the trim points of sealed fragments' copies are ignored. The earlier
-record is therefore destaged again.
+record is therefore destaged again. That ignored [too many](bug-dropped-tail-ignores-mirror-trim.md) at first.
 
 ## Test and cost
 

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "host/volume_controller.h"
+#include "metadata/lease_transitions.h"
 #include "metadata/migration_transitions.h"
 
 namespace twinblk {
@@ -261,6 +262,7 @@ Result<Message<proto::PullChangesResponse>> VolumeMigration::pull_changes(
     return make_error(ErrorCode::kFailedPrecondition, "{} has no open fragment of volume {}",
                       context_.identity.host(), metadata_.get_record().name());
   }
+  RETURN_IF_ERROR(validate_log_support(metadata_.get_record(), request.supports_dropped_records()));
   Message<proto::PullChangesResponse> response;
   response.body.set_guest_size_bytes(metadata_.get_guest_size_bytes());
   response.body.set_lease_epoch(to_integer(session->get_lease_epoch()));

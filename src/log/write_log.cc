@@ -140,6 +140,11 @@ class SegmentedWriteLog final : public WriteLog {
 
   std::vector<VolumeId> list_volumes() const override { return state_->index.list_volumes(); }
 
+  bool has_pending_trim(VolumeId volume_id) const override {
+    const auto pending = pending_trims_.lower_bound({volume_id, Sequence{}});
+    return pending != pending_trims_.end() && pending->first.first == volume_id;
+  }
+
   Sequence get_trim_sequence(VolumeId volume_id) const override {
     return state_->index.get_trim_sequence(volume_id);
   }

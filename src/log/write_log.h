@@ -77,6 +77,7 @@ class WriteLog {
   // Sorted; includes volumes that have only a trim point or a commit mark.
   virtual std::vector<VolumeId> list_volumes() const = 0;
   virtual Sequence get_trim_sequence(VolumeId volume_id) const = 0;
+  virtual bool has_pending_trim(VolumeId volume_id) const = 0;
   // Sorted by epoch. The time is proportional to the size of the result.
   virtual std::vector<FragmentContents> list_fragments(VolumeId volume_id) const = 0;
   // Answers from memory, for durable records only.

@@ -224,6 +224,9 @@ Status resolve_tail(proto::VolumeRecord& record, const Request::ResolveTail& tra
       *fragment.mutable_zero_records() = fragment.tail().zero_records();
       *fragment.mutable_dropped_blocks() = fragment.tail().blocks();
     }
+    if (Sequence{last_kept} < get_last_kept_sequence(fragment)) {
+      fragment.set_drop_epoch(record.epoch());
+    }
     fragment.set_dropped_record_count(fragment.last_sequence() - last_kept);
     set_empty_tail(fragment);
   }
@@ -257,6 +260,16 @@ void record_copy_end(proto::VolumeRecord& record, const Request& request) {
         (!fragment.tail().has_max_committed_sequence() ||
          report.last_sequence() < fragment.tail().max_committed_sequence())) {
       fragment.mutable_tail()->set_max_committed_sequence(report.last_sequence());
+    }
+  }
+}
+
+// I9. Copies that were rolled back together must not lower it.
+void record_observed_end(proto::VolumeRecord& record, const Request::SetObservedEnd& transition) {
+  for (proto::Fragment& fragment : *record.mutable_fragments()) {
+    if (fragment.epoch() == transition.fragment_epoch() && !fragment.is_sealed()) {
+      fragment.set_observed_last_sequence(
+          std::max(fragment.observed_last_sequence(), transition.last_sequence()));
     }
   }
 }
@@ -344,6 +357,12 @@ Sequence get_last_sealed_sequence(const proto::VolumeRecord& record) {
 
 Sequence get_last_kept_sequence(const proto::Fragment& fragment) {
   return Sequence{fragment.last_sequence() - fragment.dropped_record_count()};
+}
+
+bool has_dropped_records(const proto::VolumeRecord& record) {
+  return std::ranges::any_of(record.fragments(), [](const proto::Fragment& fragment) {
+    return fragment.dropped_record_count() > 0;
+  });
 }
 
 bool has_unresolved_tail(const proto::Fragment& fragment) {
@@ -464,8 +483,20 @@ bool remove_outdated_copies(Request& request, const proto::VolumeView& view) {
   return true;
 }
 
+Status validate_log_support(const proto::VolumeRecord& record, bool supports_dropped_records) {
+  if (!supports_dropped_records && has_dropped_records(record)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume={} needs an upgraded host until its dropped records are destaged",
+                      record.name());
+  }
+  return {};
+}
+
 Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
                           const RackLookup& find_rack) {
+  if (request.has_acquire() || request.migration_step().phase() == proto::Migration::MOVED) {
+    RETURN_IF_ERROR(validate_log_support(record, request.supports_dropped_records()));
+  }
   if (request.has_migration_step()) {
     return advance_migration(record, request, find_rack);
   }
@@ -493,6 +524,9 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   }
   if (request.has_release()) {
     return release_lease(record);
+  }
+  if (request.has_set_observed_end()) {
+    record_observed_end(record, request.set_observed_end());
   }
   if (request.has_set_refusal()) {
     record.set_refusal(request.set_refusal().refusal());

@@ -292,6 +292,7 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   const VolumeId volume_id{request.body.volume_id()};
   if (log_.is_ok()) {
     report.set_trim_sequence(to_integer((*log_)->get_trim_sequence(volume_id)));
+    report.set_has_pending_trim((*log_)->has_pending_trim(volume_id));
   }
   if (request.body.lease_epoch() == 0) {
     co_return response;

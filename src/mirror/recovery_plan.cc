@@ -18,14 +18,6 @@ const CopyReport* find_report(const CopyReports& reports, const proto::Copy& cop
   return report == reports.end() ? nullptr : &report->second;
 }
 
-// The report, unless the host's device was replaced or rolled back since `copy` was recorded.
-const CopyReport* find_same_device_report(const CopyReports& reports, const proto::Copy& copy) {
-  const CopyReport* report = find_report(reports, copy);
-  return report != nullptr && report->body.device_generation() == copy.device_generation()
-             ? report
-             : nullptr;
-}
-
 std::string describe_copy(const proto::Fragment& fragment, const proto::Copy& copy,
                           const CopyReports& reports) {
   const CopyReport* report = find_report(reports, copy);
@@ -70,7 +62,8 @@ Status make_rollback_refusal(const proto::VolumeRecord& record, Sequence end, Se
 }
 
 // I9. A process that has run since the fragment opened holds every acknowledged record. A restarted
-// one may run on a rolled-back or corrupt device, so it is believed only together with the other.
+// one may run on a rolled-back or corrupt device, so it is believed only together with the other,
+// or if it ends where both together did before.
 std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, Sequence start,
                                                const CopyReports& reports) {
   std::optional<Sequence> trusted_end;
@@ -88,8 +81,10 @@ std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, 
                           std::ranges::all_of(fragment.copies(), &proto::Copy::is_abandoned));
     const SequenceSet records = report->get_stored_records(Epoch{fragment.epoch()});
     all_records += records;
+    const Sequence end = find_prefix_end(records, start);
+    has_believed_copy |=
+        fragment.has_observed_last_sequence() && end == Sequence{fragment.observed_last_sequence()};
     if (report->body.incarnation() == copy.incarnation()) {
-      const Sequence end = find_prefix_end(records, start);
       trusted_end = std::min(trusted_end.value_or(end), end);
     }
   }
@@ -189,6 +184,13 @@ bool may_drop_tail(const proto::VolumeRecord& record, const proto::Fragment& fra
 
 }  // namespace
 
+const CopyReport* find_same_device_report(const CopyReports& reports, const proto::Copy& copy) {
+  const CopyReport* report = find_report(reports, copy);
+  return report != nullptr && report->body.device_generation() == copy.device_generation()
+             ? report
+             : nullptr;
+}
+
 SequenceRange find_tail(const proto::Fragment& open, const RecoveryPlan& plan,
                         const CopyReports& reports) {
   SequenceRange tail = get_untrimmed_range(open, plan.trim_sequence, plan.last_sequence);
@@ -227,7 +229,8 @@ std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::Volum
                                          find_tail_start(fragment, range.last, reports));
     for (const proto::Copy& copy : fragment.copies()) {
       const CopyReport* report = find_same_device_report(reports, copy);
-      if (report == nullptr || report->body.is_device_failed()) {
+      // The transition must store the survivor's final trim point.
+      if (report == nullptr || report->body.is_device_failed() || report->body.has_pending_trim()) {
         continue;
       }
       const Sequence end = std::min(
@@ -246,17 +249,22 @@ std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::Volum
 }
 
 Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports) {
+  std::uint64_t drop_epoch = 0;
+  for (const proto::Fragment& fragment : record.fragments()) {
+    drop_epoch = std::max(drop_epoch, fragment.drop_epoch());
+  }
   std::uint64_t trim_sequence = record.trim_sequence();
-  // I7: a copy of a sealed fragment may have a trim point from a holder that destaged the dropped
-  // records, which would bring them back. Every later holder has trimmed the open fragment or etcd.
-  const bool has_dropped_records = std::ranges::any_of(
-      record.fragments(),
-      [](const proto::Fragment& fragment) { return fragment.dropped_record_count() > 0; });
-  const proto::Fragment* open = find_open_fragment(record);
-  for (const auto& [host, report] : reports) {
-    if (has_dropped_records ? open != nullptr && has_copy_on_host(*open, host)
-                            : has_copy_on_host(record, host)) {
-      trim_sequence = std::max(trim_sequence, report.body.trim_sequence());
+  for (const proto::Fragment& fragment : record.fragments()) {
+    // I7: a copy that was silent during a drop may have a trim point that hides the records which
+    // were served in place of the dropped ones. None was served while its fragment is still open.
+    if (fragment.is_sealed() && fragment.epoch() <= drop_epoch &&
+        !fragment.is_rollback_risk_accepted()) {
+      continue;
+    }
+    for (const auto& [host, report] : reports) {
+      if (has_copy_on_host(fragment, host)) {
+        trim_sequence = std::max(trim_sequence, report.body.trim_sequence());
+      }
     }
   }
   return Sequence{trim_sequence};

@@ -26,13 +26,16 @@ struct RecoveryPlan {
 Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const CopyReports& reports,
                                    Sequence known_committed = {});
 
+// The report, unless the host's device was replaced or rolled back since `copy` was recorded.
+const CopyReport* find_same_device_report(const CopyReports& reports, const proto::Copy& copy);
+
 // The untrimmed records of the open fragment that may not have been committed.
 SequenceRange find_tail(const proto::Fragment& open, const RecoveryPlan& plan,
                         const CopyReports& reports);
 
 // I7. Finds a sealed fragment that is unavailable, or whose pending tail is on a failed device, and
 // that may end where one surviving copy does. The transition drops records only if an operator has
-// accepted that, or if no read can have seen them.
+// accepted that, or if no read can have seen them. Commit it with find_highest_trim_sequence().
 std::optional<proto::UpdateLeaseRequest> find_tail_resolution(const proto::VolumeRecord& record,
                                                               const CopyReports& reports);
 proto::UpdateLeaseRequest make_tail_resolution(const proto::VolumeRecord& record,

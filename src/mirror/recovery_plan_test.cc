@@ -104,6 +104,29 @@ TEST_F(RecoveryPlanTest, PrefixStartsAtHighestTrimPoint) {
   EXPECT_EQ(create_plan()->last_sequence, Sequence{9});
 }
 
+TEST_F(RecoveryPlanTest, RestartedCopyAloneCountsOnlyAtObservedEnd) {
+  fragment_.set_observed_last_sequence(9);
+  for (const int last : {8, 9, 10}) {
+    reports_.clear();
+    add_report("owner", kRestartedProcess, {{1, last}});
+    ASSERT_EQ(create_plan().is_ok(), last == 9);
+    EXPECT_TRUE(last != 9 || create_plan()->may_be_rolled_back);
+  }
+}
+
+TEST_F(RecoveryPlanTest, TrimPointOfSealedFragmentCountsIfItOpenedAfterLastDrop) {
+  fragment_.set_is_sealed(true);
+  add_report("mirror", kSameProcess, {}).set_trim_sequence(6);
+  proto::Fragment& shortened = *record_.add_fragments();
+  shortened.set_drop_epoch(kEpoch - 1);
+  record_.mutable_fragments()->SwapElements(0, 1);
+  EXPECT_EQ(find_highest_trim_sequence(record_, reports_), Sequence{6});
+  shortened.set_drop_epoch(kEpoch + 1);
+  EXPECT_EQ(find_highest_trim_sequence(record_, reports_), Sequence{0});
+  fragment_.set_is_rollback_risk_accepted(true);
+  EXPECT_EQ(find_highest_trim_sequence(record_, reports_), Sequence{6});
+}
+
 TEST_F(RecoveryPlanTest, DamagedRecordIsNotEndOfLog) {
   add_report("mirror", kSameProcess, {{1, 9}}).mutable_fragments(0)->add_damaged(4);
   EXPECT_EQ(create_plan().get_status().get_code(), ErrorCode::kRefused);

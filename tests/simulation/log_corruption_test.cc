@@ -122,6 +122,14 @@ class JointRollbackTest : public LogCorruptionTest {
     }
   }
 
+  // The storage nodes stay paused.
+  void restart_both_hosts_and_lose(SimulatedNode& lost_host) {
+    set_storage_paused(true);
+    restart_both_hosts();
+    simulator->run_for(5s);
+    cluster->wipe_node(lost_host);
+  }
+
   std::map<std::string, SimulatedDevice::Snapshot> snapshots;
 };
 
@@ -200,26 +208,69 @@ TEST_F(JointRollbackTest, WaitForStorageIsReportedAndDelaysNoPlannedStop) {
 
 TEST_F(JointRollbackTest, LossOfOneCopyWhileStorageIsSilentNeedsNoOperator) {
   start_and_overwrite_after_snapshots();
-  set_storage_paused(true);
-  restart_both_hosts();
-  simulator->run_for(5s);
-  cluster->wipe_node(*mirror);
+  restart_both_hosts_and_lose(*mirror);
   set_storage_paused(false);
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
-// Only the waiting holder knows where both restarted copies end.
 TEST_F(JointRollbackTest, LossOfHolderWhileStorageIsSilentNeedsNoOperator) {
   start_and_overwrite_after_snapshots();
-  set_storage_paused(true);
-  restart_both_hosts();
-  simulator->run_for(5s);
-  cluster->wipe_node(*owner);
+  restart_both_hosts_and_lose(*owner);
   set_storage_paused(false);
-  const Status status = run_operation(attach_volume(*mirror));
-  ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
-  expect_at_most("loss_during_backend_wait_refuses", status.is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  EXPECT_EQ(read_block(*mirror, 0), 2);
+}
+
+TEST_F(JointRollbackTest, LossOfLongerCopyWhileStorageIsSilentNeedsNoOperator) {
+  start_and_overwrite_after_snapshots();
+  set_device_latency(*owner, 1h);
+  const Future<Status> tail_write = get_guest(*owner).write_blocks({1, 1}, 3);
+  simulator->run_for(5ms);
+  cluster->crash_node(*owner, CrashMode::kDiscardUnsyncedWrites);
+  set_device_latency(*owner, 100us);
+  restart_both_hosts_and_lose(*mirror);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+TEST_F(JointRollbackTest, SurvivorOfLossWhileStorageIsSilentServesAfterAnotherCrash) {
+  start_and_overwrite_after_snapshots();
+  restart_both_hosts_and_lose(*mirror);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->start_node(*owner);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+TEST_F(JointRollbackTest, BackendShowsRollbackToSurvivorOfLoss) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  set_storage_paused(true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  restart_both_hosts_and_lose(*owner);
+  ASSERT_TRUE(read_record().fragments(0).has_observed_last_sequence());
+  set_storage_paused(false);
+  EXPECT_EQ(run_operation(attach_volume(*mirror)).get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, CurrentDeviceThatReturnsWhileStorageIsSilentKeepsItsRecords) {
+  start_and_overwrite_after_snapshots();
+  set_storage_paused(true);
+  // They keep the current device's high-water mark above that of the restarted snapshot.
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(write_block(*owner, 1, count));
+  }
+  const SimulatedDevice::Snapshot current = mirror->devices.front()->take_snapshot();
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  simulator->run_for(5s);
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  mirror->devices.front()->restore_snapshot(current);
+  cluster->start_node(*mirror);
+  simulator->run_for(3s);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
 // The remaining state equals that after a power loss at the time of the snapshots.

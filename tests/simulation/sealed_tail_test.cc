@@ -207,23 +207,27 @@ TEST_F(PendingTailTest, VolumeServesAfterPlannedRestartOfSurvivor) {
 }
 
 // A host of the previous release ignores Fragment.dropped_record_count.
-TEST_F(PendingTailTest, EarlierReleaseRecoversLogWithDroppedTail) {
+TEST_F(PendingTailTest, EarlierReleaseRecoversLogOnlyAfterDestageOfDroppedTail) {
   cluster->get_fabric().set_isolated(mirror->name, false);
   ASSERT_EQ(read_block(*new_owner, kTailBlock), 1);
-  const proto::VolumeRecord record = read_record();
-  proto::Fragment fragment = record.fragments(0);
-  CopyReports reports;
-  auto& contents = *reports[mirror->name].body.add_fragments();
-  contents.set_epoch(fragment.epoch());
-  contents.add_ranges()->set_last(to_integer(get_last_kept_sequence(fragment)));
-  const auto validate_available = [&] {
-    return validate_fragment_available(record, fragment, get_untrimmed_range(fragment, {}, {}),
-                                       reports);
+  ASSERT_OK(prepare_migration(*mirror));
+  const auto take_lease = [this](const SimulatedNode& host) {
+    proto::VolumeRecord record = read_record();
+    proto::UpdateLeaseRequest request;
+    request.mutable_caller()->set_host(host.name);
+    if (&host == new_owner) {
+      request.mutable_acquire()->set_expected_epoch(record.epoch());
+    } else {
+      request.mutable_migration_step()->set_migration_id(record.migration().id());
+      request.mutable_migration_step()->set_phase(proto::Migration::MOVED);
+    }
+    return apply_lease_update(record, request, {});
   };
-  ASSERT_OK(validate_available());
-  fragment.clear_dropped_record_count();
-  expect_at_most("old_host_refuses_dropped_tail", validate_available().is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(take_lease(*new_owner).get_code(), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(take_lease(*mirror).get_code(), ErrorCode::kFailedPrecondition);
+  expect_contents(*new_owner, 1);
+  ASSERT_OK(take_lease(*new_owner));
+  ASSERT_OK(take_lease(*mirror));
 }
 
 TEST_F(PendingTailTest, CrashedSurvivorDoesNotDropTail) {

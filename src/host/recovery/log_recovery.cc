@@ -20,6 +20,9 @@ constexpr Duration kRetryInterval = milliseconds(200);
 // If the index loads within this time, the seal can share a transaction with the next fragment.
 constexpr Duration kIndexGracePeriod = milliseconds(100);
 constexpr Duration kTailGracePeriod = milliseconds(200);
+// If the storage nodes answer within this time, the seal needs no earlier transaction.
+constexpr Duration kBackendGracePeriod = milliseconds(500);
+constexpr Duration kCopyProbeInterval = std::chrono::seconds(1);
 constexpr std::size_t kRecordsPerSlice = 512;
 
 // As LogReader::list_records(). A dropped data record becomes one that zeroes no block.
@@ -80,7 +83,13 @@ void drop_uncommitted_tail(const VolumeMetadata& metadata, const proto::Fragment
 Future<CopyReports> fence_hosts(LeaseScope& scope, const proto::VolumeRecord& record) {
   const std::set<std::string> hosts = list_volume_hosts(record);
   CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
-    return plan_recovery(record, reports).is_ok();
+    const Result<RecoveryPlan> plan = plan_recovery(record, reports);
+    const auto has_answered = [&](const proto::Copy& copy) {
+      return reports.contains(copy.host());
+    };
+    return plan.is_ok() &&
+           (!plan->may_be_rolled_back ||
+            std::ranges::all_of(find_open_fragment(record)->copies(), has_answered));
   };
   CopyReports reports =
       co_await scope.copies.inspect_copies(hosts, std::move(is_sufficient), kFenceGracePeriod);
@@ -140,13 +149,106 @@ Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
   co_return co_await commit_seal(scope, plan, *tail);
 }
 
+// Completes when `copy` stores every untrimmed record of the fragment.
+Future<> complete_copy(LeaseScope& scope, const proto::Fragment& open, const proto::Copy& copy,
+                       const RecoveryPlan& plan, const CopyReport& report) {
+  const Epoch epoch{open.epoch()};
+  const SequenceSet missing =
+      make_sequence_set(get_untrimmed_range(open, plan.trim_sequence, plan.last_sequence)) -
+      report.get_stored_records(epoch);
+  while (true) {
+    const Status status =
+        co_await scope.log_reader.copy_records(epoch, missing, copy.host(), plan.trim_sequence);
+    if (status.is_ok()) {
+      co_return;
+    }
+    co_await scope.context.loop.sleep_for(kBackendGracePeriod);
+  }
+}
+
+// I9. Lets either restarted copy end the fragment alone, while its seal waits for the backend.
+Future<> store_observed_end(LeaseScope& scope, const proto::Fragment& open,
+                            const RecoveryPlan& plan, const CopyReports& reports) {
+  EventLoop& loop = scope.context.loop;
+  co_await loop.sleep_for(kBackendGracePeriod);
+  std::vector<Future<>> completions;
+  for (const proto::Copy& copy : open.copies()) {
+    const CopyReport* report = find_same_device_report(reports, copy);
+    if (report == nullptr) {
+      co_return;
+    }
+    completions.push_back(complete_copy(scope, open, copy, plan, *report));
+  }
+  // I6: one copy alone may be a clone, which says nothing about the read lease.
+  co_await loop.sleep_until(plan.earliest_seal_time);
+  proto::UpdateLeaseRequest request;
+  request.mutable_set_observed_end()->set_fragment_epoch(open.epoch());
+  request.mutable_set_observed_end()->set_last_sequence(to_integer(plan.last_sequence));
+  while (Sequence{open.observed_last_sequence()} < plan.last_sequence) {
+    const auto record = co_await scope.update_lease(request, plan.trim_sequence);
+    if (record.is_ok()) {
+      COUNT_PROBE("host.observed_end_stored");
+      break;
+    }
+    co_await loop.sleep_for(kBackendGracePeriod);
+  }
+  for (Future<>& completion : completions) {
+    co_await completion;
+  }
+}
+
+// Such a copy may have returned with records that `reports` lacked.
+Future<bool> check_for_restarted_copy(LeaseScope& scope, const proto::Fragment& open,
+                                      const CopyReports& reports) {
+  Future<CopyReports> probe =
+      scope.copies.probe_hosts(list_copy_hosts(open), [](const CopyReports&) { return false; }, {});
+  const CopyReports current = co_await probe;
+  co_return std::ranges::any_of(open.copies(), [&](const proto::Copy& copy) {
+    const CopyReport* earlier = find_same_device_report(reports, copy);
+    const CopyReport* later = find_same_device_report(current, copy);
+    return later != nullptr &&
+           (earlier == nullptr || earlier->body.incarnation() != later->body.incarnation());
+  });
+}
+
+Future<Sequence> read_backend_evidence(LeaseScope& scope, const proto::Fragment& open,
+                                       Future<Result<DirtyIndex>>& index,
+                                       Future<std::unique_ptr<BackendVolume>>& backend) {
+  co_await wait_for_any(index);
+  scope.is_reading_backend_versions = true;
+  co_await wait_for_any(backend);
+  if (!index.get_value().is_ok()) {
+    co_return Sequence{0};
+  }
+  co_return co_await find_commit_on_backend(scope.context.loop, *backend.get_value(),
+                                            *index.get_value(), Epoch{open.lease_epoch()});
+}
+
+// Returns the result of `evidence`, or nothing if a copy restarts during a long wait for it.
+Future<std::optional<Sequence>> wait_for_evidence(LeaseScope& scope, const proto::Fragment& open,
+                                                  const RecoveryPlan& plan,
+                                                  const CopyReports& reports,
+                                                  Future<Sequence>& evidence) {
+  const Future<> end_update = store_observed_end(scope, open, plan, reports);
+  Future<> timer = scope.context.loop.sleep_for(kBackendGracePeriod);
+  co_await wait_for_any(evidence, timer);
+  while (!evidence.is_ready()) {
+    timer = scope.context.loop.sleep_for(kCopyProbeInterval);
+    co_await wait_for_any(evidence, timer);
+    const bool has_restarted_copy = co_await check_for_restarted_copy(scope, open, reports);
+    if (has_restarted_copy) {
+      co_return std::nullopt;
+    }
+  }
+  co_return evidence.get_value();
+}
+
 // Returns nothing if the recovery must start again. That is also the case if the backend shows a
 // record beyond the plan's end to be committed, which is then stored in `known_committed`.
 Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
                                                  const proto::VolumeRecord& record,
                                                  RecoveryPlan plan, const CopyReports& reports,
                                                  Sequence& known_committed) {
-  EventLoop& loop = scope.context.loop;
   // I16: the placement map is read after fencing.
   Future<std::unique_ptr<BackendVolume>> backend =
       scope.context.backend.open_volume(scope.metadata.get_id(), scope.copies.get_lease_epoch());
@@ -159,14 +261,14 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
   // I7: a seal is final, so it waits for the backend too. An earlier release has no lease_epoch.
   if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0 &&
       plan.trim_sequence < plan.last_sequence) {
-    co_await wait_for_any(index_load);
-    scope.is_reading_backend_versions = true;
-    co_await wait_for_any(backend);
-    if (index_load.get_value().is_ok()) {
-      known_committed = co_await find_commit_on_backend(
-          loop, *backend.get_value(), *index_load.get_value(), Epoch{open->lease_epoch()});
-    }
+    Future<Sequence> evidence = read_backend_evidence(scope, *open, index_load, backend);
+    const std::optional<Sequence> committed =
+        co_await wait_for_evidence(scope, *open, plan, reports, evidence);
     scope.is_reading_backend_versions = false;
+    if (!committed) {
+      co_return std::nullopt;
+    }
+    known_committed = std::max(known_committed, *committed);
     if (known_committed > plan.last_sequence) {
       COUNT_PROBE("host.rollback_found_on_backend");
       co_return std::nullopt;
@@ -204,7 +306,8 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
       spdlog::warn("volume={}: ending fragment epoch={} at last_kept_sequence={}", record.name(),
                    request->resolve_tail().fragment_epoch(),
                    request->resolve_tail().last_kept_sequence());
-      std::ignore = co_await scope.update_lease(*request, Sequence{0});
+      std::ignore =
+          co_await scope.update_lease(*request, find_highest_trim_sequence(record, reports));
     } else if (plan.is_ok()) {
       std::optional<RecoveredLog> recovered =
           co_await execute_plan(scope, record, *plan, reports, known_committed);
