@@ -110,11 +110,12 @@ class MigratingGuest:
         process.__enter__()
         self._processes.append(process)
 
-    def boot(self, host: str) -> None:
+    def boot(self, host: str, should_start_writers: bool = True) -> None:
         self.host = host
         self._start_process("attach", self.volume.name, "--host", host)
-        self.source.run_command(START_WRITERS)
-        self.verify_progress()
+        if should_start_writers:
+            self.source.run_command(START_WRITERS)
+            self.verify_progress()
 
     def run_migrate_command(self, option: str, **options: Any) -> str:
         return self.volume.cluster.run(

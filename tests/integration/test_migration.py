@@ -106,25 +106,12 @@ def restart_host(guest: MigratingGuest, role: str, source: str) -> None:
     cluster.wait_until_healthy()
 
 
-def test_guest_survives_a_crash_of_each_host_in_each_phase(
-    guest: MigratingGuest, protocol: str
-) -> None:
+def test_guest_survives_a_crash_of_each_host_in_each_phase(guest: MigratingGuest) -> None:
     """Both hosts are in one rack, so neither is the mirror of the other."""
     for role in ("source", "destination", "mirror"):
         source = guest.host
         steps = guest.list_switchover_steps("host3" if source == "host0" else "host0")
         crash_step_counts = [COPYING_STEP_COUNT, STOPPED_STEP_COUNT, COMMITTED_STEP_COUNT]
-        # QEMU 7.2 never reconnects a vhost-user device that was not running when its server died,
-        # and loses the log of the pages that this server wrote. Such a migration is cancelled.
-        if protocol == "vhost-user":
-            fatal_count = {"source": 1, "destination": 3, "mirror": 0}[role]
-            for step_count in crash_step_counts[:fatal_count]:
-                for step in steps[:step_count]:
-                    step()
-                restart_host(guest, role, source)
-                guest.run_migrate_command("--abort")
-                guest.resume_on_source()
-            del crash_step_counts[:fatal_count]
         for step_count, step in enumerate(steps, 1):
             step()
             if step_count in crash_step_counts:

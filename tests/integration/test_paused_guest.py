@@ -13,6 +13,7 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
+from nbd_client import connect_nbd
 from volume_state import pause_and_wait
 
 
@@ -38,23 +39,24 @@ def has_unread_message(cluster: LocalCluster) -> bool:
     return any(int(row[2]) > 0 for row in rows)
 
 
+def is_disconnected(guest: MonitoredGuest) -> bool:
+    return "disconnected:" in str(guest.execute_qmp("query-chardev"))
+
+
 def restart_host_during_pause(
     cluster: LocalCluster, guest: MonitoredGuest, may_trace_qemu: bool = True,
     should_kill_holder: bool = False, expects_close: bool = False,
 ) -> None:
-    def is_disconnected() -> bool:
-        return "disconnected:" in str(guest.execute_qmp("query-chardev"))
-
     guest.execute_qmp("stop")
     if should_kill_holder:
         pause_and_wait(cluster, ["host0"])  # It would replace the holder.
         kill_holder(cluster)
     cluster.kill_nodes(["host0"])
     if should_kill_holder or expects_close:
-        wait_until(is_disconnected, "QEMU has noticed the host's end")
+        wait_until(lambda: is_disconnected(guest), "QEMU has noticed the host's end")
     prefix = [] if may_trace_qemu else ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
     run_program(*prefix, BINARY, "cluster", "start", cluster.directory, "host0")
-    wait_until(lambda: not is_disconnected(), "QEMU is connected")
+    wait_until(lambda: not is_disconnected(guest), "QEMU is connected")
     guest.execute_qmp("cont")
 
 
@@ -211,6 +213,68 @@ def test_guest_survives_a_host_that_ends_during_its_ring_stop(
         guest.source.execute_qmp("cont")
         guest.verify_progress()
         guest.verify_final_contents()
+
+
+def test_connection_with_a_dirty_log_outlives_its_host(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    """After a close, QEMU would not send the pages that the host has written."""
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0")
+        held_socket = Path(f"/proc/{find_holder_pid(cluster)}/fd/1")
+        guest.prepare_destination("host1")
+        guest.start_memory_copy(should_pause_before_switchover=False)
+        guest.verify_progress()
+
+        cluster.kill_nodes(["host0"])
+        cluster.start_node("host0")
+
+        assert held_socket.is_socket()
+        guest.resume_on_source()
+        guest.verify_final_contents()
+
+
+def test_guest_that_is_paused_while_its_host_is_down_migrates(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB).attach()
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0", should_start_writers=False)
+        cluster.kill_nodes(["host0"])
+        wait_until(lambda: is_disconnected(guest.source), "QEMU has noticed the host's end")
+        guest.source.run_command(
+            "echo data | dd of=/dev/vda bs=4096 conv=sync oflag=direct status=none & "
+            "until grep -q '1$' /sys/block/vda/inflight; do usleep 20000; done")
+        guest.source.execute_qmp("stop")
+        cluster.start_node("host0")
+        with connect_nbd(volume.attach().nbd_uri) as handle:
+            wait_until(lambda: handle.pread(4, 0) == b"data", "QEMU starts the paused guest's ring")
+
+        guest.prepare_destination("host1")
+        guest.start_memory_copy(should_pause_before_switchover=False)
+        with expect_known_bug("paused_guest_has_started_rings"):
+            try:
+                guest.finish_memory_copy("completed")
+                guest.destination.wait_for_migration_status("completed")
+            except ConnectionError as error:
+                raise AssertionError("the destination's QEMU has exited") from error
+
+
+def test_guest_without_the_reconnect_option_survives_a_host_restart(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    """libvirt 9.0 omits that option for a hot-plugged disk."""
+    volume = cluster.create_volume(64 * MIB).attach()
+    arguments = [word.replace(",reconnect=1", "") for word in volume.qemu_vhost_user_arguments]
+    monitor_path = tmp_path_factory.mktemp("m") / "qmp"
+    guest = MonitoredGuest(arguments, monitor_path, is_incoming=False)
+    with guest:
+        cluster.kill_nodes(["host0"])
+        cluster.start_node("host0")
+        wait_until(lambda: "has not returned" in str(cluster.run_json("status")), "a warning")
+        with expect_known_bug("hot_plugged_disk_never_reconnects"):
+            assert not is_disconnected(guest)
 
 
 def test_guest_survives_a_host_that_ends_during_the_negotiation(

@@ -29,6 +29,8 @@ class Client {
   // guest memory and the inflight region.
   Status connect_to_server(const std::string& socket_path);
   void close_connection() { socket_ = {}; }
+  // As on a migration's destination, the next start has only the guest memory.
+  void drop_inflight_region() { inflight_file_ = {}; }
   // Starts every ring at its used index.
   Status start_device(bool should_enable = true);
 

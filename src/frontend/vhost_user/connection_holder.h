@@ -3,6 +3,9 @@
 // QEMU before 9.1 stops following its socket for good if that closes while the device is stopped.
 // It does recover from a close during a start of the device. So a child process holds the idle
 // connections after the host has exited, and closes each when its frontend next starts the device.
+//
+// A close also makes QEMU discard the unread part of the dirty log, so its migration would omit
+// pages that the host wrote. Such a connection is held until its rings stop or its logging ends.
 
 namespace twinblk::vhost_user {
 
@@ -19,7 +22,7 @@ class HeldConnection {
   // Leaves the connection to that process.
   ~HeldConnection();
 
-  // An idle connection has no started ring, and its frontend awaits no reply.
+  // An idle connection has a dirty log or no started ring, and its frontend awaits no reply.
   void set_idle(bool is_idle);
   // Set while the frontend awaits the reply to a kGetRingBase that this process has read.
   void set_ring_stopping(bool is_stopping) const;

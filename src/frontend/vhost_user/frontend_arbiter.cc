@@ -122,8 +122,9 @@ std::string FrontendArbiter::describe_problem() const {
   }
   if (absent_ && is_expected && !has_reconnected && start_time_ < timeout_start) {
     return fmt::format(
-        "the vhost-user guest with pid={} has not returned since the host restarted; plug its disk "
-        "in again, or restart that VM",
+        "the vhost-user guest with pid={} has not returned since the host restarted; finish or "
+        "cancel that VM's migration, resume it if it is paused, and otherwise plug its disk in "
+        "again or restart it",
         absent_->pid);
   }
   if (waiting != nullptr) {

@@ -115,6 +115,14 @@ Status GuestMemory::remove_region(const MemoryRegion& region) {
   return {};
 }
 
+std::uint64_t GuestMemory::get_guest_address(std::uint64_t frontend_address) const {
+  const auto mapped = std::ranges::find_if(regions_, [&](const MappedRegion& candidate) {
+    return frontend_address - candidate.region.frontend_address < candidate.region.size_bytes;
+  });
+  CHECK(mapped != regions_.end());
+  return mapped->region.guest_address + (frontend_address - mapped->region.frontend_address);
+}
+
 void DirtyLog::set_bits(std::uint64_t guest_address, std::uint64_t size_bytes) const {
   if (!mapping_ || size_bytes == 0) {
     return;

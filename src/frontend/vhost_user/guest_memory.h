@@ -77,6 +77,8 @@ class GuestMemory {
   std::span<std::byte> find_frontend_bytes(std::uint64_t address) const {
     return find_bytes(&MemoryRegion::frontend_address, address);
   }
+  // Requires that `frontend_address` has a region.
+  std::uint64_t get_guest_address(std::uint64_t frontend_address) const;
 
  private:
   struct MappedRegion : FileRegion {

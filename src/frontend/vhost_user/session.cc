@@ -71,6 +71,10 @@ class Session {
   }
 
  private:
+  bool should_outlive_host() const {
+    return device_.frontend.started_ring_count == 0 || (device_.features & kFeatureLogAll) != 0;
+  }
+
   Future<Status> receive_messages();
   void resume_earlier_connection();
   Future<> announce_growth();
@@ -116,7 +120,7 @@ Future<Status> Session::receive_messages() {
     const Result<bool> is_complete = reader.receive_available(socket_->get_descriptor());
     CO_RETURN_IF_ERROR(is_complete);
     if (!*is_complete) {
-      held_connection_.set_idle(device_.frontend.started_ring_count == 0);
+      held_connection_.set_idle(should_outlive_host());
       co_await socket_->wait_for_event();
       continue;
     }
@@ -138,7 +142,7 @@ Future<Status> Session::receive_messages() {
       co_return make_error(status.get_code(), "message_type={}: {}",
                            to_integer(message.header.type), status);
     }
-    held_connection_.set_idle(device_.frontend.started_ring_count == 0);
+    held_connection_.set_idle(should_outlive_host());
     co_await device_.shared.loop.yield();
   }
 }

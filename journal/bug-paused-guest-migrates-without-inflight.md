@@ -1,0 +1,22 @@
+# A migration after a host's end executed freed descriptors
+
+An independent tester (a model) found it. The script is `paused_guest_migrates_without_inflight`. A VM that was paused during a host
+restart migrated, and its queue halted on the destination. The README had listed the same cause as a bug of QEMU before 10.1.
+
+**Cause.** If no host answers a ring stop, QEMU takes the used index for the position. Requests complete out of order, so that
+is right only together with the inflight region, which QEMU does not migrate.
+
+**Fix.** Before a completion is published, its entry in the available ring is swapped with that of the oldest position. The used index is
+then always the right position, whatever ended the host, and also for a destination of an earlier release.
+
+**Test.** `LostInflightRegionTest`.
+
+**Cost.** Two stores for each completion that is out of order. The specification says that only the driver writes that ring. A driver that
+fills it once and never again would break; Linux stores every entry. A SIGKILL between the two stores loses one request unless QEMU reconnects before it migrates.
+
+**Alternatives.** Completing in order would make reads wait for throttled writes. Listing the requests in the unpublished part of the used ring needs a marker that
+each completion overwrites. Refusing `migrate --to` would not cover a host that ends later.
+
+**Remaining.** With `--crash-first`, the VM is paused while its host is down. QEMU then starts the rings when it reconnects and does not stop
+them for the migration, so the destination's QEMU rejects the state and exits. The host cannot tell that VM from a running one. The
+volume stays on the source. `test_guest_that_is_paused_while_its_host_is_down_migrates` is an expected failure.
