@@ -31,6 +31,10 @@ the evidence. Recovery now waits for them. So does the seal, and with it a detac
 [sealing first lost data](bug-unverified-seal-discards-log.md).
 After a crash of both hosts, a volume with dirty data also needs the placement groups of that data.
 
+No rule serves earlier and is safe. While the storage nodes are silent, a power loss looks the same as a destaged write
+followed by a rollback of both logs. Reads of dirty blocks could be stale, clean ones need those nodes anyway, and a write
+needs the seal. So G7 holds only together with G3: the volume also depends on its placement groups.
+
 Removing the timeout changed nothing at first: the query for block status reports success when no replica
 answers. The check now has [its own query](bug-scattered-dirty-blocks-delay-recovery.md).
 
@@ -43,9 +47,8 @@ Every device then has the same bytes in both runs, so recovery does the same in 
 (G7), and so it serves the second. Only a third machine in the path of every write would tell them apart.
 `WriteWithoutAnyWitnessIsNotServedStale` is an expected failure.
 
-Three weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
-parts to it later. A manager does not know the unstored marks of the others. And a group whose nodes all run
-without their devices is skipped, because the volume's other blocks must stay readable.
+Two weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
+parts to it later. A manager does not know the unstored marks of the others.
 
 ## Costs
 

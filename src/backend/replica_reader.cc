@@ -515,16 +515,10 @@ Future<CommitEvidence> ReplicaReader::find_latest_commit(PacedVolume volume,
     }
     remaining.insert(remaining.end(), unanswered.begin(), unanswered.end());
     timeout = std::min(2 * timeout, kMaxFindTimeout);
-    // A read waits while a node is down, and fails if the group has lost its devices.
-    const std::uint32_t probed_index = unanswered.back();
-    Future<ReadResult> probe = read(volume, {geometry.get_chunk_range(probed_index).first, 1});
+    // A read waits while a node is down, and is refused while an absent device may still return.
+    Future<ReadResult> probe = read(volume, {geometry.get_chunk_range(unanswered.back()).first, 1});
     const ReadResult result = co_await probe;
-    if (result.get_status().get_code() == ErrorCode::kRefused) {
-      std::erase_if(remaining, [&](std::uint32_t index) {
-        return geometry.get_group_index(volume.id, index) ==
-               geometry.get_group_index(volume.id, probed_index);
-      });
-    } else if (!result.is_ok()) {
+    if (!result.is_ok() && result.get_status().get_code() != ErrorCode::kRefused) {
       remaining.pop_back();
     } else {
       co_await context_.loop.sleep_for(kInitialFindTimeout);

@@ -35,17 +35,25 @@ TEST_F(LatestCommitTest, QueryReadsNoDevice) {
   EXPECT_EQ(query.get_value().sequence, Sequence{7});
 }
 
-TEST_F(LatestCommitTest, QueryOmitsGroupsWithoutDevices) {
-  for (TestStorageNode& node : cluster_->get_nodes()) {
-    cluster_->stop_node(node);
-    node.devices.front()->restore_snapshot({});
-  }
-  for (TestStorageNode& node : cluster_->get_nodes()) {
-    cluster_->start_node(node);
-  }
+TEST_F(LatestCommitTest, QueryWaitsForGroupsWithoutDevices) {
+  std::vector<SimulatedDevice::Snapshot> other_contents(cluster_->get_nodes().size());
+  const auto exchange_devices = [&] {
+    auto contents = other_contents.begin();
+    for (TestStorageNode& node : cluster_->get_nodes()) {
+      cluster_->stop_node(node);
+      SimulatedDevice& device = *node.devices.front();
+      device.restore_snapshot(std::exchange(*contents++, device.take_snapshot()));
+    }
+    for (TestStorageNode& node : cluster_->get_nodes()) {
+      cluster_->start_node(node);
+    }
+  };
+  exchange_devices();
   Future<CommitEvidence> query = start_query();
+  ASSERT_FALSE(completes_within(query, 10s));
+  exchange_devices();
   ASSERT_TRUE(completes_within(query, 10s));
-  EXPECT_EQ(query.get_value().sequence, Sequence{0});
+  EXPECT_EQ(query.get_value().sequence, Sequence{7});
 }
 
 }  // namespace

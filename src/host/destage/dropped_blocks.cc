@@ -13,8 +13,7 @@ Future<Status> rewrite_dropped_blocks(VolumeContents& contents, ExtentWriter wri
     BlockRange range = hidden_blocks.get_dropped_ranges().front();
     range.count = std::min(range.count, block_limit);
     Result<std::vector<Extent>> extents = co_await contents.get_backend().read(range);
-    const ErrorCode code = extents.get_status().get_code();
-    if (code != ErrorCode::kCorruption && code != ErrorCode::kRefused) {
+    if (extents.get_status().get_code() != ErrorCode::kCorruption) {
       CO_RETURN_IF_ERROR(extents);
       for (Extent& extent : *extents) {
         extent.is_unwritten = false;
@@ -24,7 +23,7 @@ Future<Status> rewrite_dropped_blocks(VolumeContents& contents, ExtentWriter wri
       COUNT_PROBE("host.dropped_blocks_rewritten");
       block_limit = std::min(2 * block_limit, kMaxBlockCount);
     } else if (range.count > 1) {
-      // Only a block without an intact replica is skipped.
+      // Only a block that no replica can ever return is skipped.
       block_limit = range.count / 2;
       continue;
     }
