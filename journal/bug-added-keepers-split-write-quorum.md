@@ -7,10 +7,10 @@ Found by an independent tester (a model), whose part was the review of the resto
 
 The same as for [keepers that a restore ignores](bug-returning-keepers-hide-added-ones.md).
 
-## Status
+## Fix
 
-Open; no fix was tried.
+The same joint consensus. `first` now times out, and `second` is confirmed and remains.
 
 ## Test
 
-`AddedKeeperTest.EarlierKeepersConfirmNothingThatARestoreUndoes` is an expected failure.
+`AddedKeeperTest.EarlierKeepersConfirmNothingThatARestoreUndoes` failed before the fix.

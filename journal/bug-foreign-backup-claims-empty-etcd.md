@@ -11,7 +11,9 @@ The restore stored the backup's cluster id before any node ran, and no witness c
 
 That restore begins only once a node that may belong to the backup's cluster has reached the manager.
 
+One reinstalled node still sufficed, as a tester suspected. Now a node must show the backup's cluster id, or else every node that the
+backup lists must be running without an id or be declared lost.
+
 ## Test
 
-`RestoreFaultTest.ForeignBackupDoesNotClaimAnEmptyEtcd`.
-The test fails with the fix disabled.
+`ForeignBackupTest`. Each test fails without its fix.

@@ -7,10 +7,20 @@ Found by an independent tester (a model), whose part was the review of the resto
 
 A keeper of 200f777 cannot say what it has synced, and counts as durable so that commands work during an upgrade.
 
-## Status
+## Fix
 
-Open; no fix was tried. Waiting for its next poll would narrow the second, but prove no sync.
+Such a keeper counts for the revision that its latest poll names. It polls one manager, so the managers ask each other. That revision is never
+the latest in a busy cluster, so a round now finds the highest revision that a quorum has.
+
+The keeper began to write that revision when its previous poll returned, normally a second earlier. More cannot be proven: no message of 200f777
+depends on the success of that write, and where it waits for the write it gives up after a second. So a command can still be lost if a
+quorum's state directories fail or stall, those nodes stop, and etcd is lost. Not counting old keepers would stop every command, including the
+`node drain` of the upgrade itself. While a manager of 200f777 answers, its keepers count as before; it confirms commands without any replica itself.
 
 ## Test
 
-`OldKeeperTest.CommandIsNotConfirmedBeforeTheyHaveFetchedIt` is an expected failure.
+`OldKeeperTest.CommandIsNotConfirmedBeforeTheyHaveFetchedIt` failed before the fix. `PollsOfAnyManagerConfirmACommand` checks progress.
+
+## Costs
+
+Commands take up to about 3 s until a write quorum of the keepers is upgraded.

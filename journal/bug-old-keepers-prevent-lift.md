@@ -7,10 +7,13 @@ Found by an independent tester (a model), whose part was the review of the resto
 
 A keeper of 200f777 drops its former replica when it rewrites its journal.
 
-## Status
+## Fix
 
-Open; no fix was tried, since the old release erases the evidence.
+A restore that would leave a refusal open waits while a node of that release reports a journal of the cluster, and names it. The operator
+starts the absent nodes or upgrades the old ones. A proven restore needs no upgrade. Copying the old nodes' evidence into etcd
+would have needed a second way to lift.
 
 ## Test
 
-`OldKeeperTest.RefusalIsLiftedAfterTheyHaveRewrittenTheirJournals` is an expected failure.
+`OldKeeperTest.RestoreRefusesNoVolumeWhileTheyWouldDiscardTheEvidence`. The script required the refusing restore to succeed; its port
+follows the message first.

@@ -7,10 +7,21 @@ Found by an independent tester (a model), whose part was the review of the resto
 
 A registration changes the set of keepers without a quorum of the previous set.
 
-## Status
+## Fix
 
-Open; no fix was tried. A change would need a quorum of both sets, or an operator's statement that the old nodes are lost.
+The keepers that count are stored in etcd, and change by joint consensus. The added nodes therefore confirm nothing until a
+write quorum of the old ones has synced the change, or the operator has removed or abandoned them.
+
+A change begins only once the new set has a quorum with replicas, because it cannot be reverted: after a rollback to the joint
+record, the old set alone would otherwise confirm commands beside a branch that had completed the change. The first record is
+written with the first placement map. Before that a set may have one member, whose failure would stop every change.
 
 ## Test
 
-`AddedKeeperTest.RestoreWaitsForThem` is an expected failure.
+`AddedKeeperTest` and `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand`. The script required the creation to
+succeed. Its port accepts the timeout, and still requires a confirmed volume to remain.
+
+## Costs
+
+While a write quorum of the keepers is down, adding or draining nodes no longer makes commands succeed again. A change
+takes two writes to etcd.

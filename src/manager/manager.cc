@@ -47,14 +47,16 @@ class ActiveManager final : public Manager {
         placement_(
             loop, context_.store, context_.rpc_client, *rpc_server_,
             [this] { return context_.cache.list_storage_nodes(); }, options.placement),
-        services_{context_, placement_, *backend_} {
+        services_{context_, placement_, *backend_, options.has_metadata_replicas} {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
+    context_.replicas.get_polled_replicas().register_method(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));
     registration_ = register_in_each_generation(options);
     connection_keeper_ = keep_host_connections(context_);
+    keeper_changes_ = context_.replicas.change_keepers_continuously();
   }
 
   // The server's handlers use the placement controller, which needs the server to be constructed.
@@ -212,6 +214,7 @@ class ActiveManager final : public Manager {
   AdminServices services_;
   Future<> registration_;
   Future<> connection_keeper_;
+  Future<> keeper_changes_;
 };
 
 }  // namespace

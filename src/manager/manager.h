@@ -24,6 +24,8 @@ struct ManagerOptions {
   std::string advertised_address;
   std::string metrics_url;
   PlacementOptions placement;
+  // False only in tests of the manager alone, in which no node has a journal.
+  bool has_metadata_replicas = true;
 };
 
 // A stateless manager: it answers the nodes' control messages and performs the operator's commands.

@@ -52,7 +52,8 @@ struct TestManager : TestProcess {
         manager(*start_manager(loop, network, store,
                                {.node_name = name,
                                 .listen_address = name,
-                                .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 8}})) {}
+                                .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 8},
+                                .has_metadata_replicas = false})) {}
 
   SimulatedMetadataStore store;
   std::unique_ptr<Manager> manager;

@@ -102,9 +102,15 @@ void NodeJournal::load_file() {
   }
 }
 
+proto::MetadataPosition NodeJournal::make_position_with_terms() const {
+  proto::MetadataPosition position = position_;
+  *position.mutable_terms() = terms_;
+  return position;
+}
+
 proto::RestoreReportRequest NodeJournal::describe_contents() const {
   proto::RestoreReportRequest report;
-  *report.mutable_position() = position_;
+  *report.mutable_position() = make_position_with_terms();
   if (replica_position_.revision() != 0) {
     *report.mutable_replica_position() = replica_position_;
   }
@@ -115,20 +121,33 @@ proto::RestoreReportRequest NodeJournal::describe_contents() const {
   return report;
 }
 
+void NodeJournal::update_former_contents(const proto::JournalUpdate& update) {
+  std::map<std::uint64_t, FormerContents> known_contents = std::exchange(former_contents_, {});
+  for (const proto::FormerContents& stored : update.former_contents()) {
+    FormerContents& contents = known_contents[stored.restore_id()];
+    contents.report = stored.report();
+    contents.replica.apply_snapshot(stored.replica());
+  }
+  for (const proto::Refusal& refusal : update.position().refusals()) {
+    if (auto known = known_contents.extract(refusal.restore_id())) {
+      former_contents_.insert(std::move(known));
+    } else {
+      former_contents_[refusal.restore_id()] = {describe_contents(), replica_};
+    }
+  }
+}
+
 void NodeJournal::apply_update(const proto::JournalUpdate& update) {
-  if (update.has_former_report() || !update.position().is_unproven()) {
-    former_report_ = update.former_report();
-    former_replica_ = {};
-    former_replica_.apply_snapshot(update.former_replica());
-  } else if (!position_.is_unproven()) {
-    former_report_ = describe_contents();
-    former_replica_ = replica_;
+  update_former_contents(update);
+  if (update.position().has_terms() || update.position().term_id() != position_.term_id()) {
+    terms_ = update.position().terms();
   }
   if (update.position().generation() != position_.generation()) {
     recent_entries_.clear();
     dropped_revision_ = 0;
   }
   position_ = update.position();
+  position_.clear_terms();
   dropped_revision_ = std::max(dropped_revision_, update.dropped_revision());
   if (update.has_replica_changes()) {
     replica_.apply_snapshot(update.replica_changes());
@@ -160,12 +179,14 @@ void NodeJournal::record_update(proto::JournalUpdate update) {
 
 proto::JournalUpdate NodeJournal::make_complete_update() const {
   proto::JournalUpdate update;
-  *update.mutable_position() = position_;
+  *update.mutable_position() = make_position_with_terms();
   update.set_dropped_revision(dropped_revision_);
-  if (position_.is_unproven()) {
-    *update.mutable_former_report() = former_report_;
-    *update.mutable_former_replica() =
-        former_replica_.make_snapshot(former_report_.replica_position(), 0);
+  for (const auto& [restore_id, contents] : former_contents_) {
+    proto::FormerContents& stored = *update.add_former_contents();
+    stored.set_restore_id(restore_id);
+    *stored.mutable_report() = contents.report;
+    *stored.mutable_replica() =
+        contents.replica.make_snapshot(contents.report.replica_position(), 0);
   }
   if (replica_position_.revision() != 0) {
     *update.mutable_replica_changes() = replica_.make_snapshot(replica_position_, 0);

@@ -59,14 +59,21 @@ class NodeJournal {
  private:
   static constexpr Duration kSyncInterval = std::chrono::seconds(1);
 
+  struct FormerContents {
+    proto::RestoreReportRequest report;
+    MetadataReplica replica;
+  };
+
   void load_file();
   proto::MetadataPosition make_request_position() const;
   void bind_device();
   Status accept_position(const proto::MetadataPosition& position);
   void record_new_entries(proto::JournalUpdate update);
+  void update_former_contents(const proto::JournalUpdate& update);
   void apply_update(const proto::JournalUpdate& update);
   void record_update(proto::JournalUpdate update);
   proto::JournalUpdate make_complete_update() const;
+  proto::MetadataPosition make_position_with_terms() const;
   proto::RestoreReportRequest describe_contents() const;
   Future<> write_continuously();
 
@@ -95,10 +102,10 @@ class NodeJournal {
   Condition registration_lost_;
 
   proto::MetadataPosition position_;
+  proto::TermList terms_;  // Of position_, which omits them. Empty if they are unknown.
   std::map<std::string, proto::MetadataEntry> recent_entries_;
   Revision dropped_revision_ = 0;
-  proto::RestoreReportRequest former_report_;  // Empty unless position_ is unproven.
-  MetadataReplica former_replica_;
+  std::map<std::uint64_t, FormerContents> former_contents_;  // By each refusal's restore_id.
   MetadataReplica replica_;
   proto::MetadataPosition replica_position_;
   proto::MetadataSnapshot replica_pages_;  // Of a transfer in progress.

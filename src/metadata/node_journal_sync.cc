@@ -122,7 +122,8 @@ void NodeJournal::register_methods(RpcServer& server) {
 Future<Result<Message<proto::UpdateReplicaResponse>>> NodeJournal::update_replica(
     const PeerIdentity& peer, Message<proto::UpdateReplicaRequest> request) {
   if (!sync_task_.is_pending()) {
-    co_return make_error(ErrorCode::kUnsupported, "shard_index={} has no journal", shard_index_);
+    co_return make_error(ErrorCode::kFailedPrecondition, "shard_index={} has no journal",
+                         shard_index_);
   }
   Message<proto::UpdateReplicaResponse> response;
   if (!options_.keeps_replica) {
@@ -184,7 +185,10 @@ proto::RestoreReportRequest NodeJournal::make_report() const {
   proto::RestoreReportRequest report = describe_contents();
   report.set_shard_index(shard_index_);
   report.set_incarnation(is_registered_ ? incarnation_ : 0);
-  *report.mutable_former_report() = former_report_;
+  report.set_keeps_former_reports(true);
+  for (const auto& [restore_id, contents] : former_contents_) {
+    (*report.mutable_former_reports())[restore_id] = contents.report;
+  }
   if (options_.list_log_epochs) {
     const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
     report.mutable_log_epochs()->insert(epochs.begin(), epochs.end());
@@ -205,12 +209,16 @@ Future<> NodeJournal::send_report(Endpoint manager) {
     registration_lost_.notify_all();
   }
   const bool accepts_pages = response->body.accepts_pages();
-  const bool is_former = response->body.needs_former_replica();
-  const MetadataReplica& replica = is_former ? former_replica_ : replica_;
+  const std::uint64_t refusal_id = response->body.refusal_id();
   Revision revision = 0;
   for (bool has_page = response->body.needs_replica(); has_page;) {
+    const auto former = former_contents_.find(refusal_id);
+    if (refusal_id != 0 && former == former_contents_.end()) {
+      co_return;
+    }
+    const MetadataReplica& replica = refusal_id != 0 ? former->second.replica : replica_;
     const proto::MetadataPosition& position =
-        is_former ? former_report_.replica_position() : replica_position_;
+        refusal_id != 0 ? former->second.report.replica_position() : replica_position_;
     const proto::MetadataSnapshot page =
         accepts_pages ? replica.make_page(position, revision) : replica.make_snapshot(position, 0);
     response = co_await rpc_client_.call<proto::RestoreReportResponse>(

@@ -1,15 +1,13 @@
 // I22 when storage nodes join while a write quorum of the earlier keepers is down.
 
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
 
 class AddedKeeperTest : public RestoreTest {
  protected:
-  // Confirms the volume "first" with a new node for each stopped one. Then only those run again.
-  void confirm_without(const std::vector<std::string>& names, const KeyValueList& next_etcd) {
+  void replace_keepers(const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
     }
@@ -18,7 +16,18 @@ class AddedKeeperTest : public RestoreTest {
       cluster.add_node(NodeType::kStorage, cluster.get_node(name).rack);
     }
     simulator.run_for(3s);
-    create_spare_volume("first");
+  }
+
+  void try_creation(const std::string& name) {
+    if (create_detached_volume(name, 5s).is_ok()) {
+      confirmed_names.push_back(name);
+    }
+  }
+
+  // Creates the volume "first" with a new node for each stopped one. Then only those run again.
+  void create_without(const std::vector<std::string>& names, const KeyValueList& next_etcd) {
+    replace_keepers(names);
+    try_creation("first");
     crash_nodes(NodeType::kStorage);
     crash_nodes(NodeType::kHost);
     replace_etcd(next_etcd, {NodeType::kManager});
@@ -27,26 +36,67 @@ class AddedKeeperTest : public RestoreTest {
     }
     simulator.run_for(3s);
   }
+
+  void expect_confirmed_volumes() {
+    for (const std::string& name : confirmed_names) {
+      ASSERT_OK(get_status(show_volume(name)));
+    }
+  }
+
+  std::vector<std::string> confirmed_names;
 };
 
-TEST_F(AddedKeeperTest, RestoreWaitsForThem) {
-  confirm_without({"storage0", "storage1", "storage2", "storage3"}, make_empty_etcd());
-  const bool is_restored = restore_backup({"host0", "host1", "host2", "host3"}).is_ok();
-  expect_at_most("returning_keepers_hide_added_ones",
-                 is_restored && !show_volume("first").is_ok() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+TEST_F(AddedKeeperTest, TheyConfirmNothingThatARestoreWithoutThemUndoes) {
+  create_without({"storage0", "storage1", "storage2", "storage3"}, make_empty_etcd());
+  ASSERT_OK(get_status(restore_backup({"host0", "host1", "host2", "host3"})));
+  expect_confirmed_volumes();
 }
 
 TEST_F(AddedKeeperTest, EarlierKeepersConfirmNothingThatARestoreUndoes) {
-  confirm_without({"storage1", "storage2"}, etcd_snapshot);
-  const bool is_confirmed = create_detached_volume("second", 5s).is_ok();
+  create_without({"storage1", "storage2"}, etcd_snapshot);
+  try_creation("second");
   start_nodes(NodeType::kStorage);
   start_nodes(NodeType::kHost);
   ASSERT_OK(get_status(restore_backup()));
-  const bool is_undone =
-      !show_volume("first").is_ok() || (is_confirmed && !show_volume("second").is_ok());
-  expect_at_most("added_keepers_split_write_quorum", is_undone ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_FALSE(confirmed_names.empty());
+  expect_confirmed_volumes();
+}
+
+TEST_F(AddedKeeperTest, TheyCountOnceALostKeeperIsRemoved) {
+  replace_keepers({"storage1", "storage2"});
+  create_unconfirmed_volume("first");
+  admin::v1::RemoveNodeRequest request;
+  request.set_name("storage1");
+  request.set_accept_rollback_risk(true);
+  ASSERT_OK(get_status(call_manager(&Manager::remove_node, request)));
+  // Of the first keepers, only storage3 remains.
+  cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
+  ASSERT_OK(get_status(create_detached_volume("second", 5s)));
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  const auto response = restore_backup({"storage0", "storage2"});
+  ASSERT_OK(get_status(response));
+  EXPECT_EQ(response->refused_volumes_size(), 0);
+  EXPECT_EQ(response->volume_count(), 4);
+}
+
+TEST_F(AddedKeeperTest, DrainOfSilentKeepersDoesNotReplaceTheirQuorum) {
+  replace_keepers({"storage1", "storage2"});
+  for (const char* name : {"storage1", "storage2"}) {
+    admin::v1::DrainNodeRequest request;
+    request.set_name(name);
+    EXPECT_FALSE(call_manager(&Manager::drain_node, request, 2s).is_ok());
+  }
+  create_unconfirmed_volume("first");
+}
+
+TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {
+  configure_log();
+  RestoreScenario scenario(1, {});
+  scenario.crash_nodes(NodeType::kStorage);
+  EXPECT_EQ(scenario.create_detached_volume("first", 8s).get_status().get_code(),
+            ErrorCode::kTimeout);
+  scenario.start_nodes(NodeType::kStorage);
+  ASSERT_OK(get_status(scenario.create_detached_volume("first")));
 }
 
 }  // namespace

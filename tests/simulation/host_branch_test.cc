@@ -1,7 +1,6 @@
 // I22: a rollback across a branch with two terms that only the hosts know.
 
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -9,7 +8,15 @@ namespace {
 class HostBranchRestoreTest : public RestoreTest {
  protected:
   // volume1 is detached in the copy of etcd. The hosts are paused afterwards.
-  void roll_back_after(absl::FunctionRef<void()> run_commands) {
+  void roll_back_after(absl::FunctionRef<void()> run_commands, int restart_count = 1) {
+    stop_keepers();
+    add_revisions(50);
+    restart_managers(restart_count);
+    run_commands();
+    roll_back_etcd();
+  }
+
+  void stop_keepers() {
     ASSERT_OK(change_attachment(1, ""));
     get_volumes()[0]->set_enabled(false);
     get_volumes()[1]->set_enabled(false);
@@ -18,11 +25,18 @@ class HostBranchRestoreTest : public RestoreTest {
       cluster.crash_node(*node, CrashMode::kProcessKill);
     }
     take_backups();
-    add_revisions(50);
-    crash_nodes(NodeType::kManager);
-    start_nodes(NodeType::kManager);
+  }
+
+  void restart_managers(int count) {
+    for (; count > 0; --count) {
+      crash_nodes(NodeType::kManager);
+      start_nodes(NodeType::kManager);
+      simulator.run_for(100ms);
+    }
     simulator.run_for(3s);
-    run_commands();
+  }
+
+  void roll_back_etcd() {
     simulator.run_for(2s);
     set_hosts_paused(true);
     replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
@@ -46,8 +60,8 @@ class HostBranchRestoreTest : public RestoreTest {
     ASSERT_OK(get_status(restore_backup()));
   }
 
-  bool is_update_undone(int later_revision_count) {
-    roll_back_after([this] { ASSERT_OK(change_paid_iops(0, 1234)); });
+  bool is_update_undone(int later_revision_count, int restart_count = 1) {
+    roll_back_after([this] { ASSERT_OK(change_paid_iops(0, 1234)); }, restart_count);
     EXPECT_TRUE(change_paid_iops(0, 4321).is_ok());
     add_revisions(later_revision_count);
     simulator.run_for(2s);  // The keepers fetch them.
@@ -80,8 +94,48 @@ TEST_F(HostBranchRestoreTest, UpdateOnTheLongerBranchIsNotUndone) {
 }
 
 TEST_F(HostBranchRestoreTest, UpdateOnTheShorterBranchIsNotUndone) {
-  expect_at_most("host_branch_overrides_confirmed_commands", is_update_undone(0) ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_FALSE(is_update_undone(0));
+}
+
+TEST_F(HostBranchRestoreTest, UpdateIsNotUndoneByABranchWithMoreTermsThanAJournalKeeps) {
+  EXPECT_FALSE(is_update_undone(0, 130));
+}
+
+TEST_F(HostBranchRestoreTest, UpdatesOfDifferentVolumesOnBothBranchesRemain) {
+  stop_keepers();
+  ASSERT_OK(change_paid_iops(0, 1234));
+  add_revisions(50);
+  restart_managers(1);
+  roll_back_etcd();
+  ASSERT_OK(change_paid_iops(1, 4321));
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume0")->paid_iops(), 1234);
+  EXPECT_EQ(show_volume("volume1")->paid_iops(), 4321);
+  EXPECT_NE(show_volume("volume0")->state(), "refused");
+}
+
+TEST_F(HostBranchRestoreTest, AttachmentRemainsIfTheOtherBranchHasNoCommand) {
+  roll_back_after([this] { ASSERT_OK(change_attachment(1, "host2")); });
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume1")->attached_host(), "host2");
+}
+
+TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplicasIsRefused) {
+  ASSERT_OK(change_attachment(0, ""));
+  stop_keepers();
+  for (const auto& names : {std::pair("host0", "host1"), std::pair("host2", "host3")}) {
+    set_hosts_paused(true);
+    replace_etcd(etcd_snapshot, {NodeType::kManager});
+    cluster.set_paused(cluster.get_node(names.first), false);
+    cluster.set_paused(cluster.get_node(names.second), false);
+    admin::v1::AttachVolumeRequest request;
+    request.set_name("volume1");
+    request.set_host(names.first);
+    ASSERT_OK(get_status(call_manager(&Manager::attach_volume, request)));
+  }
+  start_nodes(NodeType::kStorage);
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume1")->state(), "refused");
 }
 
 }  // namespace

@@ -265,8 +265,12 @@ TEST_F(RestoreTest, MigrationThatWasPreparedAfterTheBackupCanBeCommitted) {
     ASSERT_OK(run_step("prepare", migration.prepare_destination(kProgressTimeout)));
     replace_etcd(make_empty_etcd(), {NodeType::kManager});
     ASSERT_OK(get_status(restore_backup()));
+    // A write on the source would take the volume back after the commit.
+    get_volumes()[0]->set_enabled(false);
+    simulator.run_for(2s);
     ASSERT_OK(run_step("commit", migration.commit_migration(kProgressTimeout)));
     EXPECT_EQ(show_volume("volume0")->attached_host(), "host2");
+    get_volumes()[0]->set_enabled(true);
     ASSERT_OK(run_step("settle", migration.settle_migration(kProgressTimeout)));
   }
   ASSERT_OK(verify_data());

@@ -1,59 +1,115 @@
 // Restores while the storage nodes still run a release without synced and former replicas.
 
 #include <deque>
+#include <tuple>
 
-#include "metadata/metadata_replica.h"
+#include "proto/restore.pb.h"
+#include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
 
-using OldKeeperTest = RestoreTest;
+// Stands in for a stopped storage node, and polls one manager. It knows no UpdateReplicaRequest,
+// and reports to a restore without a replica.
+class OldKeeper {
+ public:
+  OldKeeper(SimulatedCluster& cluster, const std::string& name, const std::string& manager_name)
+      : loop_(cluster.get_operator_loop()),
+        manager_{manager_name, manager_name + ":7000"},
+        network_(cluster.get_fabric(), loop_, PeerIdentity{name, "storage"}),
+        client_(loop_, network_),
+        server_(loop_) {
+    server_.start(*network_.listen(name + ":7000"));
+  }
+
+  void start_polling() { poll_task_ = poll_continuously(); }
+
+ private:
+  Future<> poll_continuously() {
+    proto::SyncMetadataRequest request;
+    request.set_replica_revision(0);
+    const CallOptions options{.timeout = 1s};
+    while (true) {
+      const auto response =
+          co_await client_.call<proto::SyncMetadataResponse>(manager_, request, options);
+      if (response.is_ok() && response->body.is_restoring()) {
+        request.mutable_position()->set_restore_id(response->body.position().restore_id());
+        proto::RestoreReportRequest report;
+        *report.mutable_position() = request.position();
+        std::ignore =
+            co_await client_.call<proto::RestoreReportResponse>(manager_, report, options);
+      } else if (response.is_ok()) {
+        *request.mutable_position() = response->body.position();
+        request.set_replica_revision(request.position().revision());
+      }
+      co_await loop_.sleep_for(1s);
+    }
+  }
+
+  SimulatedEventLoop& loop_;
+  Endpoint manager_;
+  SimulatedNetwork network_;
+  RpcClient client_;
+  RpcServer server_;
+  Future<> poll_task_;
+};
+
+class OldKeeperTest : public RestoreTest {
+ protected:
+  OldKeeperTest() {
+    for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+      cluster.crash_node(*node, CrashMode::kProcessKill);
+      keepers.emplace_back(cluster, node->name, "manager0");
+    }
+  }
+
+  Manager& get_manager(const std::string& name) {
+    return cluster.get_manager(cluster.get_node(name));
+  }
+
+  // A keeper's poll then never shows the latest revision.
+  Future<> add_revisions_continuously() {
+    while (true) {
+      std::ignore = cluster.get_metadata_server().commit({.mutations = {{"filler", "1"}}});
+      co_await cluster.get_operator_loop().sleep_for(100ms);
+    }
+  }
+
+  std::deque<OldKeeper> keepers;
+};
 
 TEST_F(OldKeeperTest, CommandIsNotConfirmedBeforeTheyHaveFetchedIt) {
-  // These know no UpdateReplicaRequest, and have not polled yet.
-  std::deque<SimulatedNetwork> networks;
-  std::deque<RpcServer> servers;
-  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
-    cluster.crash_node(*node, CrashMode::kProcessKill);
-    SimulatedNetwork& network = networks.emplace_back(
-        cluster.get_fabric(), cluster.get_operator_loop(), PeerIdentity{node->name, "storage"});
-    servers.emplace_back(cluster.get_operator_loop()).start(*network.listen(node->name + ":7000"));
-  }
-  expect_at_most("old_keepers_confirm_without_sync",
-                 create_detached_volume("created", 5s).is_ok() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(create_detached_volume("created", 5s).get_status().get_code(), ErrorCode::kTimeout);
 }
 
-TEST_F(OldKeeperTest, RefusalIsLiftedAfterTheyHaveRewrittenTheirJournals) {
-  const std::vector<std::string> absent_names{"storage0", "storage1"};
-  for (const std::string& name : absent_names) {
-    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+TEST_F(OldKeeperTest, PollsOfAnyManagerConfirmACommand) {
+  std::ranges::for_each(keepers, &OldKeeper::start_polling);
+  const Future<> revisions = add_revisions_continuously();
+  for (const char* name : {"manager0", "manager1"}) {
+    admin::v1::CreateVolumeRequest request;
+    request.set_name(name);
+    request.set_size_bytes(kMiB);
+    request.set_paid_iops(500);
+    auto creation = get_manager(name).create_volume(request, 5s);
+    ASSERT_OK(get_status(simulator.run_until_ready(creation)));
   }
+}
+
+TEST_F(OldKeeperTest, RestoreRefusesNoVolumeWhileTheyWouldDiscardTheEvidence) {
+  std::ranges::for_each(keepers, &OldKeeper::start_polling);
+  simulator.run_for(2s);
   replace_etcd(make_empty_etcd(), {});
-  ASSERT_EQ(restore_backup(absent_names)->refused_volumes_size(), 2);
-  simulator.run_for(3s);
-  for (const char* name : {"storage2", "storage3"}) {
-    // A start rewrites the file as one frame.
-    SimulatedNode& node = cluster.get_node(name);
-    cluster.crash_node(node, CrashMode::kProcessKill);
-    cluster.start_node(node);
-    simulator.run_for(3s);
-    cluster.crash_node(node, CrashMode::kProcessKill);
-    std::string_view contents = node.journals[0];
-    proto::JournalUpdate update;
-    ASSERT_OK(take_file_frame(contents, update));
-    ASSERT_TRUE(update.has_former_report());
-    update.clear_former_report();
-    update.clear_former_replica();
-    node.journals[0].clear();
-    append_file_frame(node.journals[0], update);
-  }
+  admin::v1::RestoreMetadataRequest request;
+  request.set_contents(backup);
+  auto restore = get_manager("manager0").restore_metadata(request, 15s);
+  EXPECT_THAT(std::string(simulator.run_until_ready(restore).get_status().get_message()),
+              testing::HasSubstr("storage0 runs an earlier release"));
+
+  keepers.clear();
   start_nodes(NodeType::kStorage);
-  expect_at_most("old_keepers_prevent_lift", restore_backup()->refused_volumes_size(), 0,
-                 ExpectedFailure{.regression_limit = 2});
+  EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
 }
 
 }  // namespace

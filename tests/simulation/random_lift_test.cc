@@ -294,6 +294,39 @@ class LiftScenario : ModelCluster {
         object.may_stay_refused |= is_former ? has_lost_deletion : has_lost_commands;
       }
     }
+    return verify_final_lift();
+  }
+
+  // Each of several restores lacks the state directories, which then return in any order.
+  Status run_repeated_refusals() {
+    RETURN_IF_ERROR(wait_for_health());
+    std::vector<std::map<std::string, std::string>> journal_sets;
+    RETURN_IF_ERROR(run_commands(true));
+    for (std::uint64_t count = random.generate_between(2, 3); count > 0; --count) {
+      if (journal_sets.empty() || random.generate_bool(0.6)) {
+        restore_.set_contents(call_manager(&Manager::back_up_metadata)->contents());
+      }
+      RETURN_IF_ERROR(run_commands(true));
+      simulator.run_for(2s);
+      replace_etcd(make_empty_etcd(),
+                   [this] { restart_nodes(NodeType::kStorage, /*exchanges_journals=*/true); });
+      journal_sets.push_back(std::exchange(absent_journals_, {}));
+      RETURN_IF_ERROR(restore_metadata());
+      RETURN_IF_ERROR(run_commands(true));
+    }
+    while (!journal_sets.empty()) {
+      std::swap(journal_sets.back(), journal_sets[random.generate_below(journal_sets.size())]);
+      absent_journals_ = std::move(journal_sets.back());
+      journal_sets.pop_back();
+      restart_nodes(NodeType::kStorage, /*exchanges_journals=*/true);
+      RETURN_IF_ERROR(restore_metadata());
+      RETURN_IF_ERROR(run_commands(true));
+    }
+    return verify_final_lift();
+  }
+
+ private:
+  Status verify_final_lift() {
     for (int count = 0; count < 2; ++count) {
       RETURN_IF_ERROR(restore_metadata());
     }
@@ -303,7 +336,6 @@ class LiftScenario : ModelCluster {
     return cluster.get_violation();
   }
 
- private:
   Status wait_for_health() {
     return simulator.run_until_ready(cluster.wait_for_health("ok", kTimeout));
   }
@@ -437,6 +469,10 @@ class LiftScenario : ModelCluster {
 
 TEST(RandomRestoreTest, LiftKeepsTheDataAndTheCommandsOfBothHistories) {
   expect_seeds_pass([](std::uint64_t seed) { return LiftScenario(seed).run_scenario(); });
+}
+
+TEST(RandomRestoreTest, RepeatedRefusalsAreLiftedInAnyOrder) {
+  expect_seeds_pass([](std::uint64_t seed) { return LiftScenario(seed).run_repeated_refusals(); });
 }
 
 }  // namespace

@@ -519,16 +519,33 @@ TEST_F(RestoreFaultTest, ManagerOnAnEmptiedEtcdWaitsForTheWitnesses) {
   EXPECT_EQ(simulator.run_until_ready(deletion).get_status().get_code(), ErrorCode::kRefused);
 }
 
-TEST_F(RestoreFaultTest, ForeignBackupDoesNotClaimAnEmptyEtcd) {
+class ForeignBackupTest : public RestoreFaultTest {
+ protected:
+  void expect_no_claim(proto::MetadataSnapshot foreign) {
+    foreign.set_is_complete(true);
+    foreign.mutable_position()->set_cluster_id(2);
+    api::RestoreMetadataRequest request;
+    append_file_frame(*request.mutable_contents(), foreign);
+    EXPECT_FALSE(call_manager(&Manager::restore_metadata, request, 6s).is_ok());
+    start_data_plane();
+    expect_complete_restore();
+  }
+};
+
+TEST_F(ForeignBackupTest, DoesNotClaimAnEmptyEtcd) {
   start_control_plane_alone(make_empty_etcd());
-  proto::MetadataSnapshot foreign;
-  foreign.set_is_complete(true);
-  foreign.mutable_position()->set_cluster_id(2);
-  api::RestoreMetadataRequest request;
-  append_file_frame(*request.mutable_contents(), foreign);
-  EXPECT_FALSE(call_manager(&Manager::restore_metadata, request, 6s).is_ok());
-  start_data_plane();
-  ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+  expect_no_claim({});
+}
+
+TEST_F(ForeignBackupTest, DoesNotClaimAnEtcdWithOneReinstalledNode) {
+  start_control_plane_alone(make_empty_etcd());
+  cluster.wipe_node(cluster.get_node("storage3"));
+  cluster.start_node(cluster.get_node("storage3"));
+  simulator.run_for(3s);
+  proto::MetadataSnapshot snapshot;
+  std::string_view contents = backup;
+  ASSERT_OK(take_file_frame(contents, snapshot));
+  expect_no_claim(snapshot);
 }
 
 TEST_F(RestoreFaultTest, RunningHostThatIsRefusedDegradesTheHealth) {

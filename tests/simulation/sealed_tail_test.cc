@@ -312,6 +312,12 @@ TEST_F(SealedTailTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
   options.rack_count = 6;
   start_with_backlog();
   SimulatedNode& holder = find_spare_host();
+  // The owner is lost below, so it must not be the holder's mirror.
+  admin::v1::DrainNodeRequest drain;
+  drain.set_name(owner->name);
+  drain.set_mode(admin::v1::DrainNodeRequest::START);
+  ASSERT_OK(
+      get_status(run_operation(cluster->call_manager(&Manager::drain_node, drain, kTimeout))));
   write_tail_to_owner_only();
   set_device_latency(*owner, 1s);
   ASSERT_OK(run_operation(attach_volume(holder)));

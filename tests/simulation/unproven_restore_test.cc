@@ -3,7 +3,6 @@
 #include "metadata/record_keys.h"
 #include "proto/placement.pb.h"
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -240,6 +239,25 @@ TEST_F(UpdatedVolumeRestoreTest, LiftKeepsTheUpdatesOfBothHistories) {
   EXPECT_EQ(show_volume("updated")->limit_iops(), 20000);
 }
 
+TEST_F(UpdatedVolumeRestoreTest, DefaultWeightFollowsTheLiftedRate) {
+  update.clear_paid_iops();
+  update.set_weight(0);
+  ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  EXPECT_EQ(show_volume("updated")->weight(), 9000);
+}
+
+TEST_F(UnprovenRestoreTest, DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(delete_volume("volume1"));
+  }
+  EXPECT_EQ(delete_volume("later").get_code(), ErrorCode::kRefused);
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(delete_volume("unknown"));
+}
+
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
   cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
   api::RemoveNodeRequest request;
@@ -350,19 +368,76 @@ TEST_F(UnprovenRestoreTest, InterruptedLiftKeepsTheRecordsOfTheReturningEtcd) {
   ASSERT_OK(verify_data());
 }
 
-TEST_F(UnprovenRestoreTest, SecondRefusalOfANewerVolumeIsLifted) {
-  create_spare_volume("created");
-  take_backups();
+// The state directories that replaced the first ones are absent too during a second restore, whose
+// backup lists the volume "created".
+class SecondRefusalTest : public UnprovenRestoreTest {
+ protected:
+  void SetUp() override {
+    UnprovenRestoreTest::SetUp();
+    create_spare_volume("created");
+    ASSERT_OK(change_paid_iops(0, 1234));
+    take_backups();
+    ASSERT_OK(change_paid_iops(0, 4321));
+  }
+
+  void refuse_again() {
+    crash_nodes(NodeType::kStorage);
+    first_journals = std::exchange(absent_journals, {});
+    exchange_storage_journals();
+    second_journals = absent_journals;
+    replace_etcd(make_empty_etcd(), {NodeType::kStorage});
+    ASSERT_THAT(restore_backup()->refused_volumes(), testing::Contains("created"));
+    simulator.run_for(5s);
+  }
+
+  std::vector<std::string> list_refusals_with(const std::map<std::string, std::string>& journals) {
+    absent_journals = journals;
+    mount_state_directories();
+    const auto response = restore_backup();
+    simulator.run_for(5s);
+    return {response->refused_volumes().begin(), response->refused_volumes().end()};
+  }
+
+  std::map<std::string, std::string> first_journals;
+  std::map<std::string, std::string> second_journals;
+};
+
+TEST_F(SecondRefusalTest, IsLiftedBeforeTheFirst) {
+  refuse_again();
+  EXPECT_THAT(list_refusals_with(second_journals), ElementsAre("volume0", "volume1"));
+  ASSERT_THAT(list_refusals_with(first_journals), IsEmpty());
+  EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(SecondRefusalTest, IsLiftedAfterTheFirst) {
+  refuse_again();
+  EXPECT_THAT(list_refusals_with(first_journals), ElementsAre("created"));
+  ASSERT_OK(change_attachment(0, "host1"));
+  simulator.run_for(2s);
+  ASSERT_THAT(list_refusals_with(second_journals), IsEmpty());
+  EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(SecondRefusalTest, DelaysTheLiftOfTheFirstIfItLacksADeletion) {
+  ASSERT_OK(delete_volume("volume1"));
+  simulator.run_for(3s);
+  refuse_again();
+  EXPECT_THAT(list_refusals_with(first_journals), testing::Contains("volume0"));
+  EXPECT_THAT(list_refusals_with(second_journals), IsEmpty());
+  EXPECT_EQ(show_volume("volume1").get_status().get_code(), ErrorCode::kNotFound);
+}
+
+TEST_F(SecondRefusalTest, ReplicasFromBeforeTheFirstRefusalDoNotProveALaterBackup) {
   crash_nodes(NodeType::kStorage);
-  absent_journals.clear();
   exchange_storage_journals();
+  second_journals = absent_journals;
   replace_etcd(make_empty_etcd(), {NodeType::kStorage});
-  ASSERT_THAT(restore_backup()->refused_volumes(), testing::Contains("created"));
-  mount_state_directories();
-  ASSERT_OK(get_status(restore_backup()));
-  expect_at_most("second_refusal_is_permanent",
-                 show_volume("created")->state() == "refused" ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("created"));
+  simulator.run_for(5s);
+  EXPECT_THAT(list_refusals_with(second_journals), IsEmpty());
+  EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
 }
 
 TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {

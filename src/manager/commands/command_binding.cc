@@ -1,6 +1,7 @@
 #include "manager/commands/command_binding.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -110,6 +111,32 @@ Future<Result<Transaction>> check_tombstones(Operation& operation, std::string k
   }
   transaction.comparisons.push_back({bucket_key, bucket->revision()});
   co_return transaction;
+}
+
+Future<Status> validate_absence(ManagerContext& context, std::string key) {
+  if (!context.store.get_history().generation.is_unproven()) {
+    co_return Status();
+  }
+  MetadataCache& cache = context.cache;
+  const Status status = co_await cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  const auto bucket =
+      parse_record<proto::TombstoneRecord>(cache.get_entry(make_tombstone_key(key)));
+  CO_RETURN_IF_ERROR(bucket);
+  const bool is_repeated =
+      bucket->revision() > cache.get_entry_revision(kGenerationKey) &&
+      std::ranges::count(bucket->tombstones(), key, &proto::TombstoneRecord::Tombstone::key) > 0;
+  const bool were_refusals_deleted =
+      cache.get_entry_revision(kDeletionKey) != 0 &&
+      std::ranges::none_of(std::views::values(cache.get_volumes()), is_unproven);
+  if (is_repeated || were_refusals_deleted) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::kRefused,
+                       "the metadata has no {}, but it was restored without a proof that it is "
+                       "complete, so nothing was deleted. Repeat the command if a later `twinblk "
+                       "metadata restore` lists that name",
+                       key);
 }
 
 }  // namespace twinblk

@@ -24,4 +24,8 @@ Future<Result<Revision>> commit_deletion(ManagerContext& context, std::string ke
 // check valid.
 Future<Result<Transaction>> check_tombstones(Operation& operation, std::string key);
 
+// Call it before a deletion reports that `key` does not exist. It fails while the lift of a refusal
+// may bring that key back (I22), unless the command repeats a deletion.
+Future<Status> validate_absence(ManagerContext& context, std::string key);
+
 }  // namespace twinblk

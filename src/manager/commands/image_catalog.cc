@@ -151,6 +151,10 @@ Future<Result<admin::v1::DeleteImageResponse>> try_delete_image(
   }
   admin::v1::DeleteImageResponse response;
   response.set_was_present(operation.image_request_id.has_value());
+  if (!response.was_present()) {
+    const Status status = co_await validate_absence(context, make_image_key(request.name()));
+    CO_RETURN_IF_ERROR(status);
+  }
   co_return std::move(response);
 }
 

@@ -102,6 +102,9 @@ Future<Status> Operation::wait_before_retry(Status error) {
 }
 
 Future<Status> Operation::replicate_changes() {
+  if (!services.has_metadata_replicas) {
+    co_return Status();
+  }
   pending_step =
       "the change is in effect, but a loss of etcd would undo it, because too few of the storage "
       "nodes that replicate the metadata have stored it";
@@ -122,7 +125,8 @@ Future<Status> Operation::replicate_changes() {
 
 Future<Status> Operation::confirm_allocation() {
   pending_step = "fewer than half of the storage nodes that replicate the metadata have answered";
-  return context.replicas.confirm_history();
+  return services.has_metadata_replicas ? context.replicas.confirm_history()
+                                        : Future<Status>::make_ready();
 }
 
 Status Operation::make_timeout_error(Duration timeout) const {

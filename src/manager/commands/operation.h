@@ -27,6 +27,7 @@ struct AdminServices {
   ManagerContext& context;
   PlacementController& placement;
   Backend& backend;
+  bool has_metadata_replicas = true;  // See ManagerOptions.
   VolumeIdAllocator id_allocator{context.loop, context.records};
   PagedSurvey list_survey;
   TaskSet notifications;

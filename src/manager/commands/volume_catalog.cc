@@ -130,11 +130,13 @@ void mark_changed_rates(const admin::v1::UpdateVolumeRequest& request,
                         const proto::VolumeRecord& record, Transaction& transaction) {
   const auto mark_field = [&](std::string_view name, bool is_changed) {
     if (is_changed) {
-      transaction.mutations.push_back({make_update_key(record.id(), name), "1"});
+      transaction.mutations.push_back(
+          {make_update_key(record.id(), name), std::to_string(record.revision())});
     }
   };
   mark_field("paid_iops", request.has_paid_iops());
   mark_field("weight", request.has_weight());
+  mark_field("default_weight", request.has_weight() && request.weight() == 0);
   mark_field("limit_iops", request.has_limit_iops());
 }
 
@@ -392,8 +394,9 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   CO_RETURN_IF_ERROR(apply_update(record, request));
   proto::VolumeView view = volume->view;
   const std::vector<std::string> hosts = list_exporting_hosts(record);
+  const bool may_be_merged = operation.context.store.get_history().generation.is_unproven();
   if (!has_same_parameters(record, volume->get_record()) ||
-      (is_unproven(record) && record.update_command_id() != operation.get_command_id())) {
+      (may_be_merged && record.update_command_id() != operation.get_command_id())) {
     CO_RETURN_IF_ERROR(check_bound_update(operation, record));
     Transaction transaction;
     for (const std::string& host : hosts) {
@@ -407,7 +410,7 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
         std::ranges::move(reservation->mutations, std::back_inserter(transaction.mutations));
       }
     }
-    if (is_unproven(record)) {
+    if (may_be_merged) {
       mark_changed_rates(request, record, transaction);
     }
     record.set_update_command_id(operation.get_command_id());
@@ -441,6 +444,11 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
   }
   admin::v1::DeleteVolumeResponse response;
   response.set_was_present(operation.volume_id.value_or(0) != 0);
+  if (!response.was_present()) {
+    const Status status =
+        co_await validate_absence(operation.context, make_name_key(request.name()));
+    CO_RETURN_IF_ERROR(status);
+  }
   co_return std::move(response);
 }
 

@@ -45,7 +45,7 @@ Future<Result<Message<Response>>> call_method(ControlService* service, GuardedSt
   const std::uint64_t restore_id = store->get_position().restore_id();
   Result<Response> body = co_await (service->*method)(peer, std::move(request.body));
   CO_RETURN_IF_ERROR(body);
-  position = store->sign_position();
+  position = store->sign_position(position);
   if (position.restore_id() != restore_id || !store->check_state().is_ok()) {
     co_return make_error(ErrorCode::kUnavailable, "the metadata was superseded during the call");
   }

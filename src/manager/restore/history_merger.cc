@@ -1,5 +1,6 @@
 #include "manager/restore/history_merger.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -46,6 +47,43 @@ proto::ClusterRecord unite_id_ranges(const proto::ClusterRecord& former,
   return united;
 }
 
+// See make_update_key().
+Revision read_update_revision(const PlanValues& values, const std::string& key) {
+  const auto entry = values.find(key);
+  Revision revision = 0;
+  return entry != values.end() && absl::SimpleAtoi(entry->second, &revision) ? revision : 0;
+}
+
+// Applies to `volume` each update of `other` that is later than those of its own history.
+void merge_updates(const proto::VolumeRecord& other, const PlanValues& other_values,
+                   const PlanValues& own_values, proto::VolumeRecord& volume) {
+  const auto read_revision = [&](const PlanValues& values, std::string_view field_name) {
+    return read_update_revision(values, make_update_key(volume.id(), field_name));
+  };
+  const auto is_later = [&](std::string_view field_name) {
+    return read_revision(other_values, field_name) > read_revision(own_values, field_name);
+  };
+  volume.set_size_bytes(std::max(volume.size_bytes(), other.size_bytes()));
+  bool has_default_weight = volume.weight() == volume.paid_iops();
+  if (is_later("paid_iops")) {
+    volume.set_paid_iops(other.paid_iops());
+  }
+  if (is_later("weight")) {
+    volume.set_weight(other.weight());
+    has_default_weight =
+        read_revision(other_values, "default_weight") == read_revision(other_values, "weight");
+  }
+  if (has_default_weight) {
+    volume.set_weight(volume.paid_iops());
+  }
+  if (is_later("limit_iops")) {
+    volume.set_limit_iops(other.limit_iops());
+  }
+  if (volume.limit_iops() != 0) {
+    volume.set_limit_iops(std::max(volume.limit_iops(), volume.paid_iops()));
+  }
+}
+
 class HistoryMerger {
  public:
   HistoryMerger(const MergeInput& input, PlanValues& values)
@@ -76,10 +114,23 @@ class HistoryMerger {
     if (former_cluster_.first_volume_id() != 0) {
       store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
     }
+    copy_refusal_keys();
     return true;
   }
 
  private:
+  // The lift of an earlier refusal needs them.
+  void copy_refusal_keys() {
+    for (const auto& [key, value] : input_.former) {
+      if (key.starts_with(kUpdateKeyPrefix) &&
+          read_update_revision(input_.former, key) > read_update_revision(values_, key)) {
+        values_[key] = value;
+      } else if (key.starts_with(kRefusalKeyPrefix)) {
+        values_.emplace(key, value);
+      }
+    }
+  }
+
   bool was_deleted_since(std::uint64_t id) const {
     return !keys_.contains(id) && is_volume_id_allocated(cluster_, id);
   }
@@ -142,6 +193,11 @@ class HistoryMerger {
       return;
     }
     if (const auto key = keys_.find(image.id()); key != keys_.end()) {
+      // The lift of an earlier refusal has completed it.
+      if (!record.is_complete() &&
+          find_record<proto::ImageRecord>(values_, key->second)->is_complete()) {
+        return;
+      }
       values_.erase(key->second);
     }
     image.set_name(choose_name(image.name(), image.id(), make_image_key));
@@ -151,29 +207,19 @@ class HistoryMerger {
 
   void add_volume(proto::VolumeRecord volume) {
     const std::string key = make_volume_key(volume.id());
-    const auto refused = find_record<proto::VolumeRecord>(values_, key);
-    if (was_deleted_since(volume.id()) || (refused && !is_unproven(*refused))) {
+    auto current = find_record<proto::VolumeRecord>(values_, key);
+    if (was_deleted_since(volume.id())) {
       return;
     }
-    if (refused) {
+    if (current && !is_unproven(*current)) {
+      merge_updates(volume, input_.former, values_, *current);
+      store_record(values_, key, *std::move(current));
+      return;
+    }
+    if (current) {
       COUNT_PROBE("manager.restore_lifted_refusal");
       end_exports(volume);
-      volume.set_size_bytes(std::max(volume.size_bytes(), refused->size_bytes()));
-      if (values_.contains(make_update_key(volume.id(), "paid_iops"))) {
-        if (volume.weight() == volume.paid_iops()) {
-          volume.set_weight(refused->paid_iops());
-        }
-        volume.set_paid_iops(refused->paid_iops());
-      }
-      if (values_.contains(make_update_key(volume.id(), "weight"))) {
-        volume.set_weight(refused->weight());
-      }
-      if (values_.contains(make_update_key(volume.id(), "limit_iops"))) {
-        volume.set_limit_iops(refused->limit_iops());
-      }
-      if (volume.limit_iops() != 0) {
-        volume.set_limit_iops(std::max(volume.limit_iops(), volume.paid_iops()));
-      }
+      merge_updates(*current, values_, input_.former, volume);
       erase_object(values_, key);
     }
     if (const auto name = image_names_.find(volume.image().id()); name != image_names_.end()) {

@@ -56,6 +56,35 @@ Status validate_backup_cluster(std::uint64_t backup_cluster_id, std::uint64_t cl
   return {};
 }
 
+std::set<std::string> list_required_nodes(const proto::MetadataSnapshot& backup,
+                                          const std::set<std::string>& lost_nodes) {
+  std::set<std::string> names;
+  for (const proto::NodeRecord& node : list_snapshot_nodes(backup)) {
+    if (is_reporting_node(node) && !lost_nodes.contains(node.name())) {
+      names.insert(node.name());
+    }
+  }
+  return names;
+}
+
+// A node of an earlier release discards its journal when it learns of a new generation.
+Status validate_evidence_is_kept(const RestorePlan& plan, const RestoreReports& reports,
+                                 const std::set<std::string>& lost_nodes) {
+  const Generation& generation = plan.history.generation;
+  for (const auto& [shard, report] : reports) {
+    if (generation.is_unproven() && !report.keeps_former_reports() &&
+        report.position().cluster_id() == generation.cluster_id() &&
+        !lost_nodes.contains(shard.first)) {
+      return make_error(ErrorCode::kTimeout,
+                        "the records are not proven to be current, and node {} runs an earlier "
+                        "release, which would discard what a later restore needs to prove them. "
+                        "Start any absent storage nodes, or upgrade every host and storage node",
+                        shard.first);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void MetadataRestorer::register_methods(RpcServer& server) {
@@ -79,7 +108,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   if (store_.get_history().generation.state() == Generation::STATE_RESTORING) {
     CO_RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
     response.body.set_is_restoring(true);
-    *response.body.mutable_position() = store_.sign_position();
+    *response.body.mutable_position() = store_.sign_position(request.body.position());
     // A node that joined a completed restore would look like the witness of a rollback.
     const std::uint64_t restore_id = response.body.position().restore_id();
     if (request.body.position().restore_id() != restore_id) {
@@ -102,9 +131,12 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   }
   CO_RETURN_IF_ERROR(store_.check_state());
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
-  *response.body.mutable_position() = store_.sign_position();
+  *response.body.mutable_position() = store_.sign_position(request.body.position());
+  if (request.body.has_replica_revision() && !request.body.accepts_pages()) {
+    context_.replicas.get_polled_replicas().record_poll(peer.name, request.body);
+  }
   if (request.body.has_replica_revision() &&
-      context_.cache.get_replica_keepers().contains(peer.name) &&
+      context_.cache.get_replica_keepers().get_recipients().contains(peer.name) &&
       request.body.replica_revision() < store_.get_history().revision) {
     const MetadataReplica& replica = store_.get_replica();
     const proto::MetadataPosition position = store_.get_position();
@@ -153,7 +185,9 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
   RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
   if (peer.role != "storage") {
     request.body.clear_replica_position();
-    request.body.mutable_former_report()->clear_replica_position();
+    for (auto& [restore_id, former] : *request.body.mutable_former_reports()) {
+      former.clear_replica_position();
+    }
     request.payload.clear();
   }
   const ReportingShard shard{peer.name, request.body.shard_index()};
@@ -173,17 +207,18 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
     session_->next_transfer_time = now + kTransferInterval;
     response.body.set_needs_replica(true);
     response.body.set_accepts_pages(true);
-    const RestoreSources& sources = session_->sources;
-    response.body.set_needs_former_replica(
-        sources.get_reports(Evidence::kCurrent).at(shard).position().is_unproven() &&
-        !sources.list_needed_replicas(Evidence::kCurrent).contains(shard));
+    const std::uint64_t refusal_id = to_integer(session_->needed_replicas.at(shard));
+    if (lists_refusal(session_->sources.get_reports(Evidence::kCurrent).at(shard).position(),
+                      refusal_id)) {
+      response.body.set_refusal_id(refusal_id);
+    }
   }
   return response;
 }
 
 // Its commit stops every command, so etcd's contents are read only afterwards.
-Future<Status> MetadataRestorer::begin_restore(Generation generation,
-                                               std::uint64_t backup_cluster_id) {
+Future<Status> MetadataRestorer::begin_restore(Generation generation, const Command& command) {
+  const std::uint64_t backup_cluster_id = command.backup.position().cluster_id();
   const Result<KeyValue> map_version =
       co_await store_.get_raw_store().read_key("placement/version");
   CO_RETURN_IF_ERROR(map_version);
@@ -200,10 +235,13 @@ Future<Status> MetadataRestorer::begin_restore(Generation generation,
     }
   } else if (!has_map) {
     // No witness can correct the id during the restore, so a foreign backup must not set it.
-    if (!store_.get_membership().has_possible_member(backup_cluster_id, context_.loop.get_time())) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "no node of the cluster has reported; start them, and check that any "
-                           "backup is from their cluster");
+    if (!store_.get_membership().has_possible_member(
+            backup_cluster_id, list_required_nodes(command.backup, command.lost_nodes),
+            context_.loop.get_time())) {
+      co_return make_error(
+          ErrorCode::kTimeout,
+          "no node of the cluster has reported with its state; start them, pass --lost-node for "
+          "each one that is lost for good, and check that any backup is from their cluster");
     }
     generation.set_cluster_id(backup_cluster_id);
     generation.clear_contents_revision();
@@ -236,8 +274,14 @@ Future<Status> MetadataRestorer::begin_session() {
   co_return Status();
 }
 
+void MetadataRestorer::update_needed_replicas(const Command& command) {
+  session_->sources.update_refusals();
+  session_->needed_replicas =
+      session_->sources.list_replicas_to_request(command.lost_nodes, context_.loop.get_time());
+}
+
 Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
-                                                const RestorePlan* former_plan) const {
+                                                const FormerPlans& former_plans) const {
   const RestoreSources& sources = session_->sources;
   const Generation& generation = session_->generation;
   const RestoreSource* source = sources.select_source(Evidence::kCurrent);
@@ -252,34 +296,41 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
        .witness = generation.witness(),
        .used_generation = std::max(generation.generation(), command.backup.position().generation()),
        .restore_id = generation.restore_id(),
-       .former_plan = former_plan,
+       .refusals = sources.get_refusals(),
+       .former_plans = &former_plans,
        .idle_branches = sources.list_idle_branches(*source)});
 }
 
-Result<RestorePlan> MetadataRestorer::make_former_plan(const Command& command,
-                                                       const RestorePlan& plan) const {
+Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
+                                                        const RestorePlan& plan) const {
   const RestoreSources& sources = session_->sources;
-  const RestoreSource* source = sources.select_source(Evidence::kFormer);
-  if (!sources.has_open_refusal() || source == nullptr ||
-      !sources.list_needed_replicas(Evidence::kFormer).empty()) {
-    return RestorePlan();
-  }
   std::set<std::string> absent_nodes = command.lost_nodes;
   for (const auto& node : list_records<proto::NodeRecord>(plan.values, kNodeKeyPrefix)) {
     if (node.is_removed()) {
       absent_nodes.insert(node.name());
     }
   }
-  Result<RestorePlan> former_plan = plan_restore({.source = *source,
-                                                  .reports = sources.get_reports(Evidence::kFormer),
-                                                  .lost_nodes = std::move(absent_nodes),
-                                                  .restore_id = session_->generation.restore_id()});
-  // Only the former source may list a node that has not reported.
-  if (former_plan.is_ok() ? former_plan->is_source_proven
-                          : former_plan.get_status().get_code() == ErrorCode::kTimeout) {
-    return former_plan;
+  FormerPlans former_plans;
+  for (const proto::Refusal& refusal : sources.get_refusals()) {
+    const Evidence evidence{refusal.restore_id()};
+    const RestoreSource* source = sources.select_source(evidence);
+    if (source == nullptr || !sources.list_needed_replicas(evidence).empty()) {
+      continue;
+    }
+    Result<RestorePlan> former_plan =
+        plan_restore({.source = *source,
+                      .reports = sources.get_reports(evidence),
+                      .lost_nodes = absent_nodes,
+                      .restore_id = session_->generation.restore_id()});
+    // Only the former source may list a node that has not reported.
+    if (former_plan.get_status().get_code() == ErrorCode::kTimeout) {
+      return former_plan.get_status();
+    }
+    if (former_plan.is_ok() && former_plan->is_source_proven) {
+      former_plans[refusal.restore_id()] = *std::move(former_plan);
+    }
   }
-  return RestorePlan();
+  return former_plans;
 }
 
 Future<Status> MetadataRestorer::finish_restore(const Command& command, Generation generation) {
@@ -289,14 +340,18 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
   if (!staged->empty()) {
     co_return co_await write_plan(std::move(generation), *staged, /*is_staged=*/true);
   }
-  Result<RestorePlan> plan = make_plan(command, nullptr);
+  // Reports may have arrived during the read.
+  update_needed_replicas(command);
+  Result<RestorePlan> plan = make_plan(command, {});
   CO_RETURN_IF_ERROR(plan);
-  const Result<RestorePlan> former_plan = make_former_plan(command, *plan);
-  CO_RETURN_IF_ERROR(former_plan);
-  if (!former_plan->values.empty()) {
-    plan = make_plan(command, &*former_plan);
+  const Result<FormerPlans> former_plans = make_former_plans(command, *plan);
+  CO_RETURN_IF_ERROR(former_plans);
+  if (!former_plans->empty()) {
+    plan = make_plan(command, *former_plans);
     CO_RETURN_IF_ERROR(plan);
   }
+  CO_RETURN_IF_ERROR(validate_evidence_is_kept(
+      *plan, session_->sources.get_reports(Evidence::kCurrent), command.lost_nodes));
   session_->unregistered_shards = plan->unregistered_shards;
   for (const auto& [node_name, shard_index] : plan->unregistered_shards) {
     if (!command.lost_nodes.contains(node_name)) {
@@ -361,7 +416,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
            (command.restore_id != 0 && command.restore_id == generation.restore_id()))) {
         co_return co_await describe_result(generation.generation());
       }
-      step = begin_restore(generation, backup_cluster_id);
+      step = begin_restore(generation, command);
     } else if (!session_ || session_->generation.restore_id() != generation.restore_id()) {
       step = begin_session();
     } else {
@@ -370,8 +425,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
         session_->sources.add_snapshot(command.backup);
       }
       const TimePoint now = context_.loop.get_time();
-      session_->needed_replicas =
-          session_->sources.list_replicas_to_request(command.lost_nodes, now);
+      update_needed_replicas(command);
       if (std::exchange(session_->etcd_revision, history->revision) != history->revision) {
         session_->etcd_change_time = now;
       }

@@ -34,7 +34,7 @@ class MetadataRestorer {
   struct Session {
     proto::GenerationRecord generation;  // As it was when the session began.
     RestoreSources sources;
-    std::set<ReportingShard> needed_replicas;
+    std::map<ReportingShard, Evidence> needed_replicas;
     std::set<ReportingShard> unregistered_shards;
     TimePoint next_transfer_time;
     // etcd's revision, and when it was first seen. It rises only while a manager writes a plan.
@@ -57,11 +57,12 @@ class MetadataRestorer {
   Future<Status> confirm_restore_id();
 
   Future<Result<admin::v1::RestoreMetadataResponse>> try_restore(Command& command);
-  Future<Status> begin_restore(proto::GenerationRecord generation, std::uint64_t backup_cluster_id);
+  Future<Status> begin_restore(proto::GenerationRecord generation, const Command& command);
   Future<Status> begin_session();
-  Result<RestorePlan> make_plan(const Command& command, const RestorePlan* former_plan) const;
-  // The result has no values unless it is proven and may lift the refusals of `plan`.
-  Result<RestorePlan> make_former_plan(const Command& command, const RestorePlan& plan) const;
+  void update_needed_replicas(const Command& command);
+  Result<RestorePlan> make_plan(const Command& command, const FormerPlans& former_plans) const;
+  // Returns the proven ones, which may lift the refusals of `plan`.
+  Result<FormerPlans> make_former_plans(const Command& command, const RestorePlan& plan) const;
   Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);
   Future<Status> write_plan(proto::GenerationRecord generation, const PlanValues& values,
                             bool is_staged);

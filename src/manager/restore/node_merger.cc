@@ -41,6 +41,7 @@ void NodeMerger::copy_node(const proto::NodeRecord& node) {
 }
 
 void NodeMerger::merge_nodes() {
+  const auto former_generation = find_record<proto::GenerationRecord>(former_, kGenerationKey);
   for (const auto& former_node : list_records<proto::NodeRecord>(former_, kNodeKeyPrefix)) {
     const std::string key = make_node_key(former_node.name());
     auto node = find_record<proto::NodeRecord>(values_, key);
@@ -53,6 +54,10 @@ void NodeMerger::merge_nodes() {
         node->shards_size() != former_node.shards_size()) {
       copy_node(former_node);
       continue;
+    }
+    // The lift of an earlier refusal must keep this command too.
+    if (former_generation && former_generation->is_unproven()) {
+      node->set_command_id(former_node.command_id());
     }
     node->set_is_draining(former_node.is_draining());
     // A node that runs may have received data since.

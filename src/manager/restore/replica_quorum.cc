@@ -1,7 +1,9 @@
 #include "manager/restore/replica_quorum.h"
 
+#include <algorithm>
 #include <chrono>
 #include <optional>
+#include <tuple>
 
 #include "base/probe.h"
 #include "manager/context.h"
@@ -12,41 +14,49 @@ namespace {
 
 constexpr Duration kUpdateTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kChangeInterval = std::chrono::milliseconds(500);
 constexpr std::uint64_t kMaxLagMs = 10'000;
 
 // One UpdateReplicaRequest to each keeper.
 class KeeperPoll {
  public:
-  KeeperPoll(ManagerContext& context, Revision revision) : context_(context) {
+  KeeperPoll(ManagerContext& context, KeeperConfiguration keepers, Revision revision)
+      : context_(context), keepers_(std::move(keepers)) {
     request_.set_revision(revision);
-    for (const std::string& name : context.cache.get_replica_keepers()) {
-      const std::string& rack = context.cache.find_node(name)->rack();
-      for (KeeperQuorum* quorum : {&witnesses_, &durable_, &updating_}) {
-        quorum->add_keeper(name, rack);
+    for (const std::string& name : keepers_.get_recipients()) {
+      if (const proto::NodeRecord* node = context.cache.find_node(name)) {
+        calls_.push_back(call_keeper({name, node->shards(0).address()}));
       }
-    }
-    for (const std::string& name : context.cache.get_replica_keepers()) {
-      const proto::NodeRecord& node = *context.cache.find_node(name);
-      calls_.push_back(call_keeper({name, node.shards(0).address()}));
     }
   }
 
-  const KeeperQuorum& get_witnesses() const { return witnesses_; }
-  const KeeperQuorum& get_durable_keepers() const { return durable_; }
+  // The manager had seen these revisions before the keepers showed valid positions.
+  const KeeperRevisions& get_witnessed_revisions() const { return witnessed_revisions_; }
+  const KeeperRevisions& get_durable_revisions() const { return durable_revisions_; }
   // A restore quorum keeps the revision through the loss of more keepers.
   bool is_worth_repeating() const {
-    return !durable_.is_restore_quorum() && updating_.is_restore_quorum();
+    return !keepers_.is_restore_quorum(list_current_keepers()) &&
+           keepers_.is_restore_quorum(updating_names_);
   }
   bool has_refusal() const { return has_refusal_; }
   const std::vector<std::string>& get_lag_descriptions() const { return lag_descriptions_; }
 
   Future<> wait_for_answers(bool needs_every_answer) {
-    while (ended_count_ < calls_.size() && (needs_every_answer || !durable_.is_restore_quorum())) {
+    while (ended_count_ < calls_.size() && (needs_every_answer || !has_sufficient_answers())) {
       co_await call_ended_.wait();
     }
   }
 
  private:
+  std::set<std::string> list_current_keepers() const {
+    return list_keepers_at(durable_revisions_, request_.revision());
+  }
+
+  bool has_sufficient_answers() const {
+    const std::set<std::string> names = list_current_keepers();
+    return keepers_.is_restore_quorum(names) && keepers_.is_selected_quorum(names);
+  }
+
   Future<> call_keeper(Endpoint endpoint) {
     const auto response = co_await context_.call_shard<proto::UpdateReplicaResponse>(
         endpoint, request_, kUpdateTimeout);
@@ -59,35 +69,35 @@ class KeeperPoll {
       }
     } else if (response.get_status().get_code() == ErrorCode::kUnsupported) {
       // During an upgrade, it reports its position and fetches changes only in its own requests.
-      proto::UpdateReplicaResponse assumed;
-      assumed.set_durable_revision(request_.revision());
-      count_response(endpoint.name, assumed);
+      const Revision revision = co_await context_.replicas.get_polled_replicas().find_revision(
+          endpoint.name, request_.revision());
+      durable_revisions_[endpoint.name] = std::min(revision, request_.revision());
+      witnessed_revisions_[endpoint.name] = durable_revisions_[endpoint.name];
     }
     ++ended_count_;
     call_ended_.notify_all();
   }
 
   void count_response(const std::string& name, const proto::UpdateReplicaResponse& response) {
-    witnesses_.count_keeper(name);
-    if (response.durable_revision() >= request_.revision()) {
-      durable_.count_keeper(name);
-      updating_.count_keeper(name);
-    } else if (response.lag_ms() > kMaxLagMs) {
+    witnessed_revisions_[name] = request_.revision();
+    durable_revisions_[name] = std::min(response.durable_revision(), request_.revision());
+    if (response.durable_revision() < request_.revision() && response.lag_ms() > kMaxLagMs) {
       lag_descriptions_.push_back(
           fmt::format("the replica of the metadata on {} has lag_ms={}; check its state_directory "
                       "and its connections to the managers",
                       name, response.lag_ms()));
     } else if (response.position().cluster_id() != 0) {
-      updating_.count_keeper(name);
+      updating_names_.insert(name);
     }
   }
 
   ManagerContext& context_;
+  KeeperConfiguration keepers_;
   proto::UpdateReplicaRequest request_;
   std::size_t ended_count_ = 0;
-  KeeperQuorum witnesses_;
-  KeeperQuorum durable_;
-  KeeperQuorum updating_;  // They answered, and were current within kMaxLagMs.
+  KeeperRevisions witnessed_revisions_;
+  KeeperRevisions durable_revisions_;
+  std::set<std::string> updating_names_;  // They answered, and were current within kMaxLagMs.
   bool has_refusal_ = false;
   std::vector<std::string> lag_descriptions_;
   Condition call_ended_;
@@ -96,12 +106,17 @@ class KeeperPoll {
 
 }  // namespace
 
-Future<Status> ReplicaQuorum::run_round() {
+Future<Result<bool>> ReplicaQuorum::poll_keepers(KeyValue& entry) {
+  const KeeperConfiguration keepers =
+      entry.revision == context_.cache.get_entry_revision(kKeepersKey)
+          ? context_.cache.get_replica_keepers()
+          : KeeperConfiguration(entry.value, context_.cache.list_storage_nodes());
+  const Revision record_revision = entry.revision;
   const Revision revision = context_.store.get_position().latest_revision();
   const TimePoint deadline = context_.loop.get_time() + std::chrono::milliseconds(kMaxLagMs);
   std::optional<KeeperPoll> poll;
   do {
-    poll.emplace(context_, revision);
+    poll.emplace(context_, keepers, revision);
     co_await poll->wait_for_answers(/*needs_every_answer=*/false);
     if (!poll->is_worth_repeating()) {
       break;
@@ -116,12 +131,57 @@ Future<Status> ReplicaQuorum::run_round() {
     CO_RETURN_IF_ERROR(context_.store.check_state());
     CO_RETURN_IF_ERROR(status);
   }
-  durable_revision_ = poll->get_durable_keepers().is_write_quorum() ? revision : 0;
-  confirmed_revision_ = poll->get_witnesses().is_write_quorum() ? revision : 0;
-  if (durable_revision_ == 0) {
+  // Keepers that were replaced before `revision` must not confirm it.
+  Result<KeyValue> current_entry = context_.store.get_replica().find_entry(kKeepersKey);
+  if (context_.store.get_history().revision < revision) {
+    current_entry = co_await context_.store.read_key(kKeepersKey);
+    CO_RETURN_IF_ERROR(current_entry);
+  }
+  entry = *std::move(current_entry);
+  if (entry.revision != record_revision) {
+    co_return false;
+  }
+  durable_revision_ = keepers.find_quorum_revision(poll->get_durable_revisions());
+  confirmed_revision_ = keepers.find_quorum_revision(poll->get_witnessed_revisions());
+  if (durable_revision_ < revision) {
     COUNT_PROBE("manager.revision_not_replicated");
   }
-  co_return Status();
+  std::optional<proto::KeeperRecord> record = keepers.plan_change(
+      list_keepers_at(poll->get_durable_revisions(), std::max<Revision>(record_revision, 1)));
+  // Before the first map there may be one keeper, whose failure would stop every later change.
+  if (!record || !has_placement_map(context_.store.get_replica())) {
+    co_return true;
+  }
+  record->set_revision(record_revision);
+  const auto written = co_await context_.records.write_record(kKeepersKey, *std::move(record));
+  if (!written.is_ok() && written.get_status().get_code() != ErrorCode::kConflict) {
+    co_return true;
+  }
+  current_entry = co_await context_.store.read_key(kKeepersKey);
+  CO_RETURN_IF_ERROR(current_entry);
+  entry = *std::move(current_entry);
+  co_return entry.revision == record_revision;
+}
+
+// A command thus completes the change of keepers that it causes, if that is possible.
+Future<Status> ReplicaQuorum::run_round() {
+  KeyValue entry = context_.cache.get_entry(kKeepersKey);
+  Result<bool> is_complete = false;
+  while (is_complete.is_ok() && !*is_complete) {
+    is_complete = co_await poll_keepers(entry);
+  }
+  co_return is_complete.get_status();
+}
+
+Future<> ReplicaQuorum::change_keepers_continuously() {
+  while (true) {
+    co_await context_.loop.sleep_for(kChangeInterval);
+    if (context_.store.check_state().is_ok() && context_.cache.check_freshness().is_ok() &&
+        has_placement_map(context_.store.get_replica()) &&
+        context_.cache.get_replica_keepers().needs_change()) {
+      std::ignore = co_await run_round();
+    }
+  }
 }
 
 Future<Status> ReplicaQuorum::repeat_rounds(Revision revision, const Revision& reached_revision) {
@@ -159,7 +219,8 @@ Future<Status> ReplicaQuorum::confirm_history() {
 }
 
 Future<std::vector<std::string>> ReplicaQuorum::list_lagging_replicas() {
-  KeeperPoll poll(context_, context_.store.get_position().revision());
+  KeeperPoll poll(context_, context_.cache.get_replica_keepers(),
+                  context_.store.get_position().revision());
   co_await wait_at_most(context_.loop, kUpdateTimeout,
                         poll.wait_for_answers(/*needs_every_answer=*/true));
   co_return poll.get_lag_descriptions();

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "manager/restore/polled_replicas.h"
 #include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
 
@@ -27,12 +28,18 @@ class ReplicaQuorum {
   Future<Status> confirm_history();
   // Describes each keeper that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
+  // Changes the KeeperConfiguration whenever other keepers are selected. It never completes.
+  Future<> change_keepers_continuously();
+  PolledReplicas& get_polled_replicas() { return polled_replicas_; }
 
  private:
+  // `entry` is that of kKeepersKey. Returns false, and updates it, if the keepers have changed.
+  Future<Result<bool>> poll_keepers(KeyValue& entry);
   Future<Status> run_round();
   Future<Status> repeat_rounds(Revision revision, const Revision& reached_revision);
 
   ManagerContext& context_;
+  PolledReplicas polled_replicas_{context_};
   Revision durable_revision_ = 0;    // In a write quorum of the replicas.
   Revision confirmed_revision_ = 0;  // Seen before a write quorum had a valid position.
   CoalescedRead round_{[this] { return run_round(); }};

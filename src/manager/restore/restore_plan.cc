@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "base/probe.h"
 #include "manager/restore/history_merger.h"
@@ -25,10 +26,31 @@ namespace {
 constexpr int kIdGenerationShift = 30;
 constexpr std::size_t kMaxListedNodeCount = 10;
 
+// Zero if the position's terms do not reach back to `revision`.
+std::uint64_t find_term_id(const proto::MetadataPosition& position, Revision revision) {
+  for (const proto::TermList::Term& term : std::views::reverse(position.terms().terms())) {
+    if (term.first_revision() <= revision) {
+      return term.id();
+    }
+  }
+  return 0;
+}
+
+// True if the positions' terms show that their histories differ at `revision`.
+bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
+                     Revision revision) {
+  revision = std::min({revision, first.revision(), second.revision()});
+  const std::uint64_t first_id = find_term_id(first, revision);
+  const std::uint64_t second_id = find_term_id(second, revision);
+  return first_id != 0 && second_id != 0 && first_id != second_id;
+}
+
 class RestorePlanner {
  public:
   explicit RestorePlanner(const RestoreInput& input) : input_(input) {
     plan_.history = input.source.history;
+    const auto& refusals = plan_.history.generation.refusals();
+    refusals_.assign(refusals.begin(), refusals.end());
     for (const proto::MetadataEntry& entry : input.source.snapshot.entries()) {
       if (entry.has_value() && !entry.key().starts_with(kStagedKeyPrefix)) {
         plan_.values[entry.key()] = entry.value();
@@ -51,26 +73,41 @@ class RestorePlanner {
     advance_volume_ids();
     RETURN_IF_ERROR(advance_placement_map());
     plan_.is_source_proven = general_cause_.empty();
-    const bool needs_evidence = !lift_refusals() && may_be_lifted_later();
+    if (input_.former_plans != nullptr) {
+      update_refusals();
+    }
+    const bool needs_evidence = !refusals_.empty();
     find_unregistered_shards();
     mark_absent_nodes(needs_evidence);
+    if (!plan_.is_source_proven) {
+      store_record(plan_.values, kKeepersKey, read_keepers().make_selected_record());
+    }
     if (!needs_evidence) {
-      plan_.values.erase(kDeletionKey);
-      take_nested_values(plan_.values, kUpdateKeyPrefix);
+      take_nested_values(plan_.values, kRefusalKeyPrefix);
     }
     advance_history(needs_evidence);
     return std::move(plan_);
   }
 
  private:
-  bool follows_refusal() const { return input_.source.history.generation.is_unproven(); }
+  struct ReportedEntry {
+    const proto::MetadataEntry* entry;
+    const proto::MetadataPosition* position;
+    std::string_view node_name;
+  };
+
+  KeeperConfiguration read_keepers() const {
+    const auto entry = plan_.values.find(kKeepersKey);
+    return {entry == plan_.values.end() ? std::nullopt : std::optional(entry->second),
+            list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)};
+  }
 
   // A replica trails etcd by about a second. What a node did with a later record is in its journal.
   void merge_recent_entries() {
     const MetadataHistory& history = plan_.history;
     latest_revision_ = history.revision;
     generation_ = std::max(input_.used_generation, history.generation.generation()) + 1;
-    std::vector<const proto::MetadataEntry*> entries;
+    std::vector<ReportedEntry> entries;
     for (const auto& [shard, report] : input_.reports) {
       const proto::MetadataPosition& position = report.position();
       generation_ = std::max(generation_, position.generation() + 1);
@@ -82,7 +119,7 @@ class RestorePlanner {
       }
       for (const proto::MetadataEntry& entry : report.recent_entries()) {
         if (entry.revision() > history.revision) {
-          entries.push_back(&entry);
+          entries.push_back({&entry, &position, shard.first});
         }
       }
       latest_revision_ = std::max(latest_revision_, position.latest_revision());
@@ -94,19 +131,46 @@ class RestorePlanner {
         general_cause_ = fmt::format("{} has seen changes that no node has kept", shard.first);
       }
     }
-    std::ranges::sort(entries, {}, &proto::MetadataEntry::revision);
-    for (const proto::MetadataEntry* entry : entries) {
-      merge_entry(*entry);
+    std::ranges::sort(entries, {}, [](const auto& next) { return next.entry->revision(); });
+    std::map<std::string_view, ReportedEntry> previous_entries;  // By key.
+    for (const ReportedEntry& next : entries) {
+      ReportedEntry& previous = previous_entries.emplace(next.entry->key(), next).first->second;
+      // The history can also branch after the source's end.
+      if (are_diverged_at(*previous.position, *next.position, previous.entry->revision())) {
+        refuse_diverged_entry(next.node_name, *next.entry);
+      }
+      previous = next;
+      merge_entry(*next.entry);
     }
   }
 
-  // A term after the source's end may belong to another branch, which only its records can show.
+  void refuse_diverged_entry(std::string_view node_name, const proto::MetadataEntry& entry) {
+    causes_[entry.key()] = fmt::format("{} changed it after the rollback", node_name);
+  }
+
+  // Empty unless the position's terms show that it may not continue the source.
+  std::optional<Revision> find_reported_branch(const proto::MetadataPosition& position) const {
+    const auto entry = input_.source.branch_revisions.find(position.term_id());
+    return entry == input_.source.branch_revisions.end() ? std::nullopt
+                                                         : std::optional(entry->second);
+  }
+
+  // A term after the source's end may belong to another branch, whose records cannot always
+  // follow the source's.
   bool contradicts_source(const proto::RestoreReportRequest& report) const {
     if (report.position().term_revision() <= plan_.history.revision) {
       return false;
     }
     const auto cluster = find_record<proto::ClusterRecord>(plan_.values, std::string(kClusterKey));
+    const std::optional<Revision> branch_revision = find_reported_branch(report.position());
     return std::ranges::any_of(report.recent_entries(), [&](const proto::MetadataEntry& entry) {
+      if (const auto own = revisions_.find(entry.key());
+          branch_revision && entry.key().starts_with(kVolumeKeyPrefix) &&
+          entry.revision() >= *branch_revision &&
+          (entry.revision() <= plan_.history.revision ||
+           (own != revisions_.end() && own->second >= *branch_revision))) {
+        return true;
+      }
       proto::VolumeRecord later;
       if (entry.revision() <= plan_.history.revision || !entry.has_value() ||
           !entry.key().starts_with(kVolumeKeyPrefix) || !later.ParseFromString(entry.value())) {
@@ -158,15 +222,18 @@ class RestorePlanner {
       return;
     }
     has_discarded_branch_ = true;
-    const Revision branch_revision = plan_.history.find_branch_revision(report.position());
+    const std::optional<Revision> reported_branch = find_reported_branch(report.position());
+    const Revision branch_revision =
+        reported_branch.value_or(plan_.history.find_branch_revision(report.position()));
     // Otherwise the histories may have diverged before the position's term.
-    const bool is_branch_known = branch_revision > report.position().term_revision();
+    const bool is_branch_known =
+        reported_branch || branch_revision > report.position().term_revision();
     for (const proto::MetadataEntry& entry : report.recent_entries()) {
       if (is_branch_known && revisions_[entry.key()] < branch_revision && merge_parameters(entry)) {
         continue;
       }
       if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {
-        causes_[entry.key()] = fmt::format("{} changed it after the rollback", node_name);
+        refuse_diverged_entry(node_name, entry);
       }
     }
     if (report.dropped_revision() >= branch_revision) {
@@ -193,9 +260,8 @@ class RestorePlanner {
       }
       const auto node = find_record<proto::NodeRecord>(plan_.values, make_node_key(shard.first));
       const bool has_missed_refusal =
-          follows_refusal() &&
           report.position().generation() < plan_.history.generation.generation() &&
-          !report.position().is_unproven();
+          input_.source.follows_refusal_after(report.position());
       // merge_histories() clears the incarnation of a shard that has to register again.
       const bool is_proven = general_cause_.empty() && !has_missed_refusal &&
                              plan_.history.is_compatible_with(report.position()) &&
@@ -255,47 +321,37 @@ class RestorePlanner {
   }
 
   // Only the devices of all storage nodes show what another branch did to the map.
-  bool is_only_confirmed_branch(const std::set<std::string>& keepers,
-                                const KeeperQuorum& quorum) const {
+  bool is_only_confirmed_branch(const std::set<std::string>& keepers, bool has_write_quorum) const {
     const auto is_outranked = [&](const std::string& name) {
       const auto report = input_.reports.find({name, 0});
       return report != input_.reports.end() && report->second.has_replica_position() &&
-             (quorum.is_write_quorum() || input_.idle_branches.contains(report->first));
+             (has_write_quorum || input_.idle_branches.contains(report->first));
     };
     return !keepers.empty() && input_.lost_nodes.empty() &&
            std::ranges::all_of(keepers, is_outranked);
   }
 
+  bool has_contained_replica(const std::string& name) const {
+    const auto report = input_.reports.find({name, 0});
+    // A state directory from before a refusal may have been absent while another one confirmed.
+    return report != input_.reports.end() && report->second.has_replica_position() &&
+           plan_.history.is_compatible_with(report->second.position()) &&
+           !input_.source.follows_refusal_after(report->second.position()) &&
+           input_.source.contains_position(report->second.replica_position());
+  }
+
   Status check_nodes() {
     std::vector<std::string> missing_names;
-    KeeperQuorum quorum;
-    std::size_t replica_count = 0;
-    const auto nodes = list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix);
-    const std::set<std::string> keepers = select_replica_keepers(nodes);
-    for (const proto::NodeRecord& node : nodes) {
-      if (node.is_removed() || node.role() == proto::NODE_ROLE_MANAGER) {
+    for (const auto& node : list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)) {
+      if (!is_reporting_node(node)) {
         continue;
       }
       bool has_reported = true;
-      bool has_replica = false;
       for (std::uint32_t index = 0; std::cmp_less(index, node.shards_size()); ++index) {
-        const auto report = input_.reports.find({node.name(), index});
-        has_reported = has_reported && report != input_.reports.end();
-        has_replica =
-            has_replica || (has_reported && report->second.has_replica_position() &&
-                            plan_.history.is_compatible_with(report->second.position()) &&
-                            input_.source.contains_position(report->second.replica_position()));
+        has_reported = has_reported && input_.reports.contains({node.name(), index});
       }
       if (!has_reported && !input_.lost_nodes.contains(node.name())) {
         missing_names.push_back(node.name());
-      }
-      // A lost keeper counts too: the survivors may have been down while it followed etcd.
-      if (keepers.contains(node.name())) {
-        quorum.add_keeper(node.name(), node.rack());
-        if (has_replica) {
-          quorum.count_keeper(node.name());
-          ++replica_count;
-        }
       }
     }
     if (const std::size_t missing_count = missing_names.size(); missing_count > 0) {
@@ -305,10 +361,16 @@ class RestorePlanner {
                         "--lost-node for each one that is lost for good",
                         missing_count, fmt::join(missing_names, ", "));
     }
-    if (!quorum.is_restore_quorum() && !is_only_confirmed_branch(keepers, quorum) &&
+    // A lost keeper counts too: the survivors may have been down while it followed etcd.
+    const KeeperConfiguration configuration = read_keepers();
+    const std::set<std::string> keepers = configuration.list_members();
+    std::set<std::string> names = keepers;
+    std::erase_if(names, [this](const std::string& name) { return !has_contained_replica(name); });
+    if (!configuration.is_restore_quorum(names) &&
+        !is_only_confirmed_branch(keepers, configuration.is_write_quorum(names)) &&
         !is_etcd_intact()) {
       general_cause_ = fmt::format("only {} of {} storage nodes have a replica of the metadata",
-                                   replica_count, keepers.size());
+                                   names.size(), keepers.size());
     }
     return {};
   }
@@ -469,8 +531,9 @@ class RestorePlanner {
       const auto report = input_.reports.find({shard.node_name(), shard.shard_index()});
       const auto node =
           find_record<proto::NodeRecord>(plan_.values, make_node_key(shard.node_name()));
-      if (follows_refusal() &&
-          ((report != input_.reports.end() && !report->second.position().is_unproven()) ||
+      if (plan_.history.generation.is_unproven() &&
+          ((report != input_.reports.end() &&
+            input_.source.follows_refusal_after(report->second.position())) ||
            (node && node->is_removed()))) {
         shard.set_needs_inventory(true);
       }
@@ -479,36 +542,62 @@ class RestorePlanner {
     return {};
   }
 
-  // The object's data may have been released, so no former record can be trusted any more.
-  bool has_unknown_deletion() const {
-    return !general_cause_.empty() && std::ranges::any_of(input_.reports, [&](const auto& report) {
-      return report.second.position().deletion_revision() > input_.source.history.revision;
-    });
+  proto::Refusal describe_refusal() const {
+    proto::Refusal refusal;
+    refusal.set_restore_id(input_.restore_id);
+    refusal.set_source_revision(plan_.history.revision);
+    refusal.set_min_generation(get_revision_generation(latest_revision_));
+    record_unknown_deletion(input_.reports, refusal);
+    return refusal;
   }
 
-  bool may_be_lifted_later() const {
+  // The latest refusal comes first, since its former records have the commands about earlier ones.
+  void update_refusals() {
+    refusals_ = input_.refusals;
+    if (!plan_.is_source_proven) {
+      // The source may precede the restore that used the stored records.
+      take_nested_values(plan_.values, kFormerKeyPrefix);
+      refusals_.push_back(describe_refusal());
+    }
+    bool has_unknown_deletion = false;  // The data of any earlier object may have been released.
+    for (auto refusal = refusals_.end(); refusal != refusals_.begin();) {
+      --refusal;
+      if (lift_refusal(refusal->restore_id(), has_unknown_deletion)) {
+        refusal = refusals_.erase(refusal);
+      } else {
+        has_unknown_deletion |= refusal->has_unknown_deletion();
+      }
+    }
     const bool were_all_deleted =
         unproven_volume_count_ == 0 && volume_count_ > 0 && plan_.values.contains(kDeletionKey);
-    return !has_unknown_deletion() && (!general_cause_.empty() || plan_.has_former_records ||
-                                       (follows_refusal() && !were_all_deleted));
+    if (were_all_deleted && !plan_.has_former_records) {
+      refusals_.clear();
+    }
   }
 
-  bool lift_refusals() {
-    const PlanValues stored = take_nested_values(plan_.values, kFormerKeyPrefix);
-    // An unproven source may precede the restore that used the stored records.
-    const bool is_stored_valid = !stored.empty() && follows_refusal() && general_cause_.empty();
-    if ((input_.former_plan == nullptr && !is_stored_valid) || has_unknown_deletion()) {
+  // If it returns false, any proven former records are stored for a later restore.
+  bool lift_refusal(std::uint64_t restore_id, bool must_wait) {
+    const std::string prefix = fmt::format("{}{:016x}/", kFormerKeyPrefix, restore_id);
+    const PlanValues stored = take_nested_values(plan_.values, prefix);
+    const auto former_plan = input_.former_plans->find(restore_id);
+    if (former_plan != input_.former_plans->end()) {
+      former_terms_.push_back(&former_plan->second.history.terms);
+    } else if (stored.empty()) {
       return false;
     }
     plan_.has_former_records = true;
-    const PlanValues& former = is_stored_valid ? stored : input_.former_plan->values;
+    const PlanValues& former = stored.empty() ? former_plan->second.values : stored;
+    if (must_wait) {
+      store_nested_values(plan_.values, prefix, former);
+      return false;
+    }
     if (merge_histories(
             {former, input_.reports, generation_, is_map_outdated_, has_every_storage_journal_},
             plan_.values)) {
       return true;
     }
     COUNT_PROBE("manager.restore_deferred_lift");
-    store_nested_values(plan_.values, kFormerKeyPrefix, former);
+    store_nested_values(plan_.values, prefix, former);
     for (auto& volume : list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
       if (const std::string key = make_volume_key(volume.id()); is_unproven(volume)) {
         refuse_volume(volume,
@@ -526,7 +615,7 @@ class RestorePlanner {
       node.set_is_absent(node.role() == proto::NODE_ROLE_STORAGE &&
                          (needs_evidence || node.is_absent()) &&
                          !input_.reports.contains({node.name(), 0}));
-      if (needs_evidence && !follows_refusal()) {
+      if (!plan_.is_source_proven) {
         node.clear_command_id();
       }
       store_record(plan_.values, make_node_key(node.name()), node);
@@ -538,14 +627,15 @@ class RestorePlanner {
     const std::uint64_t cluster_id = record.cluster_id();
     record.Clear();
     record.set_is_unproven(needs_evidence);
+    record.mutable_refusals()->Add(refusals_.begin(), refusals_.end());
     record.set_cluster_id(cluster_id);
     record.set_generation(generation_);
     record.set_restore_id(input_.restore_id);
     for (const auto& [first_revision, term_id] : later_terms_) {
       plan_.history.append_term(term_id, first_revision);
     }
-    if (input_.former_plan != nullptr && plan_.has_former_records) {
-      plan_.history.prepend_terms(input_.former_plan->history.terms);
+    for (const proto::TermList* terms : former_terms_) {
+      plan_.history.prepend_terms(*terms);
     }
     plan_.history.append_term(input_.restore_id, latest_revision_ + 1);
     store_record(plan_.values, kGenerationKey, record);
@@ -560,6 +650,8 @@ class RestorePlanner {
   Revision latest_revision_ = 0;
   // The terms after the snapshot, by first revision. The nodes' positions stay in the history.
   std::map<Revision, std::uint64_t> later_terms_;
+  std::vector<const proto::TermList*> former_terms_;  // Of the former plans that are used.
+  std::vector<proto::Refusal> refusals_;
   std::set<std::string> deleted_keys_;
   // Why one volume, by key, or every volume is not proven to be current.
   std::map<std::string, std::string> causes_;

@@ -3,8 +3,10 @@
 // Computes the metadata of a new generation from what the nodes report (I22). It performs no I/O.
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "manager/restore/plan_values.h"
 #include "manager/restore/restore_sources.h"
@@ -12,6 +14,8 @@
 namespace twinblk {
 
 struct RestorePlan;
+// The proven plans for what preceded each refusal, by its restore_id.
+using FormerPlans = std::map<std::uint64_t, RestorePlan>;
 
 struct RestoreInput {
   const RestoreSource& source;
@@ -20,9 +24,9 @@ struct RestoreInput {
   proto::MetadataPosition witness;    // That showed a rollback, if any did.
   std::uint64_t used_generation = 0;  // The highest one that etcd or the backup shows.
   std::uint64_t restore_id = 0;
-  // The proven plan for what preceded a restore that refused every volume, if there is one.
-  const RestorePlan* former_plan = nullptr;
-  std::set<ReportingShard> idle_branches;  // See RestoreSources::list_idle_branches().
+  std::vector<proto::Refusal> refusals;       // That no restore has lifted, oldest first.
+  const FormerPlans* former_plans = nullptr;  // Null if the result is to be one of them.
+  std::set<ReportingShard> idle_branches;     // See RestoreSources::list_idle_branches().
 };
 
 struct RestorePlan {

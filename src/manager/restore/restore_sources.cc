@@ -48,7 +48,81 @@ bool changes_without_command(std::string_view key) {
          key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/") || key == "node-version";
 }
 
+bool is_idle_since(const RestoreSource& source, Revision revision) {
+  return std::ranges::all_of(source.snapshot.entries(), [revision](const auto& entry) {
+    return entry.revision() < revision || changes_without_command(entry.key());
+  });
+}
+
+Revision find_branch_revision(const MetadataHistory& first, const MetadataHistory& second) {
+  return std::min(find_end_of_common_terms(first, second), find_end_of_common_terms(second, first));
+}
+
+void record_reported_branch(const MetadataHistory& reported, RestoreSource& source) {
+  const Revision branch_revision = find_branch_revision(reported, source.history);
+  if (reported.generation.generation() != source.history.generation.generation() ||
+      branch_revision > std::min(reported.revision, source.history.revision)) {
+    return;
+  }
+  const std::uint64_t term_id = reported.get_position().term_id();
+  source.branch_revisions[term_id] = branch_revision;
+  // The source may precede every reported term. The records of another branch can also follow those
+  // of a branch without commands.
+  if (branch_revision > reported.terms.terms(0).first_revision() &&
+      !is_idle_since(source, branch_revision)) {
+    source.history.diverged_terms[term_id] = branch_revision;
+  }
+}
+
+proto::RestoreReportRequest make_former_report(const proto::RestoreReportRequest& report,
+                                               std::uint64_t restore_id) {
+  if (!lists_refusal(report.position(), restore_id)) {
+    return report;
+  }
+  proto::RestoreReportRequest former;
+  if (report.former_reports().contains(restore_id)) {
+    former = report.former_reports().at(restore_id);
+  }
+  former.set_incarnation(report.incarnation());
+  *former.mutable_log_epochs() = report.log_epochs();
+  return former;
+}
+
 }  // namespace
+
+std::vector<proto::NodeRecord> list_snapshot_nodes(const proto::MetadataSnapshot& snapshot) {
+  std::vector<proto::NodeRecord> nodes;
+  for (const proto::MetadataEntry& entry : snapshot.entries()) {
+    if (proto::NodeRecord node;
+        entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value())) {
+      nodes.push_back(std::move(node));
+    }
+  }
+  return nodes;
+}
+
+bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restore_id) {
+  return std::ranges::count(position.refusals(), restore_id, &proto::Refusal::restore_id) > 0;
+}
+
+bool RestoreSource::follows_refusal_after(const proto::MetadataPosition& position) const {
+  const auto& refusals = history.generation.refusals();
+  return !refusals.empty() && !lists_refusal(position, refusals.rbegin()->restore_id());
+}
+
+void RestoreSources::add_reported_history(const proto::MetadataPosition& position) {
+  if (position.cluster_id() != cluster_id_ || position.terms().terms().empty() ||
+      reported_histories_.contains(position.term_id())) {
+    return;
+  }
+  MetadataHistory& history = reported_histories_[position.term_id()];
+  history.generation.set_generation(position.generation());
+  history.terms = position.terms();
+  history.revision = position.term_revision();
+  for (RestoreSource& source : sources_) {
+    record_reported_branch(history, source);
+  }
+}
 
 void RestoreSources::add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd) {
   Result<MetadataHistory> history = MetadataHistory::parse_snapshot(snapshot);
@@ -57,6 +131,9 @@ void RestoreSources::add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd
     for (RestoreSource& other : sources_) {
       record_diverged_terms(other.history, sources_.back().history);
       record_diverged_terms(sources_.back().history, other.history);
+    }
+    for (const auto& [term_id, reported] : reported_histories_) {
+      record_reported_branch(reported, sources_.back());
     }
   }
 }
@@ -85,16 +162,48 @@ Status RestoreSources::add_report(const ReportingShard& shard, proto::RestoreRep
                       shard.first);
   }
   report_times_[shard] = now;
-  proto::RestoreReportRequest& former = former_reports_[shard];
-  former = report.position().is_unproven() ? report.former_report() : report;
-  former.set_incarnation(report.incarnation());
-  *former.mutable_log_epochs() = report.log_epochs();
-  for (proto::RestoreReportRequest* stored : {&former, &(reports_[shard] = std::move(report))}) {
-    if (stored->replica_position().cluster_id() != cluster_id_) {
-      stored->clear_replica_position();
+  const auto accept_positions = [this](proto::RestoreReportRequest& accepted) {
+    add_reported_history(accepted.position());
+    if (accepted.replica_position().cluster_id() != cluster_id_) {
+      accepted.clear_replica_position();
+    }
+  };
+  accept_positions(report);
+  for (auto& [restore_id, former] : *report.mutable_former_reports()) {
+    accept_positions(former);
+  }
+  reports_[shard] = std::move(report);
+  return {};
+}
+
+void RestoreSources::update_refusals() {
+  const RestoreSource* source = select_source(Evidence::kCurrent);
+  proto::MetadataPosition latest;
+  if (source != nullptr) {
+    latest = source->history.get_position();
+  }
+  for (const auto& [shard, report] : reports_) {
+    if (report.position().generation() > latest.generation()) {
+      latest = report.position();
     }
   }
-  return {};
+  refusals_.assign(latest.refusals().begin(), latest.refusals().end());
+  former_reports_.clear();
+  for (proto::Refusal& refusal : refusals_) {
+    RestoreReports& reports = former_reports_[Evidence{refusal.restore_id()}];
+    for (const auto& [shard, report] : reports_) {
+      reports[shard] = make_former_report(report, refusal.restore_id());
+    }
+    record_unknown_deletion(reports, refusal);
+  }
+}
+
+void record_unknown_deletion(const RestoreReports& reports, proto::Refusal& refusal) {
+  for (const auto& [shard, report] : reports) {
+    if (report.position().deletion_revision() > refusal.source_revision()) {
+      refusal.set_has_unknown_deletion(true);
+    }
+  }
 }
 
 Status RestoreSources::add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page) {
@@ -134,27 +243,29 @@ RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source,
   return votes;
 }
 
+bool RestoreSources::is_candidate(const RestoreSource& source, Evidence evidence) const {
+  const auto refusal =
+      std::ranges::find(refusals_, to_integer(evidence), &proto::Refusal::restore_id);
+  const proto::MetadataPosition position = source.history.get_position();
+  return refusal == refusals_.end() || (position.generation() >= refusal->min_generation() &&
+                                        !lists_refusal(position, refusal->restore_id()));
+}
+
 bool RestoreSources::has_write_quorum(const RestoreSource& source, Evidence evidence) const {
-  std::vector<proto::NodeRecord> nodes;
+  std::optional<std::string> keeper_record;
   for (const proto::MetadataEntry& entry : source.snapshot.entries()) {
-    if (proto::NodeRecord node;
-        entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value())) {
-      nodes.push_back(std::move(node));
+    if (entry.key() == kKeepersKey) {
+      keeper_record = entry.value();
     }
   }
-  const std::set<std::string> keepers = select_replica_keepers(nodes);
-  KeeperQuorum quorum;
-  for (const proto::NodeRecord& node : nodes) {
-    if (keepers.contains(node.name())) {
-      quorum.add_keeper(node.name(), node.rack());
-      const auto report = get_reports(evidence).find({node.name(), 0});
-      if (report != get_reports(evidence).end() && report->second.has_replica_position() &&
-          source.history.is_compatible_with(report->second.position())) {
-        quorum.count_keeper(node.name());
-      }
+  std::set<std::string> names;
+  for (const auto& [shard, report] : get_reports(evidence)) {
+    if (report.has_replica_position() && source.history.is_compatible_with(report.position())) {
+      names.insert(shard.first);
     }
   }
-  return quorum.is_write_quorum();
+  return KeeperConfiguration(keeper_record, list_snapshot_nodes(source.snapshot))
+      .is_write_quorum(names);
 }
 
 // A rollback makes the history branch, and the discarded branch can have the higher revisions. The
@@ -164,7 +275,7 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   const RestoreSource* selected = nullptr;
   std::tuple<bool, bool, bool, std::size_t, bool, Revision, bool> selected_rank;
   for (const RestoreSource& source : sources_) {
-    if (evidence == Evidence::kFormer && source.history.generation.is_unproven()) {
+    if (!is_candidate(source, evidence)) {
       continue;
     }
     const Votes votes = count_votes(source, evidence);
@@ -172,7 +283,7 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
     const std::tuple rank(
         has_quorum || votes.replica_balance >= 0, !votes.has_later_replica, has_quorum,
         votes.supporting_count,
-        evidence == Evidence::kFormer || source.history.is_compatible_with(witness_),
+        evidence != Evidence::kCurrent || source.history.is_compatible_with(witness_),
         source.history.revision, source.is_etcd);
     if ((votes.supporting_count > 0 || votes.opposing_count == 0) &&
         (selected == nullptr || rank > selected_rank)) {
@@ -186,28 +297,17 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
 std::set<ReportingShard> RestoreSources::list_idle_branches(const RestoreSource& source) const {
   std::set<ReportingShard> shards;
   for (const RestoreSource& branch : sources_) {
-    const Revision end_revision =
-        std::min(find_end_of_common_terms(branch.history, source.history),
-                 find_end_of_common_terms(source.history, branch.history));
-    const bool is_idle = std::ranges::all_of(branch.snapshot.entries(), [&](const auto& entry) {
-      return entry.revision() < end_revision || changes_without_command(entry.key());
-    });
+    const bool is_idle =
+        is_idle_since(branch, find_branch_revision(branch.history, source.history));
     for (const auto& [shard, report] : reports_) {
       if (is_idle && report.has_replica_position() &&
+          !source.follows_refusal_after(report.position()) &&
           branch.contains_position(report.replica_position())) {
         shards.insert(shard);
       }
     }
   }
   return shards;
-}
-
-bool RestoreSources::has_open_refusal() const {
-  const proto::GenerationRecord& generation = select_source(Evidence::kCurrent)->history.generation;
-  return generation.is_unproven() || std::ranges::any_of(reports_, [&](const auto& report) {
-           const proto::MetadataPosition& position = report.second.position();
-           return position.is_unproven() && position.generation() > generation.generation();
-         });
 }
 
 std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence) const {
@@ -231,14 +331,21 @@ std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence)
   return shards;
 }
 
-std::set<ReportingShard> RestoreSources::list_replicas_to_request(
+std::map<ReportingShard, Evidence> RestoreSources::list_replicas_to_request(
     const std::set<std::string>& lost_nodes, TimePoint now) const {
-  std::set<ReportingShard> shards = list_needed_replicas(Evidence::kFormer);
-  shards.merge(list_needed_replicas(Evidence::kCurrent));
-  std::erase_if(shards, [&](const ReportingShard& shard) {
-    return lost_nodes.contains(shard.first) && now >= report_times_.at(shard) + kMaxReportInterval;
-  });
-  return shards;
+  std::map<ReportingShard, Evidence> replicas;
+  const auto add_replicas = [&](Evidence evidence) {
+    for (const ReportingShard& shard : list_needed_replicas(evidence)) {
+      if (!lost_nodes.contains(shard.first) || now < report_times_.at(shard) + kMaxReportInterval) {
+        replicas.emplace(shard, evidence);
+      }
+    }
+  };
+  add_replicas(Evidence::kCurrent);
+  for (const auto& [evidence, reports] : former_reports_) {
+    add_replicas(evidence);
+  }
+  return replicas;
 }
 
 }  // namespace twinblk

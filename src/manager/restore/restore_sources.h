@@ -8,9 +8,11 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/types.h"
 #include "manager/store/metadata_history.h"
+#include "proto/metadata.pb.h"
 
 namespace twinblk {
 
@@ -23,14 +25,29 @@ struct RestoreSource {
   bool contains_position(const proto::MetadataPosition& position) const {
     return position.revision() <= history.revision && history.is_compatible_with(position);
   }
+  // True if the position precedes the latest refusal that the source has not lifted.
+  bool follows_refusal_after(const proto::MetadataPosition& position) const;
 
   proto::MetadataSnapshot snapshot;
   MetadataHistory history;
   bool is_etcd = false;
+  // For each reported term that is not known to continue the source, by id: the first revision that
+  // the two histories may not share.
+  std::map<std::uint64_t, Revision> branch_revisions;
 };
 
-// kFormer is what the nodes knew before a restore that refused every volume.
-enum class Evidence : std::uint8_t { kCurrent, kFormer };
+// What the nodes know now or, as the restore_id of a refusal, what they knew before it.
+enum class Evidence : std::uint64_t { kCurrent = 0 };  // NOLINT(performance-enum-size)
+
+std::vector<proto::NodeRecord> list_snapshot_nodes(const proto::MetadataSnapshot& snapshot);
+// True if a restore waits for the node.
+inline bool is_reporting_node(const proto::NodeRecord& node) {
+  return !node.is_removed() && node.role() != proto::NODE_ROLE_MANAGER;
+}
+
+bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restore_id);
+// Sets has_unknown_deletion if one of `reports`, which precede the refusal, shows that.
+void record_unknown_deletion(const RestoreReports& reports, proto::Refusal& refusal);
 
 class RestoreSources {
  public:
@@ -47,20 +64,23 @@ class RestoreSources {
   // Fails if the page does not follow the shard's previous one.
   Status add_replica_page(const ReportingShard& shard, proto::MetadataSnapshot page);
 
+  // Determines the refusals that no restore has lifted. The other methods take the evidence only
+  // of these, and reflect the reports as of this call.
+  void update_refusals();
+  const std::vector<proto::Refusal>& get_refusals() const { return refusals_; }
+
   const RestoreReports& get_reports(Evidence evidence) const {
-    return evidence == Evidence::kCurrent ? reports_ : former_reports_;
+    return evidence == Evidence::kCurrent ? reports_ : former_reports_.at(evidence);
   }
   // Returns null if the reports contradict every source. The result lives as long as this object.
   const RestoreSource* select_source(Evidence evidence) const;
   // The shards whose replica has no command that `source` lacks, even if it is from another branch.
   std::set<ReportingShard> list_idle_branches(const RestoreSource& source) const;
-  // True if a restore has refused every volume and none has lifted that. It requires a source.
-  bool has_open_refusal() const;
   // The shards whose replica may be a better source than the selected one.
   std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
-  // Those of both kinds, except for `lost_nodes` that are silent.
-  std::set<ReportingShard> list_replicas_to_request(const std::set<std::string>& lost_nodes,
-                                                    TimePoint now) const;
+  // One such replica of each shard, except for `lost_nodes` that are silent.
+  std::map<ReportingShard, Evidence> list_replicas_to_request(
+      const std::set<std::string>& lost_nodes, TimePoint now) const;
 
  private:
   struct Votes {
@@ -70,14 +90,19 @@ class RestoreSources {
     bool has_later_replica = false;
   };
 
+  bool is_candidate(const RestoreSource& source, Evidence evidence) const;
   bool has_write_quorum(const RestoreSource& source, Evidence evidence) const;
+  void add_reported_history(const proto::MetadataPosition& position);
   Votes count_votes(const RestoreSource& source, Evidence evidence) const;
 
   std::uint64_t cluster_id_;
   proto::MetadataPosition witness_;
   std::deque<RestoreSource> sources_;
   RestoreReports reports_;
-  RestoreReports former_reports_;
+  std::vector<proto::Refusal> refusals_;
+  std::map<Evidence, RestoreReports> former_reports_;
+  // By the id of a reported term: its history through its first revision.
+  std::map<std::uint64_t, MetadataHistory> reported_histories_;
   std::map<ReportingShard, TimePoint> report_times_;
   std::map<ReportingShard, proto::MetadataSnapshot> partial_replicas_;
   std::set<std::pair<ReportingShard, Revision>> received_replicas_;

@@ -72,7 +72,9 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
         ErrorCode::kRefused,
         "node {} is refused: its device belongs to cluster_id={:x}, but this cluster has {:x}; {}",
         node_name, position.device().cluster_id(), generation.cluster_id(), kDeviceAdvice);
-    return record_refusal(node_name, error, {}, now);
+    Status refusal = record_refusal(node_name, error, {}, now);
+    refusals_.at(node_name).device_cluster_id = position.device().cluster_id();
+    return refusal;
   }
   return {};
 }
@@ -162,24 +164,36 @@ bool ClusterMembership::is_etcd_emptied(std::uint64_t cluster_id, TimePoint now)
       had_placement_map = had_placement_map || !refusal.is_provisional;
     }
   }
-  return had_placement_map && witness_count >= kMinWitnessCount && witness_count > count_members();
+  return had_placement_map && witness_count >= kMinWitnessCount &&
+         witness_count > std::ssize(list_members());
 }
 
-std::ptrdiff_t ClusterMembership::count_members() const {
-  return std::ranges::count_if(replica_.list_entries(std::string(kNodeKeyPrefix)),
-                               [](const KeyValue& entry) {
-                                 const auto node = parse_record<proto::NodeRecord>(entry);
-                                 return node.is_ok() && node->role() != proto::NODE_ROLE_MANAGER;
-                               });
+std::set<std::string> ClusterMembership::list_members() const {
+  std::set<std::string> names;
+  for (const KeyValue& entry : replica_.list_entries(std::string(kNodeKeyPrefix))) {
+    const auto node = parse_record<proto::NodeRecord>(entry);
+    if (node.is_ok() && node->role() != proto::NODE_ROLE_MANAGER) {
+      names.insert(node->name());
+    }
+  }
+  return names;
 }
 
-bool ClusterMembership::has_possible_member(std::uint64_t cluster_id, TimePoint now) const {
-  return count_members() > 0 || std::ranges::any_of(refusals_, [&](const auto& entry) {
-           const Refusal& refusal = entry.second;
-           return refusal.expiry > now &&
-                  (refusal.is_provisional || refusal.journal_cluster_id == 0 ||
-                   refusal.journal_cluster_id == cluster_id);
-         });
+bool ClusterMembership::has_possible_member(std::uint64_t cluster_id,
+                                            const std::set<std::string>& required_names,
+                                            TimePoint now) const {
+  std::set<std::string> names = list_members();
+  for (const auto& [name, refusal] : refusals_) {
+    const std::uint64_t shown_id =
+        refusal.is_provisional ? 0
+                               : std::max(refusal.journal_cluster_id, refusal.device_cluster_id);
+    if (refusal.expiry > now && shown_id == 0) {
+      names.insert(name);
+    } else if (refusal.expiry > now && shown_id == cluster_id) {
+      return true;
+    }
+  }
+  return !names.empty() && std::ranges::includes(names, required_names);
 }
 
 bool ClusterMembership::is_current(const std::string& node_name, const Refusal& refusal,

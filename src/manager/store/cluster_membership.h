@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,8 +38,10 @@ class ClusterMembership {
   bool is_etcd_emptied(std::uint64_t cluster_id, TimePoint now) const;
   std::vector<std::string> list_recent_refusals(TimePoint now) const;
   bool is_refused_member(const std::string& node_name, TimePoint now) const;
-  // True if a host or storage node that may belong to `cluster_id` is registered or was refused.
-  bool has_possible_member(std::uint64_t cluster_id, TimePoint now) const;
+  // True if a refused node shows `cluster_id`. A node without an id could belong to any cluster, so
+  // otherwise one must have registered or been refused, and so must each of `required_names`.
+  bool has_possible_member(std::uint64_t cluster_id, const std::set<std::string>& required_names,
+                           TimePoint now) const;
 
  private:
   struct Refusal {
@@ -48,10 +51,11 @@ class ClusterMembership {
     TimePoint expiry;
     Revision node_revision = 0;  // A registration changes it, and so ends the refusal.
     bool is_member = false;
+    std::uint64_t device_cluster_id = 0;
   };
 
   bool is_current(const std::string& node_name, const Refusal& refusal, TimePoint now) const;
-  std::ptrdiff_t count_members() const;
+  std::set<std::string> list_members() const;
   Status record_refusal(const std::string& node_name, Status error,
                         const proto::MetadataPosition& journal_position, TimePoint now);
   std::uint64_t find_map_id(std::uint64_t cluster_id);

@@ -23,6 +23,7 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMaxOutageWithoutTerm = 1s;
 constexpr Duration kMaxReplicaLag = 3s;        // Of a keeper that runs and reaches a manager.
 constexpr Duration kMaxWitnessDelay = 2500ms;  // Until a running node sends its position.
+constexpr int kMaxSentTermCount = 128;
 // etcd's first write has revision 2, so no key has this one.
 constexpr Revision kImpossibleRevision = 1;
 
@@ -47,9 +48,9 @@ bool is_position_accepted(const MetadataHistory& history, const proto::MetadataP
       position.restore_id() == generation.restore_id()) {
     return true;  // The node reported to the restore.
   }
-  // Its next response would replace a journal that may lift the refusals.
+  // It may run an earlier release, which would discard a journal that may lift the refusals.
   if (generation.is_unproven() && position.generation() < generation.generation() &&
-      position.cluster_id() != 0) {
+      position.cluster_id() != 0 && !position.is_unproven()) {
     return false;
   }
   return history.contains_position(position) && (position.generation() < generation.generation() ||
@@ -117,6 +118,16 @@ proto::MetadataPosition GuardedStore::get_position() const {
   return position;
 }
 
+proto::MetadataPosition GuardedStore::sign_position(const proto::MetadataPosition& node_position) {
+  proto::MetadataPosition position = signer_.sign_position(get_position());
+  if (position.term_id() != node_position.term_id()) {
+    const auto& terms = history_.terms.terms();
+    position.mutable_terms()->mutable_terms()->Add(
+        terms.end() - std::min(terms.size(), kMaxSentTermCount), terms.end());
+  }
+  return position;
+}
+
 proto::MetadataPosition GuardedStore::sign_read_position() {
   proto::MetadataPosition position = get_position();
   if (read_position_.term_id() == position.term_id()) {
@@ -136,11 +147,17 @@ Future<Status> GuardedStore::wait_until_usable() {
   co_return convert_to_unavailable(check_state());
 }
 
-Status GuardedStore::finish_operation(Revision base, Revision raw_revision) {
-  if (base != get_base()) {
+Status GuardedStore::finish_operation(Revision start_revision, Revision raw_revision,
+                                      Revision raw_store_revision) {
+  if (get_revision_generation(start_revision) != history_.generation.generation()) {
     return make_error(ErrorCode::kUnavailable, "the metadata was restored during the call");
   }
   RETURN_IF_ERROR(convert_to_unavailable(check_state()));
+  // The watch may still wait for a member that has stopped, while another one answers.
+  if (add_base(raw_store_revision) < start_revision) {
+    return make_error(ErrorCode::kUnavailable, "etcd went back from revision={} to {}",
+                      start_revision, add_base(raw_store_revision));
+  }
   latest_revision_ = std::max(latest_revision_, add_base(raw_revision));
   return {};
 }
@@ -148,10 +165,10 @@ Status GuardedStore::finish_operation(Revision base, Revision raw_revision) {
 Future<Result<KeyValue>> GuardedStore::read_key(std::string key) {
   const Status status = co_await wait_until_usable();
   CO_RETURN_IF_ERROR(status);
-  const Revision base = get_base();
+  const Revision start_revision = latest_revision_;
   Result<KeyValue> entry = co_await raw_store_.read_key(std::move(key));
   CO_RETURN_IF_ERROR(entry);
-  CO_RETURN_IF_ERROR(finish_operation(base, entry->revision));
+  CO_RETURN_IF_ERROR(finish_operation(start_revision, entry->revision, entry->read_revision));
   entry->revision = add_base(entry->revision);
   entry->read_revision = add_base(entry->read_revision);
   co_return std::move(entry);
@@ -160,10 +177,10 @@ Future<Result<KeyValue>> GuardedStore::read_key(std::string key) {
 Future<Result<KeyValueList>> GuardedStore::read_prefix(std::string prefix) {
   const Status status = co_await wait_until_usable();
   CO_RETURN_IF_ERROR(status);
-  const Revision base = get_base();
+  const Revision start_revision = latest_revision_;
   Result<KeyValueList> list = co_await raw_store_.read_prefix(std::move(prefix));
   CO_RETURN_IF_ERROR(list);
-  CO_RETURN_IF_ERROR(finish_operation(base, list->revision));
+  CO_RETURN_IF_ERROR(finish_operation(start_revision, list->revision, list->revision));
   list->revision = add_base(list->revision);
   for (KeyValue& entry : list->entries) {
     entry.revision = add_base(entry.revision);
@@ -175,6 +192,7 @@ Future<Result<Revision>> GuardedStore::commit(Transaction transaction) {
   const Status status = co_await wait_until_usable();
   CO_RETURN_IF_ERROR(status);
   const Revision base = get_base();
+  const Revision start_revision = latest_revision_;
   // A manager whose watch lags must not write during or after a restore.
   transaction.comparisons.push_back({kGenerationKey, history_.generation.revision()});
   if (history_.generation.is_unproven() &&
@@ -190,7 +208,7 @@ Future<Result<Revision>> GuardedStore::commit(Transaction transaction) {
   }
   const Result<Revision> revision = co_await raw_store_.commit(std::move(transaction));
   CO_RETURN_IF_ERROR(revision);
-  CO_RETURN_IF_ERROR(finish_operation(base, *revision));
+  CO_RETURN_IF_ERROR(finish_operation(start_revision, *revision, *revision));
   co_return add_base(*revision);
 }
 

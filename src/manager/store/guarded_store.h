@@ -56,7 +56,8 @@ class GuardedStore final : public MetadataStore {
 
   // These describe the latest revision that the watch has delivered.
   proto::MetadataPosition get_position() const;
-  proto::MetadataPosition sign_position() { return signer_.sign_position(get_position()); }
+  // For the response to a node that is at `node_position`.
+  proto::MetadataPosition sign_position(const proto::MetadataPosition& node_position);
   // The same for a pushed record, with the revision of the latest read_history() in the same term.
   proto::MetadataPosition sign_read_position();
   const MetadataHistory& get_history() const { return history_; }
@@ -71,8 +72,10 @@ class GuardedStore final : public MetadataStore {
   Revision get_base() const;
   Revision add_base(Revision raw_revision) const;
   Future<Status> wait_until_usable();
-  // Call when a raw operation has returned `raw_revision`.
-  Status finish_operation(Revision base, Revision raw_revision);
+  // Call when a raw operation that began at `start_revision` has returned `raw_revision`, and etcd
+  // was at `raw_store_revision`.
+  Status finish_operation(Revision start_revision, Revision raw_revision,
+                          Revision raw_store_revision);
   Future<Status> verify_history(std::string node_name, proto::MetadataPosition position);
   Status verify_claim(const MetadataHistory& history, const std::string& node_name,
                       const proto::MetadataPosition& position);

@@ -6,7 +6,6 @@
 #include <chrono>
 
 #include "base/probe.h"
-#include "manager/store/replica_keepers.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -143,6 +142,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
     const Result<proto::ClusterRecord> cluster = parse_record<proto::ClusterRecord>(entry);
     records_.cluster = cluster.is_ok() ? *cluster : proto::ClusterRecord();
     status = cluster.get_status();
+  } else if (entry.key == kKeepersKey) {
+    records_.replica_keepers.reset();
   }
   if (status.is_ok()) {
     records_.unreadable_keys.erase(entry.key);
@@ -266,9 +267,9 @@ std::vector<proto::NodeRecord> MetadataCache::list_storage_nodes() const {
   return nodes;
 }
 
-const std::set<std::string>& MetadataCache::get_replica_keepers() {
+const KeeperConfiguration& MetadataCache::get_replica_keepers() {
   if (!records_.replica_keepers) {
-    records_.replica_keepers = select_replica_keepers(list_storage_nodes());
+    records_.replica_keepers.emplace(get_entry(kKeepersKey).value, list_storage_nodes());
   }
   return *records_.replica_keepers;
 }

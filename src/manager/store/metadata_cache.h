@@ -15,6 +15,7 @@
 #include "manager/store/image_table.h"
 #include "manager/store/partner_selector.h"
 #include "manager/store/records.h"
+#include "manager/store/replica_keepers.h"
 #include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
 
@@ -64,8 +65,7 @@ class MetadataCache {
   }
 
   std::vector<proto::NodeRecord> list_storage_nodes() const;
-  // See select_replica_keepers().
-  const std::set<std::string>& get_replica_keepers();
+  const KeeperConfiguration& get_replica_keepers();
   // True only if this cluster allocated the id and the volume or image was deleted since.
   bool is_volume_deleted(std::uint64_t volume_id) const;
   // The latest such ids, of those whose deletion this cache has watched.
@@ -86,7 +86,7 @@ class MetadataCache {
     ImageTable images;
     std::deque<std::uint64_t> removed_ids;  // Of the latest volumes and images, oldest first.
     PartnerSelector partner_selector;
-    std::optional<std::set<std::string>> replica_keepers;  // Computed on demand.
+    std::optional<KeeperConfiguration> replica_keepers;  // Computed on demand.
   };
 
   Future<Status> wait_for_store_revision();

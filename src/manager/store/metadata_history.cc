@@ -46,6 +46,7 @@ proto::MetadataPosition MetadataHistory::get_position() const {
   position.set_generation(generation.generation());
   position.set_restore_id(generation.restore_id());
   position.set_is_unproven(generation.is_unproven());
+  *position.mutable_refusals() = generation.refusals();
   if (!terms.terms().empty()) {
     position.set_term_id(terms.terms().rbegin()->id());
     position.set_term_revision(terms.terms().rbegin()->first_revision());

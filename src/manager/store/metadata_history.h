@@ -16,11 +16,14 @@ namespace twinblk {
 inline constexpr std::string_view kHistoryKeyPrefix = "history/";
 inline constexpr const char* kGenerationKey = "history/generation";
 inline constexpr const char* kTermsKey = "history/terms";
+inline constexpr std::string_view kRefusalKeyPrefix = "refusal/";
 // While the generation is unproven, each transaction that may end a volume or image writes it.
 inline constexpr const char* kDeletionKey = "refusal/deletion";
 inline constexpr std::string_view kUpdateKeyPrefix = "refusal/updates/";
 
-// The key exists if a command has changed that rate of an unproven volume.
+// The key exists if a command has set that rate in an unproven generation. Its value is the
+// revision of the record that the command replaced, which orders the commands of different
+// histories.
 std::string make_update_key(std::uint64_t volume_id, std::string_view field_name);
 
 inline constexpr std::uint64_t kMaxGeneration = 1023;

@@ -1,19 +1,26 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "metadata/metadata_store.h"
 #include "proto/metadata.pb.h"
+#include "proto/restore.pb.h"
 
 namespace twinblk {
 
 inline constexpr std::size_t kMaxReplicaKeeperCount = 9;
+inline constexpr const char* kKeepersKey = "keepers";
 
-// Returns the storage nodes that keep a replica of the metadata: up to kMaxReplicaKeeperCount,
-// spread over the racks and not draining. The managers send each of them every change, so the
-// number is bounded.
+using KeeperSet = std::map<std::string, std::string>;     // Racks by name.
+using KeeperRevisions = std::map<std::string, Revision>;  // By name.
+
+// Returns the storage nodes that should keep a replica of the metadata: up to
+// kMaxReplicaKeeperCount, spread over the racks and not draining. The managers send each of them
+// every change, so the number is bounded.
 std::set<std::string> select_replica_keepers(const std::vector<proto::NodeRecord>& nodes);
 
 // Counts some of the keepers. Every write quorum intersects every restore quorum and, with
@@ -35,5 +42,43 @@ class KeeperQuorum {
   std::multiset<std::string> counted_racks_;
   std::multiset<std::string> other_racks_;
 };
+
+// The keepers whose replicas count (I22). They follow select_replica_keepers() as in Raft's joint
+// consensus, so the quorums before and after a change intersect. It performs no I/O.
+class KeeperConfiguration {
+ public:
+  // `stored_value` is that of kKeepersKey. Without one, the selected keepers count.
+  KeeperConfiguration(const std::optional<std::string>& stored_value,
+                      const std::vector<proto::NodeRecord>& nodes);
+
+  // Those that count.
+  std::set<std::string> list_members() const;
+  // Also the selected keepers, which fetch a replica before they count.
+  const std::set<std::string>& get_recipients() const { return recipients_; }
+  bool needs_change() const;
+
+  // These require a KeeperQuorum of each set, and are false if there is no keeper.
+  bool is_write_quorum(const std::set<std::string>& names) const;
+  bool is_restore_quorum(const std::set<std::string>& names) const;
+  // The highest revision that a write quorum has reached, or zero.
+  Revision find_quorum_revision(const KeeperRevisions& revisions) const;
+
+  // True if `names` could confirm a command once the change is complete.
+  bool is_selected_quorum(const std::set<std::string>& names) const;
+  // Returns the next step of a change, given the keepers that have stored the current record.
+  std::optional<proto::KeeperRecord> plan_change(const std::set<std::string>& names) const;
+  // The result of a complete change.
+  proto::KeeperRecord make_selected_record() const;
+
+ private:
+  std::vector<KeeperSet> sets_;
+  KeeperSet selected_;
+  std::set<std::string> recipients_;
+  std::set<std::string> lost_names_;  // Removed or absent.
+  bool is_stored_ = false;
+};
+
+// Those that have reached `revision`, which is positive.
+std::set<std::string> list_keepers_at(const KeeperRevisions& revisions, Revision revision);
 
 }  // namespace twinblk
