@@ -8,7 +8,8 @@ readable copy.
 
 Every completed read restarts [the device's stall timer](bug-unreadable-cache-stays-a-copy.md). The scrub waited
 for its read without a timeout, so it neither marked that record as damaged nor read any other. Relocation had the
-same mistake, which would have stopped all compaction of the log.
+same mistake, which would have stopped all compaction of the log. So did the batched reads of destage, one of
+which could occupy the whole window of a shard.
 
 ## Fix
 

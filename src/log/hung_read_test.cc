@@ -44,6 +44,20 @@ TEST_F(HungReadTest, RecordIsDamagedUntilItsReadEnds) {
   EXPECT_FALSE(log->find_read_stall_start_time());
 }
 
+TEST_F(HungReadTest, ReadOfSeveralRecordsReturnsTheOthers) {
+  interceptor.hung_pages = {find_data_page(last_key)};
+  const std::vector<RecordKey> keys{last_key, make_key(1, 19)};
+  // The first read of the record alone marks its location, so the second batch does not wait.
+  for (const Duration timeout : {11s, 1s}) {
+    Future<std::vector<BlockData>> batch = log->read_records(keys);
+    const Future<Result<BlockData>> read = read_last_record();
+    simulator.run_for(timeout);
+    ASSERT_TRUE(batch.is_ready());
+    EXPECT_TRUE(batch.get_value()[0].bytes.is_empty());
+    EXPECT_TRUE(are_equal(batch.get_value()[1], make_record(keys[1], kBlockCount).data));
+  }
+}
+
 TEST_F(HungReadTest, QueuedReadSucceeds) {
   device.get_options().service_time = 2s;
   EXPECT_TRUE(is_ok(verify_record(last_key, kBlockCount)));

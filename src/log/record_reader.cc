@@ -27,16 +27,18 @@ struct RecordRun {
 };
 
 std::vector<RecordRun> find_runs(const LogState& state, const std::vector<RecordKey>& keys) {
+  const std::uint64_t max_gap_pages = state.hung_read_counts.empty() ? kMaxGapPages : 0;
   std::vector<RecordRun> runs;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const RecordSlot* slot = state.index.find_slot(keys[index]);
-    if (slot == nullptr || slot->type != EntryType::kData) {
+    if (slot == nullptr || slot->type != EntryType::kData ||
+        state.hung_read_counts.contains(slot->page)) {
       continue;
     }
     const std::uint32_t segment_index = state.geometry.get_segment_index(slot->page);
     if (runs.empty() || runs.back().segment_index != segment_index ||
         slot->page < runs.back().pages.get_end() ||
-        slot->page > runs.back().pages.get_end() + kMaxGapPages) {
+        slot->page > runs.back().pages.get_end() + max_gap_pages) {
       runs.push_back({segment_index, {slot->page, 0}});
     }
     RecordRun& run = runs.back();
@@ -172,9 +174,12 @@ Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
       co_await extract_intact_records(state, run, block_count, output);
     }
   }
+  const auto is_pending = [](const RecordRun& run) { return run.bytes.is_pending(); };
+  Future<> overtaken =
+      std::ranges::any_of(runs, is_pending) ? wait_until_overtaken(state) : Future<>();
   for (RecordRun& run : runs) {
     if (run.bytes.is_pending()) {
-      co_await wait_for_any(run.bytes);
+      co_await wait_for_any(run.bytes, overtaken);
       block_count = kSliceBlockCount;
     }
     if (run.bytes.is_ready()) {
@@ -184,6 +189,12 @@ Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
   state.record_read_end(
       std::ranges::any_of(output, [](const BlockData& data) { return !data.bytes.is_empty(); }));
   result.set_value(std::move(output));
+  // The caller reads the records of a hung run one at a time, which finds the location.
+  for (const RecordRun& run : runs) {
+    if (is_pending(run)) {
+      state.segments.unpin_segment(run.segment_index);
+    }
+  }
 }
 
 }  // namespace twinblk::log_internal
