@@ -5,6 +5,8 @@
 #include <set>
 #include <tuple>
 
+#include "manager/store/metadata_history.h"
+#include "manager/store/records.h"
 #include "simulation/restore_fixture.h"
 
 namespace twinblk {
@@ -34,6 +36,10 @@ class BranchScenario : RestoreScenario {
       cluster.set_paused(*node, false);
     }
     RETURN_IF_ERROR(restore_backup());
+    const KeyValue generation = cluster.get_metadata_server().read_key(kGenerationKey);
+    if (parse_record<proto::GenerationRecord>(generation)->is_unproven()) {
+      return Status(ErrorCode::kRefused, show_volume("volume0")->problem());
+    }
     return verify_confirmed_commands();
   }
 
@@ -50,7 +56,7 @@ class BranchScenario : RestoreScenario {
       simulator.run_for(1s);
       etcd_snapshot = cluster.get_metadata_server().read_prefix("");
     }
-    for (std::uint64_t count = random_.generate_between(2, 9); count > 0; --count) {
+    for (std::uint64_t count = random_.generate_between(2, 12); count > 0; --count) {
       simulator.run_for(random_.generate_duration(0s, 2s));
       run_random_step();
     }
@@ -75,8 +81,13 @@ class BranchScenario : RestoreScenario {
     }
   }
 
+  SimulatedNode& choose_storage_node() {
+    const std::vector<SimulatedNode*> nodes = cluster.list_nodes(NodeType::kStorage);
+    return *random_.choose_element(nodes);
+  }
+
   void run_random_step() {
-    const std::uint64_t choice = random_.generate_below(9);
+    const std::uint64_t choice = random_.generate_below(12);
     if (choice < 3) {
       const std::string rack = fmt::format("rack{}", choice);
       running_nodes_.insert(&cluster.add_node(NodeType::kStorage, rack));
@@ -85,16 +96,21 @@ class BranchScenario : RestoreScenario {
       start_nodes(NodeType::kManager);
     } else if (choice == 4) {
       api::DrainNodeRequest request;
-      const std::vector<SimulatedNode*> nodes = cluster.list_nodes(NodeType::kStorage);
-      request.set_name(random_.choose_element(nodes)->name);
+      request.set_name(choose_storage_node().name);
       std::ignore = call_manager(&Manager::drain_node, request, 1s);
     } else if (choice < 7) {
       const std::string name = fmt::format("created{}", ++command_count_);
       if (create_detached_volume(name, kCommandTimeout).is_ok()) {
         permitted_rates_[name] = {100};
       }
-    } else {
+    } else if (choice < 9) {
       update_volume(fmt::format("volume{}", choice - 7));
+    } else if (choice == 9) {
+      etcd_snapshot = cluster.get_metadata_server().read_prefix("");
+      // A node that has stopped knows nothing that the copy lacks.
+      std::erase_if(running_nodes_, [](const SimulatedNode* node) { return !node->process; });
+    } else {
+      set_running(choose_storage_node(), false);
     }
   }
 

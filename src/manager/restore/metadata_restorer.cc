@@ -298,7 +298,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
        .restore_id = generation.restore_id(),
        .refusals = sources.get_refusals(),
        .former_plans = &former_plans,
-       .idle_branches = sources.list_idle_branches(*source)});
+       .has_every_confirmed_command =
+           sources.has_every_confirmed_command(*source, Evidence::kCurrent)});
 }
 
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
@@ -317,11 +318,12 @@ Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
     if (source == nullptr || !sources.list_needed_replicas(evidence).empty()) {
       continue;
     }
-    Result<RestorePlan> former_plan =
-        plan_restore({.source = *source,
-                      .reports = sources.get_reports(evidence),
-                      .lost_nodes = absent_nodes,
-                      .restore_id = session_->generation.restore_id()});
+    Result<RestorePlan> former_plan = plan_restore(
+        {.source = *source,
+         .reports = sources.get_reports(evidence),
+         .lost_nodes = absent_nodes,
+         .restore_id = session_->generation.restore_id(),
+         .has_every_confirmed_command = sources.has_every_confirmed_command(*source, evidence)});
     // Only the former source may list a node that has not reported.
     if (former_plan.get_status().get_code() == ErrorCode::kTimeout) {
       return former_plan.get_status();

@@ -26,25 +26,6 @@ namespace {
 constexpr int kIdGenerationShift = 30;
 constexpr std::size_t kMaxListedNodeCount = 10;
 
-// Zero if the position's terms do not reach back to `revision`.
-std::uint64_t find_term_id(const proto::MetadataPosition& position, Revision revision) {
-  for (const proto::TermList::Term& term : std::views::reverse(position.terms().terms())) {
-    if (term.first_revision() <= revision) {
-      return term.id();
-    }
-  }
-  return 0;
-}
-
-// True if the positions' terms show that their histories differ at `revision`.
-bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
-                     Revision revision) {
-  revision = std::min({revision, first.revision(), second.revision()});
-  const std::uint64_t first_id = find_term_id(first, revision);
-  const std::uint64_t second_id = find_term_id(second, revision);
-  return first_id != 0 && second_id != 0 && first_id != second_id;
-}
-
 class RestorePlanner {
  public:
   explicit RestorePlanner(const RestoreInput& input) : input_(input) {
@@ -322,13 +303,13 @@ class RestorePlanner {
 
   // Only the devices of all storage nodes show what another branch did to the map.
   bool is_only_confirmed_branch(const std::set<std::string>& keepers, bool has_write_quorum) const {
-    const auto is_outranked = [&](const std::string& name) {
+    const auto has_replica = [this](const std::string& name) {
       const auto report = input_.reports.find({name, 0});
-      return report != input_.reports.end() && report->second.has_replica_position() &&
-             (has_write_quorum || input_.idle_branches.contains(report->first));
+      return report != input_.reports.end() && report->second.has_replica_position();
     };
-    return !keepers.empty() && input_.lost_nodes.empty() &&
-           std::ranges::all_of(keepers, is_outranked);
+    return input_.lost_nodes.empty() &&
+           (input_.has_every_confirmed_command ||
+            (has_write_quorum && std::ranges::all_of(keepers, has_replica)));
   }
 
   bool has_contained_replica(const std::string& name) const {

@@ -26,7 +26,7 @@ struct RestoreInput {
   std::uint64_t restore_id = 0;
   std::vector<proto::Refusal> refusals;       // That no restore has lifted, oldest first.
   const FormerPlans* former_plans = nullptr;  // Null if the result is to be one of them.
-  std::set<ReportingShard> idle_branches;     // See RestoreSources::list_idle_branches().
+  bool has_every_confirmed_command = false;   // See RestoreSources.
 };
 
 struct RestorePlan {

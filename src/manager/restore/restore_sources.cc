@@ -1,6 +1,8 @@
 #include "manager/restore/restore_sources.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <tuple>
 
 #include "manager/store/records.h"
@@ -48,10 +50,35 @@ bool changes_without_command(std::string_view key) {
          key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/") || key == "node-version";
 }
 
-bool is_idle_since(const RestoreSource& source, Revision revision) {
-  return std::ranges::all_of(source.snapshot.entries(), [revision](const auto& entry) {
-    return entry.revision() < revision || changes_without_command(entry.key());
-  });
+// The replica may show a branch that the position, in a term after the source's end, does not.
+bool is_compatible_report(const RestoreSource& source, const proto::RestoreReportRequest& report) {
+  return source.history.is_compatible_with(report.position()) &&
+         source.history.is_compatible_with(report.replica_position());
+}
+
+RestoreSource make_source(proto::MetadataSnapshot snapshot, MetadataHistory history, bool is_etcd) {
+  std::optional<std::string> keeper_record;
+  Revision command_revision = 0;
+  for (const proto::MetadataEntry& entry : snapshot.entries()) {
+    if (entry.key() == kKeepersKey) {
+      keeper_record = entry.value();
+    }
+    if (!changes_without_command(entry.key())) {
+      command_revision = std::max(command_revision, entry.revision());
+    }
+  }
+  KeeperConfiguration keepers(keeper_record, list_snapshot_nodes(snapshot));
+  return {std::move(snapshot), std::move(history), std::move(keepers), is_etcd, command_revision};
+}
+
+// Zero if `terms` does not reach back to `revision`.
+std::uint64_t find_term_id(const proto::TermList& terms, Revision revision) {
+  for (const proto::TermList::Term& term : std::views::reverse(terms.terms())) {
+    if (term.first_revision() <= revision) {
+      return term.id();
+    }
+  }
+  return 0;
 }
 
 Revision find_branch_revision(const MetadataHistory& first, const MetadataHistory& second) {
@@ -69,7 +96,7 @@ void record_reported_branch(const MetadataHistory& reported, RestoreSource& sour
   // The source may precede every reported term. The records of another branch can also follow those
   // of a branch without commands.
   if (branch_revision > reported.terms.terms(0).first_revision() &&
-      !is_idle_since(source, branch_revision)) {
+      source.command_revision >= branch_revision) {
     source.history.diverged_terms[term_id] = branch_revision;
   }
 }
@@ -101,6 +128,14 @@ std::vector<proto::NodeRecord> list_snapshot_nodes(const proto::MetadataSnapshot
   return nodes;
 }
 
+bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
+                     Revision revision) {
+  revision = std::min({revision, first.revision(), second.revision()});
+  const std::uint64_t first_id = find_term_id(first.terms(), revision);
+  const std::uint64_t second_id = find_term_id(second.terms(), revision);
+  return first_id != 0 && second_id != 0 && first_id != second_id;
+}
+
 bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restore_id) {
   return std::ranges::count(position.refusals(), restore_id, &proto::Refusal::restore_id) > 0;
 }
@@ -127,7 +162,7 @@ void RestoreSources::add_reported_history(const proto::MetadataPosition& positio
 void RestoreSources::add_snapshot(proto::MetadataSnapshot snapshot, bool is_etcd) {
   Result<MetadataHistory> history = MetadataHistory::parse_snapshot(snapshot);
   if (history.is_ok() && history->generation.cluster_id() == cluster_id_) {
-    sources_.push_back({std::move(snapshot), *std::move(history), is_etcd});
+    sources_.push_back(make_source(std::move(snapshot), *std::move(history), is_etcd));
     for (RestoreSource& other : sources_) {
       record_diverged_terms(other.history, sources_.back().history);
       record_diverged_terms(sources_.back().history, other.history);
@@ -232,7 +267,7 @@ RestoreSources::Votes RestoreSources::count_votes(const RestoreSource& source,
     if (report.position().cluster_id() != cluster_id_) {
       continue;
     }
-    const bool is_compatible = source.history.is_compatible_with(report.position());
+    const bool is_compatible = is_compatible_report(source, report);
     ++(is_compatible ? votes.supporting_count : votes.opposing_count);
     if (report.has_replica_position()) {
       votes.replica_balance += is_compatible ? 1 : -1;
@@ -251,21 +286,45 @@ bool RestoreSources::is_candidate(const RestoreSource& source, Evidence evidence
                                         !lists_refusal(position, refusal->restore_id()));
 }
 
-bool RestoreSources::has_write_quorum(const RestoreSource& source, Evidence evidence) const {
-  std::optional<std::string> keeper_record;
-  for (const proto::MetadataEntry& entry : source.snapshot.entries()) {
-    if (entry.key() == kKeepersKey) {
-      keeper_record = entry.value();
+const RestoreSource* RestoreSources::find_source(const proto::MetadataPosition& position) const {
+  const auto source = std::ranges::find_if(sources_, [&position](const RestoreSource& candidate) {
+    return candidate.history.revision == position.revision() &&
+           candidate.contains_position(position);
+  });
+  return source == sources_.end() ? nullptr : &*source;
+}
+
+// Replicas share a command that the source lacks only if they leave it at the same point.
+bool RestoreSources::lacks_confirmed_command(const RestoreSource& source, Evidence evidence) const {
+  std::map<std::pair<Revision, std::uint64_t>, std::set<std::string>> names_by_branch;
+  for (const auto& [shard, report] : get_reports(evidence)) {
+    if (!report.has_replica_position() || source.contains_position(report.replica_position())) {
+      continue;
+    }
+    const RestoreSource* replica = find_source(report.replica_position());
+    if (replica == nullptr) {
+      continue;
+    }
+    const Revision revision = find_branch_revision(replica->history, source.history);
+    if (replica->command_revision >= revision) {
+      auto& names = names_by_branch[{revision, find_term_id(replica->history.terms, revision)}];
+      names.insert(shard.first);
+      if (source.keepers.is_write_quorum(names) || replica->keepers.is_write_quorum(names)) {
+        return true;
+      }
     }
   }
+  return false;
+}
+
+bool RestoreSources::has_write_quorum(const RestoreSource& source, Evidence evidence) const {
   std::set<std::string> names;
   for (const auto& [shard, report] : get_reports(evidence)) {
-    if (report.has_replica_position() && source.history.is_compatible_with(report.position())) {
+    if (report.has_replica_position() && is_compatible_report(source, report)) {
       names.insert(shard.first);
     }
   }
-  return KeeperConfiguration(keeper_record, list_snapshot_nodes(source.snapshot))
-      .is_write_quorum(names);
+  return source.keepers.is_write_quorum(names);
 }
 
 // A rollback makes the history branch, and the discarded branch can have the higher revisions. The
@@ -273,7 +332,7 @@ bool RestoreSources::has_write_quorum(const RestoreSource& source, Evidence evid
 // witness only breaks ties: it may be a manager that appended a term to an old copy of etcd.
 const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   const RestoreSource* selected = nullptr;
-  std::tuple<bool, bool, bool, std::size_t, bool, Revision, bool> selected_rank;
+  std::tuple<bool, bool, bool, bool, std::size_t, bool, Revision, bool> selected_rank;
   for (const RestoreSource& source : sources_) {
     if (!is_candidate(source, evidence)) {
       continue;
@@ -281,8 +340,8 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
     const Votes votes = count_votes(source, evidence);
     const bool has_quorum = votes.opposing_count == 0 || has_write_quorum(source, evidence);
     const std::tuple rank(
-        has_quorum || votes.replica_balance >= 0, !votes.has_later_replica, has_quorum,
-        votes.supporting_count,
+        !lacks_confirmed_command(source, evidence), has_quorum || votes.replica_balance >= 0,
+        !votes.has_later_replica, has_quorum, votes.supporting_count,
         evidence != Evidence::kCurrent || source.history.is_compatible_with(witness_),
         source.history.revision, source.is_etcd);
     if ((votes.supporting_count > 0 || votes.opposing_count == 0) &&
@@ -294,20 +353,22 @@ const RestoreSource* RestoreSources::select_source(Evidence evidence) const {
   return selected;
 }
 
-std::set<ReportingShard> RestoreSources::list_idle_branches(const RestoreSource& source) const {
-  std::set<ReportingShard> shards;
-  for (const RestoreSource& branch : sources_) {
-    const bool is_idle =
-        is_idle_since(branch, find_branch_revision(branch.history, source.history));
-    for (const auto& [shard, report] : reports_) {
-      if (is_idle && report.has_replica_position() &&
-          !source.follows_refusal_after(report.position()) &&
-          branch.contains_position(report.replica_position())) {
-        shards.insert(shard);
-      }
+bool RestoreSources::has_every_confirmed_command(const RestoreSource& source,
+                                                 Evidence evidence) const {
+  const RestoreReports& reports = get_reports(evidence);
+  const auto is_replica_known = [&](const std::string& name) {
+    const auto entry = reports.find({name, 0});
+    if (entry == reports.end()) {
+      return false;
     }
-  }
-  return shards;
+    const proto::RestoreReportRequest& report = entry->second;
+    return report.has_replica_position() && !source.follows_refusal_after(report.position()) &&
+           (source.contains_position(report.replica_position()) ||
+            find_source(report.replica_position()) != nullptr);
+  };
+  const std::set<std::string> names = source.keepers.list_members();
+  return !names.empty() && std::ranges::all_of(names, is_replica_known) &&
+         !lacks_confirmed_command(source, evidence);
 }
 
 std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence) const {
@@ -318,13 +379,10 @@ std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence)
   std::set<ReportingShard> shards;
   for (const auto& [shard, report] : get_reports(evidence)) {
     const proto::MetadataPosition& position = report.replica_position();
-    const auto is_at_position = [&position](const RestoreSource& source) {
-      return source.history.revision == position.revision() && source.contains_position(position);
-    };
     if (report.has_replica_position() &&
         !received_replicas_.contains({shard, position.revision()}) &&
         !(is_unopposed && selected->contains_position(position)) &&
-        std::ranges::none_of(sources_, is_at_position)) {
+        find_source(position) == nullptr) {
       shards.insert(shard);
     }
   }

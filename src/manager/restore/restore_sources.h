@@ -12,6 +12,7 @@
 
 #include "base/types.h"
 #include "manager/store/metadata_history.h"
+#include "manager/store/replica_keepers.h"
 #include "proto/metadata.pb.h"
 
 namespace twinblk {
@@ -30,7 +31,9 @@ struct RestoreSource {
 
   proto::MetadataSnapshot snapshot;
   MetadataHistory history;
+  KeeperConfiguration keepers;
   bool is_etcd = false;
+  Revision command_revision = 0;  // No later change can stem from a command.
   // For each reported term that is not known to continue the source, by id: the first revision that
   // the two histories may not share.
   std::map<std::uint64_t, Revision> branch_revisions;
@@ -44,6 +47,10 @@ std::vector<proto::NodeRecord> list_snapshot_nodes(const proto::MetadataSnapshot
 inline bool is_reporting_node(const proto::NodeRecord& node) {
   return !node.is_removed() && node.role() != proto::NODE_ROLE_MANAGER;
 }
+
+// True if the positions' terms show that their histories differ at `revision`.
+bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
+                     Revision revision);
 
 bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restore_id);
 // Sets has_unknown_deletion if one of `reports`, which precede the refusal, shows that.
@@ -74,8 +81,9 @@ class RestoreSources {
   }
   // Returns null if the reports contradict every source. The result lives as long as this object.
   const RestoreSource* select_source(Evidence evidence) const;
-  // The shards whose replica has no command that `source` lacks, even if it is from another branch.
-  std::set<ReportingShard> list_idle_branches(const RestoreSource& source) const;
+  // True if every keeper has sent or named a replica, and no write quorum of them shares a command
+  // that `source` lacks.
+  bool has_every_confirmed_command(const RestoreSource& source, Evidence evidence) const;
   // The shards whose replica may be a better source than the selected one.
   std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
   // One such replica of each shard, except for `lost_nodes` that are silent.
@@ -91,6 +99,9 @@ class RestoreSources {
   };
 
   bool is_candidate(const RestoreSource& source, Evidence evidence) const;
+  // Returns null unless a source is at exactly that position.
+  const RestoreSource* find_source(const proto::MetadataPosition& position) const;
+  bool lacks_confirmed_command(const RestoreSource& source, Evidence evidence) const;
   bool has_write_quorum(const RestoreSource& source, Evidence evidence) const;
   void add_reported_history(const proto::MetadataPosition& position);
   Votes count_votes(const RestoreSource& source, Evidence evidence) const;
