@@ -100,6 +100,7 @@ class MemoryVolume final : public BlockVolume {
   }
 
   void notify_guest_start() override { ++guest_start_count_; }
+  void set_guest_size_bytes(std::uint64_t size_bytes) override { guest_size_bytes_ = size_bytes; }
   Future<> wait_for_growth() override { return grown_.wait(); }
   Future<> refresh_size() override {
     ++refresh_count_;
@@ -130,6 +131,7 @@ class MemoryVolume final : public BlockVolume {
   const Buffer& get_last_written_buffer() const { return last_written_buffer_; }
   std::uint64_t get_request_count() const { return request_count_; }
   std::uint64_t get_refresh_count() const { return refresh_count_; }
+  std::uint64_t get_guest_size_bytes() const { return guest_size_bytes_; }
   std::uint64_t get_guest_start_count() const { return guest_start_count_; }
 
  private:
@@ -175,6 +177,7 @@ class MemoryVolume final : public BlockVolume {
 
   std::uint64_t size_bytes_;
   std::uint64_t refreshed_size_bytes_ = 0;
+  std::uint64_t guest_size_bytes_ = 0;
   std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
   Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;

@@ -82,6 +82,13 @@ void FrontendArbiter::record_stopped_frontend() {
   }
 }
 
+void FrontendArbiter::record_guest_size(Frontend& frontend, std::uint64_t size_bytes) {
+  if (std::exchange(frontend.record.guest_size_bytes, size_bytes) != size_bytes &&
+      last_served_ == &frontend) {
+    store_record();
+  }
+}
+
 Future<> FrontendArbiter::expire_absent_frontend() {
   while (absent_) {
     const FrontendRecord absent = *absent_;

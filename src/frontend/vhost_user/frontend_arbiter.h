@@ -39,6 +39,7 @@ class FrontendArbiter {
   Future<> wait_for_release() { return released_.wait(); }
   // Call it after a frontend has stopped a ring or changed its memory table.
   void record_stopped_frontend();
+  void record_guest_size(Frontend& frontend, std::uint64_t size_bytes);
 
   // What the host's previous process recorded for this frontend's process, or null.
   const FrontendRecord* find_earlier_record(const Frontend& frontend) const {
@@ -46,7 +47,7 @@ class FrontendArbiter {
   }
 
   std::uint64_t get_earlier_guest_size_bytes() const {
-    return absent_ && !absent_->has_started_rings ? absent_->guest_size_bytes : 0;
+    return absent_ ? absent_->guest_size_bytes : 0;
   }
 
   // See Export::describe_guest_problem().

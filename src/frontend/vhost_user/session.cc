@@ -191,7 +191,7 @@ Future<> Session::announce_growth() {
 
 void Session::set_reported_size(std::uint64_t size_bytes) {
   reported_size_bytes_ = size_bytes;
-  device_.frontend.record.guest_size_bytes = size_bytes;
+  device_.shared.arbiter.record_guest_size(device_.frontend, size_bytes);
   if (has_started_ring_ && backend_channel_.is_valid()) {
     device_.shared.volume.set_guest_size_bytes(size_bytes);
   }

@@ -376,6 +376,14 @@ TEST_F(VhostUserSessionTest, GrowthIsAnnouncedUntilTheConfigurationIsRead) {
             VIRTIO_BLK_S_OK);
 }
 
+TEST_F(VhostUserSessionTest, RestartedServerKnowsTheSizeThatARunningGuestHasRead) {
+  server.volume.grow_volume(2 * TestServer::kVolumeBytes);
+  ASSERT_TRUE(client.read_config().is_ok());
+  server.volume.grow_volume(3 * TestServer::kVolumeBytes);
+  server.restart_server();
+  EXPECT_EQ(server.volume.get_guest_size_bytes(), 2 * TestServer::kVolumeBytes);
+}
+
 TEST_F(VhostUserSessionTest, RequestBeyondOutdatedSizeIsServed) {
   server.volume.set_refreshed_size(2 * TestServer::kVolumeBytes);
   constexpr std::uint64_t kSector = TestServer::kVolumeBytes / kSectorBytes;
