@@ -10,4 +10,4 @@ That alone gave 0.82 to 0.93. The rest was [a stale device depth](bug-k14-stale-
 
 **Test.** `AllocationQueryTest.ColdCloneAndItsNeighbourKeepTheirRates`: 0.27 before, 1.07 after.
 
-**Cost.** Until its map is loaded, such a clone pays twice for a read of an inherited block that the host has not cached.
+**Side effects.** [A double charge](bug-cold-clone-misses-paid-rate.md) and [slow block status](bug-cold-clone-blocks-block-status.md), both fixed.

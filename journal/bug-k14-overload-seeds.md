@@ -21,9 +21,9 @@ rose by up to 100%.
 
 **Wrong guess.** That smaller batches at a lower rate cost more CPU time for each write.
 
-**Still open.** The seeds require half of the paid rate over two seconds. Over one second, deep queues of 64 KiB reads and writes
-still get 0.52 to 0.79 with saturated storage CPUs; `StorageCpuOverloadTest` is the expected failure. Their rate swings between 0.3 and 2.5
-of the paid one, and the cause was not traced. Seed 93 had [another cause](bug-bulk-stream-starves-small-writes.md).
+**Large mixed requests.** Deep queues of 64 KiB reads and writes still got windows of 0.52 to 0.79. Their budget held 0.2 s of the paid rate, and a round
+a quarter of that. Reads waited to leave the floor to the next round, which could use only half of it. They now leave only the cost of one round, which gave
+0.90 or more for ten seeds. Letting such short rounds overlap was dropped: their bursts raised the divisor in `BackendWithReadBurst`, and delayed the first trim after a stall. The test is `StorageCpuOverloadTest`. Seed 93 had [another cause](bug-bulk-stream-starves-small-writes.md).
 
 **Goodput on a saturated host CPU.** Counting a small read as 5 KiB of a window instead of 8 raised `OverloadTest`'s readers from 0.88 to
 0.91 of the peak. The mixed load stays at 0.89 to 0.91. Letting a writer report pressure only below 1.2 times its rate gave 0.89 to 0.93, and was dropped.

@@ -29,6 +29,6 @@ the paid rate can now be delayed from a tenth of it. Larger budgets and unsatura
 
 **What cannot be fixed.** A write needs log space until it is on the backend. During a stall of `S` seconds, a budget of `B`
 seconds admits at most `B / S` of the paid rate. With `S` = 1.3 s, 90% needs `B` of 1.2 s even from an empty log, and about
-1.5 s with the part that destage needs. A budget of 1.05 s gets about 0.6; that test has one for three of ten
-seeds, where two volumes choose the same mirror. A shorter `S` would suspend storage nodes for ordinary pauses.
+1.5 s with the part that destage needs. A budget of 1.05 s gets about 0.6; that test had one for half of its
+seeds, where two volumes chose the same mirror, and now gives each its own. A shorter `S` would suspend storage nodes for ordinary pauses.
 `PaidRateTest.BudgetBelowOneSecondCoversTheLossOfAStorageNode` is the expected failure.

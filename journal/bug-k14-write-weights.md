@@ -15,9 +15,9 @@ sustains itself. The backlog then stayed at its target at a price that limited n
 
 **Test.** `WriteWeightTest.SpareCapacityFollowsWeights`. `WeightTest` had missed it, because its writers have no destager.
 
-**Still open.** More seeds showed that 4 of 15 leave a light writer 0.68 to 0.88 of its share over 12 s. The guess, not checked, is that the
-heaviest writer is then never delayed, and sends unthrottled rounds of 1,024 I/Os. The test requires the target of the best of three
-seeds, which got 0.79 before the fix, and has the worst as an expected failure.
+**Second cause.** 4 of 15 seeds still left a light writer 0.68 to 0.88. A trace showed rounds of 100 ms that took 150 ms, so the latency
+and not the price limited all writers. That scaled their floors down too. A round now lasts 2.5 times the latency, up to 250 ms, for the whole allowed rate.
+Twelve seeds then got 0.95 or more. Lengthening only the floor's part gave 0.85.
 
 **Cost.** The writers' total fell from 0.86 to 0.84 of the devices' speed.
 

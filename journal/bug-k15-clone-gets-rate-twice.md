@@ -10,6 +10,10 @@ object.
 
 **Test.** `TenantRateTest.HalfWrittenCloneGetsTheShareOfAPlainVolume`.
 
-**Still open on hosts with more than four shards.** A pacer belongs to one back thread. Partitions behind another have their
-share of the rate in a separate pacer, so with eight shards a clone can get 1.5 times its share.
-`ImageCacheTest.HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads` is its expected failure; six seeds gave 0.79 to 1.93.
+**Hosts with more than four shards.** A pacer belongs to one back thread. Partitions behind another have their
+share of the rate in a separate pacer, which added to the clone's whole rate. Their misses are now also charged to the clone's own
+pacer, after they complete.
+
+`ImageCacheTest.HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads` went from 1.31 to 1.41 to between 1.00 and 1.03, for ten seeds.
+Its storage nodes now have one shard each. With random counts, one shard's price was 40 times the others', and the ratio followed
+the placement of the two small volumes: 0.75 to 1.39, although a trace showed that the clone was charged exactly once for each read.

@@ -97,6 +97,9 @@ class BackendVolume {
     return read(range);
   }
 
+  // Charges this volume for reads that read_for_payer() of another Backend has completed.
+  virtual void charge_image_reads(std::uint64_t /*paid_io_count*/) {}
+
   // Stores sorted, disjoint extents and completes once they are synced on every in-sync replica.
   // Outstanding calls have no block in common, and complete in any order. The holder stops at an
   // abandoned or failed one: the next lease holder writes those blocks again, with the same or

@@ -45,13 +45,22 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return reader_.read({last_batch_id_.volume_id, pacer_, replica_salt_}, range);
+    auto result = reader_.read({last_batch_id_.volume_id, pacer_, replica_salt_}, range);
+    return range.first < last_batch_id_.image_block_count.value_or(0)
+               ? record_unwritten_blocks(std::move(result))
+               : std::move(result);
   }
 
   Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
     const std::shared_ptr<qos::VolumePacer> pacer = find_or_create_pacer(payer);
+    pacer->record_image_read(static_cast<double>(count_paid_ios(range.get_size_bytes())),
+                             context_.loop.get_time());
     auto result = reader_.read({last_batch_id_.volume_id, *pacer, replica_salt_}, range);
     co_return co_await result;
+  }
+
+  void charge_image_reads(std::uint64_t paid_io_count) override {
+    pacer_.charge_image_reads(static_cast<double>(paid_io_count), context_.loop.get_time());
   }
 
   Future<Status> write(std::vector<Extent> extents) override {
@@ -119,6 +128,21 @@ class ReplicatedVolume final : public BackendVolume {
   }
 
  private:
+  Future<Result<std::vector<Extent>>> record_unwritten_blocks(
+      Future<Result<std::vector<Extent>>> read) {
+    Result<std::vector<Extent>> extents = co_await read;
+    CO_RETURN_IF_ERROR(extents);
+    std::uint64_t size_bytes = 0;
+    for (const Extent& extent : *extents) {
+      size_bytes += extent.is_unwritten ? extent.range.get_size_bytes() : 0;
+    }
+    if (size_bytes > 0) {
+      pacer_.record_unwritten_read(static_cast<double>(count_paid_ios(size_bytes)),
+                                   context_.loop.get_time());
+    }
+    co_return std::move(extents);
+  }
+
   std::shared_ptr<qos::VolumePacer> find_or_create_pacer(const ReadPayer& payer) {
     if (const auto [first, end] = pacers_.equal_range(payer.volume_id); first != end) {
       return first->second;

@@ -32,6 +32,11 @@ class ThreadedVolume final : public BackendVolume {
     });
   }
 
+  void charge_image_reads(std::uint64_t paid_io_count) override {
+    channel_.post(
+        [paid_io_count, slot = volume_.get_slot()] { (*slot)->charge_image_reads(paid_io_count); });
+  }
+
   Future<Status> write(std::vector<Extent> extents) override {
     return channel_.call<Status>(
         [extents = std::move(extents), slot = volume_.get_slot()]() mutable {

@@ -61,6 +61,7 @@ bool CloneVolume::start_loads(BlockRange range) {
 Future<> CloneVolume::load_region(std::uint64_t region_index) {
   const BlockRange range =
       image_range_.intersect({region_index * kRegionBlockCount, kRegionBlockCount});
+  const Semaphore::Permit permit = co_await active_loads_.acquire();
   const Result<WrittenRanges> result = co_await object_->find_written_ranges(range);
   const WrittenRanges written = result.is_ok() ? *result : WrittenRanges{.allocated = {range}};
   for (const std::vector<BlockRange>* parts : {&written.allocated, &written.zeroed}) {

@@ -59,6 +59,9 @@ class CloneVolume final : public BackendVolume {
   std::uint64_t started_write_count_ = 0;
   std::uint64_t completed_write_count_ = 0;
   bool are_loads_throttled_ = false;  // If so, reads ask the object instead of waiting for them.
+  // The object serves its queries in order, so the other loads wait here and not ahead of a
+  // guest's.
+  Semaphore active_loads_{2};
   Condition region_loaded_;
   std::map<std::uint64_t, Region> regions_;
 };

@@ -75,6 +75,7 @@ Future<> ImageCopier::preserve_ranges(std::vector<BlockRange> ranges) {
     return Future<>::make_ready();
   }
   COUNT_PROBE("image.blocks_preserved");
+  request_added_.notify_all();
   return requests_.emplace_back(Request{std::move(ranges)}).completion.get_future();
 }
 
@@ -95,7 +96,15 @@ Future<Status> ImageCopier::copy_blocks() {
   std::uint64_t batch_block_count = kMinBatchBlockCount;
   for (std::uint64_t first = 0; first < image_range_.count; first += kStripeRegionBlockCount) {
     const BlockRange region = image_range_.intersect({first, kStripeRegionBlockCount});
-    Result<std::deque<BlockRange>> ranges = co_await list_allocated_ranges(region);
+    // On a saturated backend, the listing can take many seconds.
+    Future<Result<std::deque<BlockRange>>> listing = list_allocated_ranges(region);
+    while (!listing.is_ready()) {
+      Future<> request = requests_.empty() ? request_added_.wait() : Future<>::make_ready();
+      co_await wait_for_any(listing, request);
+      const Status status = co_await serve_requests();
+      CO_RETURN_IF_ERROR(status);
+    }
+    Result<std::deque<BlockRange>> ranges = listing.take_value();
     CO_RETURN_IF_ERROR(ranges);
     do {
       Status status = co_await serve_requests();

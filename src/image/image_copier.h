@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "backend/backend.h"
+#include "base/synchronization.h"
 #include "io/event_loop.h"
 
 namespace twinblk {
@@ -51,6 +52,7 @@ class ImageCopier {
   BlockRange image_range_;
   boost::icl::interval_set<std::uint64_t> copied_blocks_;
   std::deque<Request> requests_;  // Bounded by the source's outstanding writes.
+  Condition request_added_;
   std::uint64_t data_bytes_ = 0;
   TimePoint progress_time_;
   Future<Status> write_ = Future<Status>::make_ready();  // It overlaps the next batch's reads.

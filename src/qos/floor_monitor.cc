@@ -19,8 +19,22 @@ constexpr double kMaxBudgetFraction = 4;
 constexpr Duration kMaxFutileDuration = 1s;
 constexpr Duration kMinSuppressionDuration = 4s;
 constexpr Duration kMaxSuppressionDuration = 2min;
+constexpr double kMinPeakFraction = 0.5;
 
 }  // namespace
+
+void ConcurrencyMonitor::record_response(Duration latency, std::size_t active_count,
+                                         TimePoint now) {
+  const double seconds = to_seconds(now - std::exchange(response_time_, now));
+  peak_count_ = std::max(peak_count_ * std::exp(-seconds / to_seconds(kTimeConstant)),
+                         static_cast<double>(active_count));
+  latency_meter_.record_amount(to_seconds(latency), now);
+}
+
+bool ConcurrencyMonitor::is_near_peak(TimePoint now) const {
+  // The meter includes an amount only after its sample period.
+  return latency_meter_.get_rate(now + kTimeConstant / 16) >= kMinPeakFraction * peak_count_;
+}
 
 double FloorMonitor::record_sample(const Sample& sample, TimePoint now) {
   const Duration gap = std::min(now - std::exchange(sample_time_, now), kSmoothingDuration);

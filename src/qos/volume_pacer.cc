@@ -9,8 +9,10 @@ using namespace std::chrono_literals;
 
 // Without this margin, a volume that runs at exactly its paid rate never repays a backlog.
 constexpr double kFloorMargin = 1.02;
-// A floor includes no overhead from this divisor on, so overhead takes no other volume's paid rate.
-constexpr double kMaxOverheadDivisor = 1.05;
+// Between these divisors a floor loses its overhead. With kFloorMargin, overhead therefore takes
+// less than 5% of another volume's paid rate.
+constexpr double kFullOverheadDivisor = 1.025;
+constexpr double kMaxOverheadDivisor = 1.07;
 // Unused time that a volume may spend later. It covers the gap between two destage rounds.
 constexpr Duration kCredit = -kMinSlack;
 // A volume that keeps sending saves less, or it would follow a rising price too late.
@@ -78,9 +80,29 @@ void VolumePacer::set_options(const PacerOptions& options) {
 }
 
 double VolumePacer::get_floor_iops() const {
-  const double fraction =
-      std::max(kMaxOverheadDivisor - floor_divisor_, 0.0) / (kMaxOverheadDivisor - 1);
-  return options_.paid_iops * (1 + fraction * options_.overhead_ratio);
+  const double fraction = std::clamp(
+      (kMaxOverheadDivisor - floor_divisor_) / (kMaxOverheadDivisor - kFullOverheadDivisor), 0.0,
+      1.0);
+  return options_.paid_iops * (1 + fraction * (options_.overhead_ratio + lookup_ratio_));
+}
+
+void VolumePacer::record_unwritten_read(double cost, TimePoint now) {
+  unwritten_read_meter_.record_amount(cost, now);
+  update_lookup_ratio(now);
+}
+
+void VolumePacer::update_lookup_ratio(TimePoint now) {
+  const double iops =
+      std::min(unwritten_read_meter_.get_rate(now), image_read_meter_.get_rate(now));
+  lookup_ratio_ = iops < 1 ? 0 : iops / std::max(get_iops(now) - iops, iops);
+}
+
+void VolumePacer::charge_image_reads(double cost, TimePoint now) {
+  record_image_read(cost, now);
+  // These reads do not wait for the debt, so it needs a bound.
+  if (std::min(floor_clock_, spare_clock_) < now + kCredit) {
+    charge_request(Traffic::kRead, cost, {mean_price_, floor_divisor_}, now);
+  }
 }
 
 double VolumePacer::get_target_iops(TimePoint now) const {
@@ -134,6 +156,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   deadline_clock_ = now + std::min(slack + floor_time, std::max(kMaxSlack, floor_time));
 
   const bool is_read = traffic == Traffic::kRead;
+  batch_cost_ += is_read ? 0 : cost;
   write_time_ = is_read ? write_time_ : now;
   const double write_share = get_write_share(now);
   mean_price_ += (congestion.price - mean_price_) / 16;
@@ -148,6 +171,9 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   }
   floor_divisor_ += (congestion.floor_divisor - floor_divisor_) / 32;
   meter_.record_amount(cost, now);
+  if (lookup_ratio_ > 0) {
+    update_lookup_ratio(now);
+  }
   // A read can avoid an expensive shard, but destage cannot: the mean price sets its rate.
   const double floor_price =
       (is_read ? congestion.price : write_price_) * get_floor_iops() / floor_divisor_;
@@ -190,6 +216,7 @@ Duration VolumePacer::compute_budget(double outstanding_cost) const {
 }
 
 void VolumePacer::start_batch(TimePoint now) {
+  batch_cost_ = 0;
   batch_gap_ = now - std::exchange(urgent_batch_end_, std::nullopt).value_or(now);
 }
 
@@ -200,6 +227,9 @@ void VolumePacer::finish_batch(TimePoint now) {
 
 double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::Sample sample,
                                     TimePoint now) {
+  if (traffic == Traffic::kRead) {
+    read_concurrency_.record_response(sample.latency, active_read_count_, now);
+  }
   if (traffic == Traffic::kWrite ? !options_.is_write_urgent : is_write_bound()) {
     return 0;
   }
@@ -210,7 +240,7 @@ double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::
   // One batch can repay the whole lag that the slack remembers, so the rate decides for writes.
   sample.is_behind = traffic == Traffic::kWrite
                          ? get_iops(now) < kBehindWriteFactor * get_floor_iops()
-                         : floor_slack_ < kBehindSlack;
+                         : floor_slack_ < kBehindSlack && read_concurrency_.is_near_peak(now);
   sample.has_spare_share = spare_fraction_ > kMinSpareFraction;
   return monitors_[to_integer(traffic)].record_sample(sample, now);
 }
@@ -257,8 +287,9 @@ TimePoint VolumePacer::grant_turn() {
       is_write ? get_write_time() + kWriteBatchInterval : std::min(floor_clock_, spare_clock_);
   const TimePoint now = loop_.get_time();
   if (!has_write && options_.is_write_urgent && write_balance_ > 0 && spare_fraction_ < 1) {
-    // Saves the floor for the next batch.
-    const TimePoint batch_time = write_time_ + kMinBatchGap + batch_latency_;
+    // Saves the floor for the next batch, but no more than a batch uses.
+    const TimePoint batch_time = std::min(write_time_ + kMinBatchGap + batch_latency_,
+                                          floor_clock_ + compute_budget(batch_cost_));
     due_time = std::max(due_time, options_.min_write_share > kBoundShare
                                       ? batch_time
                                       : std::min(batch_time, guest_clock_));

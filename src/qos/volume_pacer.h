@@ -62,6 +62,12 @@ class VolumePacer {
 
   // Accounts for writes that the guest has completed, and that destage will send later.
   void record_guest_writes(double cost, TimePoint now) { advance_guest_clock(cost, now); }
+  // A clone's read costs both if it finds an unwritten block and then misses the image's cache. The
+  // floor grows by the first, as for PacerOptions::overhead_ratio.
+  void record_unwritten_read(double cost, TimePoint now);
+  void record_image_read(double cost, TimePoint now) { image_read_meter_.record_amount(cost, now); }
+  // Accounts for completed reads of the volume's image that another pacer has admitted.
+  void charge_image_reads(double cost, TimePoint now);
   // The holder of a turn adds its read to the window, and removes it when it no longer queues.
   void occupy_read_window(std::uint64_t cost) { read_window_cost_ += cost; }
   void release_read_window(std::uint64_t cost);
@@ -89,6 +95,7 @@ class VolumePacer {
 
  private:
   static constexpr double kBoundShare = 0.25;
+  static constexpr Duration kRateTimeConstant = std::chrono::milliseconds(200);
 
   using Queue = std::deque<Promise<Turn>>;
 
@@ -104,6 +111,7 @@ class VolumePacer {
   bool is_write_bound() const {
     return options_.is_write_urgent && mean_write_share_ > kBoundShare;
   }
+  void update_lookup_ratio(TimePoint now);
   void advance_guest_clock(double cost, TimePoint now);
   double get_write_share(TimePoint now) const;
   double get_max_write_balance() const;
@@ -129,7 +137,8 @@ class VolumePacer {
   // The time that a backlog of writes waited for the host's thread before the current batch.
   Duration batch_gap_{};
   Duration batch_latency_{};
-  TimePoint write_time_;  // Of the latest write.
+  double batch_cost_ = 0;  // Of the writes since the latest batch started.
+  TimePoint write_time_;   // Of the latest write.
   Duration credit_limit_{};
   TimePoint delay_time_ = TimePoint::min();  // The end of the latest wait for credit.
   double floor_divisor_ = 1;
@@ -137,13 +146,17 @@ class VolumePacer {
   double write_price_ = 0;
   double mean_write_share_ = 0;
   double write_balance_ = 0;  // Positive if writes have had less than their share.
-  RateMeter meter_{std::chrono::milliseconds(200)};
+  RateMeter meter_{kRateTimeConstant};
+  RateMeter unwritten_read_meter_{kRateTimeConstant};
+  RateMeter image_read_meter_{kRateTimeConstant};
+  double lookup_ratio_ = 0;  // Like PacerOptions::overhead_ratio, for those two kinds of read.
   // Of the latest request.
   Duration floor_slack_{};
   double spare_fraction_ = 1;
   std::size_t active_read_count_ = 0;
   std::uint64_t read_window_cost_ = 0;
   std::array<FloorMonitor, 2> monitors_;
+  ConcurrencyMonitor read_concurrency_;
   bool is_turn_taken_ = false;
   Condition request_delayed_;
   std::array<Queue, 2> queues_;  // Bounded by the callers' outstanding requests.

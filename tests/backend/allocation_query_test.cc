@@ -4,6 +4,8 @@
 
 #include "backend/extents.h"
 #include "image/clone_volume.h"
+#include "image/image_copier.h"
+#include "image/read_only_volume.h"
 #include "qos/signals.h"
 #include "stamped_blocks.h"
 #include "targets/target_check.h"
@@ -18,6 +20,23 @@ constexpr std::uint64_t kChunkBlockCount = 1024;
 constexpr std::uint64_t kChunkCount = 4096;
 constexpr BlockRange kVolumeRange{0, kChunkCount* kChunkBlockCount};
 constexpr VolumeRate kRate{.paid_iops = 500, .weight = 500};
+
+// Charges each read to the volume with id 1, as a miss of the host's image cache does.
+class UncachedImage final : public ReadOnlyVolume {
+ public:
+  explicit UncachedImage(std::unique_ptr<BackendVolume> object) : object_(std::move(object)) {}
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    return object_->read_for_payer(range, {VolumeId{1}});
+  }
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    return object_->find_allocated_ranges(range);
+  }
+  void set_rate(const VolumeRate& /*rate*/) override {}
+
+ private:
+  std::unique_ptr<BackendVolume> object_;
+};
 
 class AllocationQueryTest : public ::testing::Test {
  protected:
@@ -39,6 +58,19 @@ class AllocationQueryTest : public ::testing::Test {
     }
     neighbour_.start_load();
     simulator_.run_for(1s);
+    start_time_ = simulator_.get_elapsed_time();
+  }
+
+  std::unique_ptr<BackendVolume> open_volume(std::uint64_t id, Epoch epoch) {
+    return simulator_.run_until_ready(host_->backend->open_volume(VolumeId{id}, epoch));
+  }
+
+  void remove_spare_capacity() {
+    neighbour_.set_rate(3000, /*weight=*/1'000'000);
+    for (int count = 0; count < 4; ++count) {
+      neighbour_.start_load();
+    }
+    simulator_.run_for(500ms);
     start_time_ = simulator_.get_elapsed_time();
   }
 
@@ -106,14 +138,43 @@ TEST_F(AllocationQueryTest, ColdCloneAndItsNeighbourKeepTheirRates) {
   }
   verify_neighbour_rate();
   expect_at_least("clone_share", static_cast<double>(read_count_) / (3 * kRate.paid_iops), 0.9);
+
+  // The loads of the regions that those reads have touched are still queued.
+  const Duration query_time = simulator_.get_elapsed_time();
+  ASSERT_TRUE(simulator_.run_until_ready(clone.find_allocated_ranges({0, 1})).is_ok());
+  expect_at_most("query_latency_s", qos::to_seconds(simulator_.get_elapsed_time() - query_time), 1);
+}
+
+TEST_F(AllocationQueryTest, ColdCloneWithoutASpareSharePaysOnceForAnInheritedBlock) {
+  remove_spare_capacity();
+  volume_->set_image_size(kVolumeRange.count);
+  CloneVolume clone(std::move(volume_),
+                    std::make_unique<UncachedImage>(open_volume(3, kImmutableEpoch)),
+                    kVolumeRange.get_size_bytes());
+  TaskSet readers;
+  for (int index = 0; index < 32; ++index) {
+    readers.add_task(read_continuously(clone));
+  }
+  verify_neighbour_rate();
+  const double share = static_cast<double>(read_count_) / (3 * kRate.paid_iops);
+  expect_at_least("clone_share", share, 0.9);
+  EXPECT_LE(share, 1.2);
+}
+
+TEST_F(AllocationQueryTest, ImageCopyPreservesBlocksWhileItsListingIsPaced) {
+  remove_spare_capacity();
+  ImageCopier copier(host_->loop, *volume_, open_volume(3, Epoch{1}), kVolumeRange.count);
+  const Future<Status> copy = copier.copy_blocks();
+  const Future<> preservation =
+      copier.preserve_ranges({{kVolumeRange.count - kChunkBlockCount, 1}});
+  simulator_.run_for(100ms);
+  EXPECT_TRUE(preservation.is_ready());
+  EXPECT_EQ(copier.get_data_bytes(), kBlockSize);
 }
 
 TEST_F(AllocationQueryTest, ColdCloneReadsConcurrentlyFromIdleDevicesWithAHighLatency) {
   constexpr std::uint64_t kRegionBlockCount = 64 * kMiB / kBlockSize;
   neighbour_.stop_load();
-  const auto open_volume = [this](std::uint64_t id, Epoch epoch) {
-    return simulator_.run_until_ready(host_->backend->open_volume(VolumeId{id}, epoch));
-  };
   std::vector<Extent> extents(2048);
   for (std::uint64_t index = 0; index < extents.size(); ++index) {
     extents[index] = make_extent({index * kRegionBlockCount, 1}, 1);

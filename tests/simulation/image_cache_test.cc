@@ -19,6 +19,7 @@ TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
                         {.host_count = 12,
                          .storage_count = 3,
                          .max_shard_count = 8,
+                         .storage_shard_count = 1,
                          .storage_size_bytes = 4 * kGiB,
                          .scrub_interval = 1h,
                          .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
@@ -32,16 +33,15 @@ TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
       &scenario.add_volume(host->name, kVolumeBytes, 500, kVolumeBytes / 2, "base");
   scenario.destage_volume(*clone);
   for (const SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
-    for (const auto& device : node->devices) {
-      device->get_options().service_time = 1ms * std::ssize(node->devices);
-    }
+    node->devices.front()->get_options().service_time = 1ms;
   }
   plain->load = clone->load = {.write_fraction = 0, .queue_depth = 256};
   scenario.run_for(3s);
   const TimeInterval interval = scenario.run_for(4s);
-  expect_at_most("clone_to_plain_rate_ratio",
-                 compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval),
-                 1.1, ExpectedFailure{.regression_limit = 2.5, .is_deterministic = false});
+  const double ratio =
+      compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval);
+  expect_at_most("clone_to_plain_rate_ratio", ratio, 1.1);
+  EXPECT_GE(ratio, 0.9);
 }
 
 TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {

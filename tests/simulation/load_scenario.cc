@@ -76,6 +76,9 @@ class LoadGuest final : public Export {
       status = co_await volume_.write_zeroes({offset, size_bytes});
     } else if (is_write) {
       status = co_await volume_.write(offset, zeroes_.get_slice(0, size_bytes));
+    } else if (state_.load.is_block_status) {
+      const auto ranges = co_await volume_.find_allocated_ranges({offset, size_bytes});
+      status = ranges.get_status();
     } else {
       const Result<BufferList> result = co_await volume_.read({offset, size_bytes});
       status = result.get_status();

@@ -19,6 +19,7 @@ struct GuestLoad {
   std::uint64_t queue_depth = 0;          // The most requests in flight.
   std::uint64_t requests_per_second = 0;  // Evenly spaced. Zero is a closed loop.
   bool is_discard = false;                // Each write is a discard.
+  bool is_block_status = false;           // Each read is an allocation query.
 };
 
 // A volume whose requests are timed. Their data is not checked; VolumeWorkload does that.

@@ -84,8 +84,7 @@ TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
        .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 256}});
   scenario.set_overloaded(true);
   expect_at_least("worst_window",
-                  find_worst_window(scenario.get_large_volumes(), scenario.run_for(5s)), 0.9,
-                  ExpectedFailure{.regression_limit = 0.4, .is_deterministic = false});
+                  find_worst_window(scenario.get_large_volumes(), scenario.run_for(5s)), 0.9);
 }
 
 TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {

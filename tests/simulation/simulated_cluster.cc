@@ -200,7 +200,9 @@ SimulatedNode& SimulatedCluster::add_node(NodeType type, std::string rack) {
   SimulatedNode& node = *nodes_.emplace_back(std::make_unique<SimulatedNode>(
       SimulatedNode{type, fmt::format("{}{}", get_role_name(type), index), std::move(rack)}));
   nodes_by_type_.at(to_integer(type)).push_back(&node);
-  if (type != NodeType::kManager) {
+  if (type == NodeType::kStorage && options_.storage_shard_count) {
+    node.devices.resize(*options_.storage_shard_count);
+  } else if (type != NodeType::kManager) {
     node.devices.resize(simulator_.get_random().generate_between(1, options_.max_shard_count));
   }
   create_devices(node);
@@ -363,9 +365,9 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
       process.rejections.push_back(record_rejection(node, **host));
       process.host_shards.push_back(*std::move(host));
     } else {
-      auto startup =
-          start_storage_shard(process.loop, process.network, device,
-                              {.shard = shard, .scrub_interval = options_.scrub_interval});
+      StorageOptions options{.shard = shard, .scrub_interval = options_.scrub_interval};
+      options.table_cache_bytes = options_.table_cache_bytes.value_or(options.table_cache_bytes);
+      auto startup = start_storage_shard(process.loop, process.network, device, options);
       Result<std::unique_ptr<StorageShard>> storage = co_await startup;
       CO_RETURN_IF_ERROR(storage);
       process.rejections.push_back(record_rejection(node, **storage));

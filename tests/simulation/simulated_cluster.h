@@ -26,9 +26,11 @@ struct ClusterOptions {
   std::size_t storage_count = 4;
   std::size_t manager_count = 2;
   std::size_t rack_count = 3;
-  std::uint32_t max_shard_count = 1;          // Each node has a random number up to this.
-  std::uint64_t cache_size_bytes = 8 * kMiB;  // For each shard.
+  std::uint32_t max_shard_count = 1;                 // Each node has a random number up to this.
+  std::optional<std::uint32_t> storage_shard_count;  // Replaces that number on storage nodes.
+  std::uint64_t cache_size_bytes = 8 * kMiB;         // For each shard.
   std::uint64_t storage_size_bytes = 64 * kMiB;
+  std::optional<std::uint64_t> table_cache_bytes;
   std::int64_t max_clock_drift_ppm = 0;
   Duration destage_delay = std::chrono::milliseconds(200);
   std::uint64_t recent_data_bytes = 64 * kKiB;

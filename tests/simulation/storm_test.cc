@@ -190,7 +190,7 @@ TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {
     report_count += static_cast<int>(
         std::ranges::count(scenario->list_throttle_reasons(*volume), "host_saturated"));
   }
-  expect_at_most("report_count", report_count, 0, ExpectedFailure{.regression_limit = 6});
+  expect_at_most("report_count", report_count, 0);
 }
 
 }  // namespace

@@ -156,6 +156,51 @@ TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
       1.25);
 }
 
+TEST_F(TenantRateTest, WriterOfUncopiedBlocksKeepsItsRateDuringAnImageCopy) {
+  options.cache_size_bytes = 24 * kMiB;
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 200);
+  LoadedVolume& reader = add_volume("host2", 50);
+  scenario->set_paid_iops(reader, 50, /*weight=*/20'000);
+  set_device_iops(NodeType::kStorage, 1000);
+  admin::v1::CreateImageRequest request;
+  request.set_name("base");
+  request.set_volume_name(writer.name);
+  auto creation = scenario->get_cluster().call_manager(&Manager::create_image, request, 10min);
+  const std::uint64_t preserved_count = get_probe_counter("image.blocks_preserved");
+  writer.choose_offset =
+      make_scan(1021 * kBlockSize, writer.size_bytes, writer.size_bytes - 128 * kMiB);
+  writer.load = make_paid_writes(writer);
+  ASSERT_TRUE(scenario->get_simulator().run_until(
+      [&] { return get_probe_counter("image.blocks_preserved") > preserved_count; }));
+  reader.load = make_reads(kBlockSize, 128);
+  expect_at_least("image_copy_stops_destage", measure_worst_window(writer, 14s), kWindowTarget);
+  EXPECT_FALSE(creation.is_ready());
+  reader.load.queue_depth = 0;
+  EXPECT_TRUE(scenario->get_simulator().run_until_ready(creation).is_ok());
+}
+
+TEST_F(TenantRateTest, BlockStatusOfACloneLeavesANeighbourItsRate) {
+  options.table_cache_bytes = kMiB;
+  start_cluster();
+  LoadedVolume& source = add_volume("host0", 20'000, 8 * kGiB, 0);
+  source.load = {.write_fraction = 1, .queue_depth = 16, .requests_per_second = 4096};
+  scenario->run_for(1s);
+  source.load.queue_depth = 0;
+  scenario->create_image("base", source);
+  LoadedVolume& clone = add_volume("host1", 500, source.size_bytes, 0, "base");
+  LoadedVolume& reader = saturate_backend(1000, 2400);
+  clone.choose_offset = make_scan(2 * kGiB, clone.size_bytes);
+  clone.load = make_reads(2 * kGiB, 1);
+  clone.load.is_block_status = true;
+  clone.load.requests_per_second = 10;
+  expect_at_least("image_block_status_starves_neighbour", measure_worst_window(reader),
+                  kWindowTarget);
+  reader.load.queue_depth = 0;
+  scenario->run_for(3s);
+  EXPECT_FALSE(clone.completions.empty());
+}
+
 TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {
   start_cluster();
   LoadedVolume& reader = add_volume("host0", 500);
@@ -221,13 +266,18 @@ TEST_F(TenantRateTest, PartialBlocksTakeNoPaidRateOfANeighbour) {
 }
 
 TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNodeStops) {
+  options.host_count = 4;
   options.storage_count = 6;
   options.cache_size_bytes = 40 * kMiB;
   start_cluster();
   std::vector<LoadedVolume*> writers;
   for (const char* host : {"host0", "host1", "host2"}) {
-    writers.push_back(&add_volume(host, 500, kVolumeBytes, 0));
-    writers.back()->load = {.write_fraction = 1, .queue_depth = 16};
+    // At a low rate, two volumes may choose the same mirror, which halves their budgets.
+    writers.push_back(&add_volume(host, 20'000, kVolumeBytes, 0));
+  }
+  for (LoadedVolume* writer : writers) {
+    scenario->set_paid_iops(*writer, 500);
+    writer->load = {.write_fraction = 1, .queue_depth = 16};
   }
   set_device_iops(NodeType::kStorage, 1500);
   scenario->run_for(5s);

@@ -52,10 +52,7 @@ double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_of
 TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
   const std::array shares{measure_worst_share(128 * kMiB, 0), measure_worst_share(128 * kMiB, 1),
                           measure_worst_share(128 * kMiB, 2)};
-  expect_at_least("best_seed_share", std::ranges::max(shares), 0.9);
-  // About one seed in four misses the target.
-  expect_at_least("worst_seed_share", std::ranges::min(shares), 0.9,
-                  ExpectedFailure{.regression_limit = 0.6, .is_deterministic = false});
+  expect_at_least("worst_seed_share", std::ranges::min(shares), 0.9);
 }
 
 TEST(WriteWeightTest, SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds) {

@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "backend/extents.h"
+#include "base/back_thread_count.h"
 #include "base/backoff.h"
+#include "base/paid_io.h"
 #include "base/probe.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
@@ -89,8 +91,10 @@ class ImageCache::OpenImage {
     }
   }
 
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) {
+  // The queries of this shard's clones share one pacer, which has the latest caller's rate.
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range, VolumeRate rate) {
     co_await wait_until_open();
+    backend_->set_rate(rate);
     co_return co_await backend_->find_allocated_ranges(range);
   }
 
@@ -217,8 +221,11 @@ class ImageCache::OpenImage {
 class ImageCache::View final : public ReadOnlyVolume {
  public:
   View(ImageCache& cache, const proto::ImageReference& image, VolumeId volume_id,
-       ReadStatistics& statistics)
-      : cache_(cache), image_(cache.find_or_open_image(image)), statistics_(statistics) {
+       ReadStatistics& statistics, BackendVolume* object)
+      : cache_(cache),
+        image_(cache.find_or_open_image(image)),
+        statistics_(statistics),
+        object_(object) {
     *request_.mutable_image() = image;
     request_.mutable_image()->clear_name();
     request_.set_volume_id(to_integer(volume_id));
@@ -249,6 +256,9 @@ class ImageCache::View final : public ReadOnlyVolume {
       const Result<PartitionRead> result = co_await read;
       CO_RETURN_IF_ERROR(result);
       miss_bytes += result->miss_bytes;
+      if (object_ != nullptr && result->is_from_other_back_thread && result->miss_bytes > 0) {
+        object_->charge_image_reads(count_paid_ios(result->miss_bytes));
+      }
       for (const Extent& extent : result->extents) {
         partition.append_image_extents(extent, extents);
       }
@@ -260,11 +270,12 @@ class ImageCache::View final : public ReadOnlyVolume {
   }
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    return image_->find_allocated_ranges(range);
+    return image_->find_allocated_ranges(range, rate_);
   }
 
   // The stripes are small, so any pattern of reads divides evenly among the partitions.
   void set_rate(const VolumeRate& rate) override {
+    rate_ = {rate.paid_iops, rate.weight};
     request_.set_paid_iops(divide_rounding_up(rate.paid_iops, cache_.shard_.shard_count));
     request_.set_weight(divide_rounding_up(rate.weight, cache_.shard_.shard_count));
   }
@@ -292,6 +303,8 @@ class ImageCache::View final : public ReadOnlyVolume {
   ImageCache& cache_;
   std::shared_ptr<OpenImage> image_;
   ReadStatistics& statistics_;
+  BackendVolume* object_;
+  VolumeRate rate_;
   proto::ReadImageRequest request_;
   TimePoint read_time_;
   Future<> rate_renewal_;
@@ -318,8 +331,9 @@ void ImageCache::register_methods(RpcServer& server) {
 
 std::unique_ptr<BackendVolume> ImageCache::create_view(const proto::ImageReference& image,
                                                        VolumeId volume_id,
-                                                       ReadStatistics& statistics) {
-  return std::make_unique<View>(*this, image, volume_id, statistics);
+                                                       ReadStatistics& statistics,
+                                                       BackendVolume* object) {
+  return std::make_unique<View>(*this, image, volume_id, statistics, object);
 }
 
 void ImageCache::keep_cached_blocks() {
@@ -375,7 +389,10 @@ Future<Result<PartitionRead>> ImageCache::read_from_other_shard(proto::ReadImage
       decode_extents(range, body.run_lengths(), {}, body.checksums(), response->payload);
   CO_RETURN_IF_ERROR(extents);
   COUNT_PROBE("image.partition_read_from_other_shard");
-  co_return PartitionRead{*std::move(extents), std::min(body.miss_bytes(), range.get_size_bytes())};
+  const std::uint32_t thread_count = count_back_threads(shard_.shard_count);
+  co_return PartitionRead{
+      *std::move(extents), std::min(body.miss_bytes(), range.get_size_bytes()),
+      request.partition_index() % thread_count != shard_.shard_index % thread_count};
 }
 
 Future<Result<Message<proto::ReadImageResponse>>> ImageCache::serve_read(

@@ -34,9 +34,11 @@ class ImageCache {
   void register_methods(RpcServer& server);
 
   // Returns the image as the clone `volume_id` reads it. A read counts as a miss only if it made
-  // the backend read. The cache and `statistics` outlive the result.
+  // the backend read. `object` is the clone's own, and is charged for the misses of other back
+  // threads. It, the cache and `statistics` outlive the result.
   std::unique_ptr<BackendVolume> create_view(const proto::ImageReference& image, VolumeId volume_id,
-                                             ReadStatistics& statistics);
+                                             ReadStatistics& statistics,
+                                             BackendVolume* object = nullptr);
   // For a planned stop. The cache must be destroyed before the caller suspends.
   void keep_cached_blocks();
 

@@ -30,13 +30,14 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
     }
   }
   backend->set_image_size(divide_rounding_up(record.image().size_bytes(), kBlockSize));
+  BackendVolume* const object = backend.get();
   cache->set_backend(std::move(backend));
   cache_ = cache.get();
   backend = std::move(cache);
   if (record.has_image()) {
     backend = std::make_unique<CloneVolume>(
         std::move(backend),
-        context.image_cache.create_view(record.image(), VolumeId{record.id()}, statistics),
+        context.image_cache.create_view(record.image(), VolumeId{record.id()}, statistics, object),
         record.image().size_bytes(), &context.loop);
   }
   auto gate = std::make_unique<GatedVolume>(

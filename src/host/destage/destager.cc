@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
 // Sending a round at twice its rate leaves half of its duration for the backend's latency.
 constexpr double kRoundLatencyFactor = 2.5;
+// Bounds what the latency adds to the part of a round that is above the paid rate.
+constexpr Duration kMaxSpareRoundDuration = std::chrono::milliseconds(250);
 constexpr std::uint64_t kMinRoundCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMinRoundIoCount = 16;
 constexpr Duration kMaxPipelinedWriteDuration = std::chrono::milliseconds(250);
@@ -149,9 +151,13 @@ std::uint64_t Destager::get_max_round_io_count() const {
                     scope_.context.options.max_round_io_count);
   }
   const double iops = std::max(throttling->iops, throttling->is_oversubscribed ? 0 : paid_iops);
-  const double io_count = std::max(
-      iops * qos::to_seconds(kThrottledRoundDuration),
-      kRoundLatencyFactor * std::min(iops, paid_iops) * qos::to_seconds(throttling->write_latency));
+  // If the latency limited a round's rate, the price would not, and the weights would not apply.
+  const Duration duration =
+      std::max(kThrottledRoundDuration,
+               qos::to_duration(kRoundLatencyFactor * qos::to_seconds(throttling->write_latency)));
+  const double io_count =
+      std::max(iops * qos::to_seconds(std::min(duration, kMaxSpareRoundDuration)),
+               std::min(iops, paid_iops) * qos::to_seconds(duration));
   return std::max(kMinRoundIoCount, static_cast<std::uint64_t>(io_count));
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/paid_io.h"
 #include "base/probe.h"
 #include "host/destage/cut_view.h"
 #include "image/clone_volume.h"
@@ -20,6 +21,12 @@ using namespace std::chrono_literals;
 constexpr Duration kPollTimeout = 10s;
 constexpr Duration kSupervisionInterval = 500ms;
 constexpr std::size_t kMaxResultCount = 16;
+// Preserving a guest's writes can take the whole paid rate. This part is for the other blocks.
+constexpr double kCopyOverheadRatio = 0.5;
+// Dirty blocks are preserved in batches of half a second of the paid rate, within these limits.
+constexpr std::uint64_t kMinPreservedIoCount = 256;
+constexpr std::uint64_t kMaxPreservedIoCount = 1024;
+constexpr Duration kDirtyPollInterval = 50ms;
 
 }  // namespace
 
@@ -58,8 +65,10 @@ class ImageBuilder::Build {
     CO_RETURN_IF_ERROR(exponents);
     auto image_opening = open_new_image(context.backend, image_id, *exponents);
     std::unique_ptr<BackendVolume> image = co_await image_opening;
-    stored_->set_rate(metadata.get_rate());
-    image->set_rate(metadata.get_rate());
+    VolumeRate rate = metadata.get_rate();
+    rate.overhead_ratio = kCopyOverheadRatio;
+    stored_->set_rate(rate);
+    image->set_rate(rate);
     const BlockRange all_blocks{0, kMaxVolumeSizeBytes / kBlockSize};
     co_await builder_.contents_.get_hidden_blocks().wait_until_visible(all_blocks);
 
@@ -76,9 +85,35 @@ class ImageBuilder::Build {
     co_await view_->load_index();
     // A clone's `stored_` remembers unwritten blocks, and does not see these writes.
     co_await builder_.backend_.wait_for_started_writes();
+    const Future<> preservation = preserve_dirty_blocks(rate.paid_iops);
     const Status status = co_await copier_->copy_blocks();
     response_.set_is_complete(status.is_ok());
     co_return status;
+  }
+
+  // Runs ahead of destage. Otherwise each round's reads and writes would alternate, at half the
+  // rate.
+  Future<> preserve_dirty_blocks(std::uint64_t paid_iops) {
+    EventLoop& loop = builder_.scope_.context.loop;
+    const DirtyIndex& index = builder_.contents_.get_index();
+    const std::uint64_t max_io_count =
+        std::clamp(paid_iops / 2, kMinPreservedIoCount, kMaxPreservedIoCount);
+    for (Sequence sequence{};;) {
+      sequence = std::max(sequence, index.get_destaged_sequence());
+      std::vector<BlockRange> ranges;
+      std::uint64_t io_count = 0;
+      while (sequence < index.get_committed_sequence() && io_count < max_io_count) {
+        const RecordHeader header = index.get_header(++sequence);
+        io_count += header.is_zero ? 1 : count_paid_ios(header.range.get_size_bytes());
+        if (!header.is_zero) {
+          ranges.push_back(header.range);
+        }
+      }
+      Future<> step = copier_->preserve_ranges(std::move(ranges));
+      co_await step;
+      step = io_count == 0 ? loop.sleep_for(kDirtyPollInterval) : loop.yield_to_requests();
+      co_await step;
+    }
   }
 
   ImageBuilder& builder_;
