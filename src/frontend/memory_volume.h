@@ -96,7 +96,9 @@ class MemoryVolume final : public BlockVolume {
 
   Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override {
     validate_range(range, size_bytes_);
-    return complete_request<Result<std::vector<ByteRange>>>(find_stored_parts(range));
+    std::vector<ByteRange> parts = find_stored_parts(range);
+    max_range_count_ = std::max(max_range_count_, parts.size());
+    return complete_request<Result<std::vector<ByteRange>>>(std::move(parts));
   }
 
   void notify_guest_start() override { ++guest_start_count_; }
@@ -130,6 +132,8 @@ class MemoryVolume final : public BlockVolume {
   void set_error(Status error) { error_ = std::move(error); }
   const Buffer& get_last_written_buffer() const { return last_written_buffer_; }
   std::uint64_t get_request_count() const { return request_count_; }
+  // Of one find_allocated_ranges().
+  std::size_t get_max_range_count() const { return max_range_count_; }
   std::uint64_t get_refresh_count() const { return refresh_count_; }
   std::uint64_t get_guest_size_bytes() const { return guest_size_bytes_; }
   std::uint64_t get_guest_start_count() const { return guest_start_count_; }
@@ -182,6 +186,7 @@ class MemoryVolume final : public BlockVolume {
   Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;
   std::uint64_t refresh_count_ = 0;
+  std::size_t max_range_count_ = 0;
   std::uint64_t guest_start_count_ = 0;
   Status error_;
   bool is_stalled_ = false;

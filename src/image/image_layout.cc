@@ -20,6 +20,8 @@ static_assert(kStripesPerChunk << kMaxExponent == kStripesPerRegion);
 constexpr std::uint64_t kMaxStripedRegionCount = 1024;
 // Every boot starts in the first region, so it may take this many chunks however little it holds.
 constexpr std::size_t kFirstRegionChunkCount = 16;
+// Striping only spreads load, so it must not delay the copy, or its check for progress, for long.
+constexpr Duration kLayoutTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxConcurrentReadCount = 64;
 
 using StripeMap = std::function<std::uint64_t(std::uint64_t)>;
@@ -171,13 +173,20 @@ std::uint8_t choose_stripe_exponent(const std::vector<BlockRange>& allocated,
   return exponent;
 }
 
-Future<Result<std::string>> choose_stripe_exponents(AllocationQuery find_allocated_ranges,
+Future<Result<std::string>> choose_stripe_exponents(EventLoop& loop,
+                                                    AllocationQuery find_allocated_ranges,
                                                     std::uint64_t block_count) {
   std::string exponents;
+  Future<> timeout = loop.sleep_for(kLayoutTimeout);
   for (std::uint64_t first = 0; first < block_count && exponents.size() < kMaxStripedRegionCount;
        first += kStripeRegionBlockCount) {
     const BlockRange region{first, std::min(kStripeRegionBlockCount, block_count - first)};
-    const Result<std::vector<BlockRange>> allocated = co_await find_allocated_ranges(region);
+    Future<Result<std::vector<BlockRange>>> query = find_allocated_ranges(region);
+    co_await wait_for_any(query, timeout);
+    if (!query.is_ready() || timeout.is_ready()) {
+      break;
+    }
+    const Result<std::vector<BlockRange>>& allocated = query.get_value();
     CO_RETURN_IF_ERROR(allocated);
     exponents.push_back(static_cast<char>(choose_stripe_exponent(*allocated, first == 0)));
   }

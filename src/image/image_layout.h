@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "backend/backend.h"
+#include "io/event_loop.h"
 
 namespace twinblk {
 
@@ -27,7 +28,9 @@ std::uint64_t map_image_stripe(const std::string& exponents, std::uint64_t strip
 std::uint8_t choose_stripe_exponent(const std::vector<BlockRange>& allocated, bool is_first_region);
 
 using AllocationQuery = std::function<Future<Result<std::vector<BlockRange>>>(BlockRange)>;
-Future<Result<std::string>> choose_stripe_exponents(AllocationQuery find_allocated_ranges,
+// Regions that it has not examined within a few seconds are not striped.
+Future<Result<std::string>> choose_stripe_exponents(EventLoop& loop,
+                                                    AllocationQuery find_allocated_ranges,
                                                     std::uint64_t block_count);
 
 // Returns `object` in the image's block addresses.

@@ -4,11 +4,31 @@
 
 #include <set>
 
+#include "simulation/simulator.h"
+
 namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kChunkBlockCount = 4 * kMiB / kBlockSize;
 constexpr std::uint64_t kRegionStripeCount = kStripeRegionBlockCount / kStripeBlockCount;
+
+Future<Result<std::vector<BlockRange>>> answer_query(EventLoop& loop, Duration delay,
+                                                     BlockRange range) {
+  co_await loop.sleep_for(delay);
+  co_return std::vector<BlockRange>(1, range);
+}
+
+TEST(ImageLayoutTest, SlowOrHungQueriesLeaveLaterRegionsUnstriped) {
+  using namespace std::chrono_literals;
+  for (const Duration delay : {2s, 3600s}) {
+    Simulator simulator;
+    SimulatedEventLoop loop(simulator);
+    const Result<std::string> exponents = simulator.run_until_ready(choose_stripe_exponents(
+        loop, std::bind_front(answer_query, std::ref(loop), delay), 200 * kStripeRegionBlockCount));
+    EXPECT_EQ(*exponents, delay == 2s ? "\6\6" : "");
+    EXPECT_LT(simulator.get_elapsed_time(), 6s);
+  }
+}
 
 TEST(ImageLayoutTest, EveryExponentPermutesTheStripesOfItsRegion) {
   for (const char exponent : {'\0', '\1', '\3', '\6', '\7', '\xff'}) {

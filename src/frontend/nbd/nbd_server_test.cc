@@ -117,6 +117,23 @@ TEST_F(NbdServerTest, BlockStatusMergesExtentsAndHonoursRequestOne) {
             encode_string(Uint32(1), ExtentDescriptor{10, 0}));
 }
 
+TEST_F(NbdServerTest, BlockStatusOfFragmentedDataIsComputedInSlices) {
+  constexpr std::uint32_t kRangeCount = 10'000;
+  const auto client = start_handshake();
+  client->select_allocation_context();
+  client->start_transmission();
+  std::string expected = encode_string(Uint32(1));
+  for (std::uint64_t index = 0; index < kRangeCount; ++index) {
+    std::ignore = volume_.write(2 * index * kBlockSize, Buffer::allocate_zeroed(1));
+    expected += encode_string(ExtentDescriptor{index == 0 ? 4093U : 4096U, 0},
+                              ExtentDescriptor{4096, kStateHole | kStateZero});
+  }
+  const RequestHeader request{
+      .type = kCommandBlockStatus, .offset = 3, .length = kRangeCount * 8192 - 3};
+  EXPECT_TRUE(client->exchange_structured_request(request).payload == expected);
+  EXPECT_LT(volume_.get_max_range_count(), kRangeCount);
+}
+
 TEST_F(NbdServerTest, OutstandingRequestsFinishBeforeDisconnect) {
   for (const RequestHeader& last_request :
        {RequestHeader{.type = kCommandDisconnect}, RequestHeader{.magic = 1}}) {

@@ -20,6 +20,9 @@ constexpr std::size_t kMaxExtentCount = 65536;
 // time would be quadratic, so the search starts small and grows until it contains the extent's end.
 constexpr std::uint64_t kFirstExtentSearchBytes = 128 * kKiB;
 constexpr std::uint64_t kExtentSearchGrowthFactor = 32;
+// The shard processes the ranges of one query without yielding, so slices grow only after one with
+// at most this many extents.
+constexpr std::size_t kMaxSparseExtentCount = 4096;
 
 // Returns the flags other than FUA that a command accepts, or nothing for an unknown command.
 std::optional<std::uint16_t> get_allowed_flags(std::uint16_t type, const SessionOptions& options) {
@@ -58,12 +61,11 @@ ChunkHeader make_final_chunk(const RequestHeader& request, std::uint16_t type,
           .length = static_cast<std::uint32_t>(payload_bytes)};
 }
 
-// Returns alternating data and hole extents that cover `range`. Data is rounded outwards to
+// Appends alternating data and hole extents that cover `range`. Data is rounded outwards to
 // kSectorBytes, as the protocol recommends.
-std::vector<ExtentDescriptor> build_extents(ByteRange range,
-                                            const std::vector<ByteRange>& allocated_ranges) {
+void append_extents(ByteRange range, const std::vector<ByteRange>& allocated_ranges,
+                    std::vector<ExtentDescriptor>& extents) {
   constexpr std::uint32_t kHoleFlags = kStateHole | kStateZero;
-  std::vector<ExtentDescriptor> extents;
   std::uint64_t offset = range.offset;
   const auto append_until = [&](std::uint64_t end, std::uint32_t flags) {
     end = std::clamp(end, offset, range.offset + range.size_bytes);
@@ -81,7 +83,6 @@ std::vector<ExtentDescriptor> build_extents(ByteRange range,
         0);
   }
   append_until(range.offset + range.size_bytes, kHoleFlags);
-  return extents;
 }
 
 }  // namespace
@@ -241,22 +242,50 @@ Future<> RequestHandler::hold_until_sent(Request request) {
   co_await stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
 }
 
-Future<Status> RequestHandler::report_block_status(RequestHeader header) {
-  const std::uint64_t length = header.length;
-  const bool needs_one_extent = (header.flags & kFlagRequestOne) != 0;
-  std::uint64_t search_bytes = needs_one_extent ? kFirstExtentSearchBytes : length;
-  std::vector<ExtentDescriptor> extents;
-  while (true) {
-    const ByteRange range{.offset = header.offset, .size_bytes = std::min(search_bytes, length)};
-    const Result<std::vector<ByteRange>> allocated = co_await volume_.find_allocated_ranges(range);
+Future<RequestHandler::ExtentResult> RequestHandler::find_first_extent(ByteRange range) {
+  for (std::uint64_t search_bytes = kFirstExtentSearchBytes;;
+       search_bytes *= kExtentSearchGrowthFactor) {
+    const ByteRange prefix{range.offset, std::min(search_bytes, range.size_bytes)};
+    const Result<std::vector<ByteRange>> allocated = co_await volume_.find_allocated_ranges(prefix);
     CO_RETURN_IF_ERROR(allocated);
-    extents = build_extents(range, *allocated);
-    if (extents.size() > 1 || range.size_bytes == length) {
-      break;
+    std::vector<ExtentDescriptor> extents;
+    append_extents(prefix, *allocated, extents);
+    if (extents.size() > 1 || prefix == range) {
+      extents.resize(1);
+      co_return std::move(extents);
     }
-    search_bytes *= kExtentSearchGrowthFactor;
   }
-  extents.resize(std::min(extents.size(), needs_one_extent ? 1 : kMaxExtentCount));
+}
+
+Future<RequestHandler::ExtentResult> RequestHandler::find_extents(ByteRange range) {
+  std::vector<ExtentDescriptor> extents;
+  const std::uint64_t end = range.offset + range.size_bytes;
+  for (std::uint64_t offset = range.offset; offset < end && extents.size() < kMaxExtentCount;) {
+    const std::uint64_t slice_end =
+        std::min(end, offset - offset % kMinStatusSliceBytes + status_slice_bytes_);
+    const ByteRange slice{offset, slice_end - offset};
+    const Result<std::vector<ByteRange>> allocated = co_await volume_.find_allocated_ranges(slice);
+    CO_RETURN_IF_ERROR(allocated);
+    const std::size_t initial_count = extents.size();
+    append_extents(slice, *allocated, extents);
+    status_slice_bytes_ =
+        extents.size() - initial_count > kMaxSparseExtentCount
+            ? kMinStatusSliceBytes
+            : std::max(status_slice_bytes_,
+                       4 * slice.size_bytes / kMinStatusSliceBytes * kMinStatusSliceBytes);
+    offset = slice_end;
+  }
+  extents.resize(std::min(extents.size(), kMaxExtentCount));
+  co_return std::move(extents);
+}
+
+Future<Status> RequestHandler::report_block_status(RequestHeader header) {
+  const ByteRange range{header.offset, header.length};
+  Future<ExtentResult> search =
+      (header.flags & kFlagRequestOne) != 0 ? find_first_extent(range) : find_extents(range);
+  const ExtentResult result = co_await search;
+  CO_RETURN_IF_ERROR(result);
+  const std::vector<ExtentDescriptor>& extents = *result;
   const Uint32 context_id = kAllocationContextId;
   const std::size_t payload_bytes = sizeof(context_id) + get_wire_bytes(extents).size();
   stream_.send(encode_message(make_final_chunk(header, kChunkBlockStatus, payload_bytes),

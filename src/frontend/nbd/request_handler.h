@@ -68,6 +68,10 @@ class RequestHandler {
   void release_volume_permits();
 
  private:
+  using ExtentResult = Result<std::vector<ExtentDescriptor>>;
+
+  static constexpr std::uint64_t kMinStatusSliceBytes = 64 * kMiB;
+
   struct UnsentReply : internal::ListHook {
     Request request;
   };
@@ -89,6 +93,8 @@ class RequestHandler {
   // Keeps the permits while the connection has a large backlog.
   void release_request(Request&& request);
   Future<> hold_until_sent(Request request);
+  Future<ExtentResult> find_first_extent(ByteRange range);
+  Future<ExtentResult> find_extents(ByteRange range);
   Future<Status> report_block_status(RequestHeader header);
   void send_read_reply(const RequestHeader& header, BufferList data);
   void send_error(const RequestHeader& header, const Status& error);
@@ -99,6 +105,7 @@ class RequestHandler {
   const SessionOptions options_;
   const std::function<void()> on_modification_end_;
   std::uint64_t error_count_ = 0;
+  std::uint64_t status_slice_bytes_ = kMinStatusSliceBytes;
   boost::intrusive::list<
       Modification, boost::intrusive::member_hook<
                         Modification, boost::intrusive::list_member_hook<>, &Modification::hook>>

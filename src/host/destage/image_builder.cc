@@ -58,7 +58,7 @@ class ImageBuilder::Build {
     // A view of its own keeps the copy out of the read cache and the guest's share of the backend.
     auto source_opening = open_stored_volume(context.backend, metadata.get_record());
     auto layout = choose_stripe_exponents(
-        std::bind_front(&VolumeContents::find_allocated_ranges, &builder_.contents_),
+        context.loop, std::bind_front(&VolumeContents::find_allocated_ranges, &builder_.contents_),
         count_blocks());
     stored_ = co_await source_opening;
     const Result<std::string> exponents = co_await layout;

@@ -1,16 +1,12 @@
 #include "host/state/volume_contents.h"
 
-#include <boost/icl/interval_set.hpp>
+#include <algorithm>
 #include <utility>
+
+#include "base/block_ranges.h"
 
 namespace twinblk {
 namespace {
-
-using BlockSet = boost::icl::interval_set<std::uint64_t>;
-
-BlockSet::interval_type to_interval(BlockRange range) {
-  return BlockSet::interval_type::right_open(range.first, range.get_end());
-}
 
 void append_extent(BufferList& buffers, Extent& extent) {
   if (extent.is_zero()) {
@@ -220,23 +216,19 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
 Future<Result<std::vector<BlockRange>>> VolumeContents::find_allocated_ranges(BlockRange range) {
   co_await hidden_blocks_.wait_until_visible(range);
   // The index is read first: a block that leaves it later is on the backend by then.
-  BlockSet allocated;
-  BlockSet zeroed;
+  std::vector<BlockRange> written;
+  std::vector<BlockRange> zeroed;
   for (const DirtyExtent& extent : index_.find_extents(range)) {
-    BlockSet& blocks = index_.get_header(extent.sequence).is_zero ? zeroed : allocated;
-    blocks.add(to_interval(extent.range));
+    (index_.get_header(extent.sequence).is_zero ? zeroed : written).push_back(extent.range);
   }
-  const auto destaged = co_await backend_->find_allocated_ranges(range);
-  CO_RETURN_IF_ERROR(destaged);
-  for (const BlockRange& part : *destaged) {
-    allocated.add(to_interval(part));
+  auto destaged = co_await backend_->find_allocated_ranges(range);
+  if (!destaged.is_ok() || (written.empty() && zeroed.empty())) {
+    co_return std::move(destaged);
   }
-  allocated -= zeroed;
-  std::vector<BlockRange> result;
-  for (const auto& interval : allocated) {
-    result.push_back({boost::icl::first(interval), boost::icl::length(interval)});
-  }
-  co_return result;
+  std::vector<BlockRange> allocated(written.size() + destaged->size());
+  std::ranges::merge(written, *destaged, allocated.begin(), {}, &BlockRange::first,
+                     &BlockRange::first);
+  co_return subtract_ranges(merge_ranges(std::move(allocated)), zeroed);
 }
 
 }  // namespace twinblk

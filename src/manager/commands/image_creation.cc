@@ -184,14 +184,15 @@ class ImageCreation {
     const std::uint64_t block_count = divide_rounding_up(source_.size_bytes(), kBlockSize);
     auto source_opening = open_stored_volume(backend, source_);
     const std::unique_ptr<BackendVolume> stored = co_await source_opening;
+    const VolumeRate rate{source_.paid_iops(), source_.weight()};
+    stored->set_rate(rate);
     auto layout = choose_stripe_exponents(
-        std::bind_front(&BackendVolume::find_allocated_ranges, stored.get()), block_count);
+        context_.loop, std::bind_front(&BackendVolume::find_allocated_ranges, stored.get()),
+        block_count);
     const Result<std::string> exponents = co_await layout;
     CO_RETURN_IF_ERROR(exponents);
     auto image_opening = open_new_image(backend, VolumeId{record_.image().id()}, *exponents);
     std::unique_ptr<BackendVolume> image = co_await image_opening;
-    const VolumeRate rate{source_.paid_iops(), source_.weight()};
-    stored->set_rate(rate);
     image->set_rate(rate);
     ImageCopier copier(context_.loop, *stored, std::move(image), block_count);
     Future<Status> copy = copier.copy_blocks();
