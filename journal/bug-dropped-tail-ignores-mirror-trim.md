@@ -20,7 +20,9 @@ dropped records. The owner's last trim had reached only the mirror, so the recor
 
 Believing every trim point, and hiding the dropped blocks until they are logged or destaged again, would need no operator.
 It lost because a trim point beyond the fragment removes its list of blocks, so a partial destage would leave the replicas different.
+Trimming only through etcd while a tail is pending would stop a full log while the managers are down (G24).
 
 ## Tests
 
 `DroppedTailTrimTest` and `RecoveryPlanTest.TrimPointOfSealedFragmentCountsIfItOpenedAfterLastDrop`.
+`MissedDropTest.LossOfTheOtherCopyNeedsNoOperator` has the last row as an expected failure, and checks the command.

@@ -16,5 +16,5 @@ record is therefore destaged again. That ignored [too many](bug-dropped-tail-ign
 
 ## Test and cost
 
-`SealedTailTest.TrimPointOfReturningCopyDoesNotBringBackDroppedTail`. The records that such a copy has freed
+`MissedDropTest.TrimPointOfReturningCopyDoesNotBringBackDroppedTail`. The records that such a copy has freed
 count as missing on it, so the loss of their other copy in that time refuses the volume.

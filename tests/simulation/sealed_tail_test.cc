@@ -307,45 +307,84 @@ TEST_F(SealedTailTest, DroppedTailThatWasPartlyDestagedHasEqualReplicas) {
 }
 
 // The tail is destaged and trimmed on one copy of the next fragment, which then misses its drop.
-TEST_F(SealedTailTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
-  options.host_count = 6;
-  options.rack_count = 6;
-  start_with_backlog();
-  SimulatedNode& holder = find_spare_host();
-  // The owner is lost below, so it must not be the holder's mirror.
-  admin::v1::DrainNodeRequest drain;
-  drain.set_name(owner->name);
-  drain.set_mode(admin::v1::DrainNodeRequest::START);
-  ASSERT_OK(
-      get_status(run_operation(cluster->call_manager(&Manager::drain_node, drain, kTimeout))));
-  write_tail_to_owner_only();
-  set_device_latency(*owner, 1s);
-  ASSERT_OK(run_operation(attach_volume(holder)));
-  cluster->get_metadata_server().set_available(false);
-  ASSERT_OK(run_operation(get_guest(holder).write_blocks({2, 2048}, 4)));
-  const proto::Fragment open = *find_open_fragment(read_record());
-  const SimulatedNode& trimmed_host =
-      cluster->get_node(open.copies(open.copies(0).host() == holder.name ? 1 : 0).host());
-  set_device_latency(*owner, 100us);
-  set_device_latency(holder, 1h);
-  set_backend_reachable(holder, true);
-  simulator->run_for(15s);
-  ASSERT_GE(query_trim_sequence(trimmed_host), read_record().fragments(0).last_sequence());
+class MissedDropTest : public SealedTailTest {
+ protected:
+  void fail_over_with_pending_tail() {
+    options.host_count = 6;
+    options.rack_count = 6;
+    start_with_backlog();
+    holder = &find_spare_host();
+    // The owner is lost below, so it must not be the holder's mirror.
+    admin::v1::DrainNodeRequest drain;
+    drain.set_name(owner->name);
+    drain.set_mode(admin::v1::DrainNodeRequest::START);
+    ASSERT_OK(
+        get_status(run_operation(cluster->call_manager(&Manager::drain_node, drain, kTimeout))));
+    write_tail_to_owner_only();
+    set_device_latency(*owner, 1s);
+    ASSERT_OK(run_operation(attach_volume(*holder)));
+    cluster->get_metadata_server().set_available(false);
+    ASSERT_OK(run_operation(get_guest(*holder).write_blocks({2, 2048}, 4)));
+    const proto::Fragment open = *find_open_fragment(read_record());
+    trimmed_host =
+        &cluster->get_node(open.copies(open.copies(0).host() == holder->name ? 1 : 0).host());
+    set_device_latency(*owner, 100us);
+  }
 
-  set_backend_reachable(holder, false);
-  cluster->wipe_node(*owner);
-  cluster->get_fabric().set_isolated(trimmed_host.name, true);
-  cluster->get_fabric().set_isolated(mirror->name, false);
-  simulator->run_for(15s);
-  cluster->get_metadata_server().set_available(true);
-  ASSERT_EQ(read_block(holder, kTailBlock), 1);
-  cluster->get_fabric().set_isolated(trimmed_host.name, false);
-  ASSERT_TRUE(has_copy_on_host(read_record(), trimmed_host.name));
+  // Requires that the holder cannot complete a trim.
+  void trim_one_copy_and_start_drop() {
+    set_backend_reachable(*holder, true);
+    simulator->run_for(15s);
+    ASSERT_GE(query_trim_sequence(*trimmed_host), read_record().fragments(0).last_sequence());
+
+    set_backend_reachable(*holder, false);
+    cluster->crash_node(*owner, CrashMode::kPowerLoss);
+    cluster->get_fabric().set_isolated(trimmed_host->name, true);
+    cluster->get_fabric().set_isolated(mirror->name, false);
+    simulator->run_for(15s);
+    cluster->get_metadata_server().set_available(true);
+  }
+
+  SimulatedNode* holder = nullptr;
+  const SimulatedNode* trimmed_host = nullptr;
+};
+
+TEST_F(MissedDropTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
+  ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
+  set_device_latency(*holder, 1h);
+  ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
+  ASSERT_EQ(read_block(*holder, kTailBlock), 1);
+  cluster->get_fabric().set_isolated(trimmed_host->name, false);
+  ASSERT_TRUE(has_copy_on_host(read_record(), trimmed_host->name));
   ASSERT_OK(run_operation(attach_volume(*mirror)));
   set_backend_reachable(*mirror, true);
   EXPECT_EQ(read_block(*mirror, kTailBlock), 1);
   ASSERT_OK(run_operation(destage_volume()));
   EXPECT_EQ(read_backend_block(kTailBlock), 1);
+}
+
+TEST_F(MissedDropTest, LossOfTheOtherCopyNeedsNoOperator) {
+  options.destage_delay = 1s;
+  ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
+  cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
+  ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
+  ASSERT_TRUE(simulator->run_until(
+      [this] {
+        return has_dropped_records(read_record()) && read_record().fragments(1).is_sealed();
+      },
+      kTimeout));
+  cluster->wipe_node(*holder);
+  cluster->start_node(*owner);
+  cluster->get_fabric().set_isolated(trimmed_host->name, false);
+  set_backend_reachable_from_hosts(true);
+  const Status status = run_operation(attach_volume(*mirror));
+  ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
+  expect_at_most("refusal_count", status.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  remove_lost_host(*holder);
+  simulator->run_for(5s);
+  EXPECT_EQ(read_block(*mirror, 0), 1);
+  EXPECT_EQ(read_block(*mirror, 2), 4);
 }
 
 TEST_F(SealedTailTest, DiscardInDroppedTailTakesEffectWithoutDelay) {
