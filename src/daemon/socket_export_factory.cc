@@ -23,8 +23,12 @@ struct CombinedExport final : Export {
   std::string describe_guest_problem() const override {
     return vhost_user->describe_guest_problem();
   }
+  bool may_start_forwarded_read(ByteRange range) override {
+    return connections->may_access_range(range, nullptr);
+  }
   void notify_end() override { vhost_user->notify_end(); }
 
+  std::shared_ptr<ConnectionGroup> connections;
   std::unique_ptr<Export> nbd;
   std::unique_ptr<Export> vhost_user;
 };
@@ -79,6 +83,7 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
                                              name.volume_name, volume, connections, group_);
   RETURN_IF_ERROR(vhost_user);
   auto result = std::make_unique<CombinedExport>();
+  result->connections = connections;
   result->nbd =
       create_nbd_server(loop_, *std::move(listener), name.volume_name, volume, connections);
   result->vhost_user = *std::move(vhost_user);

@@ -35,9 +35,9 @@ void ConnectionGroup::detect_hangups() {
   }
 }
 
-bool ConnectionGroup::may_start_request(const Connection& requester, ByteRange range) {
+bool ConnectionGroup::may_access_range(ByteRange range, const Connection* requester) {
   has_started_request_ = true;
-  const auto is_other = [&](const Connection& connection) { return &connection != &requester; };
+  const auto is_other = [&](const Connection& connection) { return &connection != requester; };
   if (std::ranges::none_of(open_connections_, is_other) &&
       std::ranges::none_of(closed_connections_, is_other)) [[likely]] {
     return true;

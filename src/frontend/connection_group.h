@@ -33,7 +33,11 @@ class ConnectionGroup {
 
   // Call it after the request has been received. `range` is empty if it accesses no data. After
   // false, call it again after wait_for_progress(). A sole connection makes no system call.
-  bool may_start_request(const Connection& requester, ByteRange range);
+  bool may_start_request(const Connection& requester, ByteRange range) {
+    return may_access_range(range, &requester);
+  }
+  // `requester` is null for a request that no connection of this export has sent.
+  bool may_access_range(ByteRange range, const Connection* requester);
   bool has_started_request() const { return has_started_request_; }
 
   Future<> wait_for_progress() { return progress_.wait(); }

@@ -65,6 +65,9 @@ Reply<proto::ForwardReadResponse> handle_request(VolumeController& controller,
                          "first_block={} and block_count={} are outside the limits", range.first,
                          range.count);
   }
+  if (!controller.may_start_forwarded_read(range)) {
+    co_return make_error(ErrorCode::kUnavailable, "a write of a closed connection is unfinished");
+  }
   Message<proto::ForwardReadResponse> response;
   if (request.is_block_status()) {
     const auto ranges = co_await attached->find_allocated_ranges_for_peer(range);

@@ -1,6 +1,7 @@
 """Live migration with NBD clients and with real guests. docs/migration.md has the phases."""
 
 import os
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -63,6 +64,26 @@ def test_only_a_write_moves_the_volume_and_the_source_is_then_refused(volume: Vo
             assert destination.pread(4096, 0) == third
             source.flush()
     wait_until(lambda: not Path(get_socket_path(volume.nbd_uri)).exists(), "the old export ends")
+
+
+def test_write_of_a_closed_connection_changes_no_block_that_the_destination_has_read(
+    volume: Volume,
+) -> None:
+    volume.cluster.run("volume", "update", volume.name, "--iops", 50, "--limit-iops", 50)
+    last_offset = 99 * 4096
+    source = nbd.NBD()
+    source.connect_uri(volume.nbd_uri)
+    with connect_nbd(prepare_migration(volume, "host1")) as destination:
+        for offset in range(0, last_offset + 1, 4096):
+            source.aio_pwrite(b"w", offset)
+        with socket.socket(fileno=os.dup(source.aio_get_fd())) as connection:
+            connection.shutdown(socket.SHUT_WR)
+            first_contents = destination.pread(1, last_offset)
+            connection.settimeout(120)
+            while connection.recv(4096):
+                pass
+        assert destination.pread(1, last_offset) == first_contents
+    volume.cluster.run("volume", "migrate", volume.name, "--abort")
 
 
 @pytest.mark.parametrize("options", [[], ["--commit", "--abort"], ["--to", "host1", "--commit"]])
