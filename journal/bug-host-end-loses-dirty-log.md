@@ -13,7 +13,8 @@ If the migration is cancelled, it closes the connection.
 **Test.** `test_connection_with_a_dirty_log_outlives_its_host`. `test_guest_survives_a_crash_of_each_host_in_each_phase` now continues
 every migration. The reproduction itself depends on the machine's speed, so it is no test.
 
-**Cost.** The guest's disk stalls for the rest of the memory copy, and `status` says so after 10 s. The log is still lost if the holder ends too, or if
-the guest's memory map changes meanwhile.
+**Cost.** The guest's disk stalls for the rest of the memory copy, and `status` says so after 10 s.
 
-**Alternative.** The next host could mark all memory as dirty, but a migration can complete before QEMU has reconnected.
+**Without the holder.** The connection still closes if the holder ends too, or if the guest's memory map changes meanwhile. A host that sees a
+frontend reconnect while it logs therefore marks all memory as dirty (`ReconnectDuringLoggingMarksEveryPageOnce`). If the migration completes before that, no process of
+ours can act: `test_migration_does_not_complete_after_its_dirty_log_is_lost` is an expected failure.

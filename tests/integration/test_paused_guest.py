@@ -235,6 +235,31 @@ def test_connection_with_a_dirty_log_outlives_its_host(
         guest.verify_final_contents()
 
 
+def test_migration_does_not_complete_after_its_dirty_log_is_lost(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0", should_start_writers=False)
+        guest.prepare_destination("host1")
+        guest.start_memory_copy(should_pause_before_switchover=False)
+        guest.source.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+        pause_and_wait(cluster, ["host0"])
+        kill_holder(cluster)
+        cluster.kill_nodes(["host0"])
+        wait_until(lambda: is_disconnected(guest.source), "QEMU discards the log")
+
+        guest.source.execute_qmp(
+            "migrate-set-parameters", {"max-bandwidth": 10 * GIB, "downtime-limit": 2000})
+
+        def get_status() -> str:
+            return str(guest.source.execute_qmp("query-migrate")["status"])
+
+        wait_until(lambda: get_status() in ("completed", "failed"), "the migration ends")
+        with expect_known_bug("host_end_loses_dirty_log"):
+            assert get_status() == "failed"
+
+
 def test_guest_that_is_paused_while_its_host_is_down_migrates(
     cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
 ) -> None:

@@ -17,6 +17,7 @@ namespace {
 // Lets the frontend finish starting the device before it is asked to read the configuration.
 constexpr Duration kAnnouncementDelay = std::chrono::milliseconds(100);
 constexpr Duration kAnnouncementInterval = std::chrono::seconds(1);
+constexpr std::size_t kLogSliceBytes = 32 * kKiB;
 
 // A write to any other kind of file could block the shard.
 Status prepare_eventfd(const FileDescriptor& descriptor) {
@@ -71,8 +72,9 @@ class Session {
   }
 
  private:
+  bool is_logging() const { return (device_.features & kFeatureLogAll) != 0; }
   bool should_outlive_host() const {
-    return device_.frontend.started_ring_count == 0 || (device_.features & kFeatureLogAll) != 0;
+    return device_.frontend.started_ring_count == 0 || is_logging();
   }
 
   Future<Status> receive_messages();
@@ -90,7 +92,8 @@ class Session {
   Status set_memory_table(const Message& message);
   Status change_region(const Message& message);
   void install_memory(GuestMemory memory);
-  Status set_log(const Message& message);
+  Future<> mark_all_memory(std::span<std::byte> bitmap);
+  Future<Status> set_log(const Message& message);
   Status set_ring_state(const Message& message);
   Status set_ring_addresses(const Message& message);
   Status set_ring_eventfd(Message& message);
@@ -108,6 +111,8 @@ class Session {
   // What the frontend has last read. After a reconnect that is unknown, which is zero.
   std::uint64_t reported_size_bytes_ = 0;
   bool has_started_ring_ = false;
+  // The frontend has reconnected while it was logging, and has discarded the earlier log.
+  bool has_lost_log_ = false;
   Condition ring_started_;
   DeviceState device_;
   std::map<std::uint32_t, RequestQueue> queues_;
@@ -133,6 +138,8 @@ Future<Status> Session::receive_messages() {
     Status status;
     if (message.header.type == MessageType::kGetRingBase) {
       status = co_await stop_ring(message);
+    } else if (message.header.type == MessageType::kSetLogBase) {
+      status = co_await set_log(message);
     } else {
       status = handle_message(message);
     }
@@ -220,8 +227,6 @@ Status Session::handle_message(Message& message) {
     case MessageType::kAddMemoryRegion:
     case MessageType::kRemoveMemoryRegion:
       return change_region(message);
-    case MessageType::kSetLogBase:
-      return set_log(message);
     case MessageType::kSetRingSize:
     case MessageType::kSetRingBase:
     case MessageType::kSetRingEnable:
@@ -332,15 +337,35 @@ void Session::install_memory(GuestMemory memory) {
   }
 }
 
-Status Session::set_log(const Message& message) {
+Future<> Session::mark_all_memory(std::span<std::byte> bitmap) {
+  constexpr std::uint64_t kGuestBytesPerLogByte = 8 * kLogPageBytes;
+  const std::vector<FileRegion> regions = device_.memory->list_regions();
+  for (const FileRegion& file : regions) {
+    const std::uint64_t last_address = file.region.guest_address + file.region.size_bytes - 1;
+    const std::size_t end = std::min(bitmap.size(), last_address / kGuestBytesPerLogByte + 1);
+    for (std::size_t offset = file.region.guest_address / kGuestBytesPerLogByte; offset < end;
+         offset += kLogSliceBytes) {
+      const std::span<std::byte> slice =
+          bitmap.subspan(offset, std::min(kLogSliceBytes, end - offset));
+      device_.access_memory([slice] { std::ranges::fill(slice, std::byte{0xff}); });
+      co_await device_.shared.loop.yield();
+    }
+  }
+}
+
+Future<Status> Session::set_log(const Message& message) {
   const auto range = message.decode_payload<FileRange>();
-  RETURN_IF_ERROR(range);
-  RETURN_IF_ERROR(message.require_descriptor_count(1));
+  CO_RETURN_IF_ERROR(range);
+  CO_RETURN_IF_ERROR(message.require_descriptor_count(1));
   const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), *range,
                                                device_.shared.mapping_budget);
-  RETURN_IF_ERROR(mapping);
+  CO_RETURN_IF_ERROR(mapping);
   device_.log.set_mapping(*mapping);
-  return send_reply(message, encode_payload<std::uint64_t>(0));
+  if (std::exchange(has_lost_log_, false)) {
+    co_await mark_all_memory((*mapping)->get_bytes());
+    CO_RETURN_IF_ERROR(device_.failure);
+  }
+  co_return send_reply(message, encode_payload<std::uint64_t>(0));
 }
 
 Status Session::set_ring_state(const Message& message) {
@@ -392,7 +417,9 @@ Status Session::set_ring_eventfd(Message& message) {
     if ((device_.features & kFeatureProtocolFeatures) == 0) {
       queue.set_enabled(true);
     }
-    has_started_ring_ = true;
+    if (!std::exchange(has_started_ring_, true)) {
+      has_lost_log_ = is_logging() && !device_.frontend.has_new_inflight_region;
+    }
     set_reported_size(reported_size_bytes_);
     ring_started_.notify_all();
     return queue.start_queue(std::move(descriptor));

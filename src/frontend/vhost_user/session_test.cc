@@ -237,6 +237,18 @@ TEST_F(VhostUserSessionTest, DirtyLogHasExactlyThePagesThatTheServerChanged) {
   EXPECT_EQ(dirty_pages.size(), 2 + 129 + 1 + 4 + 3 + 1);
 }
 
+TEST_F(VhostUserSessionTest, ReconnectDuringLoggingMarksEveryPageOnce) {
+  replace_client({.features = kFeatures});
+  enable_log();
+  EXPECT_LT(take_dirty_pages().size(), 3U);
+  server.restart_server();
+  reconnect_client();
+  enable_log();
+  EXPECT_EQ(take_dirty_pages().size(), client.get_memory().size() / kLogPageBytes);
+  enable_log();
+  EXPECT_LT(take_dirty_pages().size(), 3U);
+}
+
 TEST_F(VhostUserSessionTest, DirtyLogIgnoresPagesBeyondItAndStopsWithTheFeature) {
   enable_log(1);
   ASSERT_EQ(execute_request(VIRTIO_BLK_T_IN, 0, {{2 * kBlockSize, 7 * kBlockSize}}),
