@@ -1,27 +1,32 @@
-# A power loss during destage can tear a block on every replica (open)
+# A power loss during destage could tear a block on every replica
 
 **Found by.** It was known from the project's documents and history.
 
-**Symptom.** If both logs of the volume are lost too, nothing repeats the write, and `volume salvage`
-lists the block as unreadable.
+**Symptom.** If both logs of the volume were lost too, nothing repeated the write, and `volume salvage`
+listed the block as unreadable.
 
-**Cause.** Data is [overwritten in place](interrupted-storage-writes.md) before its checksum is
-journaled.
+**Cause.** Every replica [overwrote data in place](interrupted-storage-writes.md) before it journaled the checksum.
 
-**Attempt.** A prototype (commit 86fe9ab) put each round's data into its journal entry, wrote it in place afterwards, and
-repeated the last entry's writes at a start. It needs no third sync, and the test below passed with it.
-But it writes every byte twice: 14 of the 36 rate-control tests of the backend failed, with worst windows
-down to 0.12 of the paid rate.
+| Attempt | Result |
+|---|---|
+| Every replica journals its data (commit 86fe9ab) | Each byte is written twice. 14 of 36 rate tests failed, with windows down to 0.12 |
+| One replica gets a write only after another has synced it (commit c7f5823) | Destage takes twice as long. Three rate tests failed |
+| The same, with a stable choice of that replica and with forwarding | Twelve rate and throughput tests failed, and a full node was not reported. The cause is latency and not capacity: devices stayed idle, and writers on slow syncs got 0.64 |
+| One replica of each chunk overwrites through a buffer | Kept |
 
-**Second attempt.** Commit c7f5823 sends a write to one in-sync replica only after another has synced it, so
-one of them always has an intact block. The test below passed with it, and it needs no new format. But it doubles
-the latency of destage, and three rate tests failed: mixed guests fell to 0.76 while the capacity halved, a writer with a
-budget of 2 s to 0.03 when a node stopped, and writers on saturated links to 0.93. A test counted 59 syncs for a limit of 48.
+**Fix.** A hash selects one in-sync replica for each chunk. It writes the blocks that it is about to overwrite to a
+buffer, in the round's existing first phase, and in place only after the journal entry. The next round's sync
+covers those writes, so there is no third sync, and a start restores only the blocks of the last entry. The two buffers
+are the last quarters of the journal's halves, so old devices need no new region, and data causes no checkpoint.
 
-**Decision.** Neither was kept, because they break P4 with no fault or one, and this bug needs a power loss and two
-lost logs. What they save is small: the latest
-acknowledged contents of such a block were in the two lost logs, the volume is refused, and the block
-gives an error, never wrong data. Writing out of place would avoid the second write, but needs a block
-allocator and a new format.
+**Cost.** An overwrite writes four copies instead of three, the fourth sequentially. That is 8% more device operations at 4 KiB,
+and a quarter less bandwidth for large overwrites. First writes and rebuilds are unchanged. The journal is a quarter smaller, and
+the device format has version 3. These figures are arithmetic; real disks were not measured.
 
-**Test.** `KnownLimitsTest.PowerLossDuringOverwriteLeavesEveryBlockReadable` is an expected failure.
+Three rate tests derive the devices' speed from three operations for each write, and missed by 2 to 4%. They now count 3.25.
+Over 12 seeds each, they missed in 3 of 36 runs before the fix, in 31 with it, and in none with the new count.
+
+**Limits.** A shard whose file system is full does not use the buffer, because overwrites must need no space. If the
+selected replica's device is lost in the same power loss, the other two may be torn.
+
+**Tests.** `TornBlockTest` and `ChunkStoreTest.CrashDamagesNoBlockOfProtectedUpdates`, which also opens journals of version 2.

@@ -1,7 +1,8 @@
 # Interrupted storage writes
 
 Storage nodes write data in place, sync it, and then journal its checksums. A crash in between leaves
-new or torn bytes under the old version and checksum. That had two consequences.
+new or torn bytes under the old version and checksum. That had two consequences. One replica now
+[protects each chunk](bug-torn-block-on-every-replica.md).
 
 ## False reports of corruption
 

@@ -145,7 +145,10 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
       source.on_intact_copy();
     }
     if (!contents->runs.empty() || contents->zero_version != BlockVersion()) {
-      Future<Status> commit = store.commit_update({ChunkUpdate::Kind::kMerge, key, *contents}, tag);
+      // An in-sync replica may be the one that protects the chunk.
+      Future<Status> commit = store.commit_update(
+          {.key = key, .contents = *contents, .is_protected = source.missing_blocks != nullptr},
+          tag);
       const Status status = co_await commit;
       if (status.get_code() == ErrorCode::kNoSpace && source.missing_blocks != nullptr) {
         source.missing_blocks->add_contents(

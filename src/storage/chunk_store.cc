@@ -155,6 +155,7 @@ Future<Status> ChunkStore::commit_updates(std::vector<ChunkUpdate> updates, qos:
     return Future<Status>::make_ready(failure_);
   }
   const std::uint64_t cost = compute_cost(updates);
+  split_protected_updates(updates, get_index().get_layout().get_buffer_bytes());
   // A whole round takes its earliest deadline, which therefore must not overtake the floor reads.
   tag.slack = std::max<Duration>(tag.slack, 0s) + qos::DeviceScheduler::kWriteDelay;
   queue_.push_back({std::move(updates), loop_.get_time(), device_.admit_request(cost, tag), cost});
@@ -285,39 +286,41 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   if (!std::exchange(is_speed_probe_requested_, false) && round.is_empty()) {
     co_return Status();
   }
-  const std::vector<std::byte> payload = round.encode_journal_payload();
+  const std::vector<std::byte> payload = round.encode_journal_payload(next_buffer_index_);
   Status status;
+  if (std::exchange(are_buffers_occupied_, false)) {
+    status = co_await vacate_overwrite_buffers();
+    CO_RETURN_IF_ERROR(status);
+  }
   if (!metadata_->journal.has_space(payload.size())) {
     status = co_await switch_journal_half();
     CO_RETURN_IF_ERROR(status);
   }
-  std::vector<DataWrite> writes = round.list_data_writes();
+  std::vector<DataWrite> writes = round.list_data_writes(next_buffer_index_);
+  std::vector<DataWrite> overwrites = round.list_buffered_writes();
   round_start_time_ = loop_.get_time();
   Duration running_time{};
   const Future<> counter = count_running_time(loop_, running_time);
-  round_operation_count_ = writes.size() + 2 + round.get_data_bytes() / kOperationBytes;
+  round_operation_count_ =
+      writes.size() + overwrites.size() + 2 + round.get_data_bytes() / kOperationBytes;
   for (const BlockRange& table : round.list_new_tables()) {
     co_await reclaimer_.claim_range(table.first * kBlockSize, table.get_size_bytes());
   }
-  if (!writes.empty()) {
-    const TimePoint deadline =
-        std::ranges::min_element(queue_, {}, &Submission::deadline)->deadline;
-    for (const DataWrite& write : writes) {
-      co_await reclaimer_.claim_range(write.offset, write.size_bytes);
-    }
-    WritePipeline pipeline;
-    for (DataWrite& write : writes) {
-      Future<> turn = pipeline.add_write(
-          waiting_device_.write_by(deadline, write.offset, std::move(write.data)));
-      co_await turn;
-    }
-    status = co_await pipeline.wait_for_all();
+  // A start restores only the buffered blocks of the last entry.
+  if (!writes.empty() || has_unsynced_overwrites_) {
+    status = co_await write_data(std::move(writes));
     CO_RETURN_IF_ERROR(status);
     status = co_await device_.sync();
     CO_RETURN_IF_ERROR(status);
   }
   status = co_await metadata_->journal.append_entry(payload);
   CO_RETURN_IF_ERROR(status);
+  has_unsynced_overwrites_ = !overwrites.empty();
+  if (has_unsynced_overwrites_) {
+    next_buffer_index_ ^= 1;
+    status = co_await write_data(std::move(overwrites));
+    CO_RETURN_IF_ERROR(status);
+  }
   for (const BlockRange& range : round.list_freed_ranges()) {
     reclaimer_.add_free_range(range.first * kBlockSize, range.get_size_bytes());
   }
@@ -326,6 +329,29 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   operation_time_ +=
       (round_time / static_cast<std::int64_t>(round_operation_count_) - operation_time_) / 2;
   co_return Status();
+}
+
+Future<Status> ChunkStore::write_data(std::vector<DataWrite> writes) {
+  const TimePoint deadline = std::ranges::min_element(queue_, {}, &Submission::deadline)->deadline;
+  for (const DataWrite& write : writes) {
+    co_await reclaimer_.claim_range(write.offset, write.size_bytes);
+  }
+  WritePipeline pipeline;
+  for (DataWrite& write : writes) {
+    Future<> turn =
+        pipeline.add_write(waiting_device_.write_by(deadline, write.offset, std::move(write.data)));
+    co_await turn;
+  }
+  co_return co_await pipeline.wait_for_all();
+}
+
+// Makes the replayed entries obsolete.
+Future<Status> ChunkStore::vacate_overwrite_buffers() {
+  const Status status = co_await switch_journal_half();
+  CO_RETURN_IF_ERROR(status);
+  device_.set_metadata_urgency(1);
+  co_await wait_for_any(checkpoint_);
+  co_return checkpoint_.get_value();
 }
 
 // The next half is free once the previous checkpoint has finished.

@@ -19,10 +19,13 @@
 namespace twinblk::storage {
 
 class CommitRound;
+struct DataWrite;
 
 // The chunks on one device. Data is written in place; its metadata goes to the journal after the
 // data is synced. So a crash can damage only blocks that an unacknowledged update was writing, and
-// those keep their old version and fail their checksum. It knows nothing of other replicas.
+// those keep their old version and fail their checksum. A protected update damages none: it
+// overwrites blocks only after the journal refers to synced copies of them. It knows nothing of
+// other replicas.
 class ChunkStore {
  public:
   // `on_loss` runs when the store finds that it has lost a chunk of the group. The updates that
@@ -100,6 +103,8 @@ class ChunkStore {
   Future<std::vector<TableReference>> load_queued_tables();
   void stage_queued_updates(CommitRound& round);
   Future<Status> write_round(CommitRound& round);
+  Future<Status> write_data(std::vector<DataWrite> writes);
+  Future<Status> vacate_overwrite_buffers();
   Future<Status> switch_journal_half();
   void complete_submissions();
 
@@ -119,6 +124,10 @@ class ChunkStore {
   std::uint64_t uncommitted_cost_ = 0;
   int consecutive_read_error_count_ = 0;
   bool is_checkpoint_requested_ = false;
+  bool are_buffers_occupied_ = metadata_->journal.has_replayed_buffer();
+  // The last round's buffered blocks are durable only in the buffer that is not the next one.
+  bool has_unsynced_overwrites_ = false;
+  std::uint32_t next_buffer_index_ = 0;
   std::optional<TimePoint> last_refusal_time_;
 
   // The round that is writing; its operation count is zero otherwise.

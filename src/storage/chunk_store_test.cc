@@ -21,7 +21,7 @@ constexpr std::uint32_t kChunkCount = 5;
 // Crashes a store during random updates. No other replica hides what it loses.
 class CrashRun {
  public:
-  explicit CrashRun(std::uint64_t seed) : simulator_(seed) {
+  CrashRun(std::uint64_t seed, bool is_protected) : is_protected_(is_protected), simulator_(seed) {
     Superblock superblock = *simulator_.run_until_ready(open_device(loop_, device_));
     superblock.map_id = 1;
     superblock.geometry = kGeometry;
@@ -32,6 +32,10 @@ class CrashRun {
     for (int crash = 0; crash < 12 && !testing::Test::HasFailure(); ++crash) {
       open_store();
       verify_blocks();
+      if (is_protected_ && random_.generate_bool(0.3)) {
+        fill_journal_half_as_version_2();
+        open_store();
+      }
       Future<> writer = write_continuously();
       simulator_.run_for(random_.generate_duration(0ms, random_.generate_bool(0.3) ? 60ms : 3ms));
       writer = {};
@@ -53,18 +57,37 @@ class CrashRun {
                                           [](std::uint32_t) { FAIL() << "a table is damaged"; });
     ASSERT_TRUE(simulator_.run_until_ready(store_->wait_for_earlier_updates()).is_ok());
     ASSERT_TRUE(store_->get_index().is_complete(0));
+    ASSERT_GE(store_->get_sequence(), std::exchange(opened_sequence_, store_->get_sequence()));
+  }
+
+  // Closes the store, and appends empty entries through the first half's overwrite buffer.
+  void fill_journal_half_as_version_2() {
+    simulator_.run_for(1s);
+    DeviceLayout layout = store_->get_index().get_layout();
+    store_ = nullptr;
+    const std::uint64_t half_bytes = layout.journal_half_bytes;
+    layout.journal_half_bytes = half_bytes * 3 / 2;
+    const JournalPosition position =
+        simulator_.run_until_ready(open_device(loop_, device_))->replay_position;
+    MetadataJournal journal(device_, layout, position);
+    ASSERT_TRUE(simulator_.run_until_ready(journal.replay_entries()).is_ok());
+    while (position.half_index == 0 && journal.get_used_bytes() < half_bytes) {
+      ASSERT_TRUE(simulator_.run_until_ready(journal.append_entry({})).is_ok());
+    }
   }
 
   // The contents of a block are its batch number; zero stands for a zero block.
   ChunkUpdate generate_update() {
     const auto chunk_index = static_cast<std::uint32_t>(random_.generate_below(kChunkCount));
     ChunkUpdate update{ChunkUpdate::Kind::kMerge, get_key(chunk_index)};
+    update.is_protected = is_protected_;
     BlockRun run{0, kGeometry.chunk_block_count, {1, ++batch_number_}};
     if (random_.generate_bool(0.05)) {
       update.contents.zero_version = run.version;
     } else {
       run.first_block = static_cast<std::uint32_t>(random_.generate_between(196, 208));
-      run.block_count = static_cast<std::uint32_t>(random_.generate_between(1, 6));
+      run.block_count =
+          static_cast<std::uint32_t>(random_.generate_between(1, is_protected_ ? 24 : 6));
       if (random_.generate_bool(0.7)) {
         Buffer bytes = Buffer::allocate(run.block_count * kBlockSize);
         std::fill_n(reinterpret_cast<std::uint64_t*>(bytes.get_mutable_bytes().data()),
@@ -94,7 +117,8 @@ class CrashRun {
     }
   }
 
-  // A block of the interrupted updates may be old, new or bad. All others must be intact.
+  // A block of the interrupted updates may be old or new, or bad unless they are protected. All
+  // others must be intact.
   void verify_blocks() {
     constexpr std::uint64_t kBadContents = ~std::uint64_t{0};
     for (std::uint32_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
@@ -114,7 +138,7 @@ class CrashRun {
       for (std::uint32_t index = 0; index < actual.size(); ++index) {
         const auto pending = pending_.find({chunk_index, index});
         std::uint64_t& expected = expected_[{chunk_index, index}];
-        if (pending != pending_.end() && (actual[index] == kBadContents ||
+        if (pending != pending_.end() && ((actual[index] == kBadContents && !is_protected_) ||
                                           std::ranges::count(pending->second, actual[index]) > 0)) {
           expected = actual[index];
         }
@@ -124,6 +148,8 @@ class CrashRun {
     pending_.clear();
   }
 
+  bool is_protected_;
+  std::uint64_t opened_sequence_ = 0;
   Simulator simulator_;
   RandomSource& random_ = simulator_.get_random();
   SimulatedEventLoop loop_{simulator_};
@@ -138,11 +164,19 @@ TEST(ChunkStoreTest, CrashDamagesOnlyBlocksOfUnfinishedUpdates) {
   spdlog::set_level(spdlog::level::err);
   for (std::uint64_t seed = 1; seed <= 150 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    CrashRun(seed).run_crashes();
+    CrashRun(seed, /*is_protected=*/false).run_crashes();
   }
   EXPECT_GT(get_probe_counter("storage.replayed_unfinished_checkpoint"), 0U);
   EXPECT_GT(get_probe_counter("storage.torn_journal_entry"), 0U);
   EXPECT_GT(get_probe_counter("storage.bad_block_found"), 0U);
+}
+
+TEST(ChunkStoreTest, CrashDamagesNoBlockOfProtectedUpdates) {
+  for (std::uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    CrashRun(seed, /*is_protected=*/true).run_crashes();
+  }
+  EXPECT_GT(get_probe_counter("storage.block_restored_from_buffer"), 0U);
 }
 
 TEST(DeviceLayoutTest, RegionsFitAndMetadataIsSmall) {

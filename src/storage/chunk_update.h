@@ -60,6 +60,8 @@ struct ChunkUpdate {
   ZeroRange range;        // For kMergeZeroRange.
   // It discards blocks over an image, so no compaction frees a block table that it creates.
   bool hides_image = false;
+  // Its overwrites pass through an overwrite buffer, so a crash leaves each block old or new.
+  bool is_protected = false;
 };
 
 bool is_merge(const ChunkUpdate& update);

@@ -31,7 +31,43 @@ void append_object(std::vector<std::byte>& output, const T& object) {
   output.insert(output.end(), bytes.begin(), bytes.end());
 }
 
+std::uint64_t count_protected_bytes(const ChunkUpdate& update) {
+  std::uint64_t size_bytes = 0;
+  for (const BlockRun& run : update.contents.runs) {
+    size_bytes += update.is_protected ? run.data.bytes.get_size() : 0;
+  }
+  return size_bytes;
+}
+
 }  // namespace
+
+void split_protected_updates(std::vector<ChunkUpdate>& updates, std::uint64_t max_bytes) {
+  const auto fits = [=](const ChunkUpdate& update) {
+    return count_protected_bytes(update) <= max_bytes;
+  };
+  if (std::ranges::all_of(updates, fits)) {
+    return;
+  }
+  const auto max_count = static_cast<std::uint32_t>(max_bytes / kBlockSize);
+  for (ChunkUpdate& update : std::exchange(updates, {})) {
+    if (fits(update)) {
+      updates.push_back(std::move(update));
+      continue;
+    }
+    for (const BlockRun& run : std::exchange(update.contents.runs, {})) {
+      if (run.kind != BlockRun::Kind::kData) {
+        updates.emplace_back(update).contents.runs.push_back(run);
+        continue;
+      }
+      for (std::uint32_t offset = 0; offset < run.block_count; offset += max_count) {
+        const std::uint32_t count = std::min(max_count, run.block_count - offset);
+        updates.emplace_back(update).contents.runs.push_back({run.first_block + offset, count,
+                                                              run.version, run.kind,
+                                                              run.data.get_slice(offset, count)});
+      }
+    }
+  }
+}
 
 BlockEntry CommitRound::StagedChunk::get_entry(std::uint32_t block_index) const {
   if (const auto block = blocks.find(block_index); block != blocks.end()) {
@@ -52,6 +88,9 @@ const ChunkRecord* CommitRound::find_record(const ChunkKey& key) const {
 }
 
 bool CommitRound::can_stage(const ChunkUpdate& update, const TableReference& table) const {
+  if (buffered_bytes_ + count_protected_bytes(update) > index_.get_layout().get_buffer_bytes()) {
+    return false;
+  }
   // Zero ranges are planned from the index, and read from it.
   const ChunkKey prefix = update.key.with_chunk(0);
   if (range_prefixes_.contains(prefix)) {
@@ -244,7 +283,8 @@ void CommitRound::stage_merge(const ChunkUpdate& update, TableReference table) {
   }
   for (const BlockRun& run : update.contents.runs) {
     if (survives_zeroing(run, chunk.record.zero_version.decode())) {
-      stage_run(chunk, run);
+      // A full file system may have no blocks for the buffer, and must still accept overwrites.
+      stage_run(chunk, run, update.is_protected && data_bytes_ < available_bytes_);
     }
   }
   if (!chunk.blocks.empty() && chunk.record.data_block_count.value() == 0 &&
@@ -289,7 +329,7 @@ void CommitRound::stage_zero_version(StagedChunk& chunk, BlockVersion version) {
   raise_max_version(record, version);
 }
 
-void CommitRound::stage_run(StagedChunk& chunk, const BlockRun& run) {
+void CommitRound::stage_run(StagedChunk& chunk, const BlockRun& run, bool is_protected) {
   ChunkRecord& record = chunk.record;
   const bool has_data = run.kind != BlockRun::Kind::kZero;
   for (std::uint32_t offset = 0; offset < run.block_count; ++offset) {
@@ -310,8 +350,13 @@ void CommitRound::stage_run(StagedChunk& chunk, const BlockRun& run) {
       record.slot_index = index_.get_allocators().slots.allocate_index();
     }
     const std::uint32_t checksum = has_data ? run.data.checksums[offset] : 0;
+    const bool is_buffered =
+        is_protected && run.kind == BlockRun::Kind::kData &&
+        (chunk.is_slot_cleared || (chunk.table && chunk.table->entries[block_index].has_data()));
+    buffered_bytes_ += is_buffered ? kBlockSize : 0;
     stage_block(chunk, block_index,
-                {BlockEntry::make(run.version, has_data, checksum), has_data ? &run : nullptr});
+                {BlockEntry::make(run.version, has_data, checksum), has_data ? &run : nullptr,
+                 is_buffered});
     data_bytes_ += has_data ? kBlockSize : 0;
     if (run.kind == BlockRun::Kind::kBad) {
       COUNT_PROBE("storage.bad_block_copied");
@@ -352,7 +397,7 @@ void CommitRound::release_slot(StagedChunk& chunk) {
   chunk.record.needs_repair = 0;
 }
 
-std::vector<std::byte> CommitRound::encode_journal_payload() {
+std::vector<std::byte> CommitRound::encode_journal_payload(std::uint32_t buffer_index) {
   std::vector<std::byte> payload;
   payload.reserve(get_journal_bytes());
   for (auto& [key, chunk] : chunks_) {
@@ -366,33 +411,34 @@ std::vector<std::byte> CommitRound::encode_journal_payload() {
                                   LittleUint32(static_cast<std::uint32_t>(chunk.blocks.size())),
                                   static_cast<std::uint8_t>(chunk.is_table_new), record});
     for (const auto& [block_index, block] : chunk.blocks) {
-      append_object(payload, JournaledBlock{LittleUint16(static_cast<std::uint16_t>(block_index)),
-                                            block.entry});
+      const std::uint32_t buffer_number = block.is_buffered ? buffer_index + 1 : 0;
+      const std::uint32_t value = buffer_number << JournaledBlock::kIndexBits | block_index;
+      append_object(payload,
+                    JournaledBlock{LittleUint16(static_cast<std::uint16_t>(value)), block.entry});
     }
   }
   return payload;
 }
 
-std::vector<DataWrite> CommitRound::list_data_writes() const {
+std::vector<DataWrite> CommitRound::list_slot_writes(bool is_buffered) const {
   const DeviceLayout& layout = index_.get_layout();
   std::vector<DataWrite> writes;
   for (const auto& [key, chunk] : chunks_) {
     for (auto block = chunk.blocks.begin(); block != chunk.blocks.end();) {
       const std::uint32_t first_block = block->first;
       const BlockRun* run = block->second.run;
+      const bool is_run_buffered = block->second.is_buffered;
       std::uint32_t count = 0;
       while (block != chunk.blocks.end() && block->second.run == run &&
-             block->first == first_block + count) {
+             block->second.is_buffered == is_run_buffered && block->first == first_block + count) {
         ++block;
         ++count;
       }
-      if (run == nullptr) {
+      if (run == nullptr || is_run_buffered != is_buffered) {
         continue;
       }
       const std::uint64_t size_bytes = count * kBlockSize;
-      const std::uint64_t offset = layout.slots_offset +
-                                   chunk.record.slot_index.value() * layout.slot_bytes +
-                                   first_block * kBlockSize;
+      const std::uint64_t offset = layout.get_block_offset(chunk.record, first_block);
       if (writes.empty() || writes.back().offset + writes.back().size_bytes != offset ||
           writes.back().size_bytes + size_bytes > kMaxDataWriteBytes) {
         writes.push_back({offset, 0, {}});
@@ -408,6 +454,21 @@ std::vector<DataWrite> CommitRound::list_data_writes() const {
       }
     }
   }
+  return writes;
+}
+
+std::vector<DataWrite> CommitRound::list_data_writes(std::uint32_t buffer_index) const {
+  std::vector<DataWrite> writes;
+  std::uint64_t offset = index_.get_layout().get_buffer_offset(buffer_index);
+  for (DataWrite& part : list_buffered_writes()) {
+    if (writes.empty() || writes.back().size_bytes + part.size_bytes > kMaxDataWriteBytes) {
+      writes.push_back({offset, 0, {}});
+    }
+    std::ranges::move(part.data, std::back_inserter(writes.back().data));
+    writes.back().size_bytes += part.size_bytes;
+    offset += part.size_bytes;
+  }
+  std::ranges::move(list_slot_writes(false), std::back_inserter(writes));
   for (const BlockRange& table :
        available_bytes_ < kLowSpaceBytes ? list_new_tables() : std::vector<BlockRange>()) {
     DataWrite& write =

@@ -23,8 +23,14 @@ struct JournaledRecord {
 };
 
 struct JournaledBlock {
-  LittleUint16 block_index;
+  static constexpr unsigned kIndexBits = 14;
+
+  // Above the block's index: zero, or one more than the index of the buffer that has its copy.
+  LittleUint16 index_and_buffer;
   BlockEntry entry;
+
+  std::uint32_t get_block_index() const { return index_and_buffer.value() % (1U << kIndexBits); }
+  std::uint32_t get_buffer_number() const { return index_and_buffer.value() >> kIndexBits; }
 };
 
 struct DataWrite {
@@ -32,6 +38,9 @@ struct DataWrite {
   std::uint64_t size_bytes;
   BufferList data;
 };
+
+// Divides the protected updates whose data exceeds `max_bytes`.
+void split_protected_updates(std::vector<ChunkUpdate>& updates, std::uint64_t max_bytes);
 
 // Computes the device writes for a group of updates, and applies them to the index and the tables
 // once they are durable. It performs no I/O. Nothing else may change the index meanwhile, and the
@@ -60,8 +69,11 @@ class CommitRound {
   std::uint64_t get_data_bytes() const { return data_bytes_; }
 
   // Call these once each, in this order, after the last update.
-  std::vector<std::byte> encode_journal_payload();
-  std::vector<DataWrite> list_data_writes() const;
+  std::vector<std::byte> encode_journal_payload(std::uint32_t buffer_index);
+  // These precede the journal entry, and include the write of the overwrite buffer.
+  std::vector<DataWrite> list_data_writes(std::uint32_t buffer_index) const;
+  // These follow it.
+  std::vector<DataWrite> list_buffered_writes() const { return list_slot_writes(true); }
   std::vector<BlockRange> list_new_tables() const;  // In device blocks.
   // The data blocks, whole slots and tables that the round frees, in device blocks.
   std::vector<BlockRange> list_freed_ranges() const;
@@ -71,6 +83,7 @@ class CommitRound {
   struct StagedBlock {
     BlockEntry entry;
     const BlockRun* run;  // Null unless entry.has_data().
+    bool is_buffered;
   };
   struct StagedChunk {
     std::uint32_t record_index = kNoIndex;
@@ -84,6 +97,7 @@ class CommitRound {
   };
 
   const ChunkRecord* find_record(const ChunkKey& key) const;
+  std::vector<DataWrite> list_slot_writes(bool is_buffered) const;
   BlockRange get_table_range(std::uint32_t table_index) const;
   StagedChunk& stage_chunk(const ChunkKey& key);
   Status validate_merge(const ChunkUpdate& update, const TableReference& table) const;
@@ -93,7 +107,7 @@ class CommitRound {
   Status stage_range_changes(const ChunkUpdate& update, const ZeroRangeChanges& changes);
   void promote_zero_blocks(StagedChunk& chunk);
   void stage_zero_version(StagedChunk& chunk, BlockVersion version);
-  void stage_run(StagedChunk& chunk, const BlockRun& run);
+  void stage_run(StagedChunk& chunk, const BlockRun& run, bool is_protected);
   void stage_block(StagedChunk& chunk, std::uint32_t block_index, StagedBlock block);
   void release_table(StagedChunk& chunk);
   void release_slot(StagedChunk& chunk);
@@ -109,6 +123,7 @@ class CommitRound {
   std::vector<std::uint32_t> released_slots_;
   std::uint64_t staged_block_count_ = 0;
   std::uint64_t data_bytes_ = 0;
+  std::uint64_t buffered_bytes_ = 0;
 };
 
 }  // namespace twinblk::storage

@@ -21,8 +21,8 @@ using LittleUint32 = boost::endian::little_uint32_buf_t;
 using LittleUint64 = boost::endian::little_uint64_buf_t;
 using placement::Geometry;
 
-inline constexpr std::uint32_t kDeviceFormatVersion = 2;
-// Version 1 has no zero ranges. Opening such a device raises its version.
+inline constexpr std::uint32_t kDeviceFormatVersion = 3;
+// Version 1 has no zero ranges, and 2 no overwrite buffers. Opening a device raises its version.
 inline constexpr std::uint32_t kMinDeviceFormatVersion = 1;
 inline constexpr std::uint64_t kMinDeviceSizeBytes = 8 * kMiB;
 inline constexpr std::uint32_t kNoIndex = std::numeric_limits<std::uint32_t>::max();
@@ -180,6 +180,17 @@ struct DeviceLayout {
   std::uint32_t record_capacity = 0;
   std::uint32_t table_capacity = 0;
   std::uint32_t slot_capacity = 0;
+
+  // The last quarter of each journal half holds copies of the blocks that one round overwrites.
+  std::uint64_t get_buffer_bytes() const {
+    return journal_half_bytes / kBlockSize / 4 * kBlockSize;
+  }
+  std::uint64_t get_buffer_offset(std::uint32_t buffer_index) const {
+    return kSuperblockAreaBytes + (buffer_index + 1) * journal_half_bytes - get_buffer_bytes();
+  }
+  std::uint64_t get_block_offset(const ChunkRecord& record, std::uint32_t block_index) const {
+    return slots_offset + record.slot_index.value() * slot_bytes + block_index * kBlockSize;
+  }
 
   static Result<DeviceLayout> compute(std::uint64_t size_bytes, const Geometry& geometry);
 };

@@ -153,6 +153,16 @@ Future<> fetch_data(const ShardContext& context, const proto::WriteBlocksRequest
                                                    std::chrono::microseconds(1)));
 }
 
+// A hash selects the one in-sync replica of each chunk that pays for writing its blocks twice.
+bool must_protect_chunk(const ShardContext& context, const ChunkKey& key) {
+  const proto::PlacementGroup& group = context.placement.get_group(key.group_index);
+  const std::uint64_t hash = placement::combine_hash(to_integer(key.volume_id), key.chunk_index);
+  return std::ranges::none_of(group.replicas(), [&](const proto::Replica& replica) {
+    return placement::is_in_sync(replica) && placement::combine_hash(hash, replica.shard_id()) >
+                                                 placement::combine_hash(hash, context.shard_id);
+  });
+}
+
 }  // namespace
 
 Status HostWrites::admit_updates(const std::vector<ChunkUpdate>& updates,
@@ -179,6 +189,11 @@ Future<Status> HostWrites::commit_updates(proto::WriteBlocksRequest request,
       request, [&](std::uint64_t version) { return admit_updates(updates, version).is_ok(); });
   if (pending) {
     return *std::move(pending);
+  }
+  // A newer map may have evicted the replica that this one relies on.
+  const bool is_map_outdated = request.map_version() > context_.placement.get_version();
+  for (ChunkUpdate& update : updates) {
+    update.is_protected = is_map_outdated || must_protect_chunk(context_, update.key);
   }
   ChunkStore& store = context_.store;
   store.get_compactor().add_compactions(replicas_, request, updates);

@@ -91,6 +91,7 @@ Future<Status> MetadataJournal::replay_half(std::vector<Buffer>& payloads) {
     end_.previous_checksum = header.checksum.value();
     end_.previous_sequence = header.sequence.value();
     used_bytes_ += entry_bytes;
+    has_replayed_buffer_ |= used_bytes_ > capacity_bytes_;
     unparsed = unparsed.get_slice(entry_bytes, unparsed.get_size() - entry_bytes);
     entry_bytes = kBlockSize;
   }
@@ -101,7 +102,9 @@ Future<Status> MetadataJournal::replay_half(std::vector<Buffer>& payloads) {
 // of a damaged entry would continue: the stored checksum, or the computed one if only that is
 // wrong.
 Future<Status> MetadataJournal::find_lost_entries(std::vector<std::uint32_t>& checksums) {
-  const std::uint64_t size_bytes = std::min(kSearchBytes, half_bytes_ - used_bytes_);
+  // Guest data in the overwrite buffer must not pass for a damaged entry and its successor.
+  const std::uint64_t end_bytes = used_bytes_ > capacity_bytes_ ? half_bytes_ : capacity_bytes_;
+  const std::uint64_t size_bytes = std::min(kSearchBytes, end_bytes - used_bytes_);
   if (size_bytes == 0) {
     co_return Status();
   }
@@ -136,7 +139,7 @@ Future<Status> MetadataJournal::find_lost_entries(std::vector<std::uint32_t>& ch
 }
 
 bool MetadataJournal::has_space(std::size_t payload_bytes) const {
-  return get_entry_bytes(payload_bytes) <= half_bytes_ - used_bytes_;
+  return used_bytes_ + get_entry_bytes(payload_bytes) <= capacity_bytes_;
 }
 
 Future<Status> MetadataJournal::append_entry(std::span<const std::byte> payload) {

@@ -13,8 +13,12 @@ namespace twinblk::storage {
 // other. Each entry's checksum continues its predecessor's, so stale entries never replay.
 class MetadataJournal {
  public:
-  MetadataJournal(Device& device, std::uint64_t half_bytes, JournalPosition position)
-      : device_(&device), half_bytes_(half_bytes), half_start_(position), end_(position) {}
+  MetadataJournal(Device& device, const DeviceLayout& layout, JournalPosition position)
+      : device_(&device),
+        half_bytes_(layout.journal_half_bytes),
+        capacity_bytes_(half_bytes_ - layout.get_buffer_bytes()),
+        half_start_(position),
+        end_(position) {}
 
   void set_device(Device& device) { device_ = &device; }
 
@@ -22,11 +26,13 @@ class MetadataJournal {
   Future<Result<std::vector<Buffer>>> replay_entries();
   // True if the replay ended at an entry that is unreadable or has a successor, unlike a torn one.
   bool has_lost_entries() const { return has_lost_entries_; }
+  // True if replayed entries of an earlier format version occupy an overwrite buffer.
+  bool has_replayed_buffer() const { return has_replayed_buffer_; }
 
   bool has_space(std::size_t payload_bytes) const;
   std::uint64_t get_used_bytes() const { return used_bytes_; }
   double get_used_fraction() const {
-    return static_cast<double>(used_bytes_) / static_cast<double>(half_bytes_);
+    return static_cast<double>(used_bytes_) / static_cast<double>(capacity_bytes_);
   }
   // Completes when the entry is durable. Requires has_space() and no other append in progress.
   Future<Status> append_entry(std::span<const std::byte> payload);
@@ -49,11 +55,13 @@ class MetadataJournal {
 
   Device* device_;
   std::uint64_t half_bytes_;
+  std::uint64_t capacity_bytes_;  // Of a half, without its overwrite buffer.
   JournalPosition half_start_;
   JournalPosition end_;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t skipped_sequence_ = 0;
   bool has_lost_entries_ = false;
+  bool has_replayed_buffer_ = false;
 };
 
 }  // namespace twinblk::storage

@@ -11,6 +11,7 @@ namespace twinblk::storage {
 namespace {
 
 constexpr std::uint32_t kPagesPerRead = 256;
+constexpr std::size_t kMaxRestorationCount = 64;  // In flight.
 
 struct JournaledChange {
   JournaledRecord header;
@@ -92,12 +93,64 @@ Future<Status> replay_changes(StoreMetadata& metadata, std::vector<JournaledChan
     }
     const TableReference table = change.blocks.empty() ? nullptr : tables[table_index];
     for (JournaledBlock block{}; read_object(change.blocks, block);) {
-      if (block.block_index.value() < table->entries.size()) {
-        metadata.tables.set_entry(table_index, table, block.block_index.value(), block.entry);
+      if (block.get_block_index() < table->entries.size()) {
+        metadata.tables.set_entry(table_index, table, block.get_block_index(), block.entry);
       }
     }
   }
   co_return Status();
+}
+
+// A block that cannot be restored stays bad, and is repaired from another replica.
+Future<> restore_block(Device& device, std::uint64_t offset, std::uint64_t copy_offset,
+                       std::uint32_t checksum) {
+  const Result<Buffer> block = co_await device.read(offset, kBlockSize);
+  if (block.is_ok() && matches_block_checksum(block->get_bytes(), checksum)) {
+    co_return;
+  }
+  const Result<Buffer> copy = co_await device.read(copy_offset, kBlockSize);
+  if (copy.is_ok() && matches_block_checksum(copy->get_bytes(), checksum)) {
+    COUNT_PROBE("storage.block_restored_from_buffer");
+    Future<Status> write = device.write(offset, {*copy}, Durability::kVolatile);
+    co_await wait_for_any(write);
+  }
+}
+
+// Completes the overwrites of the journal's last entry.
+Future<Status> restore_buffered_blocks(Device& device, DeviceLayout layout, Buffer payload) {
+  Result<std::vector<JournaledChange>> changes = parse_changes({payload}, layout);
+  CO_RETURN_IF_ERROR(changes);
+  std::vector<Future<>> restorations;
+  for (JournaledChange& change : *changes) {
+    for (JournaledBlock block{}; read_object(change.blocks, block);) {
+      const std::uint32_t buffer_number = block.get_buffer_number();
+      if (buffer_number == 0) {
+        continue;
+      }
+      const ChunkRecord& record = change.header.record;
+      const std::uint64_t position = restorations.size() * kBlockSize;
+      if (buffer_number > 2 || position >= layout.get_buffer_bytes() ||
+          record.slot_index.value() >= layout.slot_capacity ||
+          block.get_block_index() * kBlockSize >= layout.slot_bytes) {
+        co_return make_error(ErrorCode::kCorruption,
+                             "the journal has a malformed buffered block of record_index={}",
+                             change.header.record_index.value());
+      }
+      if (restorations.size() >= kMaxRestorationCount) {
+        co_await wait_for_any(restorations[restorations.size() - kMaxRestorationCount]);
+      }
+      restorations.push_back(restore_block(
+          device, layout.get_block_offset(record, block.get_block_index()),
+          layout.get_buffer_offset(buffer_number - 1) + position, block.entry.checksum.value()));
+    }
+  }
+  if (restorations.empty()) {
+    co_return Status();
+  }
+  for (Future<>& restoration : restorations) {
+    co_await wait_for_any(restoration);
+  }
+  co_return co_await device.sync();
 }
 
 }  // namespace
@@ -168,6 +221,10 @@ Future<Result<std::unique_ptr<StoreMetadata>>> load_store(Device& device, Superb
   Future<Status> replay = replay_changes(*metadata, *std::move(changes));
   status = co_await replay;
   CO_RETURN_IF_ERROR(status);
+  if (!payloads->empty()) {
+    status = co_await restore_buffered_blocks(device, *layout, payloads->back());
+    CO_RETURN_IF_ERROR(status);
+  }
   metadata->invalid_record_indexes = metadata->index.build_index();
   co_return std::move(metadata);
 }

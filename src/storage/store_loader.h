@@ -18,7 +18,7 @@ struct StoreMetadata {
       : superblock(initial_superblock),
         index(superblock.format_id, superblock.geometry, layout),
         tables(device, superblock.geometry, layout, table_cache_bytes),
-        journal(device, layout.journal_half_bytes, superblock.replay_position) {}
+        journal(device, layout, superblock.replay_position) {}
 
   Superblock superblock;
   ChunkIndex index;

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "proto/storage.pb.h"
 #include "stamped_blocks.h"
+#include "storage/disk_format.h"
 
 namespace twinblk::testing {
 
@@ -115,13 +116,19 @@ class BackendFixture : public ::testing::Test {
   // Returns the device offsets of the blocks that hold `stamp`.
   std::vector<std::uint64_t> find_stamp(std::size_t node_index, std::uint64_t stamp) {
     std::vector<std::uint64_t> offsets;
+    const std::uint64_t first_slot_block = get_layout(node_index).slots_offset / kBlockSize;
     for (const std::uint64_t index : get_device(node_index).get_written_blocks()) {
       const Buffer block = get_device(node_index).get_contents(index * kBlockSize, kBlockSize);
-      if (decode_stamps(block).front() == stamp) {
+      if (index >= first_slot_block && decode_stamps(block).front() == stamp) {
         offsets.push_back(index * kBlockSize);
       }
     }
     return offsets;
+  }
+
+  storage::DeviceLayout get_layout(std::size_t node_index = 0) {
+    return *storage::DeviceLayout::compute(get_device(node_index).get_size_bytes(),
+                                           placement::get_geometry(cluster_->get_map()));
   }
 
   void corrupt_stamp(std::size_t node_index, std::uint64_t stamp) {

@@ -36,27 +36,6 @@ class KnownLimitsTest : public BackendFixture {
   }
 };
 
-// journal/bug-torn-block-on-every-replica.md
-TEST_F(KnownLimitsTest, PowerLossDuringOverwriteLeavesEveryBlockReadable) {
-  constexpr BlockRange kRange{0, 8 * kChunkBlockCount};
-  start_three_nodes();
-  write_blocks(kRange, 7);
-  for (std::size_t index = 0; index < 3; ++index) {
-    get_device(index).get_options().sync_latency = 200ms;
-  }
-  Future<Status> write = start_write(kRange, 8);
-  ASSERT_FALSE(completes_within(write, 100ms));
-  write = {};  // Both logs are lost.
-  for (TestStorageNode& node : cluster_->get_nodes()) {
-    cluster_->stop_node(node, CrashMode::kPowerLoss);
-    node.devices.front()->get_options() = {};
-    cluster_->start_node(node);
-  }
-  const bool is_readable = get_simulator().run_until_ready(volume_->read(kRange)).is_ok();
-  expect_at_most("failed_read_count", is_readable ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
-}
-
 // journal/bug-stale-block-with-old-checksum.md
 TEST_F(KnownLimitsTest, LostWriteOfFirstReleaseIsDetected) {
   start_three_nodes();

@@ -220,7 +220,7 @@ TEST_F(OperationsTest, DeviceWithForeignDataIsNotFormatted) {
   const Status status =
       get_simulator().run_until_ready(get_node(0).process->shards[0]).get_status();
   EXPECT_THAT(std::string(status.get_message()), HasSubstr("no valid superblock"));
-  EXPECT_EQ(find_stamp(0, 7).size(), 1U);
+  EXPECT_EQ(decode_stamps(get_device(0).get_contents(0, kBlockSize)), Stamps{7});
 }
 
 }  // namespace

@@ -106,7 +106,9 @@ TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
 
 TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
   constexpr double kFloorFraction = 1.4;
-  start_load(kFloorFraction);
+  // A write of 4 KiB takes three operations, and a quarter of one in an overwrite buffer.
+  const DeviceRates floors = load_.sum_floors();
+  start_load(kFloorFraction * floors.get_total() / (floors.get_total() + floors.write_iops / 12));
   load_.measure_for(700ms);
   load_.measure_for(2s);
   verify_worst_window(kDisturbedWindowTarget / kFloorFraction);

@@ -18,11 +18,6 @@ class UnreadableSectorTest : public BackendFixture {
     get_simulator().run_for(5s);
   }
 
-  storage::DeviceLayout get_layout() {
-    return *storage::DeviceLayout::compute(get_device(0).get_size_bytes(),
-                                           placement::get_geometry(cluster_->get_map()));
-  }
-
   void expect_recovery_from_unreadable_block(std::uint64_t offset) {
     cluster_->stop_node(get_node(0));
     get_device(0).make_block_unreadable(offset / kBlockSize);

@@ -74,7 +74,7 @@ class DeviceRun {
     }
     JournaledRecord& header = metadata.journal_entry.header;
     header.record.checksum = header.record.compute_checksum(format_id, header.record_index.value());
-    MetadataJournal journal(device_, layout_.journal_half_bytes, replay_position_);
+    MetadataJournal journal(device_, layout_, replay_position_);
     CHECK(simulator_.run_until_ready(journal.replay_entries()).is_ok());
     CHECK(simulator_.run_until_ready(journal.append_entry(get_object_bytes(metadata.journal_entry)))
               .is_ok());

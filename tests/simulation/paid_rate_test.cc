@@ -186,9 +186,11 @@ class PaidRateTest : public testing::Test {
 
 TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
   start_guests({30, 50, 50, 70}, 64 * kMiB);
-  set_floor_fraction(0.42);
+  // A read and a write take four operations, and a quarter of one in an overwrite buffer.
+  constexpr double kCostFactor = 4.25 / 4;
+  set_floor_fraction(0.42 / kCostFactor);
   simulator_.run_for(2s);
-  set_floor_fraction(0.84);
+  set_floor_fraction(0.84 / kCostFactor);
   expect_at_least("worst_window", measure_worst_window(8s), kWindowTarget);
 }
 
