@@ -39,8 +39,8 @@ constexpr double kFloorGain = 0.3;
 constexpr double kMinFloorBacklog = 1;
 constexpr double kMinPriceBacklog = 0.5;
 constexpr double kMinSensitivity = 0.3;
-// Spare reads that were sent at a lower price leave a backlog. It lowers no floor unless it lasts
-// for kMinOverloadSeconds, and falls by less than this fraction of the capacity over kDrainSeconds.
+// Spare requests that were sent at a lower price leave a backlog. It lowers no floor while it falls
+// by this fraction of the capacity over kDrainSeconds. One of reads must last kMinOverloadSeconds.
 constexpr double kMinDrainFraction = 0.1;
 constexpr double kDrainSeconds = 0.15;
 constexpr double kMinOverloadSeconds = 0.3;
@@ -139,7 +139,7 @@ bool PriceController::update_overload() {
   overload_seconds_ = std::clamp(overload_seconds_ + (is_overloaded ? 1 : -1) * interval_.seconds,
                                  0.0, kMinOverloadSeconds);
   const bool is_lasting = congestion_.floor_divisor > 1 || overload_seconds_ >= kMinOverloadSeconds;
-  return is_overloaded && (!is_read_backlog_dominant_ || (is_lasting && !is_backlog_draining_));
+  return is_overloaded && !is_backlog_draining_ && (is_lasting || !is_read_backlog_dominant_);
 }
 
 // Lowers the volumes' rates by about the fraction `step`.
