@@ -11,6 +11,7 @@ A full batch took longer than the stall timeout, and the longer of two queues co
 
 A backlogged copy's stall timeout is at least four times its write latency, up to 2 s. That alone left the
 seals for lag. A trailing copy is therefore kept if the other one is backlogged too and of similar speed.
+Some seeds still sealed once, when the other queue was short for a while, so its latency under backlog is remembered for 10 s.
 
 ## Cost
 

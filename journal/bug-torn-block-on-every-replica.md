@@ -26,6 +26,10 @@ the device format has version 3. These figures are arithmetic; real disks were n
 Three rate tests derive the devices' speed from three operations for each write, and missed by 2 to 4%. They now count 3.25.
 Over 12 seeds each, they missed in 3 of 36 runs before the fix, in 31 with it, and in none with the new count.
 
+`MoveUnderLoadTest` then failed in 4 of 12 seeds, even with faster devices. After its sudden fall in capacity, the floor divisor rose
+to 3 instead of 1.6 and the budgets filled. A write backlog that is draining now lowers no floor, as one of reads did not, and one of 16 seeds
+misses, with 0.895. Requiring the backlog to last 0.3 s worked too, but lowered writers on slow syncs to 0.84.
+
 **Limits.** A shard whose file system is full does not use the buffer, because overwrites must need no space. If the
 selected replica's device is lost in the same power loss, the other two may be torn.
 

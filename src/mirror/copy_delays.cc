@@ -21,6 +21,7 @@ constexpr Duration kBacklogMemory = 500ms;
 // The batches in flight can complete together, and reads can double the time to the next ones.
 constexpr int kBacklogLatencyFactor = 4;
 constexpr Duration kMaxBacklogAllowance = 2s;
+constexpr Duration kPeakAllowanceMemory = 10s;
 constexpr Duration kMinSlowDuration = 400ms;
 
 std::uint32_t encode_duration(Duration duration) {
@@ -75,6 +76,10 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
     backlog_time_ = now - load.backlog_age_us() * 1us;
   }
   write_latency_ = load.write_latency_us() * 1us;
+  peak_allowance_ = std::max(get_backlog_allowance(), now < peak_expiry_ ? peak_allowance_ : 0s);
+  if (2 * get_backlog_allowance() >= peak_allowance_) {
+    peak_expiry_ = now + kPeakAllowanceMemory;
+  }
   const Duration allowance = get_scheduling_allowance(own_scheduling_delay);
   const Duration write_limit =
       now < backlog_time_ + kBacklogMemory ? kSlowBackloggedLatency : kSlowLatency;

@@ -52,6 +52,8 @@ class CopyDelays {
   Duration get_scheduling_allowance(Duration own_scheduling_delay) const;
   // How long a saturated device may take between two completions. Zero without a backlog.
   Duration get_backlog_allowance() const;
+  // Its maximum, until it has been below half of that for 10 s. It outlasts a gap in the backlog.
+  Duration get_peak_backlog_allowance() const { return peak_allowance_; }
   // When the copy's device was last seen to work on a queue, which may be of other hosts' records.
   TimePoint get_backlog_time() const { return backlog_time_; }
   // True if several consecutive renewals found the device or the round trip slow. A queue affects
@@ -64,6 +66,8 @@ class CopyDelays {
   TimePoint backlog_time_ = TimePoint::min();
   std::optional<TimePoint> slow_start_time_;
   TimePoint response_time_;
+  Duration peak_allowance_{};
+  TimePoint peak_expiry_ = TimePoint::min();
 };
 
 }  // namespace twinblk

@@ -331,7 +331,8 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
   const Duration allowance = state.delays.get_backlog_allowance();
   const bool is_saturation_shared =
       allowance > Duration() &&
-      kSimilarSpeedFactor * copies_[1 - copy_index].delays.get_backlog_allowance() >= allowance;
+      kSimilarSpeedFactor * copies_[1 - copy_index].delays.get_peak_backlog_allowance() >=
+          allowance;
   if (state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
       last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
       loop_.get_time() - last_commit_time_ < kMaxLagDuration && state.delays.is_slow() &&
