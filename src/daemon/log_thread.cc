@@ -25,16 +25,30 @@ constexpr std::size_t kMaxBacklogBytes = 4 * kMiB;
 // Holds the audit lines of about a thousand commands, which can then free a full file system.
 constexpr off_t kReservedBytes = kMiB;
 constexpr std::chrono::milliseconds kWriteRetryInterval(100);
+constexpr std::chrono::seconds kSpaceCheckInterval(1);
 constexpr std::chrono::seconds kFlushTimeout(1);
 
 // Allocates `size_bytes` and kReservedBytes past the end of standard error, if that is a file.
 // Returns false if its file system has no space for them.
 bool reserve_log_space(std::size_t size_bytes) {
   struct stat file{};
-  return ::fstat(STDERR_FILENO, &file) != 0 || !S_ISREG(file.st_mode) ||
-         ::fallocate(STDERR_FILENO, FALLOC_FL_KEEP_SIZE, file.st_size,
+  if (::fstat(STDERR_FILENO, &file) != 0 || !S_ISREG(file.st_mode)) {
+    return true;
+  }
+  const bool is_appending = (::fcntl(STDERR_FILENO, F_GETFL) & O_APPEND) != 0;
+  const off_t offset = is_appending ? file.st_size : ::lseek(STDERR_FILENO, 0, SEEK_CUR);
+  return ::fallocate(STDERR_FILENO, FALLOC_FL_KEEP_SIZE, offset,
                      static_cast<off_t>(size_bytes) + kReservedBytes) == 0 ||
          (errno != ENOSPC && errno != EDQUOT);
+}
+
+// A rotation that truncates the file frees the space. The check keeps an idle file's time
+// unchanged.
+void renew_freed_log_space() {
+  if (struct stat file{};
+      ::fstat(STDERR_FILENO, &file) == 0 && file.st_blocks * S_BLKSIZE < kReservedBytes) {
+    reserve_log_space(0);
+  }
 }
 
 void write_to_standard_error(std::string_view text) {
@@ -62,7 +76,14 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
     std::uint64_t dropped_count = 0;
     std::unique_lock lock(mutex_);
     while (true) {
-      changed_.wait(lock, [this] { return !backlog_.text.empty(); });
+      while (!changed_.wait_for(lock, kSpaceCheckInterval,
+                                [this] { return !backlog_.text.empty(); })) {
+        if (should_reserve_space) {
+          lock.unlock();
+          renew_freed_log_space();
+          lock.lock();
+        }
+      }
       Backlog backlog = std::exchange(backlog_, {});
       writing_deadline_ = std::exchange(backlog_deadline_, std::nullopt);
       const std::uint64_t line_count = queued_line_count_;

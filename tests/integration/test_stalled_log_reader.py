@@ -102,6 +102,10 @@ def test_commands_on_a_full_file_system_are_audited(cluster: LocalCluster, tmp_p
                 manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=log)
             try:
                 cluster.wait_until_healthy()
+                if name == "first":
+                    os.truncate(tmp_path / "log", 0)
+                    wait_until(lambda: (tmp_path / "log").stat().st_blocks * 512 >= MIB,
+                               "the space returns after a rotation")
                 with pytest.raises(OSError, match="No space"):
                     (tmp_path / name).write_bytes(bytes(4 * MIB))
                 # These lines exceed the rest of the log's last page.
