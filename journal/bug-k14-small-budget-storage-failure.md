@@ -24,8 +24,13 @@ whose destage cannot keep up with almost nothing between two rounds.
 `WritePacerTest.BudgetOfThreeSecondsKeepsPaidRateThroughStallOfSaturatedBackend`.
 
 **Cost.** The documents promised that no write is delayed below half of the budget. That cannot hold together with the paid
-rate: half of 2 s does not cover 1.3 s. The brief's promise won. With a budget under 10 s on a saturated backend, writes above
-the paid rate can now be delayed from a tenth of it. Larger budgets and unsaturated backends are as before.
+rate: half of 2 s does not cover 1.3 s. The brief's promise won. With a budget under 4.4 s on a saturated backend, writes above
+the paid rate can now be delayed from a tenth of it. That limit is 2 s / 0.46. Stalls lasted up to 1.5 s, and the first rounds
+afterwards and the last 7% need the rest of the 2 s; slowing to the destage rate takes 4% beyond the half.
+
+The first version delayed writes below half for every budget under 10 s.
+`WritePacerTest.BudgetOfFiveSecondsDelaysNothingBelowHalfAndCoversAStall` shows the difference. Keeping only 2 s free in smaller budgets too was dropped:
+it widened the gap between the dirty data of unequal budgets, and a heavy writer's share fell from 0.6 to 0.4.
 
 **What cannot be fixed.** A write needs log space until it is on the backend. During a stall of `S` seconds, a budget of `B`
 seconds admits at most `B / S` of the paid rate. With `S` = 1.3 s, 90% needs `B` of 1.2 s even from an empty log, and about

@@ -22,5 +22,20 @@ waiter, so it stayed. The queue then formed inside the device, where neither dea
 18 ms instead of 22, with a gain of 0.3 instead of 0.25. That gained nothing that 20 seeds
 could show: the test's own seed passes, but two others get 0.62 and 0.64, and two of the mixed load 0.64. The mean is 0.66,
 and syncs limit it to 0.685. A writer that misses one commit round of its shards loses the rest of the margin.
-`RateControlTest.OversubscribedWritersKeepTheirShareInEveryWindow` has such a seed as an expected failure. Before these changes,
-none of ten seeds missed.
+`RateControlTest.OversubscribedWritersKeepTheirShareInEveryWindow` has such a seed as an expected failure.
+
+**Trace of that miss (open).** All writers' rounds have the same length and end together, so a write's latency is 3 to 60 ms, depending on
+its phase. A writer whose phase slips loses up to 6% of one window, though none of its floor. The mean is only 0.93 of the ideal share,
+after syncs (4%) and unequal shards (3%). The earlier constants miss as often, in 2 of 20 seeds, so they did not cause it.
+
+| Attempt, 15 to 30 seeds each | Worst window over the ideal share |
+|---|---|
+| None | 0.87 |
+| Catch up at twice, or 1.4 times, the divided floor | 0.87, 0.84 |
+| A random phase for each writer | 0.85 to 0.88 |
+| A write backlog of 12, 15 or 30 ms | 0.88, 0.89, 0.83 |
+| A divisor of at most 1.2 times its recent mean | 0.89, and more seeds miss |
+| Two to three times the proportional gain, or a slower rise of the divisor | 0.90, but only by accident |
+
+In the last row the divisor settled at 1.05 to 1.3 instead of 1.55, so that latency limited the writers. Readers then got more than their share, and `status` could miss
+the oversubscription. None was kept.

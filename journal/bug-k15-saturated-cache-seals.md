@@ -23,11 +23,12 @@ A saturated slow device that then hangs is replaced up to 2 s later.
 
 ## What remains
 
-The script still fails, with 12 and 2 seals in two runs on a busy machine. Those of the second run were at the
+The script then still failed, with 12 and 2 seals in two runs on a busy machine. Those of the second run were at the
 first record, when the device had reported neither a latency nor a backlog, and so resembled a hung one.
 `LogLivenessTest.FirstBurstOnSlowCacheDeviceSealsNoFragment` is an expected failure.
 
-A later run had one seal. It stays open, because two promises meet here. Until its first completion, a device
+A later run had one seal, and two runs after [the fix of the log's streams](bug-bulk-stream-starves-small-writes.md) had none.
+It stays open, because two promises meet here. Until its first completion, a device
 with a queue of 800 ms gives its host exactly the events of one that has hung, and a hung or slow mirror must
 be replaced within 200 ms. Two rules were considered and not built. Counting the age of the pending write as
 its latency would stall the guests of a hung device for 2 s. Counting completed reads as progress would do so

@@ -18,7 +18,8 @@ both timeouts after each round.
 
 `AdminTest.ClientWaitsUntilItsDeadlineForAManagerThatIsSlowToAccept`. `StormTest` loses a rack, boots and
 migrates twelve guests with backlogs on a saturated simulated backend; its bystanders keep 90%, so it does not
-reproduce that part. The fleet runs were not repeated.
+reproduce that part. The fleet runs were not repeated. The script `k16_storms` runs all three events, and a tenant that offers
+1.5 GB/s, on 19 real nodes with verifying guests. Bystanders kept 0.90 to 0.97, and no command failed.
 
 ## Costs and alternatives
 

@@ -1,6 +1,7 @@
 #include "qos/admission/admission.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "qos/admission/budget_allocator.h"
@@ -23,6 +24,11 @@ constexpr double kBurstEndFraction = 0.9;
 constexpr double kReserveEndFraction = 0.93;
 // A writer at its destage rate leaves this much of its paid rate free, as far as the budget allows.
 constexpr double kReserveSeconds = 3;
+// Only this much of the reserve, which covers a node's failure, may delay writes below
+// kPacingThreshold of the whole budget.
+constexpr double kMinReserveSeconds = 2;
+// The part of the whole budget over which a writer slows to its destage rate.
+constexpr double kMinPacingRange = 0.04;
 constexpr double kMinBurstFraction = 0.2;
 // Reads keep a tenth of the backend rate, so writes at the whole paid rate would use up that
 // reserve.
@@ -32,6 +38,15 @@ constexpr double kDrainFactor = 0.98;
 // Unused time that a burst may spend.
 constexpr Duration kBurstCredit = std::chrono::milliseconds(10);
 constexpr double kMaxIntervalSeconds = 3600;
+
+// Returns kPacingThreshold where delays begin, and kSteadyFraction at that part of
+// `burst_fraction`.
+double scale_fill_fraction(double fill_fraction, double burst_fraction) {
+  const double steady_fraction = kSteadyFraction * burst_fraction;
+  const double threshold = std::min(kPacingThreshold, steady_fraction - kMinPacingRange);
+  return std::lerp(kPacingThreshold, kSteadyFraction,
+                   (fill_fraction - threshold) / (steady_fraction - threshold));
+}
 
 // The rate of a heavy writer, in the unit of the arguments.
 double interpolate_rate(double fill_fraction, double entry_rate, double destage_rate) {
@@ -78,9 +93,13 @@ double DirtyUsage::get_burst_fraction(std::uint64_t paid_iops) const {
   }
   const std::uint64_t io_cost_bytes =
       std::min(cost_bytes / std::max<std::uint64_t>(record_count, 1), kPaidIoBytes + kBlockSize);
-  const double reserve_bytes =
-      kReserveSeconds * static_cast<double>(paid_iops) * static_cast<double>(io_cost_bytes);
-  const double steady_fraction = 1 - reserve_bytes / static_cast<double>(budget_bytes + 1);
+  const double fraction_per_second = static_cast<double>(paid_iops) *
+                                     static_cast<double>(io_cost_bytes) /
+                                     static_cast<double>(budget_bytes + 1);
+  constexpr double kUndelayedFraction = kPacingThreshold + kMinPacingRange;
+  const bool has_min_reserve = kMinReserveSeconds * fraction_per_second <= 1 - kUndelayedFraction;
+  const double steady_fraction = std::max(1 - kReserveSeconds * fraction_per_second,
+                                          has_min_reserve ? kUndelayedFraction : 0);
   return std::clamp(steady_fraction / kSteadyFraction, kMinBurstFraction, 1.0);
 }
 
@@ -92,7 +111,8 @@ std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
   }
   expected_cost_bytes_ = usage.cost_bytes;
   const double fill_fraction = usage.get_fill_fraction(paid_iops);
-  const double burst_fill_fraction = fill_fraction / usage.get_burst_fraction(paid_iops);
+  const double burst_fill_fraction =
+      scale_fill_fraction(fill_fraction, usage.get_burst_fraction(paid_iops));
   // An empty log takes a record, so that even a budget smaller than one record makes progress.
   if (burst_fill_fraction <= kPacingThreshold) {
     entry_rate_.reset();

@@ -82,6 +82,19 @@ TEST(WritePacerTest, BudgetOfThreeSecondsKeepsPaidRateThroughStallOfSaturatedBac
   EXPECT_NEAR(rates.back(), 2000, 100);
 }
 
+TEST(WritePacerTest, BudgetOfFiveSecondsDelaysNothingBelowHalfAndCoversAStall) {
+  constexpr std::uint64_t kRecordCount = 5 * kPaidIops * 49 / 100;
+  const DirtyUsage usage{.budget_bytes = 5 * kPaidIops * kWrite.cost_bytes,
+                         .cost_bytes = kRecordCount * kWrite.cost_bytes,
+                         .record_count = kRecordCount,
+                         .is_backend_saturated = true};
+  EXPECT_EQ(WritePacer().get_admission_time(usage, kPaidIops, kWrite, kStartTime), TimePoint());
+  const auto get_destage_iops = [](int second) { return second == 5 || second == 6 ? 0 : 2000; };
+  const std::vector<double> rates =
+      simulate_writer(5 * kPaidIops, 100'000, get_destage_iops, 12, /*is_backend_saturated=*/true);
+  EXPECT_GE(std::ranges::min(rates), 0.95 * kPaidIops);
+}
+
 TEST(WritePacerTest, FirstRecordIsAdmittedWithoutBudget) {
   EXPECT_EQ(WritePacer().get_admission_time({}, kPaidIops, kWrite, kStartTime), TimePoint());
 }
