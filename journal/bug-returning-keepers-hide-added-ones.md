@@ -25,3 +25,7 @@ succeed. Its port accepts the timeout, and still requires a confirmed volume to 
 
 While a write quorum of the keepers is down, adding or draining nodes no longer makes commands succeed again. A change
 takes two writes to etcd.
+
+The first version broke the recovery in which an operator undrains spare nodes before removing the lost ones: `node undrain` timed out, and
+`test_removal_of_lost_nodes_lets_restarted_last_replica_serve` failed. That node's own replica now confirms the command. A restore waits for the node, and
+takes the undrain from its replica even on a discarded branch, unless the source may have a command for that node too.

@@ -294,6 +294,8 @@ Status NodeJournal::accept_position(const proto::MetadataPosition& position) {
           other.has_latest_proof() ? other.latest_proof() : other.proof();
     }
     update.mutable_position()->set_map_version(map_version);
+    update.mutable_position()->set_map_revision(
+        (position.map_version() == map_version ? position : position_).map_revision());
     record_update(std::move(update));
   }
   if (!options_.keeps_replica) {

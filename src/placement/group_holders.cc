@@ -38,6 +38,23 @@ void adopt_complete_holders(proto::PlacementGroup& group, std::uint64_t map_vers
   }
 }
 
+// True while a replica that could serve reads lacks blocks that a reachable holder may have.
+bool awaits_reachable_holder(const proto::PlacementMap& map, const proto::PlacementGroup& group,
+                             std::span<const ShardObservation> observations) {
+  const HolderEvidence evidence(group, observations);
+  return std::ranges::any_of(group.replicas(), [&](const Replica& replica) {
+    const auto& status = observations[replica.shard_id()].get_replica_status(group.index());
+    const auto is_awaited = [&](std::uint32_t holder_id) {
+      return !map.shards(static_cast<int>(holder_id)).is_suspended() &&
+             may_have_newer_blocks(group, holder_id) &&
+             evidence.awaits_merge(replica.shard_id(), holder_id);
+    };
+    return is_in_sync(replica) && status.is_caught_up() &&
+           (status.group_version() != group.version() ||
+            std::ranges::any_of(list_holder_ids(group), is_awaited));
+  });
+}
+
 }  // namespace
 
 bool HolderEvidence::has_current_status(std::uint32_t shard_id) const {
@@ -127,6 +144,11 @@ void apply_inventories(proto::PlacementMap& map, std::span<const ShardObservatio
     shard.set_needs_inventory(false);
     shard.set_version(map.version());
   }
+  const bool lacks_inventory = std::ranges::any_of(map.shards(), [&](const auto& shard) {
+    const ShardObservation& observation = observations[shard.id()];
+    return observation.follows_restore ||
+           (shard.needs_inventory() && !shard.is_suspended() && !observation.status);
+  });
   for (proto::PlacementGroup& group : *map.mutable_groups()) {
     if (!group.is_unproven()) {
       continue;
@@ -135,11 +157,11 @@ void apply_inventories(proto::PlacementMap& map, std::span<const ShardObservatio
       const auto& status = observations[replica.shard_id()].get_replica_status(group.index());
       return status.is_caught_up() && status.group_version() == group.version();
     });
-    if (is_served) {
+    if (!is_served) {
+      adopt_complete_holders(group, map.version(), observations);
+    } else if (!lacks_inventory && !awaits_reachable_holder(map, group, observations)) {
       group.set_is_unproven(false);
       group.set_version(map.version());
-    } else {
-      adopt_complete_holders(group, map.version(), observations);
     }
   }
 }

@@ -6,6 +6,7 @@
 
 #include "base/synchronization.h"
 #include "metadata/coalesced_read.h"
+#include "metadata/generation.h"
 #include "metadata/record_keys.h"
 #include "placement/group_loss.h"
 #include "placement/high_water_marks.h"
@@ -31,6 +32,7 @@ constexpr const char* kVersionKey = "placement/version";
 constexpr Duration kReportTimeout = 500ms;
 // A shard that misses it counts as destroyed, if the operator says so too.
 constexpr Duration kLossPollTimeout = 2s;
+constexpr Duration kMaxRegistrationDelay = 1500ms;  // Of a running node, after a restore.
 // The first map waits until no shard has appeared for this long, which avoids rebalancing.
 constexpr Duration kCreationDelay = 300ms;
 // After a change the controller polls this many times at a shorter interval.
@@ -165,6 +167,8 @@ class PlacementController::Implementation {
   Revision revision_ = 0;
   std::map<std::uint64_t, std::string> encoded_deltas_;  // Of map_, by known version.
   std::uint64_t settled_input_digest_ = 0;  // The latest planner input that needed no change.
+  std::uint64_t generation_ = 0;
+  TimePoint registration_deadline_;
   TimePoint next_mark_time_;
   Condition slow_reported_;
   // Before the first map: the number of reachable shards, and when it last changed.
@@ -305,6 +309,13 @@ Future<Result<bool>> PlacementController::Implementation::update_map() {
   map.set_version(map.version() + 1);
   const std::vector<std::uint32_t> marked_ids = marks_.apply_marks(map);
   monitor_.update_shards(map, observations, now);
+  if (const std::uint64_t generation = get_map_generation(map.version());
+      std::exchange(generation_, generation) != generation) {
+    registration_deadline_ = now + kMaxRegistrationDelay;
+  }
+  for (ShardObservation& observation : observations) {
+    observation.follows_restore = now < registration_deadline_;
+  }
   placement::update_devices(map, observations);
   if (revision == 0) {
     Result<bool> is_planned = plan_first_map(map, observations);

@@ -550,7 +550,8 @@ std::uint64_t compute_input_digest(const proto::PlacementMap& map,
   std::uint64_t digest = map.version();
   const auto add_values = [&](auto... values) { ((digest = combine_hash(digest, values)), ...); };
   for (const ShardObservation& shard : observations) {
-    add_values(shard.is_leaving, shard.is_removed, shard.is_overdue, shard.status.has_value());
+    add_values(shard.is_leaving, shard.is_removed, shard.is_overdue, shard.follows_restore,
+               shard.status.has_value());
     if (shard.status) {
       add_values(shard.status->size_bytes(), shard.status->is_nearly_full(),
                  shard.status->is_out_of_space(), shard.status->has_inventory(),

@@ -38,6 +38,8 @@ struct ShardObservation {
   bool is_leaving = false;  // Its node is draining or removed.
   bool is_removed = false;
   bool is_overdue = false;  // Suspended for so long that its replicas are replaced.
+  // The map was restored so recently that nodes which it lacks may not have registered yet.
+  bool follows_restore = false;
   // Empty if the shard did not answer or its device failed; `error` then has the cause.
   std::optional<proto::ShardStatus> status;
   std::string error;

@@ -289,6 +289,9 @@ Status ReplicaSet::admit_read(std::uint32_t group_index, std::uint64_t map_versi
   if (get_map_generation(map_version) > get_map_generation(context_.placement.get_version())) {
     return make_refusal(group_index, map_version, "the shard has not read the restored map");
   }
+  if (context_.placement.get_group(group_index).is_unproven()) {
+    return make_refusal(group_index, map_version, "the restored map may lack the latest replicas");
+  }
   if (replica->catch_up_id == 0) {
     COUNT_PROBE("storage.read_refused_during_catch_up");
     return make_refusal(group_index, map_version, "the replica is catching up");

@@ -1,5 +1,6 @@
 // I22 when storage nodes join while a write quorum of the earlier keepers is down.
 
+#include "manager/store/records.h"
 #include "simulation/restore_fixture.h"
 
 namespace twinblk {
@@ -87,6 +88,24 @@ TEST_F(AddedKeeperTest, DrainOfSilentKeepersDoesNotReplaceTheirQuorum) {
     EXPECT_FALSE(call_manager(&Manager::drain_node, request, 2s).is_ok());
   }
   create_unconfirmed_volume("first");
+}
+
+TEST_F(AddedKeeperTest, UndrainThatOnlyItsNodeHasConfirmedOutlastsARollback) {
+  cluster.add_node(NodeType::kStorage, "rack0");
+  simulator.run_for(3s);
+  admin::v1::DrainNodeRequest drain;
+  drain.set_name("storage4");
+  ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
+  replace_keepers({"storage1", "storage2"});
+  admin::v1::UndrainNodeRequest undrain;
+  undrain.set_name("storage4");
+  ASSERT_OK(get_status(call_manager(&Manager::undrain_node, undrain, 5s)));
+  create_without({"storage1", "storage2"}, KeyValueList(etcd_snapshot));
+  create_spare_volume("second");
+  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::start_nodes, this));
+  ASSERT_OK(get_status(restore_backup()));
+  const KeyValue entry = cluster.get_metadata_server().read_key(make_node_key("storage4"));
+  EXPECT_FALSE(parse_record<proto::NodeRecord>(entry)->is_draining());
 }
 
 TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {

@@ -1,6 +1,7 @@
 // I22: commands on branches of the history that nobody detects for a time, because storage nodes
 // stop and join and the hosts are paused.
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <tuple>
@@ -24,26 +25,57 @@ class BranchScenario : RestoreScenario {
   Status run_scenario() {
     RETURN_IF_ERROR(start_volumes());
     for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
-      volume->set_enabled(false);
+      volume->set_enabled(random_.generate_bool(0.5));
     }
     simulator.run_for(3s);
     take_backups();
     for (std::uint64_t count = random_.generate_between(2, 3); count > 0; --count) {
       run_branch();
     }
-    for (SimulatedNode* node : cluster.list_nodes()) {
-      cluster.start_node(*node);
-      cluster.set_paused(*node, false);
+    if (random_.generate_bool(0.3)) {
+      replace_etcd(make_empty_etcd(), {NodeType::kManager});
     }
-    RETURN_IF_ERROR(restore_backup());
-    const KeyValue generation = cluster.get_metadata_server().read_key(kGenerationKey);
-    if (parse_record<proto::GenerationRecord>(generation)->is_unproven()) {
+    std::vector<std::string> absent_names(random_.generate_below(4));
+    std::ranges::generate(absent_names, [this] { return choose_storage_node().name; });
+    RETURN_IF_ERROR(restore_without(absent_names));
+    // The first attempt may have to wait until the returning devices are merged.
+    for (int count = 0; count < 2 && is_generation_unproven(); ++count) {
+      RETURN_IF_ERROR(restore_without({}));
+      simulator.run_for(20s);
+    }
+    if (is_generation_unproven()) {
       return Status(ErrorCode::kRefused, show_volume("volume0")->problem());
     }
-    return verify_confirmed_commands();
+    // Before the managers have the storage nodes' inventories.
+    for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+      attach_to_random_host(*volume);
+      if (SimulatedGuest* guest = volume->find_attached_guest()) {
+        std::ignore = simulator.run_until_ready(limit_duration(
+            cluster.get_operator_loop(), kCommandTimeout, guest->read_whole_volume()));
+      }
+    }
+    RETURN_IF_ERROR(verify_confirmed_commands());
+    read_surviving_data();
+    // A refusal ends an export, so only the data is checked and not the errors.
+    for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+      RETURN_IF_ERROR(volume->get_history().check_history());
+    }
+    return {};
   }
 
  private:
+  Status restore_without(const std::vector<std::string>& absent_names) {
+    for (SimulatedNode* node : cluster.list_nodes()) {
+      set_running(*node, std::ranges::count(absent_names, node->name) == 0);
+    }
+    return get_status(restore_backup(absent_names));
+  }
+
+  bool is_generation_unproven() {
+    const KeyValue generation = cluster.get_metadata_server().read_key(kGenerationKey);
+    return parse_record<proto::GenerationRecord>(generation)->is_unproven();
+  }
+
   // Only the nodes that have not run on another branch run on this one, with a few exceptions.
   void run_branch() {
     for (SimulatedNode* node : cluster.list_nodes()) {
@@ -87,7 +119,7 @@ class BranchScenario : RestoreScenario {
   }
 
   void run_random_step() {
-    const std::uint64_t choice = random_.generate_below(12);
+    const std::uint64_t choice = random_.generate_below(14);
     if (choice < 3) {
       const std::string rack = fmt::format("rack{}", choice);
       running_nodes_.insert(&cluster.add_node(NodeType::kStorage, rack));
@@ -105,6 +137,8 @@ class BranchScenario : RestoreScenario {
       }
     } else if (choice < 9) {
       update_volume(fmt::format("volume{}", choice - 7));
+    } else if (choice >= 12) {
+      attach_to_random_host(*get_volumes()[choice - 12]);
     } else if (choice == 9) {
       etcd_snapshot = cluster.get_metadata_server().read_prefix("");
       // A node that has stopped knows nothing that the copy lacks.
@@ -112,6 +146,11 @@ class BranchScenario : RestoreScenario {
     } else {
       set_running(choose_storage_node(), false);
     }
+  }
+
+  void attach_to_random_host(VolumeWorkload& volume) {
+    const std::string host = fmt::format("host{}", random_.generate_below(4));
+    std::ignore = simulator.run_until_ready(volume.change_attachment(host, kCommandTimeout));
   }
 
   void update_volume(const std::string& name) {

@@ -280,9 +280,6 @@ class LiftScenario : ModelCluster {
       RETURN_IF_ERROR(run_commands(restore_.lost_nodes().empty()));
       if (random.generate_bool(0.3)) {
         RETURN_IF_ERROR(restore_metadata());
-        if (!has_refused_volume_ && deletion_count > 0) {
-          return {};  // This is how an operator gives the former records up.
-        }
       }
       simulator.run_for(random.generate_duration(0s, 12s));
     }
@@ -453,7 +450,6 @@ class LiftScenario : ModelCluster {
     }
     const auto response = call_manager(&Manager::restore_metadata, restore_);
     RETURN_IF_ERROR(response);
-    has_refused_volume_ = !response->refused_volumes().empty();
     simulator.run_for(5s);
     return {};
   }
@@ -461,7 +457,6 @@ class LiftScenario : ModelCluster {
   SimulatedMetadataServer& server_ = cluster.get_metadata_server();
   api::RestoreMetadataRequest restore_;
   KeyValueList intact_etcd_;
-  bool has_refused_volume_ = false;
   // etcd is then not lost again, since no node would remain as a witness.
   bool are_host_journals_absent_ = false;
   std::map<std::string, std::string> absent_journals_;

@@ -258,6 +258,17 @@ TEST_F(UnprovenRestoreTest, DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition
   ASSERT_OK(delete_volume("unknown"));
 }
 
+TEST_F(UnprovenRestoreTest, UnlistedVolumeReturnsAfterEveryListedOneWasDeleted) {
+  create_spare_volume("created");
+  ASSERT_OK(delete_volume("volume0"));
+  ASSERT_OK(delete_volume("volume1"));
+  ASSERT_OK(get_status(restore_backup()));
+  simulator.run_for(3s);
+  mount_state_directories();
+  ASSERT_OK(get_status(restore_backup()));
+  ASSERT_OK(get_status(show_volume("later")));
+}
+
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
   cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
   api::RemoveNodeRequest request;

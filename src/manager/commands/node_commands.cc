@@ -17,7 +17,6 @@ namespace {
 constexpr std::size_t kReplicaRackCount = 3;
 constexpr std::size_t kCopyRackCount = 2;
 constexpr std::size_t kMaxListedVolumeCount = 5;
-constexpr const char* kFlagVersionKey = "node-flag-version";
 
 // Afterward the cache reflects everything that was committed before the call.
 Future<Result<proto::NodeRecord>> read_current_node(ManagerContext& context, std::string name) {
@@ -181,6 +180,9 @@ Future<Result<admin::v1::Node>> try_undrain_node(Operation& operation,
                                                  const admin::v1::UndrainNodeRequest& request) {
   Result<proto::NodeRecord> node = co_await read_current_node(operation.context, request.name());
   CO_RETURN_IF_ERROR(node);
+  if (node->role() == proto::NODE_ROLE_STORAGE && node->is_draining() && !node->is_removed()) {
+    operation.undrained_node = node->name();
+  }
   const Status status = co_await write_node_flags(operation, *node, false, false);
   CO_RETURN_IF_ERROR(status);
   co_return describe_node(*node);

@@ -120,7 +120,15 @@ Future<Status> Operation::replicate_changes() {
       co_return Status();
     }
   }
-  co_return co_await context.replicas.wait_until_durable(revision);
+  Future<Status> durable = context.replicas.wait_until_durable(revision);
+  if (!undrained_node.empty()) {
+    Future<Status> stored = context.replicas.wait_until_stored(undrained_node, revision);
+    co_await wait_for_any(durable, stored);
+    if (stored.is_ready()) {
+      co_return stored.take_value();
+    }
+  }
+  co_return co_await durable;
 }
 
 Future<Status> Operation::confirm_allocation() {

@@ -82,6 +82,8 @@ class Operation {
   bool needs_replicas = true;                 // False for a command that changes no record.
   // It has adopted the command's only record, so its journal can stand in for the replicas.
   std::string adopting_host;
+  // A restore waits for this storage node, so its replica can stand in for the others.
+  std::string undrained_node;
   bool has_set_draining = false;
   // Another call of the same command has taken the work over, so this call must not retry.
   bool is_preempted = false;

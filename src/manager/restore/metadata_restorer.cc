@@ -299,7 +299,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
        .refusals = sources.get_refusals(),
        .former_plans = &former_plans,
        .has_every_confirmed_command =
-           sources.has_every_confirmed_command(*source, Evidence::kCurrent)});
+           sources.has_every_confirmed_command(*source, Evidence::kCurrent),
+       .undrained_nodes = sources.list_undrained_nodes(*source)});
 }
 
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,

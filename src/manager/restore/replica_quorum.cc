@@ -143,6 +143,9 @@ Future<Result<bool>> ReplicaQuorum::poll_keepers(KeyValue& entry) {
   }
   durable_revision_ = keepers.find_quorum_revision(poll->get_durable_revisions());
   confirmed_revision_ = keepers.find_quorum_revision(poll->get_witnessed_revisions());
+  for (const auto& [name, stored_revision] : poll->get_durable_revisions()) {
+    stored_revisions_[name] = stored_revision;
+  }
   if (durable_revision_ < revision) {
     COUNT_PROBE("manager.revision_not_replicated");
   }
@@ -212,6 +215,10 @@ bool ReplicaQuorum::is_durable(Revision revision) const {
 
 Future<Status> ReplicaQuorum::wait_until_durable(Revision revision) {
   return repeat_rounds(revision, durable_revision_);
+}
+
+Future<Status> ReplicaQuorum::wait_until_stored(const std::string& name, Revision revision) {
+  return repeat_rounds(revision, stored_revisions_[name] = 0);
 }
 
 Future<Status> ReplicaQuorum::confirm_history() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ class ReplicaQuorum {
   // True if a write quorum (KeeperQuorum) has `revision`, so that no restore undoes it (I22).
   bool is_durable(Revision revision) const;
   Future<Status> wait_until_durable(Revision revision);
+  // The same for the replica of one selected keeper.
+  Future<Status> wait_until_stored(const std::string& name, Revision revision);
   // Waits until a write quorum has answered. Call it between the allocation of an id and a write
   // under that id, which a rolled-back etcd may have allocated twice.
   Future<Status> confirm_history();
@@ -42,6 +45,7 @@ class ReplicaQuorum {
   PolledReplicas polled_replicas_{context_};
   Revision durable_revision_ = 0;    // In a write quorum of the replicas.
   Revision confirmed_revision_ = 0;  // Seen before a write quorum had a valid position.
+  std::map<std::string, Revision> stored_revisions_;  // By name. No entry is erased.
   CoalescedRead round_{[this] { return run_round(); }};
 };
 

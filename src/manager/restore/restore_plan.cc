@@ -43,6 +43,7 @@ class RestorePlanner {
   Result<RestorePlan> make_plan() {
     merge_recent_entries();
     RETURN_IF_ERROR(check_nodes());
+    undrain_nodes();
     if (generation_ > kMaxGeneration) {
       return make_error(ErrorCode::kFailedPrecondition, "generation={} exceeds the limit {}",
                         generation_, kMaxGeneration);
@@ -103,6 +104,9 @@ class RestorePlanner {
           entries.push_back({&entry, &position, shard.first});
         }
       }
+      if (const std::optional<Revision> branch_revision = find_reported_branch(position)) {
+        record_discarded_branch(position, *branch_revision);
+      }
       latest_revision_ = std::max(latest_revision_, position.latest_revision());
       if (position.term_revision() > history.revision) {
         later_terms_[position.term_revision()] = position.term_id();
@@ -123,6 +127,11 @@ class RestorePlanner {
       previous = next;
       merge_entry(*next.entry);
     }
+  }
+
+  void record_discarded_branch(const proto::MetadataPosition& position, Revision branch_revision) {
+    has_discarded_branch_ = true;
+    has_discarded_map_ |= position.map_revision() >= branch_revision;
   }
 
   void refuse_diverged_entry(std::string_view node_name, const proto::MetadataEntry& entry) {
@@ -202,10 +211,10 @@ class RestorePlanner {
     if (report.position().cluster_id() != plan_.history.generation.cluster_id()) {
       return;
     }
-    has_discarded_branch_ = true;
     const std::optional<Revision> reported_branch = find_reported_branch(report.position());
     const Revision branch_revision =
         reported_branch.value_or(plan_.history.find_branch_revision(report.position()));
+    record_discarded_branch(report.position(), branch_revision);
     // Otherwise the histories may have diverged before the position's term.
     const bool is_branch_known =
         reported_branch || branch_revision > report.position().term_revision();
@@ -267,6 +276,15 @@ class RestorePlanner {
         mark.set_incarnation(shard.incarnation());
         mark.set_high_water_mark(shard.high_water_mark());
         store_record(plan_.values, key, std::move(mark));
+      }
+    }
+  }
+
+  void undrain_nodes() {
+    for (const std::string& name : input_.undrained_nodes) {
+      if (auto node = find_record<proto::NodeRecord>(plan_.values, make_node_key(name))) {
+        node->set_is_draining(node->is_removed());
+        store_record(plan_.values, make_node_key(name), *std::move(node));
       }
     }
   }
@@ -381,14 +399,17 @@ class RestorePlanner {
       }
     }
     has_every_storage_journal_ = names.empty();
-    if (is_map_outdated_ && !names.empty() && general_cause_.empty()) {
+    // Each write is on two storage nodes.
+    const bool has_every_write = names.size() < 2;
+    if (((is_map_outdated_ && !names.empty()) || (has_discarded_map_ && !has_every_write)) &&
+        general_cause_.empty()) {
       general_cause_ = fmt::format(
           "no replica of the metadata has the latest placement map, and {} may have had the only "
           "current data",
           *names.begin());
     }
     // A discarded branch may have moved data too.
-    is_map_outdated_ |= names.empty() && has_discarded_branch_;
+    is_map_outdated_ |= has_every_write && has_discarded_branch_;
   }
 
   void compare_log_epochs() {
@@ -443,12 +464,9 @@ class RestorePlanner {
         COUNT_PROBE("manager.restore_refused_volume");
         refuse_volume(volume, cause != causes_.end() ? cause->second : general_cause_);
       }
-      if (is_unproven(volume)) {
-        ++unproven_volume_count_;
-      } else {
+      if (!is_unproven(volume)) {
         volume.set_epoch(get_generation_base(generation_));
       }
-      ++volume_count_;
       store_record(plan_.values, key, std::move(volume));
     }
   }
@@ -549,11 +567,6 @@ class RestorePlanner {
         has_unknown_deletion |= refusal->has_unknown_deletion();
       }
     }
-    const bool were_all_deleted =
-        unproven_volume_count_ == 0 && volume_count_ > 0 && plan_.values.contains(kDeletionKey);
-    if (were_all_deleted && !plan_.has_former_records) {
-      refusals_.clear();
-    }
   }
 
   // If it returns false, any proven former records are stored for a later restore.
@@ -637,11 +650,9 @@ class RestorePlanner {
   // Why one volume, by key, or every volume is not proven to be current.
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
-  // Before any refusal is lifted.
-  std::size_t volume_count_ = 0;
-  std::size_t unproven_volume_count_ = 0;
   bool is_map_outdated_ = false;
   bool has_discarded_branch_ = false;
+  bool has_discarded_map_ = false;  // A discarded branch has changed the placement map.
   bool has_every_storage_journal_ = true;
 };
 

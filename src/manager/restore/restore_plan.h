@@ -26,7 +26,9 @@ struct RestoreInput {
   std::uint64_t restore_id = 0;
   std::vector<proto::Refusal> refusals;       // That no restore has lifted, oldest first.
   const FormerPlans* former_plans = nullptr;  // Null if the result is to be one of them.
-  bool has_every_confirmed_command = false;   // See RestoreSources.
+  // See RestoreSources.
+  bool has_every_confirmed_command = false;
+  std::set<std::string> undrained_nodes;
 };
 
 struct RestorePlan {

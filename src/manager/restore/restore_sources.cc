@@ -1,7 +1,6 @@
 #include "manager/restore/restore_sources.h"
 
 #include <algorithm>
-#include <optional>
 #include <ranges>
 #include <tuple>
 
@@ -57,17 +56,14 @@ bool is_compatible_report(const RestoreSource& source, const proto::RestoreRepor
 }
 
 RestoreSource make_source(proto::MetadataSnapshot snapshot, MetadataHistory history, bool is_etcd) {
-  std::optional<std::string> keeper_record;
   Revision command_revision = 0;
   for (const proto::MetadataEntry& entry : snapshot.entries()) {
-    if (entry.key() == kKeepersKey) {
-      keeper_record = entry.value();
-    }
     if (!changes_without_command(entry.key())) {
       command_revision = std::max(command_revision, entry.revision());
     }
   }
-  KeeperConfiguration keepers(keeper_record, list_snapshot_nodes(snapshot));
+  KeeperConfiguration keepers(find_snapshot_entry(snapshot, kKeepersKey).value,
+                              list_snapshot_nodes(snapshot));
   return {std::move(snapshot), std::move(history), std::move(keepers), is_etcd, command_revision};
 }
 
@@ -369,6 +365,29 @@ bool RestoreSources::has_every_confirmed_command(const RestoreSource& source,
   const std::set<std::string> names = source.keepers.list_members();
   return !names.empty() && std::ranges::all_of(names, is_replica_known) &&
          !lacks_confirmed_command(source, evidence);
+}
+
+std::set<std::string> RestoreSources::list_undrained_nodes(const RestoreSource& source) const {
+  std::set<std::string> names;
+  for (const auto& [shard, report] : reports_) {
+    const RestoreSource* replica =
+        report.has_replica_position() ? find_source(report.replica_position()) : nullptr;
+    if (replica == nullptr || source.contains_position(report.replica_position())) {
+      continue;
+    }
+    const Revision revision = find_branch_revision(replica->history, source.history);
+    const std::string key = make_node_key(shard.first);
+    const auto has_later_command = [&](const RestoreSource& branch) {
+      return std::min(find_snapshot_entry(branch.snapshot, key).revision,
+                      find_snapshot_entry(branch.snapshot, kFlagVersionKey).revision) >= revision;
+    };
+    const auto node = parse_record<proto::NodeRecord>(find_snapshot_entry(replica->snapshot, key));
+    if (node.is_ok() && !node->is_draining() && has_later_command(*replica) &&
+        !has_later_command(source)) {
+      names.insert(shard.first);
+    }
+  }
+  return names;
 }
 
 std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence) const {

@@ -84,6 +84,9 @@ class RestoreSources {
   // True if every keeper has sent or named a replica, and no write quorum of them shares a command
   // that `source` lacks.
   bool has_every_confirmed_command(const RestoreSource& source, Evidence evidence) const;
+  // The storage nodes whose own replica, on a discarded branch, may have confirmed an undrain that
+  // `source` does not contradict.
+  std::set<std::string> list_undrained_nodes(const RestoreSource& source) const;
   // The shards whose replica may be a better source than the selected one.
   std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
   // One such replica of each shard, except for `lost_nodes` that are silent.

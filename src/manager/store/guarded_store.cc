@@ -110,9 +110,10 @@ proto::MetadataPosition GuardedStore::get_position() const {
   position.set_latest_revision(latest_revision_);
   position.set_is_provisional(!has_placement_map(replica_));
   position.set_deletion_revision(replica_.find_entry(kDeletionKey).revision);
-  for (const auto& [version, time] : map_version_times_) {
-    if (loop_.get_time() >= time + kMaxReplicaLag) {
+  for (const auto& [version, change] : map_changes_) {
+    if (loop_.get_time() >= change.time + kMaxReplicaLag) {
       position.set_map_version(version);
+      position.set_map_revision(change.revision);
     }
   }
   return position;
@@ -424,7 +425,7 @@ Future<Status> GuardedStore::load_snapshot() {
   CO_RETURN_IF_ERROR(generation);
   replica_ = {};
   history_ = {};
-  map_version_times_.clear();
+  map_changes_.clear();
   history_.generation = *std::move(generation);
   latest_revision_ = 0;
   load_time_ = loop_.get_time();
@@ -453,11 +454,11 @@ Future<Status> GuardedStore::apply_next_changes() {
 void GuardedStore::record_map_version(const KeyValue& entry) {
   const TimePoint now = loop_.get_time();
   if (std::uint64_t version = 0; absl::SimpleAtoi(entry.value.value_or(""), &version)) {
-    map_version_times_.emplace(version, now);
+    map_changes_.emplace(version, MapChange{entry.revision, now});
   }
-  while (map_version_times_.size() > 1 &&
-         now >= std::next(map_version_times_.begin())->second + kMaxReplicaLag) {
-    map_version_times_.erase(map_version_times_.begin());
+  while (map_changes_.size() > 1 &&
+         now >= std::next(map_changes_.begin())->second.time + kMaxReplicaLag) {
+    map_changes_.erase(map_changes_.begin());
   }
 }
 

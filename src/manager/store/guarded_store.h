@@ -69,6 +69,11 @@ class GuardedStore final : public MetadataStore {
   Future<Result<MetadataHistory>> read_history();
 
  private:
+  struct MapChange {
+    Revision revision = 0;
+    TimePoint time;  // When the watch delivered it.
+  };
+
   Revision get_base() const;
   Revision add_base(Revision raw_revision) const;
   Future<Status> wait_until_usable();
@@ -96,7 +101,7 @@ class GuardedStore final : public MetadataStore {
   MetadataReplica replica_;
   ClusterMembership membership_{replica_};
   MetadataHistory history_;
-  std::map<std::uint64_t, TimePoint> map_version_times_;  // When the watch delivered each one.
+  std::map<std::uint64_t, MapChange> map_changes_;  // By version.
   Revision loaded_revision_ = 0;
   TimePoint load_time_;
   proto::MetadataPosition read_position_;

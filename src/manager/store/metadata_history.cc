@@ -31,13 +31,14 @@ Result<MetadataHistory> MetadataHistory::parse_entries(const KeyValue& generatio
   return MetadataHistory{*std::move(generation), *std::move(terms), revision};
 }
 
+KeyValue find_snapshot_entry(const proto::MetadataSnapshot& snapshot, const std::string& key) {
+  const auto entry = std::ranges::find(snapshot.entries(), key, &proto::MetadataEntry::key);
+  return entry == snapshot.entries().end() ? KeyValue{.key = key} : decode_entry(*entry);
+}
+
 Result<MetadataHistory> MetadataHistory::parse_snapshot(const proto::MetadataSnapshot& snapshot) {
-  const auto find_entry = [&snapshot](const std::string& key) {
-    const auto entry = std::ranges::find(snapshot.entries(), key, &proto::MetadataEntry::key);
-    return entry == snapshot.entries().end() ? KeyValue{.key = key} : decode_entry(*entry);
-  };
-  return parse_entries(find_entry(kGenerationKey), find_entry(kTermsKey),
-                       snapshot.position().revision());
+  return parse_entries(find_snapshot_entry(snapshot, kGenerationKey),
+                       find_snapshot_entry(snapshot, kTermsKey), snapshot.position().revision());
 }
 
 proto::MetadataPosition MetadataHistory::get_position() const {

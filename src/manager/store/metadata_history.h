@@ -16,6 +16,8 @@ namespace twinblk {
 inline constexpr std::string_view kHistoryKeyPrefix = "history/";
 inline constexpr const char* kGenerationKey = "history/generation";
 inline constexpr const char* kTermsKey = "history/terms";
+// Each command that drains, undrains or removes a node writes it.
+inline constexpr const char* kFlagVersionKey = "node-flag-version";
 inline constexpr std::string_view kRefusalKeyPrefix = "refusal/";
 // While the generation is unproven, each transaction that may end a volume or image writes it.
 inline constexpr const char* kDeletionKey = "refusal/deletion";
@@ -55,6 +57,9 @@ struct MetadataHistory {
   // The later terms that are known to continue another branch, by id, and where that one diverged.
   std::map<std::uint64_t, Revision> diverged_terms;
 };
+
+// A missing key gives an entry without a value.
+KeyValue find_snapshot_entry(const proto::MetadataSnapshot& snapshot, const std::string& key);
 
 // `contents` has etcd's own revisions. A missing key gives an empty record.
 Result<proto::GenerationRecord> find_generation_record(const KeyValueList& contents);

@@ -1,0 +1,25 @@
+# A restore served old blocks after a discarded branch had moved the data
+
+Found by the random simulation of branches, once it also wrote data and declared storage nodes lost: in 1 of 1,200 seeds, and with
+reads directly after the restore in 2 of 1,000 more.
+
+## Cause
+
+The map was checked against the devices only if every storage node had reported, and otherwise trusted. Even with that check, the
+outdated replicas served reads until they had merged the other holders.
+
+## Fix
+
+Each write is on two nodes, so the check also runs with one missing. With more, every volume is refused if the discarded branch changed the map, which positions
+now show. An unproven group serves no read until every reachable node has reported its groups and the replicas have merged them.
+
+Like the other evidence about maps, this misses a change in a branch's last 3 s if two nodes are lost. Reads also do not wait for holders that fail or
+stay silent directly after they have reported to the restore.
+
+## Test
+
+`DiscardedMapRestoreTest`, and `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand`.
+
+## Costs
+
+After such a restore, backend reads wait for 1.5 s and the merge.

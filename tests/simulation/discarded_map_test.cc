@@ -1,0 +1,58 @@
+// I22 when the branch that a restore discards has moved data to another storage node.
+
+#include "simulation/restore_fixture.h"
+
+namespace twinblk {
+namespace {
+
+// storage0 and storage4 get the latest writes, and the other keepers then follow a rolled-back
+// etcd.
+class DiscardedMapRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    const std::vector<std::string> outdated_names{"storage1", "storage2", "storage3"};
+    cluster.crash_node(cluster.get_node("storage3"), CrashMode::kProcessKill);
+    simulator.run_for(30s);  // storage0 then has every group.
+    for (const std::string& name : outdated_names) {
+      cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+    }
+    take_backups();
+    cluster.add_node(NodeType::kStorage, "rack1");
+    simulator.run_for(20s);
+    for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+      volume->set_enabled(false);
+    }
+    simulator.run_for(15s);  // The hosts destage and trim.
+    crash_nodes(NodeType::kHost);
+    crash_nodes(NodeType::kStorage);
+    replace_etcd(etcd_snapshot, {NodeType::kManager});
+    for (const std::string& name : outdated_names) {
+      cluster.start_node(cluster.get_node(name));
+    }
+    simulator.run_for(3s);
+    create_spare_volume("created");
+    start_nodes(NodeType::kHost);
+    cluster.permit_data_errors();
+  }
+};
+
+TEST_F(DiscardedMapRestoreTest, WritesAreFoundWithoutOneOfTheirNodes) {
+  cluster.start_node(cluster.get_node("storage4"));
+  EXPECT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0)
+      << show_volume("volume0")->problem();
+  read_surviving_data();
+  ASSERT_OK(check_histories());
+}
+
+TEST_F(DiscardedMapRestoreTest, VolumesAreRefusedUntilTheirNodesReturn) {
+  EXPECT_EQ(restore_backup({"storage0", "storage4"})->refused_volumes_size(), 3);
+  start_nodes(NodeType::kStorage);
+  ASSERT_OK(get_status(restore_backup()));
+  simulator.run_for(20s);
+  EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
+  read_surviving_data();
+  ASSERT_OK(check_histories());
+}
+
+}  // namespace
+}  // namespace twinblk
