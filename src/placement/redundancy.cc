@@ -114,7 +114,7 @@ void assess_holders(const proto::PlacementGroup& group,
         });
   }
   counts.corrupt_count += is_corrupt ? 1 : 0;
-  counts.merging_count += is_merging ? 1 : 0;
+  counts.merging_count += is_merging || group.is_unproven() ? 1 : 0;
 }
 
 }  // namespace

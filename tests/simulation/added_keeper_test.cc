@@ -108,6 +108,18 @@ TEST_F(AddedKeeperTest, UndrainThatOnlyItsNodeHasConfirmedOutlastsARollback) {
   EXPECT_FALSE(parse_record<proto::NodeRecord>(entry)->is_draining());
 }
 
+TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRefusal) {
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(make_empty_etcd(), {});
+  cluster.start_node(cluster.get_node("storage0"));
+  ASSERT_EQ(restore_backup({"storage1", "storage2", "storage3"})->refused_volumes_size(), 2);
+  simulator.run_for(3s);
+  start_nodes(NodeType::kStorage);
+  cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
+  ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
+  ASSERT_OK(get_status(create_detached_volume("created", 5s)));
+}
+
 TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {
   configure_log();
   RestoreScenario scenario(1, {});

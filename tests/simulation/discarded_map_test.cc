@@ -38,9 +38,11 @@ class DiscardedMapRestoreTest : public RestoreTest {
 
 TEST_F(DiscardedMapRestoreTest, WritesAreFoundWithoutOneOfTheirNodes) {
   cluster.start_node(cluster.get_node("storage4"));
-  EXPECT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0)
-      << show_volume("volume0")->problem();
-  read_surviving_data();
+  ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
+  for (std::size_t index = 0; index < get_volumes().size(); ++index) {
+    ASSERT_OK(change_attachment(index, "host3"));
+    ASSERT_OK(run_step("read", get_volumes()[index]->find_attached_guest()->read_whole_volume()));
+  }
   ASSERT_OK(check_histories());
 }
 

@@ -61,7 +61,8 @@ class RestorePlanner {
     const bool needs_evidence = !refusals_.empty();
     find_unregistered_shards();
     mark_absent_nodes(needs_evidence);
-    if (!plan_.is_source_proven) {
+    // The nodes that return for a lift could not become keepers before it.
+    if (!plan_.is_source_proven || plan_.history.generation.is_unproven()) {
       store_record(plan_.values, kKeepersKey, read_keepers().make_selected_record());
     }
     if (!needs_evidence) {

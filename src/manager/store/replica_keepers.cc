@@ -66,7 +66,10 @@ void KeeperQuorum::count_keeper(const std::string& name) {
 bool KeeperQuorum::is_write_quorum() const {
   const bool has_last_name = racks_.upper_bound(last_counted_name_) == racks_.end();
   const bool is_majority = counted_racks_.size() + (has_last_name ? 1 : 0) > other_racks_.size();
-  return other_racks_.empty() || is_confined(other_racks_, counted_racks_) ||
+  // With two racks, each one is all keepers outside the other.
+  const bool lacks_only_one_rack =
+      is_confined(other_racks_, counted_racks_) && (has_last_name || !is_one_rack(counted_racks_));
+  return other_racks_.empty() || lacks_only_one_rack ||
          (is_majority && !is_confined(counted_racks_, other_racks_));
 }
 

@@ -23,15 +23,15 @@ using KeeperRevisions = std::map<std::string, Revision>;  // By name.
 // every change, so the number is bounded.
 std::set<std::string> select_replica_keepers(const std::vector<proto::NodeRecord>& nodes);
 
-// Counts some of the keepers. Every write quorum intersects every restore quorum and, with
-// three racks, every other write quorum.
+// Counts some of the keepers. Every write quorum intersects every restore quorum and every other
+// write quorum.
 class KeeperQuorum {
  public:
   void add_keeper(const std::string& name, const std::string& rack);
   // Counts one of the keepers that were added.
   void count_keeper(const std::string& name);
 
-  // All keepers outside one rack, or a restore quorum in which the last name breaks a tie.
+  // All keepers outside one rack, or a restore quorum. In both, the last name breaks a tie.
   bool is_write_quorum() const;
   // A majority that is not confined to one of several racks.
   bool is_restore_quorum() const;

@@ -5,8 +5,9 @@
 namespace twinblk {
 namespace {
 
-TEST(KeeperQuorumTest, WriteQuorumsIntersectAndOutlastAnyRack) {
-  for (const std::string racks : {"abca", "abcabc", "aaabc", "bcaaaa", "abcdabcd"}) {
+TEST(KeeperQuorumTest, WriteQuorumsIntersectAndOutlastOneOfThreeRacks) {
+  for (const std::string racks :
+       {"ab", "aab", "abab", "abbba", "abca", "abcabc", "aaabc", "bcaaaa", "abcdabcd"}) {
     std::vector<unsigned> write_masks;
     for (unsigned mask = 0; mask < 1U << racks.size(); ++mask) {
       KeeperQuorum quorum;
@@ -21,8 +22,9 @@ TEST(KeeperQuorumTest, WriteQuorumsIntersectAndOutlastAnyRack) {
           failed_racks.insert(racks[index]);
         }
       }
-      ASSERT_TRUE(quorum.is_write_quorum() ||
-                  (failed_racks.size() > 1 && !quorum.is_restore_quorum()));
+      const bool may_stop = failed_racks.size() > 1 || (racks.find('c') == std::string::npos &&
+                                                        failed_racks.contains(racks.back()));
+      ASSERT_TRUE(quorum.is_write_quorum() || (may_stop && !quorum.is_restore_quorum()));
       if (quorum.is_write_quorum()) {
         write_masks.push_back(mask);
         for (const unsigned other_mask : write_masks) {
