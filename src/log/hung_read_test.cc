@@ -58,6 +58,30 @@ TEST_F(HungReadTest, ReadOfSeveralRecordsReturnsTheOthers) {
   }
 }
 
+TEST_F(HungReadTest, IdleDeviceIsNotStalled) {
+  interceptor.hung_pages = {find_data_page(last_key)};
+  const Future<Result<BlockData>> read = read_last_record();
+  for (int count = 0; count < 60; ++count) {
+    simulator.run_for(500ms);
+    ASSERT_LT(loop.get_time() - log->find_read_stall_start_time().value_or(loop.get_time()), 6s);
+  }
+}
+
+TEST_F(HungReadTest, SuccessiveRecordsOnOneSectorAreOneLocation) {
+  const std::uint64_t page = find_data_page(last_key) + kBlockCount / 2;
+  interceptor.hung_pages = {page};
+  ASSERT_TRUE(has_code(verify_record(last_key, kBlockCount), ErrorCode::kTimeout));
+  ASSERT_TRUE(is_ok(trim_volume(1, 20)));
+  constexpr std::uint64_t kOtherBlockCount = 21;
+  Status status;
+  for (std::uint64_t sequence = 1; status.is_ok(); ++sequence) {
+    ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), kOtherBlockCount)));
+    status = verify_record(make_key(2, sequence), kOtherBlockCount);
+  }
+  EXPECT_TRUE(has_code(status, ErrorCode::kTimeout));
+  EXPECT_EQ(log->count_hung_locations(), 1U);
+}
+
 TEST_F(HungReadTest, QueuedReadSucceeds) {
   device.get_options().service_time = 2s;
   EXPECT_TRUE(is_ok(verify_record(last_key, kBlockCount)));

@@ -85,8 +85,8 @@ struct LogState {
   std::optional<Checkpoint> replayed_checkpoint;
   SegmentTable segments;
   RecordIndex index{segments};
-  // The number of abandoned reads that are still pending, by their record's first page.
-  std::map<std::uint64_t, std::uint32_t> hung_read_counts;
+  // The number of abandoned reads that are still pending, by their record's end and first page.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> hung_read_counts;
   TaskSet hung_reads;
 };
 

@@ -26,13 +26,17 @@ struct RecordRun {
   Future<Result<Buffer>> bytes;
 };
 
+std::pair<std::uint64_t, std::uint64_t> make_hung_read_key(const RecordSlot& slot) {
+  return {slot.page + slot.get_data_page_count(), slot.page};
+}
+
 std::vector<RecordRun> find_runs(const LogState& state, const std::vector<RecordKey>& keys) {
   const std::uint64_t max_gap_pages = state.hung_read_counts.empty() ? kMaxGapPages : 0;
   std::vector<RecordRun> runs;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const RecordSlot* slot = state.index.find_slot(keys[index]);
     if (slot == nullptr || slot->type != EntryType::kData ||
-        state.hung_read_counts.contains(slot->page)) {
+        state.hung_read_counts.contains(make_hung_read_key(*slot))) {
       continue;
     }
     const std::uint32_t segment_index = state.geometry.get_segment_index(slot->page);
@@ -90,23 +94,25 @@ Future<> wait_until_readable(LogState& state) {
 Future<> wait_until_overtaken(LogState& state) {
   co_await state.loop.sleep_for(kHungReadTimeout / 2);
   co_await wait_until_readable(state);
+  if (state.read_stall_start_time) {
+    state.read_stall_start_time = state.loop.get_time();
+  }
   co_await state.loop.sleep_for(kHungReadTimeout / 2);
 }
 
-Future<> track_hung_read(LogState& state, std::uint64_t page, Future<Result<BlockData>> read) {
-  ++state.hung_read_counts[page];
-  state.record_read_start();
-  const Result<BlockData> data = co_await read;
-  state.record_read_end(data.is_ok());
-  if (--state.hung_read_counts[page] == 0) {
-    state.hung_read_counts.erase(page);
+Future<> track_hung_read(LogState& state, RecordSlot slot, Future<Result<BlockData>> read) {
+  const auto key = make_hung_read_key(slot);
+  ++state.hung_read_counts[key];
+  co_await wait_for_any(read);
+  if (--state.hung_read_counts[key] == 0) {
+    state.hung_read_counts.erase(key);
   }
 }
 
 }  // namespace
 
 Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range) {
-  if (!state.hung_read_counts.contains(slot.page)) {
+  if (!state.hung_read_counts.contains(make_hung_read_key(slot))) {
     const SegmentIdentity identity =
         state.segments.get_identity(state.geometry.get_segment_index(slot.page));
     auto read = read_record_data(state.loop, state.device, identity, slot, range);
@@ -116,7 +122,7 @@ Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, Blo
       co_return read.take_value();
     }
     COUNT_PROBE("log.hung_read_abandoned");
-    state.hung_reads.add_task(track_hung_read(state, slot.page, std::move(read)));
+    state.hung_reads.add_task(track_hung_read(state, slot, std::move(read)));
   }
   co_return make_error(ErrorCode::kTimeout, "a read of page={} exceeded timeout_s={}", slot.page,
                        kHungReadTimeout / std::chrono::seconds(1));

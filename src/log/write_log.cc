@@ -69,7 +69,17 @@ class SegmentedWriteLog final : public WriteLog {
   std::uint64_t get_high_water_mark() const override { return state_->high_water_mark; }
   Status get_device_status() const override { return state_->device_status; }
   WriteLoad get_write_load() const override { return state_->write_load; }
-  std::size_t count_hung_locations() const override { return state_->hung_read_counts.size(); }
+  std::size_t count_hung_locations() const override {
+    std::size_t count = 0;
+    std::uint64_t counted_end_page = 0;
+    for (const auto& [pages, read_count] : state_->hung_read_counts) {
+      if (const auto [end_page, first_page] = pages; first_page >= counted_end_page) {
+        ++count;
+        counted_end_page = end_page;
+      }
+    }
+    return count;
+  }
   std::optional<TimePoint> find_read_stall_start_time() const override {
     return state_->read_stall_start_time;
   }

@@ -49,7 +49,7 @@ class WriteLog {
   virtual WriteLoad get_write_load() const = 0;
   // Since when every read has been pending or has failed with a device error.
   virtual std::optional<TimePoint> find_read_stall_start_time() const = 0;
-  // The locations on the device whose read has failed with kTimeout and is still pending.
+  // The fewest bad pages that explain the reads which failed with kTimeout and are still pending.
   virtual std::size_t count_hung_locations() const = 0;
 
   // Completes when the record is durable. Concurrent appends share one device write. Records may

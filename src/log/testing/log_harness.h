@@ -63,11 +63,14 @@ class InterceptingDevice final : public Device {
     return is_sync_dropped ? Future<Status>::make_ready() : device_.sync();
   }
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override {
-    const auto page = unreadable_pages.lower_bound(offset / kBlockSize);
-    if (page != unreadable_pages.end() && *page * kBlockSize < offset + size_bytes) {
+    const auto includes_page_of = [&](const std::set<std::uint64_t>& pages) {
+      const auto page = pages.lower_bound(offset / kBlockSize);
+      return page != pages.end() && *page * kBlockSize < offset + size_bytes;
+    };
+    if (includes_page_of(unreadable_pages)) {
       return Future<Result<Buffer>>::make_ready(Status(ErrorCode::kIoError, "unreadable page"));
     }
-    if (hung_pages.contains(offset / kBlockSize)) {
+    if (includes_page_of(hung_pages)) {
       return read_after_release(offset, size_bytes);
     }
     return device_.read(offset, size_bytes);
@@ -81,7 +84,7 @@ class InterceptingDevice final : public Device {
 
   std::function<void(std::uint64_t offset, const BufferList& data, Durability&)> on_write;
   std::set<std::uint64_t> unreadable_pages;
-  std::set<std::uint64_t> hung_pages;  // A read that begins on one waits for `reads_released`.
+  std::set<std::uint64_t> hung_pages;  // A read of one waits for `reads_released`.
   Condition reads_released;
   bool is_sync_dropped = false;
 
