@@ -21,6 +21,13 @@ A saturated slow device that then hangs is replaced up to 2 s later.
 
 `TenantRateTest.SaturatedCacheDevicesSealNoFragment` went from 79 seals to none.
 
+## Cached reads
+
+A volume without an active neighbour has no window. With 128 reads of 1 MiB, it queued 320 ms on a device of 400 MiB/s, and a
+neighbour's first write sealed its fragment. A shard now gives the device at most 4 MiB of cached reads. The others wait
+on the host, and never start if they time out. `TenantRateTest.FirstWriteBesideALoneReaderOfTheCacheSealsNoFragment` went from one
+seal and 157 ms to none and 10 ms. The cost is a coroutine frame for each device read, and at most 4 MiB for each device latency.
+
 ## What remains
 
 The script then still failed, with 12 and 2 seals in two runs on a busy machine. Those of the second run were at the

@@ -286,6 +286,28 @@ TEST_F(TenantRateTest, WriterWithABudgetOfTwoSecondsKeepsItsRateWhenAStorageNode
                   kWindowTarget);
 }
 
+TEST_F(TenantRateTest, FirstWriteBesideALoneReaderOfTheCacheSealsNoFragment) {
+  options.cache_size_bytes = 512 * kMiB;
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 500, 16 * kMiB, 16 * kMiB);
+  LoadedVolume& writer = add_volume("host0", 500, kMiB, kMiB);
+  reader.load = make_reads(kMiB, 4);
+  set_device_iops(NodeType::kHost, 400 * kMiB / (16 * kKiB));
+  scenario->run_for(200ms);
+  reader.load.queue_depth = 0;
+  // The windows end, and so does the memory of the log's backlog.
+  scenario->run_for(15s);
+  const std::uint64_t initial_count = get_probe_counter("host.live_fragment_sealed");
+  reader.load = make_reads(kMiB, 128);
+  scenario->run_for(15ms);
+  writer.load = make_paid_writes(writer);
+  scenario->run_for(250ms);
+  EXPECT_EQ(get_probe_counter("host.live_fragment_sealed"), initial_count);
+  ASSERT_FALSE(writer.completions.empty());
+  expect_at_most("first_write_latency_ms",
+                 static_cast<double>(writer.completions.front().latency / 1ms), 50);
+}
+
 TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {
   options.cache_size_bytes = kGiB;
   start_cluster();

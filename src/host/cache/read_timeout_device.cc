@@ -11,12 +11,20 @@ constexpr Duration kBypassDuration = std::chrono::seconds(1);
 }  // namespace
 
 Future<Result<Buffer>> ReadTimeoutDevice::read(std::uint64_t offset, std::uint64_t size_bytes) {
-  if (bypass_end_time_ != TimePoint() && loop_.get_time() < bypass_end_time_) {
-    return Future<Result<Buffer>>::make_ready(
-        Status(ErrorCode::kTimeout, "the cache device is slow"));
-  }
-  Future<Result<Buffer>> result = device_.read(offset, size_bytes);
+  Future<Result<Buffer>> result = read_within_limit(offset, size_bytes);
   return result.is_ready() ? std::move(result) : wait_for_read(std::move(result));
+}
+
+Future<Result<Buffer>> ReadTimeoutDevice::read_within_limit(std::uint64_t offset,
+                                                            std::uint64_t size_bytes) {
+  Semaphore::Permit permit;
+  if (!is_bypassed()) {
+    permit = co_await in_flight_bytes_.acquire(size_bytes);
+  }
+  if (is_bypassed()) {
+    co_return Status(ErrorCode::kTimeout, "the cache device is slow");
+  }
+  co_return co_await device_.read(offset, size_bytes);
 }
 
 Future<Result<Buffer>> ReadTimeoutDevice::wait_for_read(Future<Result<Buffer>> read) {

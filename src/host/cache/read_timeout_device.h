@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/synchronization.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 
@@ -20,10 +21,16 @@ class ReadTimeoutDevice final : public Device {
   Future<Status> sync() override { return device_.sync(); }
 
  private:
+  bool is_bypassed() const {
+    return bypass_end_time_ != TimePoint() && loop_.get_time() < bypass_end_time_;
+  }
+  Future<Result<Buffer>> read_within_limit(std::uint64_t offset, std::uint64_t size_bytes);
   Future<Result<Buffer>> wait_for_read(Future<Result<Buffer>> read);
 
   EventLoop& loop_;
   Device& device_;
+  // A log write can wait behind this much, and a long wait makes its copy seem hung.
+  Semaphore in_flight_bytes_{4 * kMiB};
   TimePoint bypass_end_time_ = TimePoint::min();
 };
 

@@ -98,8 +98,8 @@ double DirtyUsage::get_burst_fraction(std::uint64_t paid_iops) const {
                                      static_cast<double>(budget_bytes + 1);
   constexpr double kUndelayedFraction = kPacingThreshold + kMinPacingRange;
   const bool has_min_reserve = kMinReserveSeconds * fraction_per_second <= 1 - kUndelayedFraction;
-  const double steady_fraction = std::max(1 - kReserveSeconds * fraction_per_second,
-                                          has_min_reserve ? kUndelayedFraction : 0);
+  const double steady_fraction =
+      std::max(1 - kReserveSeconds * fraction_per_second, has_min_reserve ? kUndelayedFraction : 0);
   return std::clamp(steady_fraction / kSteadyFraction, kMinBurstFraction, 1.0);
 }
 
