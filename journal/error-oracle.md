@@ -31,6 +31,8 @@ copy, and 10% of clock drift.
   duplicate still had the returning host's registration. That now counts as an outage of the host.
 - Seed 1117836 at bdb7162 refused a volume although its mirror was healthy. The guest ran on a duplicate that the injector
   had cut off from all hosts, so both copies were unreachable. The checker had only looked at links between original machines.
+- Seed 1304517 at 1107fa5 refused a volume after a restore. One host's labels had become unreadable earlier, and the restore
+  faults then crashed every host. They now follow the injector's rule that no host crashes while another is damaged.
 - Nodes that "failed to start" were empty ones on a file system without room for a label, or had lost both labels. The
   documents leave both cases to the operator.
 - The first run with `--error-interval` failed because the option also consumed the file names.

@@ -78,7 +78,11 @@ class RestoreFaults : RestoreOperator {
     cluster.get_metadata_server().set_available(false);
     simulator.run_for(100ms);
     if (are_nodes_stopped) {
-      crash_nodes(NodeType::kHost);
+      // A damaged copy and a crash of the other one refuse the volume (I9).
+      if (std::ranges::none_of(cluster.list_nodes(NodeType::kHost),
+                               &SimulatedNode::has_corrupt_device)) {
+        crash_nodes(NodeType::kHost);
+      }
       crash_nodes(NodeType::kStorage);
     }
     close_manager_ports(random_.generate_bool(0.6));
