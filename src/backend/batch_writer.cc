@@ -97,6 +97,7 @@ class PieceWriter {
     });
   }
   void record_acknowledgement(const std::vector<Delivery>& deliveries, std::uint32_t session_index);
+  bool has_untried_discard() const;
   void report_slow_shards();
 
   ClientContext context_;
@@ -279,7 +280,7 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
       co_return;
     }
     if (code == ErrorCode::kNoSpace && batch_id_.reports_no_space &&
-        start_time >= no_space_deadline) {
+        start_time >= no_space_deadline && !has_untried_discard()) {
       COUNT_PROBE("backend.write_found_no_space");
       result_.set_value(make_error(code, "the backend is full: storage node {}: {}",
                                    context_.placement.get_endpoint(shard_id).name,
@@ -294,6 +295,15 @@ Future<> PieceWriter::deliver_message(std::uint32_t shard_id, std::vector<Delive
                           context_.placement.wait_for_change());
     erase_outdated_deliveries(deliveries);
   }
+}
+
+// A refusal ends the write only after each discard has had kNoSpaceTimeout to free space.
+bool PieceWriter::has_untried_discard() const {
+  const TimePoint now = context_.loop.get_time();
+  return std::ranges::any_of(pieces_, [now](const Piece& piece) {
+    return piece.extent->is_zero() && piece.pending_mask != 0 &&
+           (piece.group_version == 0 || now < piece.send_time + kNoSpaceTimeout);
+  });
 }
 
 Future<Status> PieceWriter::attempt_delivery(std::uint32_t shard_id,

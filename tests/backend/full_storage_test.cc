@@ -9,6 +9,12 @@ using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
+Future<> read_continuously(BackendVolume& volume, BlockRange range) {
+  while (true) {
+    std::ignore = co_await volume.read(range);
+  }
+}
+
 class FullStorageTest : public BackendFixture {
  protected:
   // Writes `range`, and then at each multiple of `stride_block_count`, until a write is refused.
@@ -83,6 +89,32 @@ TEST_F(FullStorageTest, PartialDiscardsOverAnImageLeaveSpaceForDeletion) {
   write_until_full({0, 1}, 4 * kMiB / kBlockSize, /*stamp=*/0);
   cluster_->delete_volume(kVolumeId);
   expect_space_for_another_volume();
+}
+
+TEST_F(FullStorageTest, RefusalDoesNotCancelDiscardsThatThePacerHasNotReleased) {
+  constexpr std::uint64_t kDataBlock = 1000 * kChunkBlockCount;
+  start_cluster({.node_count = 3, .device_size_bytes = kGiB});
+  set_file_system_sizes(16 * kMiB);
+  volume_->set_image_size(kGiB);
+  const std::uint64_t end_block =
+      write_until_full({kDataBlock, kChunkBlockCount}, kChunkBlockCount);
+  const auto reader = get_simulator().run_until_ready(host_->backend->open_volume(kVolumeId, {}));
+  reader->set_rate({.paid_iops = 1000, .weight = 100'000});
+  std::vector<Future<>> reads;
+  for (std::uint64_t index = 0; index < 64; ++index) {
+    get_device(index % 3).get_options().service_time = 1ms;
+    reads.push_back(read_continuously(*reader, {kDataBlock + index * kChunkBlockCount, 16}));
+  }
+  get_simulator().run_for(1s);
+  std::vector<Extent> discards;
+  for (std::uint64_t block = 0; block < kDataBlock; block += kChunkBlockCount) {
+    discards.push_back({{block, 1}});
+  }
+  discards.push_back({{kDataBlock, end_block + kChunkBlockCount - kDataBlock}});
+  volume_->set_rate({.paid_iops = 100, .weight = 1, .reports_no_space = true});
+  const Status status = get_simulator().run_until_ready(volume_->write(std::move(discards)));
+  EXPECT_TRUE(status.is_ok());
+  EXPECT_THAT(read_blocks({kDataBlock, 1}), ElementsAre(0));
 }
 
 TEST_F(FullStorageTest, RefusedPartOfALargeDiscardDoesNotKeepTheRestFromFreeingSpace) {
