@@ -7,7 +7,7 @@
 **Cause.** New replicas copied the group from its only running replica, bad block included, and were promoted. The
 stopped nodes were then evicted, so every in-sync replica had the bad block, and hosts ask no others.
 
-**Fix.** A replica answers `kUnavailable` for a single bad block until its repair has asked every holder that is not in
+**Fix.** A replica answers `kNotFound` for a single bad block until its repair has asked every holder that is not in
 sync, so the host keeps trying. The map now records which nodes were removed, and those do not count. The host cannot
 decide this: it would fail the read between a holder's return and the repair.
 

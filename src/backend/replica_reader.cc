@@ -9,6 +9,7 @@
 
 #include "backend/batch_sequencer.h"
 #include "backend/extents.h"
+#include "base/backoff.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "proto/storage.pb.h"
@@ -32,6 +33,7 @@ constexpr Duration kMinQueueDelay = 1s;
 // A replica loses its preference for each this many outstanding reads.
 constexpr int kOutstandingCountStep = 8;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMaxRepairRetryDelay = 1s;
 constexpr Duration kAvoidanceAfterError = 500ms;
 // Avoidance overrides the prices, so one short stall must not overload the other replicas for long.
 constexpr Duration kMinAvoidanceAfterDelay = 30ms;
@@ -98,7 +100,8 @@ class ReplicaReader::HedgedRead {
       : reader_(reader), context_(reader.context_), volume_(volume), range_(range) {}
 
   // Returns kCorruption if no replica can serve the piece, or if it has several blocks and two
-  // replicas cannot. It is kRefused if a replica reports that the data may still return.
+  // replicas cannot. It is kRefused if a replica reports that the data may still return, and
+  // kNotFound if one has a repair source left.
   Future<ReadResult> read_any_replica() {
     const std::uint32_t chunk_index =
         context_.placement.get_geometry().get_chunk_index(range_.first);
@@ -219,9 +222,10 @@ class ReplicaReader::HedgedRead {
     const Status error = call.result.get_value().get_status();
     call.result = {};
     failed_ids_.push_back(call.shard_id);
-    if (error.get_code() == ErrorCode::kCorruption || error.get_code() == ErrorCode::kRefused) {
+    if (error.get_code() == ErrorCode::kCorruption || error.get_code() == ErrorCode::kRefused ||
+        error.get_code() == ErrorCode::kNotFound) {
       corrupt_ids_.push_back(call.shard_id);
-      if (corruption_.get_code() != ErrorCode::kRefused) {
+      if (corruption_.is_ok() || corruption_.get_code() == ErrorCode::kCorruption) {
         corruption_ = error;
       }
     } else if (error.get_code() == ErrorCode::kConflict) {
@@ -280,6 +284,29 @@ ReplicaReader::ShardList ReplicaReader::rank_replicas(PacedVolume volume, std::u
 void ReplicaReader::avoid_shard(std::uint32_t shard_id, Duration duration) {
   histories_[shard_id].avoidance_deadline = context_.loop.get_time() + duration;
   context_.placement.request_refresh();
+}
+
+void ReplicaReader::avoid_node(std::uint32_t shard_id, Duration duration) {
+  const std::string name = context_.placement.get_endpoint(shard_id).name;
+  for (const proto::PlacementShard& shard : context_.placement.get_map().shards()) {
+    if (shard.node_name() == name) {
+      avoid_shard(shard.id(), duration);
+    }
+  }
+}
+
+Future<> ReplicaReader::wait_for_silence(std::uint32_t shard_id) {
+  const TimePoint start_time = context_.loop.get_time();
+  // Counting the checks excludes the time for which this host did not run.
+  for (int silent_count = 0; silent_count < kMaxSilence / (kPingDelay / 2);) {
+    const TimePoint check_time = context_.loop.get_time();
+    ping_if_silent(shard_id, start_time);
+    co_await context_.loop.sleep_for(kPingDelay / 2);
+    const ShardHistory history = get_history(shard_id);
+    const bool has_answered =
+        std::max(history.last_response_time, history.last_ping_response_time) >= check_time;
+    silent_count = has_answered ? 0 : silent_count + 1;
+  }
 }
 
 void ReplicaReader::avoid_late_shard(std::uint32_t shard_id, TimePoint now) {
@@ -379,21 +406,29 @@ Future<ReplicaReader::ReadResult> ReplicaReader::read_pieces(PacedVolume volume,
 }
 
 Future<ReplicaReader::ReadResult> ReplicaReader::read_piece(PacedVolume volume, BlockRange range) {
-  HedgedRead hedged_read(*this, volume, range);
-  Future<ReadResult> read;
-  {
-    const qos::VolumePacer::Turn turn = co_await volume.pacer.acquire_turn(qos::Traffic::kRead);
-    read = hedged_read.read_any_replica();
-  }
-  ReadResult result = co_await read;
-  if (result.is_ok()) {
-    co_return result;
+  Status error;
+  for (Backoff backoff(kRetryDelay, kMaxRepairRetryDelay);;) {
+    HedgedRead hedged_read(*this, volume, range);
+    Future<ReadResult> read;
+    {
+      const qos::VolumePacer::Turn turn = co_await volume.pacer.acquire_turn(qos::Traffic::kRead);
+      read = hedged_read.read_any_replica();
+    }
+    ReadResult result = co_await read;
+    if (result.is_ok()) {
+      co_return result;
+    }
+    error = result.get_status();
+    if (error.get_code() != ErrorCode::kNotFound) {
+      break;
+    }
+    co_await context_.loop.sleep_for(backoff.take_delay());
   }
   if (range.count == 1) {
     COUNT_PROBE("backend.no_intact_replica");
-    co_return make_error(result.get_status().get_code(),
+    co_return make_error(error.get_code(),
                          "no storage node has an intact copy of volume_id={} block={}: {}",
-                         volume.id, range.first, result.get_status());
+                         volume.id, range.first, error);
   }
   // The replicas may have different bad blocks.
   COUNT_PROBE("backend.read_split");
@@ -543,15 +578,24 @@ Future<std::vector<std::uint32_t>> ReplicaReader::find_in_chunks(
       }
     }
     std::map<std::uint32_t, Future<Result<Message<proto::FindAllocatedResponse>>>> calls;
+    std::map<std::uint32_t, Future<>> silences;
     for (auto& [shard_id, request] : requests) {
       request.set_map_version(context_.placement.get_version());
       request.set_volume_id(to_integer(volume.id));
       request.MergeFrom(query);
       calls[shard_id] = context_.rpc_client.call<proto::FindAllocatedResponse>(
           context_.placement.get_endpoint(shard_id), request, options);
+      // Later attempts wait for their timeout, since every shard may be that slow.
+      silences[shard_id] = attempt == 0 ? wait_for_silence(shard_id) : Future<>();
     }
     for (auto& [shard_id, call] : calls) {
-      const Result<Message<proto::FindAllocatedResponse>> response = co_await call;
+      co_await wait_for_any(call, silences[shard_id]);
+      if (!call.is_ready()) {
+        avoid_node(shard_id, kMaxAvoidanceAfterDelay);
+        std::ranges::copy(requests[shard_id].chunk_indexes(), std::back_inserter(chunk_indexes));
+        continue;
+      }
+      const Result<Message<proto::FindAllocatedResponse>> response = call.take_value();
       if (!response.is_ok() ||
           response->body.first_blocks_size() != response->body.block_counts_size() ||
           response->body.zeroed_first_blocks_size() != response->body.zeroed_block_counts_size()) {

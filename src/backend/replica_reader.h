@@ -62,6 +62,9 @@ class ReplicaReader {
   void avoid_shard(std::uint32_t shard_id, Duration duration);
   void ping_if_silent(std::uint32_t shard_id, TimePoint start_time);
   Future<> ping_shard(std::uint32_t shard_id);
+  // Completes once the shard has answered neither a read nor a ping for too long.
+  Future<> wait_for_silence(std::uint32_t shard_id);
+  void avoid_node(std::uint32_t shard_id, Duration duration);
   void avoid_late_shard(std::uint32_t shard_id, TimePoint now);
   ShardHistory get_history(std::uint32_t shard_id) const;
   TimePoint get_hedge_time(std::uint32_t shard_id, TimePoint start_time,

@@ -141,10 +141,9 @@ Future<Result<Message<proto::ReadBlocksResponse>>> read_blocks(
   const BlockState default_state = get_default_state(result->contents.zero_version);
   for (BlockRun& run : result->contents.runs) {
     if (run.kind == BlockRun::Kind::kBad) {
-      // After kCorruption the host divides a read of several blocks, and fails one of a single
-      // block.
+      // The host repeats a read after kNotFound, and divides or fails it after kCorruption.
       const bool may_be_repaired = range.count == 1 && replicas.has_untried_repair_source(*key);
-      const ErrorCode code = may_be_repaired ? ErrorCode::kUnavailable : ErrorCode::kCorruption;
+      const ErrorCode code = may_be_repaired ? ErrorCode::kNotFound : ErrorCode::kCorruption;
       co_return make_error(code, "volume_id={} block={} fails its checksum", key->volume_id,
                            range.first - selection.first_block + run.first_block);
     }

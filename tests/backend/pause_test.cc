@@ -92,5 +92,20 @@ TEST_F(HostPauseTest, PauseBetweenResponsesOfOneWriteSuspendsNoNode) {
   }
 }
 
+using PausedNodeTest = BackendFixture;
+
+TEST_F(PausedNodeTest, AllocationQueriesLeaveAllShardsOfAPausedNodeAfter120Ms) {
+  start_cluster({.node_count = 3, .shard_count = 2});
+  write_blocks({0, 32 * kChunkBlockCount}, 7);
+  get_node(0).process->loop.pause();
+  const Duration start_time = get_simulator().get_elapsed_time();
+  for (std::uint64_t index = 0; index < 32; ++index) {
+    const BlockRange range{index * kChunkBlockCount, kChunkBlockCount};
+    ASSERT_TRUE(get_simulator().run_until_ready(volume_->find_written_ranges(range)).is_ok());
+  }
+  EXPECT_LT((get_simulator().get_elapsed_time() - start_time) / 1ms, 150);
+  get_node(0).process->loop.resume();
+}
+
 }  // namespace
 }  // namespace twinblk::testing

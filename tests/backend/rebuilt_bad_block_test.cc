@@ -1,6 +1,7 @@
 // Reads of a block that is bad on every in-sync replica, while former replicas are down.
 
 #include "backend_fixture.h"
+#include "base/probe.h"
 
 namespace twinblk::testing {
 namespace {
@@ -36,6 +37,15 @@ TEST_F(RebuiltBadBlockTest, ReadWaitsForAStoppedHolder) {
   ASSERT_TRUE(completes_within(read, 15s));
   EXPECT_TRUE(read.get_value().is_ok());
   EXPECT_EQ(read_blocks({0, 1}), Stamps{7});
+}
+
+TEST_F(RebuiltBadBlockTest, WaitingReadIsRepeatedOnlyOnceASecond) {
+  rebuild_group(1);
+  auto read = volume_->read({0, 1});
+  ASSERT_FALSE(completes_within(read, 5s));
+  const std::uint64_t initial_count = get_probe_counter("backend.read_failover");
+  ASSERT_FALSE(completes_within(read, 10s));
+  EXPECT_LE(get_probe_counter("backend.read_failover") - initial_count, 50U);
 }
 
 TEST_F(RebuiltBadBlockTest, ReadFailsOnceEachHolderIsRemovedOrHasABadCopy) {
