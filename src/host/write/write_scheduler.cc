@@ -114,15 +114,21 @@ Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, Origi
 }
 
 void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange range) {
-  const auto is_cancelled = [&](const Piece& piece) {
+  const auto is_cancelled = [&](const auto& piece) {
     return piece.origin.submitter_id == submitter_id && piece.origin.range.overlaps(range);
   };
   if (std::ranges::none_of(waiting_, is_cancelled) &&
-      std::ranges::none_of(deferred_, is_cancelled)) {
+      std::ranges::none_of(deferred_, is_cancelled) &&
+      std::ranges::none_of(blocked_ranges_, is_cancelled)) {
     return;
   }
   const Status error(ErrorCode::kUnavailable,
                      "the connection closed before the modification was admitted");
+  for (BlockedRange& blocked : blocked_ranges_) {
+    if (is_cancelled(blocked)) {
+      blocked.cancellation.set_value(error);
+    }
+  }
   for (std::deque<Piece>* queue : {&deferred_, &waiting_}) {
     for (Piece& piece : std::exchange(*queue, {})) {
       if (is_cancelled(piece)) {
@@ -337,12 +343,16 @@ Future<> WriteScheduler::wait_for_earlier_pieces(BlockRange range,
 
 Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
-  const auto position = blocked_ranges_.insert(blocked_ranges_.end(), {.range = header.range});
+  const auto position = blocked_ranges_.insert(blocked_ranges_.end(),
+                                               {.range = header.range, .origin = piece.origin});
   blocked_cost_bytes_ += header.get_cost_bytes();
   const std::uint64_t initial_failure_count = failure_count_;
   Status status;
   if (piece.is_partial()) {
-    status = co_await merge_partial_blocks(piece, position);
+    Future<Status> cancellation = position->cancellation.get_future();
+    Future<Status> merge = merge_partial_blocks(piece, position);
+    co_await wait_for_any(merge, cancellation);
+    status = cancellation.is_ready() ? cancellation.take_value() : merge.take_value();
   }
   BlockData data;
   StageTicket ticket;

@@ -81,7 +81,9 @@ class WriteScheduler {
   };
   struct BlockedRange {
     BlockRange range;
+    Origin origin;
     Condition unblocked;
+    Promise<Status> cancellation;  // Ends the wait for the edge reads.
   };
   using BlockedRanges = std::list<BlockedRange>;
 
