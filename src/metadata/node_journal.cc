@@ -44,7 +44,8 @@ void add_deletions(proto::JournalUpdate& update, const Ids& volume_ids, Revision
 }
 
 proto::JournalUpdate list_response_entries(const google::protobuf::MessageLite& body,
-                                           Revision latest_revision) {
+                                           const proto::MetadataPosition& position) {
+  const Revision latest_revision = position.latest_revision();
   proto::JournalUpdate update;
   if (const auto* view = dynamic_cast<const proto::VolumeView*>(&body)) {
     add_volume_entry(update, view->volume());
@@ -61,6 +62,9 @@ proto::JournalUpdate list_response_entries(const google::protobuf::MessageLite& 
     add_node_entries(update, std::span(&registration->node(), 1));
   } else if (const auto* found = dynamic_cast<const proto::FindDeletedVolumesResponse*>(&body)) {
     add_deletions(update, found->deleted_volume_ids(), latest_revision);
+  }
+  for (proto::MetadataEntry& entry : *update.mutable_recent_entries()) {
+    entry.set_term_id(position.term_id());
   }
   return update;
 }
@@ -327,7 +331,7 @@ Future<Status> NodeJournal::accept_response(Endpoint manager,
     is_registered_ = true;
     bind_device();
   }
-  proto::JournalUpdate update = list_response_entries(body, position.latest_revision());
+  proto::JournalUpdate update = list_response_entries(body, position);
   const bool has_deletion =
       !std::ranges::all_of(update.recent_entries(), &proto::MetadataEntry::has_value);
   record_new_entries(std::move(update));
@@ -352,7 +356,7 @@ bool NodeJournal::accept_pushed_view(const proto::VolumeView& view, const Buffer
     COUNT_PROBE("metadata.pushed_view_rejected");
     return false;
   }
-  record_new_entries(list_response_entries(view, position.latest_revision()));
+  record_new_entries(list_response_entries(view, position));
   return true;
 }
 

@@ -138,5 +138,33 @@ TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplic
   EXPECT_EQ(show_volume("volume1")->state(), "refused");
 }
 
+// The managers' watches lag, so host1's position precedes the record that it has received.
+TEST_F(HostBranchRestoreTest, RecordThatAHostTakesToARolledBackEtcdIsNoChangeThere) {
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    volume->set_enabled(false);
+  }
+  simulator.run_for(30s);
+  take_backups();
+  SimulatedMetadataServer& server = cluster.get_metadata_server();
+  server.get_options().max_watch_lag = 200ms;
+  admin::v1::UpdateVolumeRequest request;
+  request.set_name("volume1");
+  request.set_paid_iops(4321);
+  auto update = cluster.call_manager(&Manager::update_volume, request, 5s);
+  simulator.run_for(20ms);
+  set_hosts_paused(true);
+  ASSERT_OK(get_status(simulator.run_until_ready(update)));
+  server.get_options().max_watch_lag = 1ms;
+  freeze_replicas(true);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  set_hosts_paused(false);
+  simulator.run_for(3s);
+  ASSERT_OK(get_status(show_volume("volume1")));  // No host is a witness.
+  freeze_replicas(false);
+
+  EXPECT_THAT(restore_backup()->refused_volumes(), testing::IsEmpty());
+  EXPECT_EQ(show_volume("volume1")->paid_iops(), 4321);
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -309,6 +309,12 @@ class LiftScenario : ModelCluster {
                    [this] { restart_nodes(NodeType::kStorage, /*exchanges_journals=*/true); });
       journal_sets.push_back(std::exchange(absent_journals_, {}));
       RETURN_IF_ERROR(restore_metadata());
+      // The keepers have fetched new replicas from a manager, and the old ones would roll those
+      // back.
+      if (parse_record<proto::GenerationRecord>(server_.read_key(kGenerationKey))->refusals_size() <
+          std::ssize(journal_sets)) {
+        journal_sets.pop_back();
+      }
       RETURN_IF_ERROR(run_commands(true));
     }
     while (!journal_sets.empty()) {

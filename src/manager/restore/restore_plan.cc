@@ -220,7 +220,9 @@ class RestorePlanner {
     const bool is_branch_known =
         reported_branch || branch_revision > report.position().term_revision();
     for (const proto::MetadataEntry& entry : report.recent_entries()) {
-      if (is_branch_known && revisions_[entry.key()] < branch_revision && merge_parameters(entry)) {
+      if (input_.source.contains_entry(entry) ||
+          (is_branch_known && revisions_[entry.key()] < branch_revision &&
+           merge_parameters(entry))) {
         continue;
       }
       if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {

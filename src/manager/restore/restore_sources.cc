@@ -136,6 +136,11 @@ bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restor
   return std::ranges::count(position.refusals(), restore_id, &proto::Refusal::restore_id) > 0;
 }
 
+bool RestoreSource::contains_entry(const proto::MetadataEntry& entry) const {
+  return entry.term_id() != 0 && entry.revision() <= history.revision &&
+         find_term_id(history.terms, entry.revision()) == entry.term_id();
+}
+
 bool RestoreSource::follows_refusal_after(const proto::MetadataPosition& position) const {
   const auto& refusals = history.generation.refusals();
   return !refusals.empty() && !lists_refusal(position, refusals.rbegin()->restore_id());

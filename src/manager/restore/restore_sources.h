@@ -26,6 +26,9 @@ struct RestoreSource {
   bool contains_position(const proto::MetadataPosition& position) const {
     return position.revision() <= history.revision && history.is_compatible_with(position);
   }
+  // True if the source had the recent entry's term at its revision. A node can take such an entry
+  // to another branch, whose first term begins after the node's position but not after the entry.
+  bool contains_entry(const proto::MetadataEntry& entry) const;
   // True if the position precedes the latest refusal that the source has not lifted.
   bool follows_refusal_after(const proto::MetadataPosition& position) const;
 
