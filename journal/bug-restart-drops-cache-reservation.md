@@ -6,6 +6,6 @@ saved blocks before its first read.
 **Cause.** A restored volume had no time of its last read, so it counted as idle.
 
 **Fix.** Adopting the saved blocks counts as a read. An image's blocks are adopted only at a clone's first read, so the saved index
-also has each weight, which applies until then. Like an image's, it does not reduce the volumes' reservations.
+also has its weight, which [applies until then](bug-departed-volume-keeps-cache-reservation.md).
 
 **Test.** `SavedReservationTest`.

@@ -83,6 +83,7 @@ std::optional<TenantId> CacheIndex::add_tenant() {
 
 void CacheIndex::set_weight(TenantId tenant_id, std::uint64_t weight, bool is_shared) {
   get_tenant(tenant_id).is_shared = is_shared;
+  get_tenant(tenant_id).has_saved_weight = false;
   get_tenant(tenant_id).weight = static_cast<float>(weight);
   total_weight_ = unshared_weight_ = 0;
   for (const Tenant& tenant : tenants_) {
@@ -91,8 +92,14 @@ void CacheIndex::set_weight(TenantId tenant_id, std::uint64_t weight, bool is_sh
   }
 }
 
-std::uint64_t CacheIndex::get_weight(TenantId tenant_id) const {
-  return static_cast<std::uint64_t>(tenants_[to_integer(tenant_id) - 1].weight);
+std::uint64_t CacheIndex::get_shared_weight(TenantId tenant_id) const {
+  const Tenant& tenant = tenants_[to_integer(tenant_id) - 1];
+  return tenant.is_shared ? static_cast<std::uint64_t>(tenant.weight) : 0;
+}
+
+void CacheIndex::set_saved_weight(TenantId tenant_id, std::uint64_t weight) {
+  set_weight(tenant_id, weight, /*is_shared=*/true);
+  get_tenant(tenant_id).has_saved_weight = true;
 }
 
 void CacheIndex::record_activity(TenantId tenant_id, TimePoint time) {
@@ -369,7 +376,9 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool i
       .probation_count = compute_probation_target(set)};
   const auto is_protected = [&](std::uint32_t tag) {
     const TenantId tenant_id = get_tenant_id(tag);
-    return tenant_id != inserting_tenant_id && is_within_reservation(get_tenant(tenant_id));
+    const Tenant& tenant = get_tenant(tenant_id);
+    return tenant_id != inserting_tenant_id && is_within_reservation(tenant) &&
+           !(tenant.has_saved_weight && is_within_reservation(get_tenant(inserting_tenant_id)));
   };
   const auto record_promotion = [&](std::uint32_t promoted_way, CacheSet::Queue previous_queue) {
     update_set_usage(set, promoted_way, previous_queue);

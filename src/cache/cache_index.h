@@ -55,7 +55,10 @@ class CacheIndex {
   // which is proportional to `weight`. Zero reserves nothing. A shared weight, which other tenants
   // also have, does not reduce the reservations of unshared ones.
   void set_weight(TenantId tenant_id, std::uint64_t weight, bool is_shared = false);
-  std::uint64_t get_weight(TenantId tenant_id) const;
+  // Zero for an unshared weight.
+  std::uint64_t get_shared_weight(TenantId tenant_id) const;
+  // Like a shared weight, but it gives no protection from a tenant that is within its reservation.
+  void set_saved_weight(TenantId tenant_id, std::uint64_t weight);
   void record_activity(TenantId tenant_id, TimePoint time);
   std::uint64_t get_entry_count(TenantId tenant_id) const;
   // Requires that the tenant has no entries.
@@ -109,6 +112,7 @@ class CacheIndex {
   struct Tenant {
     bool is_in_use = false;
     bool is_shared = false;
+    bool has_saved_weight = false;
     bool was_ghost_hit = false;  // By its last sequential fill.
     // Each missed block lets the tenant insert written blocks, up to a limit.
     std::uint16_t write_credit = 0;

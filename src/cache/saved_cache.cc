@@ -145,7 +145,7 @@ Page encode_tenants(const CacheState& cache) {
     tenant.set_partition_index(kept.stamp.partition_index);
     tenant.set_version(kept.stamp.version);
     tenant.set_sequence(to_integer(kept.stamp.sequence));
-    tenant.set_weight(cache.index.get_weight(tenant_id));
+    tenant.set_weight(cache.index.get_shared_weight(tenant_id));
   }
   return page;
 }
@@ -154,8 +154,8 @@ void restore_page(CacheState& cache, const Page& page) {
   for (const proto::SavedTenant& tenant : page.tenants()) {
     const TenantId tenant_id{tenant.tenant_id()};
     if (cache.index.restore_tenant(tenant_id)) {
-      // It may never be adopted, so it must not reduce the reservations of the volumes.
-      cache.index.set_weight(tenant_id, tenant.weight(), /*is_shared=*/true);
+      // A volume adopts its blocks when it opens, but an image only at a clone's first read.
+      cache.index.set_saved_weight(tenant_id, tenant.weight());
       cache.index.record_activity(tenant_id, cache.loop.get_time());
       cache.kept_tenants[tenant_id] = {
           {tenant.object_id(), tenant.partition_index(), tenant.version(),

@@ -84,6 +84,10 @@ TEST_P(SavedReservationTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
     }
     return hit_count;
   };
+  if (GetParam()) {
+    view->mark_shared();
+    view->set_rate({.paid_iops = 1});
+  }
   count_scattered_hits();
   stop_cache({kRange});
   simulator.run_for(std::chrono::hours(1));
@@ -100,6 +104,27 @@ TEST_P(SavedReservationTest, AdoptedBlocksAreReservedBeforeTheirFirstRead) {
     view->adopt_kept_blocks(kStamp);
   }
   EXPECT_GE(count_scattered_hits(), 490);
+}
+
+TEST_P(SavedReservationTest, UnadoptedBlocksYieldToTheReservationOfAVolume) {
+  const auto read_working_set = [this] {
+    std::uint64_t hit_count = 0;
+    for (std::uint64_t index = 0; index < 4000; ++index) {
+      hit_count += count_hits({10'000 + index * 41, 1});
+    }
+    return hit_count;
+  };
+  if (GetParam()) {
+    view->mark_shared();
+  }
+  view->set_rate({.paid_iops = 20'000});
+  read_working_set();
+  stop_cache({kRange});
+  start_cache(CacheStamp());
+  for (int pass = 0; pass < 10; ++pass) {
+    read_working_set();
+  }
+  EXPECT_GE(read_working_set(), 3600);
 }
 
 TEST_F(SavedCacheTest, OutdatedBlocksOfAVolumeDoNotHideItsCurrentOnes) {
