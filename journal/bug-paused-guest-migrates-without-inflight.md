@@ -6,13 +6,14 @@ restart migrated, and its queue halted on the destination. The README had listed
 **Cause.** If no host answers a ring stop, QEMU takes the used index for the position. Requests complete out of order, so that
 is right only together with the inflight region, which QEMU does not migrate.
 
-**Fix.** Before a completion is published, its entry in the available ring is swapped with that of the oldest position. The used index is
-then always the right position, whatever ended the host, and also for a destination of an earlier release.
+**Fix.** The host gives the [holder](bug-k9-paused-vm-host-restart.md) the locations and files of each started ring. After the host has ended, and before it
+answers or closes the connection, the holder stores the unfinished heads in the available ring, unless they are there already. The used index is
+then the right position, also for a destination of an earlier release. [The first fix](bug-kill-during-ring-swap-loses-request.md) did this at each completion.
 
-**Test.** `LostInflightRegionTest`.
+**Test.** `LostInflightRegionTest` and `test_write_that_reads_have_passed_migrates_after_its_host_is_killed`.
 
-**Cost.** Two stores for each completion that is out of order. The specification says that only the driver writes that ring. A driver that
-fills it once and never again would break; Linux stores every entry. A SIGKILL between the two stores loses one request unless QEMU reconnects before it migrates.
+**Cost.** The host keeps a descriptor for each mapping. The specification says that only the driver writes that ring. A driver that
+fills it once and never again could break at a host's restart; Linux stores every entry. Nothing is stored if the holder ends too.
 
 **Alternatives.** Completing in order would make reads wait for throttled writes. Listing the requests in the unpublished part of the used ring needs a marker that
 each completion overwrites. Refusing `migrate --to` would not cover a host that ends later.

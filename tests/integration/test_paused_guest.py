@@ -14,7 +14,7 @@ from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 from nbd_client import connect_nbd
-from volume_state import pause_and_wait
+from volume_state import pause_and_wait, wait_for_report
 
 
 def find_holder_pid(cluster: LocalCluster) -> int | None:
@@ -233,6 +233,38 @@ def test_connection_with_a_dirty_log_outlives_its_host(
         assert held_socket.is_socket()
         guest.resume_on_source()
         guest.verify_final_contents()
+
+
+def test_write_that_reads_have_passed_migrates_after_its_host_is_killed(
+    unstarted_cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--hosts", 4)
+    volume = cluster.create_volume(64 * MIB)
+    storage_nodes = list(cluster.get_nodes("storage"))
+    read_command = "dd if=/dev/vda of=/dev/null bs=4096 count=20 iflag=direct"
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0", should_start_writers=False)
+        guest.prepare_destination("host3")
+        guest.source.run_command("dd if=/dev/urandom of=/tmp/data bs=1M count=1")
+        # The writes then fill the dirty budget, and the reads need only the log.
+        pause_and_wait(cluster, storage_nodes)
+        guest.source.run_command(
+            "(for index in $(seq 0 31); do dd if=/tmp/data of=/dev/vda bs=1M seek=$index "
+            "oflag=direct status=none || exit; done; touch /tmp/written) & true")
+        wait_for_report(
+            volume, lambda report: report["dirty_bytes"] >= 0.9 * report["dirty_budget_bytes"] > 0)
+        guest.source.run_command(read_command)
+
+        cluster.kill_nodes(["host0"])
+        cluster.signal_nodes(storage_nodes, signal.SIGCONT)
+        guest.start_memory_copy(should_pause_before_switchover=False)
+        guest.finish_memory_copy("completed")
+        guest.destination.wait_for_migration_status("completed")
+        guest.destination.execute_qmp("cont")
+
+        guest.destination.run_command(
+            f"until [ -e /tmp/written ]; do usleep 20000; done; {read_command}")
 
 
 def test_migration_does_not_complete_after_its_dirty_log_is_lost(

@@ -1,15 +1,19 @@
 #include "frontend/vhost_user/connection_holder.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <list>
+#include <tuple>
 #include <vector>
 
 #include "frontend/vhost_user/holder_supervisor.h"
 #include "frontend/vhost_user/message.h"
+#include "io/mapped_copy.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -28,6 +32,11 @@ bool get_option(int socket, int option) {
 void set_option(int socket, int option, bool is_set) {
   const int value = is_set ? 1 : 0;
   setsockopt(socket, SOL_SOCKET, option, &value, sizeof(value));
+}
+
+bool poll_hangup(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return poll(&request, 1, 0) != 0;
 }
 
 // After a reply without a payload, QEMU takes the position from the used ring, as after a close.
@@ -84,6 +93,10 @@ class Holder {
       }
       connections_.remove_if([this](Connection& connection) {
         const int socket = connection.socket.get();
+        // After a hangup the guest may have reused the memory of its rings.
+        if (!is_served(connection) && !connection.ring_files.empty() && !poll_hangup(socket)) {
+          store_unfinished_heads(std::exchange(connection.ring_files, {}));
+        }
         if (!connection.has_hangup &&
             (is_served(connection) || answer_frontend(socket, connection.reader))) {
           return false;
@@ -97,6 +110,8 @@ class Holder {
  private:
   struct Connection {
     FileDescriptor socket;
+    ino_t inode = 0;
+    std::vector<FileDescriptor> ring_files;
     bool is_served = false;
     bool has_hangup = false;
     MessageReader reader;
@@ -128,8 +143,16 @@ class Holder {
         return is_complete.is_ok();
       }
       Message message = reader_.take_message();
-      connections_.push_back(
-          {std::move(message.descriptors.at(0)), message.header.type == kServedConnection});
+      struct stat status{};
+      fstat(message.descriptors.at(0).get(), &status);
+      auto connection = std::ranges::find(connections_, status.st_ino, &Connection::inode);
+      if (connection == connections_.end()) {
+        connection = connections_.insert(connection,
+                                         {std::move(message.descriptors.front()), status.st_ino});
+      }
+      message.descriptors.erase(message.descriptors.begin());
+      connection->ring_files = std::move(message.descriptors);
+      connection->is_served = message.header.type == kServedConnection;
     }
   }
 
@@ -142,12 +165,35 @@ class Holder {
 
 void run_connection_holder() {
   prctl(PR_SET_NAME, kHolderProgramName);
+  install_mapped_copy_handler();
   Holder(STDIN_FILENO).hold_connections();
 }
 
 HeldConnection::HeldConnection(int socket) : socket_(socket) { share_with_holder(socket); }
 
 HeldConnection::~HeldConnection() { release_to_holder(socket_, /*should_hold=*/!is_disabled_); }
+
+void HeldConnection::set_ring_table(RingTable table) {
+  if (!table_file_.is_valid()) {
+    table_file_ = FileDescriptor(memfd_create("twinblk-rings", MFD_CLOEXEC));
+  }
+  // Unlike a message, the file is current when the host is killed.
+  if (pwrite(table_file_.get(), table.bytes.data(), table.bytes.size(), 0) !=
+      std::ssize(table.bytes)) {
+    std::ignore = ftruncate(table_file_.get(), 0);
+    return;
+  }
+  if (table.files != shared_files_) {
+    std::vector<int> descriptors{table_file_.get()};
+    for (const std::shared_ptr<SharedMapping>& file : table.files) {
+      if (file->get_descriptor() >= 0 && descriptors.size() + 1 < kMaxFileDescriptorCount) {
+        descriptors.push_back(file->get_descriptor());
+      }
+    }
+    share_with_holder(socket_, std::move(descriptors));
+    shared_files_ = std::move(table.files);
+  }
+}
 
 void HeldConnection::set_idle(bool is_idle) {
   if (!is_disabled_ && std::exchange(is_idle_, is_idle) != is_idle) {

@@ -7,6 +7,8 @@
 // A close also makes QEMU discard the unread part of the dirty log, so its migration would omit
 // pages that the host wrote. Such a connection is held until its rings stop or its logging ends.
 
+#include "frontend/vhost_user/ring_table.h"
+
 namespace twinblk::vhost_user {
 
 // The main function of that process. It returns once the host has exited and it holds no
@@ -26,12 +28,14 @@ class HeldConnection {
   void set_idle(bool is_idle);
   // Set while the frontend awaits the reply to a kGetRingBase that this process has read.
   void set_ring_stopping(bool is_stopping) const;
+  void set_ring_table(RingTable table);
   // The connection then ends with this object or this process.
   void disable_holding();
 
  private:
   int socket_;
-  bool is_shared_;
+  FileDescriptor table_file_;
+  std::vector<std::shared_ptr<SharedMapping>> shared_files_;
   bool is_idle_ = false;
   bool is_disabled_ = false;
 };

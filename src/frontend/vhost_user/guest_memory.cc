@@ -1,5 +1,6 @@
 #include "frontend/vhost_user/guest_memory.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -55,11 +56,16 @@ Result<std::shared_ptr<SharedMapping>> SharedMapping::map_file(
   // A core dump of the host must not contain the memory of its guests.
   madvise(address, mapped_bytes, MADV_DONTDUMP);
   const std::span bytes(static_cast<std::byte*>(address), mapped_bytes);
-  return std::make_shared<SharedMapping>(bytes, bytes.subspan(head_bytes, range.size_bytes),
-                                         page_bytes, budget);
+  auto mapping = std::make_shared<SharedMapping>(bytes, bytes.subspan(head_bytes, range.size_bytes),
+                                                 page_bytes, budget);
+  mapping->file_ = FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  mapping->location_ = {file_status.st_dev, file_status.st_ino, range.offset};
+  return mapping;
 }
 
 SharedMapping::~SharedMapping() {
+  // If this were the last reference, the calling thread would free the memory.
+  file_ = {};
   if (budget_) {
     budget_->schedule_unmapping(mapped_bytes_, page_bytes_);
   } else {
@@ -115,12 +121,11 @@ Status GuestMemory::remove_region(const MemoryRegion& region) {
   return {};
 }
 
-std::uint64_t GuestMemory::get_guest_address(std::uint64_t frontend_address) const {
+const GuestMemory::MappedRegion* GuestMemory::find_frontend_region(std::uint64_t address) const {
   const auto mapped = std::ranges::find_if(regions_, [&](const MappedRegion& candidate) {
-    return frontend_address - candidate.region.frontend_address < candidate.region.size_bytes;
+    return address - candidate.region.frontend_address < candidate.region.size_bytes;
   });
-  CHECK(mapped != regions_.end());
-  return mapped->region.guest_address + (frontend_address - mapped->region.frontend_address);
+  return mapped == regions_.end() ? nullptr : &*mapped;
 }
 
 void DirtyLog::set_bits(std::uint64_t guest_address, std::uint64_t size_bytes) const {

@@ -29,6 +29,13 @@ void store_shared(std::byte* address, T value) {
 // Returns a zero-filled memfd.
 Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes);
 
+// A byte of shared memory, as another process with the same file can find it.
+struct FileLocation {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t offset = 0;
+};
+
 class SharedMapping {
  public:
   // Without a `budget`, the destructor itself unmaps the memory.
@@ -46,8 +53,15 @@ class SharedMapping {
   ~SharedMapping();
 
   std::span<std::byte> get_bytes() const { return bytes_; }
+  // It is -1 if the process had no free descriptor.
+  int get_descriptor() const { return file_.get(); }
+  FileLocation get_location(std::uint64_t offset) const {
+    return {location_.device, location_.inode, location_.offset + offset};
+  }
 
  private:
+  FileDescriptor file_;
+  FileLocation location_;
   std::span<std::byte> mapped_bytes_;  // Whole pages.
   std::span<std::byte> bytes_;
   std::uint64_t page_bytes_;
@@ -77,15 +91,15 @@ class GuestMemory {
   std::span<std::byte> find_frontend_bytes(std::uint64_t address) const {
     return find_bytes(&MemoryRegion::frontend_address, address);
   }
-  // Requires that `frontend_address` has a region.
-  std::uint64_t get_guest_address(std::uint64_t frontend_address) const;
 
- private:
   struct MappedRegion : FileRegion {
     std::byte* data = nullptr;
     std::shared_ptr<SharedMapping> mapping;
   };
+  // Returns null if `address` has no region.
+  const MappedRegion* find_frontend_region(std::uint64_t address) const;
 
+ private:
   std::span<std::byte> find_bytes(std::uint64_t MemoryRegion::* start,
                                   std::uint64_t address) const {
     for (const MappedRegion& mapped : regions_) {
@@ -104,6 +118,7 @@ class GuestMemory {
 class DirtyLog {
  public:
   void set_mapping(std::shared_ptr<SharedMapping> mapping) { mapping_ = std::move(mapping); }
+  const std::shared_ptr<SharedMapping>& get_mapping() const { return mapping_; }
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   // Call it after the write. Pages beyond the bitmap are no longer guest memory, and are ignored.

@@ -11,6 +11,7 @@
 #include <array>
 #include <chrono>
 #include <csignal>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -58,14 +59,17 @@ class HolderSupervisor {
     Status error = start_and_await_holder();
     const std::scoped_lock lock(mutex_);
     channel_ = {};
-    unsent_sockets_ = sockets_;
+    for (const auto& [socket, descriptors] : descriptors_) {
+      unsent_sockets_.insert(socket);
+    }
     status_ = error;
     return error;
   }
 
-  void add_socket(int socket) {
+  void add_socket(int socket, std::vector<int> files) {
     const std::scoped_lock lock(mutex_);
-    sockets_.insert(socket);
+    files.insert(files.begin(), socket);
+    descriptors_[socket] = std::move(files);
     if (!send_socket(kServedConnection, socket)) {
       unsent_sockets_.insert(socket);
     }
@@ -73,11 +77,11 @@ class HolderSupervisor {
 
   void remove_socket(int socket, bool should_hold) {
     const std::scoped_lock lock(mutex_);
-    sockets_.erase(socket);
     unsent_sockets_.erase(socket);
     if (!should_hold || !send_socket(kUnservedConnection, socket)) {
       shutdown(socket, SHUT_RDWR);
     }
+    descriptors_.erase(socket);
   }
 
   Status get_status() {
@@ -88,7 +92,8 @@ class HolderSupervisor {
  private:
   // Requires mutex_.
   bool send_socket(MessageType type, int socket) const {
-    return channel_.is_valid() && send_message(channel_.get(), type, 0, {}, {&socket, 1}).is_ok();
+    return channel_.is_valid() &&
+           send_message(channel_.get(), type, 0, {}, descriptors_.at(socket)).is_ok();
   }
 
   Status start_and_await_holder() {
@@ -119,7 +124,7 @@ class HolderSupervisor {
 
   std::mutex mutex_;  // No call that can block holds it.
   FileDescriptor channel_;
-  std::set<int> sockets_;
+  std::map<int, std::vector<int>> descriptors_;  // By socket, which is also the first of each.
   std::set<int> unsent_sockets_;
   Status status_;
 };
@@ -145,7 +150,9 @@ void supervise_connection_holder() {
   }
 }
 
-void share_with_holder(int socket) { get_supervisor().add_socket(socket); }
+void share_with_holder(int socket, std::vector<int> files) {
+  get_supervisor().add_socket(socket, std::move(files));
+}
 
 void release_to_holder(int socket, bool should_hold) {
   get_supervisor().remove_socket(socket, should_hold);

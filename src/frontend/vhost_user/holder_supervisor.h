@@ -2,6 +2,8 @@
 
 // The host's side of the process that connection_holder.h describes. All functions are thread-safe.
 
+#include <vector>
+
 #include "base/status.h"
 #include "frontend/vhost_user/protocol.h"
 
@@ -9,15 +11,16 @@ namespace twinblk::vhost_user {
 
 // The holder is this program with this name as argv[0], and its channel as standard input.
 inline constexpr const char* kHolderProgramName = "twinblk-holder";
-// Each message to the holder has one socket, which the host serves or has stopped serving.
+// Each message to the holder has one socket, which the host serves or has stopped serving, and
+// then the files for store_unfinished_heads().
 inline constexpr MessageType kServedConnection{1};
 inline constexpr MessageType kUnservedConnection{2};
 
 // Starts the holder, and replaces it whenever it exits. It needs a thread of its own.
 [[noreturn]] void supervise_connection_holder();
 
-// Every holder gets `socket` until release_to_holder(), which must precede its close.
-void share_with_holder(int socket);
+// Every holder gets `socket` and its latest `files` until release_to_holder(). They must stay open.
+void share_with_holder(int socket, std::vector<int> files = {});
 // The connection ends unless `should_hold` is set and a holder runs.
 void release_to_holder(int socket, bool should_hold);
 

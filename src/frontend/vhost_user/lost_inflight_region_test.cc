@@ -3,17 +3,41 @@
 
 #include <set>
 
+#include "frontend/vhost_user/ring_table.h"
 #include "frontend/vhost_user/test_fixture.h"
 #include "simulation/random_source.h"
 
 namespace twinblk::vhost_user {
 namespace {
 
-using LostInflightRegionTest = VhostUserTest;
+class LostInflightRegionTest : public VhostUserTest {
+ protected:
+  static constexpr std::uint16_t kRingSize = 8;
+
+  LostInflightRegionTest() { replace_client({.ring_size = kRingSize}); }
+
+  void store_heads_as_holder() {
+    GuestMemory memory;
+    ASSERT_TRUE(
+        memory.add_region(client.get_memory_region(), client.get_memory_descriptor()).is_ok());
+    const RingOptions ring{.size = kRingSize, .addresses = get_ring().get_addresses()};
+    RingTable table;
+    table.add_queue(
+        &ring, memory,
+        *SharedMapping::map_file(client.get_inflight_descriptor(), {InflightTracker::kQueueBytes}),
+        nullptr);
+    std::vector<FileDescriptor> files;
+    files.push_back(*create_shared_file("table", 0));
+    ASSERT_EQ(write(files.front().get(), table.bytes.data(), table.bytes.size()),
+              std::ssize(table.bytes));
+    for (const std::shared_ptr<SharedMapping>& file : table.files) {
+      files.emplace_back(dup(file->get_descriptor()));
+    }
+    store_unfinished_heads(files);
+  }
+};
 
 TEST_F(LostInflightRegionTest, EachRequestCompletesExactlyOnce) {
-  constexpr std::uint16_t kRingSize = 8;
-  replace_client({.ring_size = kRingSize});
   RandomSource random(1);
   std::set<std::uint32_t> pending_heads;
   const auto take_completions = [&] {
@@ -38,6 +62,7 @@ TEST_F(LostInflightRegionTest, EachRequestCompletesExactlyOnce) {
       }
     }
     server.restart_server();
+    store_heads_as_holder();
     server.volume.set_full(false);
     client.drop_inflight_region();
     reconnect_client();

@@ -22,6 +22,7 @@ class RequestQueue final {
   ~RequestQueue();
 
   bool is_started() const { return kick_ != nullptr; }
+  const RingOptions& get_options() const { return options_; }
 
   // These two require a stopped queue.
   void set_size(std::uint32_t size) { options_.size = size; }

@@ -39,6 +39,12 @@ Result<std::uint64_t> decode_features(const Message& message, std::uint64_t offe
   return features;
 }
 
+bool may_change_rings(MessageType type) {
+  using enum MessageType;
+  return type == kSetRingKick || type == kSetRingAddresses || type == kSetLogBase ||
+         type == kSetMemoryTable || type == kAddMemoryRegion || type == kRemoveMemoryRegion;
+}
+
 class Session {
  public:
   Session(ExportState& shared, std::unique_ptr<Socket> socket)
@@ -78,6 +84,7 @@ class Session {
   }
 
   Future<Status> receive_messages();
+  void update_ring_table();
   void resume_earlier_connection();
   Future<> announce_growth();
   void set_reported_size(std::uint64_t size_bytes);
@@ -143,6 +150,9 @@ Future<Status> Session::receive_messages() {
     } else {
       status = handle_message(message);
     }
+    if (may_change_rings(message.header.type)) {
+      update_ring_table();
+    }
     const Status sent = acknowledge_message(message, status.is_ok());
     status = status.is_ok() ? sent : status;
     if (!status.is_ok()) {
@@ -152,6 +162,15 @@ Future<Status> Session::receive_messages() {
     held_connection_.set_idle(should_outlive_host());
     co_await device_.shared.loop.yield();
   }
+}
+
+void Session::update_ring_table() {
+  RingTable table;
+  for (const auto& [index, queue] : queues_) {
+    table.add_queue(queue.is_started() ? &queue.get_options() : nullptr, *device_.memory,
+                    device_.inflight_region, device_.log.get_mapping());
+  }
+  held_connection_.set_ring_table(std::move(table));
 }
 
 // QEMU before 9.1 ignores a disconnect while the device is stopped. It later starts the device on
@@ -434,6 +453,7 @@ Future<Status> Session::stop_ring(const Message& message) {
   CO_RETURN_IF_ERROR(queue);
   held_connection_.set_ring_stopping(true);
   const std::uint16_t base = co_await (*queue)->stop_queue();
+  update_ring_table();
   held_connection_.set_ring_stopping(false);
   CO_RETURN_IF_ERROR(device_.failure);
   state->value = base;

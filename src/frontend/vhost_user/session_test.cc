@@ -233,8 +233,8 @@ TEST_F(VhostUserSessionTest, DirtyLogHasExactlyThePagesThatTheServerChanged) {
   EXPECT_EQ(stop_ring(0), 604U);
   const Pages dirty_pages = take_dirty_pages();
   EXPECT_EQ(dirty_pages, find_changed_pages(previous_memory));
-  // Read data, the serial number, four status bytes, the used ring and the available ring.
-  EXPECT_EQ(dirty_pages.size(), 2 + 129 + 1 + 4 + 3 + 1);
+  // Read data, the serial number, four status bytes and the used ring.
+  EXPECT_EQ(dirty_pages.size(), 2 + 129 + 1 + 4 + 3);
 }
 
 TEST_F(VhostUserSessionTest, ReconnectDuringLoggingMarksEveryPageOnce) {

@@ -98,11 +98,8 @@ SplitRing::SplitRing(const RingOptions& options, const DirtyLog& log, InflightTr
     : size_(static_cast<std::uint16_t>(options.size)),
       features_(options.features),
       log_(&log),
-      first_uncompleted_(options.base),
       next_available_(options.base),
       is_inflight_(options.size),
-      available_heads_(options.size),
-      entry_indexes_(options.size),
       tracker_(std::move(tracker)) {}
 
 Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
@@ -126,10 +123,6 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
     // Every request that was fetched is either in the used ring or in `heads`. A frontend that
     // closed its connection may have read `options.base` before the last completions.
     ring.next_available_ = static_cast<std::uint16_t>(ring.used_index_ + heads->size());
-    ring.first_uncompleted_ = ring.used_index_;
-    for (std::size_t position = ring.used_index_; const std::uint16_t head : *heads) {
-      ring.store_available(position++, head);
-    }
   }
   ring.available_index_ = ring.next_available_;
   return ring;
@@ -152,7 +145,6 @@ Status SplitRing::set_addresses(const RingAddresses& addresses,
   descriptors_ = *descriptors;
   available_ = *available;
   used_ = *used;
-  available_guest_address_ = memory->get_guest_address(addresses.available_address);
   memory_ = std::move(memory);
   return {};
 }
@@ -223,7 +215,7 @@ void SplitRing::consume_request(std::uint16_t head) {
     resubmissions_.pop_back();
   } else {
     tracker_.record_fetch(head);
-    record_position(next_available_++, head);
+    ++next_available_;
   }
 }
 
@@ -235,29 +227,7 @@ void SplitRing::store_used(std::size_t offset, T value) {
   }
 }
 
-void SplitRing::record_position(std::size_t position, std::uint16_t head) {
-  const auto entry_index = static_cast<std::uint16_t>(position & (size_ - 1U));
-  available_heads_[entry_index] = head;
-  entry_indexes_[head] = entry_index;
-}
-
-void SplitRing::store_available(std::size_t position, std::uint16_t head) {
-  record_position(position, head);
-  const std::size_t offset = get_available_offset(entry_indexes_[head]);
-  store_shared(available_ + offset, head);
-  log_->mark_written(available_guest_address_ + offset, sizeof(head));
-}
-
 void SplitRing::add_completion(std::uint16_t head, std::uint32_t written_bytes) {
-  // If this process ends, QEMU takes the used index for the position, and a migration then drops
-  // the inflight region. So the available ring is kept in the order of completion. The driver
-  // cannot reuse either entry before this completion is published.
-  const std::size_t position = first_uncompleted_++;
-  if (const std::uint16_t first_head = available_heads_[position & (size_ - 1U)];
-      first_head != head) {
-    store_available(entry_indexes_[head], first_head);
-    store_available(position, head);
-  }
   // publish_completions() reads it after a fence, which would serialize the miss.
   __builtin_prefetch(available_ + get_available_offset(size_));
   const std::size_t offset =

@@ -95,9 +95,6 @@ class SplitRing {
   Status read_chain(DescriptorChain& chain) const;
   template <typename T>
   void store_used(std::size_t offset, T value);
-  // `position` is in the available ring. The second also stores `head` there.
-  void record_position(std::size_t position, std::uint16_t head);
-  void store_available(std::size_t position, std::uint16_t head);
 
   std::uint16_t size_;
   std::uint64_t features_;
@@ -107,15 +104,10 @@ class SplitRing {
   std::byte* descriptors_ = nullptr;
   std::byte* available_ = nullptr;
   std::byte* used_ = nullptr;
-  std::uint64_t available_guest_address_ = 0;
-  // The available ring has the uncompleted heads from the first of these up to the second.
-  std::uint16_t first_uncompleted_;
   std::uint16_t next_available_;
-  std::uint16_t available_index_ = 0;           // As last read.
-  std::uint16_t used_index_ = 0;                // As published.
-  std::vector<bool> is_inflight_;               // By head.
-  std::vector<std::uint16_t> available_heads_;  // A copy of those entries of the available ring.
-  std::vector<std::uint16_t> entry_indexes_;    // By head, in `available_heads_`.
+  std::uint16_t available_index_ = 0;  // As last read.
+  std::uint16_t used_index_ = 0;       // As published.
+  std::vector<bool> is_inflight_;      // By head.
   std::vector<std::uint16_t> unpublished_heads_;
   std::vector<std::uint16_t> resubmissions_;  // The next one is last.
   InflightTracker tracker_;
