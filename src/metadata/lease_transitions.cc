@@ -489,6 +489,13 @@ Status validate_log_support(const proto::VolumeRecord& record, bool supports_dro
                       "volume={} needs an upgraded host until its dropped records are destaged",
                       record.name());
   }
+  const proto::Fragment* open = find_open_fragment(record);
+  if (!supports_dropped_records && open != nullptr && open->has_observed_last_sequence() &&
+      !open->is_rollback_risk_accepted()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume={} needs an upgraded host until fragment_epoch={} is sealed",
+                      record.name(), open->epoch());
+  }
   return {};
 }
 

@@ -76,7 +76,8 @@ bool requires_silent_holder(const proto::VolumeRecord& record,
 bool remove_outdated_copies(proto::UpdateLeaseRequest& request, const proto::VolumeView& view);
 
 // I7: a host of an earlier release would miss dropped records, or serve them from a copy that has
-// returned. So it gets neither the lease nor the index before they are destaged.
+// returned. So it gets neither the lease nor the index before they are destaged. It also ignores
+// the observed end of an open fragment.
 Status validate_log_support(const proto::VolumeRecord& record, bool supports_dropped_records);
 
 // Fails with kConflict for an outdated expected_epoch and kFenced if the caller lost the lease.

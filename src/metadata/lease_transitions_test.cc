@@ -104,6 +104,20 @@ TEST_F(LeaseTransitionsTest, ReplacementOfCopiesAppliesOnlyToExpectedRevision) {
   EXPECT_EQ(apply_request(request), ErrorCode::kConflict);
 }
 
+TEST_F(LeaseTransitionsTest, EarlierReleaseGetsNoLeaseWhileOpenFragmentNeedsItsObservedEnd) {
+  proto::UpdateLeaseRequest request = create_request();
+  request.mutable_set_observed_end()->set_fragment_epoch(record_.fragments(0).epoch());
+  request.mutable_set_observed_end()->set_last_sequence(7);
+  ASSERT_EQ(apply_request(request), ErrorCode::kOk);
+  ASSERT_EQ(acquire_lease("b1"), ErrorCode::kFailedPrecondition);
+  const proto::VolumeRecord unsealed = record_;
+  ASSERT_EQ(reconfigure_log(7, {}), ErrorCode::kOk);
+  EXPECT_EQ(acquire_lease("b1"), ErrorCode::kOk);
+  record_ = unsealed;
+  abandon_host(record_, "a1");
+  EXPECT_EQ(acquire_lease("b1"), ErrorCode::kOk);
+}
+
 TEST_F(LeaseTransitionsTest, PreviousHolderIsFenced) {
   const proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
   ASSERT_EQ(acquire_lease("b1"), ErrorCode::kOk);
