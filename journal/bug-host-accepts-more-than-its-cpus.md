@@ -7,8 +7,9 @@ Known from earlier testing by a model. A host with the default of one shard acce
 serves them by queue depth and not by rate.
 
 **State.** No scheduling reaches 0.9: with all accepted rates in use, 62,000 / 200,000 leaves 0.31 for each. A default of 60,000 for
-each shard would refuse attaches, including failovers, that the documented default accepts. Sharing the shortfall by rate was not tried.
+each shard would refuse attaches, including failovers, that the documented default accepts. Sharing the shortfall by rate was not tried: it needs a divisor for each shard's windows.
+With rates of 8,000 and 2,000, the worst volume gets 0.66 to 0.83 of its share.
 `status` warns of such a host.
 
-**Test.** The expected failure `StormTest.HostServesThePaidRatesThatItHasAccepted`, and
+**Test.** The expected failures `StormTest.HostServesThePaidRatesThatItHasAccepted` and `CpuShortfallIsSharedByPaidRate`, and
 `test_host_refuses_more_paid_iops_than_its_capacity` for the warning.

@@ -39,3 +39,5 @@ after syncs (4%) and unequal shards (3%). The earlier constants miss as often, i
 
 In the last row the divisor settled at 1.05 to 1.3 instead of 1.55, so that latency limited the writers. Readers then got more than their share, and `status` could miss
 the oversubscription. None was kept.
+
+With overwrite buffers counted as a quarter of an operation, 100 seeds have a median of 0.93, and a few get 0.885 to 0.90.

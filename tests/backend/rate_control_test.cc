@@ -38,6 +38,11 @@ std::vector<TenantOptions> make_fleet(Workload workload) {
   return tenants;
 }
 
+// A write of 4 KiB takes three operations, and a quarter of one in an overwrite buffer.
+double sum_device_iops(const DeviceRates& floors) {
+  return floors.get_total() + floors.write_iops / 12;
+}
+
 class FleetTest : public ::testing::TestWithParam<Workload> {
  protected:
   void start_load(double floor_fraction) {
@@ -106,9 +111,8 @@ TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
 
 TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
   constexpr double kFloorFraction = 1.4;
-  // A write of 4 KiB takes three operations, and a quarter of one in an overwrite buffer.
   const DeviceRates floors = load_.sum_floors();
-  start_load(kFloorFraction * floors.get_total() / (floors.get_total() + floors.write_iops / 12));
+  start_load(kFloorFraction * floors.get_total() / sum_device_iops(floors));
   load_.measure_for(700ms);
   load_.measure_for(2s);
   verify_worst_window(kDisturbedWindowTarget / kFloorFraction);
@@ -213,15 +217,23 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
                          ::testing::Combine(::testing::Values(1, 1'000'000'000),
                                             ::testing::Bool()));
 
-// With this seed, a writer misses commit rounds of its shards.
+// With about one seed in 25, a writer's rounds slip behind those of the others.
 TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
   constexpr double kFloorFraction = 1.4;
-  TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/2);
-  load.set_total_iops(load.sum_floors().get_total() / kFloorFraction);
+  TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/70);
+  load.set_total_iops(sum_device_iops(load.sum_floors()) / kFloorFraction);
   load.get_cluster().get_simulator().run_for(2s);
   load.measure_for(2s);
   expect_at_least("worst_window", load.get_worst_window() * kFloorFraction, kDisturbedWindowTarget,
                   ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
+}
+
+TEST(RateControlTest, FloorsHoldWhileAQuotaIsLearned) {
+  TenantLoad load(make_fleet(Workload::kReads));
+  load.set_total_quota(load.sum_floors().get_larger() / 0.7);
+  load.measure_for(1s);
+  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.25});
 }
 
 TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {

@@ -155,6 +155,23 @@ TEST_F(StormTest, HostServesThePaidRatesThatItHasAccepted) {
                   ExpectedFailure{.regression_limit = 0.05});
 }
 
+TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
+  options.host_cpu = CpuModel{.event_time = 20us, .message_time = 40us};
+  scenario.emplace(get_test_seed(), options);
+  for (const std::uint64_t paid_iops : {8000U, 8000U, 2000U, 2000U}) {
+    movers.push_back(&scenario->add_volume("host0", kMiB, paid_iops));
+  }
+  for (LoadedVolume* volume : movers) {
+    volume->load = {.queue_depth = 32, .requests_per_second = volume->paid_iops};
+  }
+  scenario->run_for(1s);
+  const TimeInterval interval = scenario->run_for(2s);
+  const double served_fraction = compute_goodput(movers, interval) / 20'000;
+  ASSERT_LT(served_fraction, kWindowTarget);
+  expect_at_least("worst_share", find_worst_window(movers, interval) / served_fraction,
+                  kWindowTarget, ExpectedFailure{.regression_limit = 0.3});
+}
+
 TEST_F(StormTest, OversubscriptionIsReportedDespiteSlowSyncs) {
   options.storage_count = 3;
   options.cache_size_bytes = 16 * kMiB;
