@@ -11,7 +11,7 @@ Absence from unproven records was taken for a proof.
 
 While a refusal is open, the deletion of an unlisted volume or image fails, unless it repeats a deletion or every refused volume was deleted.
 Deleting the volume at the lift instead would have destroyed data after the answer that nothing was there. The second exception ends the
-errors for an operator who has given the former records up; a lift after that can still bring such a name back.
+errors if the former state is lost for good; a lift after that can still bring such a name back.
 
 ## Test
 

@@ -19,3 +19,6 @@ prefers a source without such a quorum, and that proves it if every keeper is pr
 ## Test
 
 `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand` and `RestoreSourcesTest` failed before the fix.
+
+That simulation does not check the requests of a volume that ends as refused. In 2 of 600 seeds, a fenced host resumed on a rolled-back etcd while every
+witness was stopped, and acknowledged writes. No running process could know of the fence, and the restore refused the volume.

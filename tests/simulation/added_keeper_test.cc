@@ -120,6 +120,25 @@ TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRef
   ASSERT_OK(get_status(create_detached_volume("created", 5s)));
 }
 
+TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
+  for (const char* rack : {"rack1", "rack2", "rack0"}) {
+    cluster.add_node(NodeType::kStorage, rack);
+  }
+  for (const char* name : {"storage4", "storage5", "storage6"}) {
+    simulator.run_for(5s);
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+  }
+  admin::v1::DrainNodeRequest drain;
+  drain.set_name("storage0");
+  Manager& manager = cluster.get_manager(cluster.get_node("manager0"));
+  const Status status = get_status(simulator.run_until_ready(manager.drain_node(drain, 30s)));
+  EXPECT_THAT(std::string(status.get_message()), testing::HasSubstr("depend on its replica"));
+  cluster.start_node(cluster.get_node("storage4"));
+  ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
+  cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
+  ASSERT_OK(get_status(create_detached_volume("created", 5s)));
+}
+
 TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {
   configure_log();
   RestoreScenario scenario(1, {});

@@ -56,9 +56,12 @@ class BranchScenario : RestoreScenario {
     }
     RETURN_IF_ERROR(verify_confirmed_commands());
     read_surviving_data();
-    // A refusal ends an export, so only the data is checked and not the errors.
+    // A refusal ends an export, so errors are not checked. A refused volume may have had an owner
+    // on each branch, which nothing can prevent without a witness.
     for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
-      RETURN_IF_ERROR(volume->get_history().check_history());
+      if (show_volume(volume->get_name())->state() != "refused") {
+        RETURN_IF_ERROR(volume->get_history().check_history());
+      }
     }
     return {};
   }

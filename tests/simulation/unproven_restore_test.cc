@@ -3,6 +3,7 @@
 #include "metadata/record_keys.h"
 #include "proto/placement.pb.h"
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -267,6 +268,40 @@ TEST_F(UnprovenRestoreTest, UnlistedVolumeReturnsAfterEveryListedOneWasDeleted) 
   mount_state_directories();
   ASSERT_OK(get_status(restore_backup()));
   ASSERT_OK(get_status(show_volume("later")));
+}
+
+TEST_F(UpdatedVolumeRestoreTest, BackupFromAnEarlierRefusalRevertsNoUpdate) {
+  ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+  take_backups();
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  update.set_paid_iops(800);
+  ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+  absent_journals.clear();
+  refuse_volumes({"updated", "volume0", "volume1"});
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  EXPECT_EQ(show_volume("updated")->paid_iops(), 800);
+}
+
+// The backup lists an earlier volume with the name "later".
+class ReusedNameRestoreTest : public UnprovenRestoreTest {
+ protected:
+  void SetUp() override {
+    create_spare_volume("later");
+    take_backups();
+    ASSERT_OK(delete_volume("later"));
+    refuse_volumes({"later", "volume0", "volume1"});
+  }
+};
+
+TEST_F(ReusedNameRestoreTest, DeletedNameDoesNotReturn) {
+  const bool is_confirmed = delete_volume("later").is_ok();
+  mount_state_directories();
+  ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  expect_at_most("lift_undoes_command_on_reused_name",
+                 is_confirmed && show_volume("later").is_ok() ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {

@@ -168,6 +168,12 @@ Future<Result<admin::v1::Node>> try_drain_node(Operation& operation,
   CO_RETURN_IF_ERROR(status);
   auto progress = co_await measure_drain(operation.services, *node);
   CO_RETURN_IF_ERROR(progress);
+  if (operation.context.cache.get_replica_keepers().list_members().contains(node->name()) &&
+      !select_replica_keepers(cache.list_storage_nodes()).contains(node->name())) {
+    progress->add_wait_reasons(
+        "commands depend on its replica of the metadata until most other storage nodes have one; "
+        "start those that are down, or run `twinblk node remove` for the lost ones");
+  }
   if (request.mode() == admin::v1::DrainNodeRequest::WAIT) {
     CO_RETURN_IF_ERROR(validate_drain_complete(node->name(), *progress));
   }

@@ -99,6 +99,7 @@ class HistoryMerger {
       return false;
     }
     nodes_.merge_nodes();
+    erase_outdated_update_keys();
     const std::map<std::uint64_t, std::string> former_keys = list_object_keys(input_.former);
     for (const auto& [id, key] : keys_) {
       if (!former_keys.contains(id) && is_volume_id_allocated(former_cluster_, id)) {
@@ -119,6 +120,18 @@ class HistoryMerger {
   }
 
  private:
+  // The refusal's source can have those of an earlier refusal. A proven generation has no keys that
+  // would show its updates to be later.
+  void erase_outdated_update_keys() {
+    const auto generation = find_record<proto::GenerationRecord>(input_.former, kGenerationKey);
+    if (generation && !generation->is_unproven()) {
+      std::erase_if(values_, [this](const auto& entry) {
+        return entry.first.starts_with(kUpdateKeyPrefix) &&
+               read_update_revision(values_, entry.first) <= input_.refused_revision;
+      });
+    }
+  }
+
   // The lift of an earlier refusal needs them.
   void copy_refusal_keys() {
     for (const auto& [key, value] : input_.former) {

@@ -15,6 +15,7 @@ struct MergeInput {
   std::uint64_t generation = 0;  // That the restore begins.
   bool is_map_outdated = false;  // A node has seen a later one than the current map.
   bool has_every_storage_journal = false;
+  Revision refused_revision = 0;  // Of the refusal's source.
 };
 
 // Returns false, and lifts no refusal, while the in-sync replicas of a placement group are not

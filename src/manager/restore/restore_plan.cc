@@ -564,7 +564,7 @@ class RestorePlanner {
     bool has_unknown_deletion = false;  // The data of any earlier object may have been released.
     for (auto refusal = refusals_.end(); refusal != refusals_.begin();) {
       --refusal;
-      if (lift_refusal(refusal->restore_id(), has_unknown_deletion)) {
+      if (lift_refusal(*refusal, has_unknown_deletion)) {
         refusal = refusals_.erase(refusal);
       } else {
         has_unknown_deletion |= refusal->has_unknown_deletion();
@@ -573,7 +573,8 @@ class RestorePlanner {
   }
 
   // If it returns false, any proven former records are stored for a later restore.
-  bool lift_refusal(std::uint64_t restore_id, bool must_wait) {
+  bool lift_refusal(const proto::Refusal& refusal, bool must_wait) {
+    const std::uint64_t restore_id = refusal.restore_id();
     const std::string prefix = fmt::format("{}{:016x}/", kFormerKeyPrefix, restore_id);
     const PlanValues stored = take_nested_values(plan_.values, prefix);
     const auto former_plan = input_.former_plans->find(restore_id);
@@ -588,9 +589,9 @@ class RestorePlanner {
       store_nested_values(plan_.values, prefix, former);
       return false;
     }
-    if (merge_histories(
-            {former, input_.reports, generation_, is_map_outdated_, has_every_storage_journal_},
-            plan_.values)) {
+    if (merge_histories({former, input_.reports, generation_, is_map_outdated_,
+                         has_every_storage_journal_, refusal.source_revision()},
+                        plan_.values)) {
       return true;
     }
     COUNT_PROBE("manager.restore_deferred_lift");
