@@ -15,6 +15,6 @@ every migration. The reproduction itself depends on the machine's speed, so it i
 
 **Cost.** The guest's disk stalls for the rest of the memory copy, and `status` says so after 10 s.
 
-**Without the holder.** The connection still closes if the holder ends too, or if the guest's memory map changes meanwhile. A host that sees a
+**Without the holder.** The connection still closes if the holder ends too, or if the host is killed between a message and its reply. A host that sees a
 frontend reconnect while it logs therefore marks all memory as dirty (`ReconnectDuringLoggingMarksEveryPageOnce`). If the migration completes before that, no process of
 ours can act: `test_migration_does_not_complete_after_its_dirty_log_is_lost` is an expected failure.

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import socket
+import struct
 import threading
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -233,6 +234,28 @@ def test_connection_with_a_dirty_log_outlives_its_host(
         assert held_socket.is_socket()
         guest.resume_on_source()
         guest.verify_final_contents()
+
+
+def test_holder_answers_the_messages_that_precede_a_start(cluster: LocalCluster) -> None:
+    get_features, set_features, set_memory_table, set_log_base = 1, 2, 5, 6
+    get_config, set_config, add_region, remove_region = 24, 25, 37, 38
+    settings = cluster.run_json("volume", "attach", cluster.create_volume(MIB).name,
+                                "--host", "host0")
+    with socket.socket(socket.AF_UNIX) as frontend:
+        def is_answered(message_type: int) -> bool:
+            frontend.send(struct.pack("<III", message_type, 9, 0))  # Version 1 and NEED_REPLY.
+            return len(frontend.recv(4096)) > 0
+
+        frontend.settimeout(120)
+        frontend.connect(settings["vhost_user_socket"])
+        assert is_answered(get_features)
+        cluster.signal_nodes(["host0"], signal.SIGTERM)
+        wait_until(lambda: cluster.get_pids()["host0"] is None, "host0 exits")
+
+        for message_type in (get_config, set_config, set_memory_table, set_log_base, add_region,
+                             remove_region):
+            assert is_answered(message_type)
+        assert not is_answered(set_features)
 
 
 def test_write_that_reads_have_passed_migrates_after_its_host_is_killed(

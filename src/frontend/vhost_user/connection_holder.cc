@@ -46,20 +46,37 @@ Status fail_ring_stop(int socket) {
   return send_message(socket, MessageType::kGetRingBase, kFlagReply, {});
 }
 
-// Returns false unless `message` is part of stopping the device.
-bool answer_stop_message(int socket, const Message& message) {
+// Returns false if `message` is part of a negotiation, a start or the end of logging.
+bool answer_message(int socket, const Message& message) {
   const MessageType type = message.header.type;
-  if (type == MessageType::kGetRingBase) {
-    return fail_ring_stop(socket).is_ok();
+  switch (type) {
+    case MessageType::kGetRingBase:
+      return fail_ring_stop(socket).is_ok();
+    case MessageType::kGetConfig:
+      // An empty payload is an error. The next host announces the size again.
+      return send_message(socket, type, kFlagReply, {}).is_ok();
+    case MessageType::kSetLogBase:
+      return send_message(socket, type, kFlagReply, encode_payload<std::uint64_t>(0)).is_ok();
+    case MessageType::kSetRingEnable:
+      if (const auto state = message.decode_payload<RingState>();
+          !state.is_ok() || state->value != 0) {
+        return false;
+      }
+      set_option(socket, kIdleOption, true);
+      break;
+    case MessageType::kSetRingCall:
+    case MessageType::kSetConfig:
+    case MessageType::kSetMemoryTable:
+    case MessageType::kAddMemoryRegion:
+    case MessageType::kRemoveMemoryRegion:
+      break;
+    default:
+      return false;
   }
-  if (const auto state = message.decode_payload<RingState>();
-      type == MessageType::kSetRingEnable && state.is_ok() && state->value == 0) {
-    set_option(socket, kIdleOption, true);
-  } else if (type != MessageType::kSetRingCall) {
-    return false;
-  }
+  // No field of the configuration is writable.
+  const std::uint64_t error = type == MessageType::kSetConfig ? 1 : 0;
   return (message.header.flags & kFlagNeedsReply) == 0 ||
-         send_message(socket, type, kFlagReply, encode_payload<std::uint64_t>(0)).is_ok();
+         send_message(socket, type, kFlagReply, encode_payload(error)).is_ok();
 }
 
 // Reads the available messages of a connection that the host no longer serves. Returns false if it
@@ -74,7 +91,7 @@ bool answer_frontend(int socket, MessageReader& reader) {
     if (!is_complete.is_ok() || !*is_complete) {
       return is_complete.is_ok() && get_option(socket, kIdleOption);
     }
-    if (!answer_stop_message(socket, reader.take_message())) {
+    if (!answer_message(socket, reader.take_message())) {
       return false;
     }
   }
