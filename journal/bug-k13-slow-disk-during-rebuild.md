@@ -31,5 +31,11 @@ a worst window of 493 of 500, because the dirty budget outlasts the copy. With [
 report](bug-refusal-hides-hung-device.md), the wait in the test below fell from 31 to 11 s. It still grows with
 the size of the blocked groups.
 
+**A design that was not built.** The map could mark the slow replica as the *base* and the joining one as current since then,
+and let the two be merged if the third is lost. The joining replica would need a durable record that it has lost
+nothing since, which today only a complete one has. A manager of the previous release would keep the marks without
+maintaining them, and a merge on stale marks serves old data. Eviction, `node abandon` and the merge of restored maps would
+all have to respect them. That risks wrong answers to remove a wait that takes two faults, and that two dead nodes cause too.
+
 **Test.** `KnownLimitsTest.SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction` is an expected
 failure.

@@ -15,4 +15,9 @@ The read cannot be skipped, since I14 needs the stored version and the digest ne
 cache only moves the threshold: the tables of 30 TB take 150 GB. A fix needs another device format, with
 log-structured block metadata. The sizing rule now includes the tables.
 
-**Test.** `TenantRateTest.RandomWriterKeepsItsRateOverALargeVolume` is an expected failure.
+A compact form for sparse tables would pass the test, whose volume is empty, and would not help a written volume.
+
+**Reported capacity.** `backend_capacity_iops` counted the tables' operations, so it was three times what such writes
+could get. It now excludes the share that tables and overwrite buffers took under recent load.
+
+**Tests.** `TenantRateTest.RandomWriterKeepsItsRateOverALargeVolume` is an expected failure. `ReportedCapacityTest` checks the report.

@@ -127,6 +127,23 @@ void DeviceScheduler::record_completion(std::uint64_t cost) {
   --active_count_;
   completed_cost_ += cost;
   price_.record_completion(static_cast<double>(cost));
+  constexpr double kMaxRecentCost = 1 << 17;  // Several checkpoints.
+  recent_cost_ += is_loaded() ? static_cast<double>(cost) : 0;
+  if (recent_cost_ > kMaxRecentCost) {
+    recent_cost_ /= 2;
+    recent_overhead_ /= 2;
+  }
+}
+
+void DeviceScheduler::record_overhead(std::uint64_t cost) {
+  recent_overhead_ += is_loaded() ? static_cast<double>(cost) : 0;
+}
+
+double DeviceScheduler::get_net_capacity_iops() const {
+  constexpr double kMinSampleCost = 1024;
+  constexpr double kMaxOverheadFraction = 0.9;
+  const double fraction = recent_overhead_ / std::max(recent_cost_, kMinSampleCost);
+  return price_.get_capacity_iops() * (1 - std::min(fraction, kMaxOverheadFraction));
 }
 
 template <typename T, typename Function>
@@ -209,6 +226,7 @@ Future<Status> DeviceScheduler::track_sync(Future<Status> sync, std::uint64_t wr
 }
 
 Future<Result<Buffer>> DeviceScheduler::read(std::uint64_t offset, std::uint64_t size_bytes) {
+  record_overhead(count_paid_ios(size_bytes));
   return read_by(loop_.get_time(), offset, size_bytes);
 }
 
@@ -224,6 +242,7 @@ Future<Status> DeviceScheduler::write(std::uint64_t offset, BufferList data,
                                       Durability durability) {
   const std::uint64_t cost = count_paid_ios(get_total_size(data));
   if (durability == Durability::kVolatile) {
+    record_overhead(cost);
     if (uncommitted_cost_ == 0 && update_price().get_congestion().price == 0) {
       return write_by(loop_.get_time() + kWriteDelay, offset, std::move(data));
     }

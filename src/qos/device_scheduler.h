@@ -48,6 +48,10 @@ class DeviceScheduler final : public Device {
   // For the response to a request.
   Congestion make_congestion(TimePoint arrival_time);
   // The paid I/Os that the device has completed, metadata included. A sync counts as one.
+  // Counts operations that serve no paid I/O. read() and unsynced write() count their own.
+  void record_overhead(std::uint64_t cost);
+  // The measured capacity without the recent share of those operations.
+  double get_net_capacity_iops() const;
   std::uint64_t get_completed_cost() const { return completed_cost_; }
 
  private:
@@ -83,6 +87,7 @@ class DeviceScheduler final : public Device {
   Direction* find_ready_direction(TimePoint now);
   Direction* find_startable_direction(TimePoint now);
   TimePoint advance_time();
+  bool is_loaded() const { return uncommitted_cost_ > 0 || price_.get_congestion().price > 0; }
   template <typename T, typename Function>
   Future<T> schedule_operation(TimePoint deadline, Operation operation, Function start_operation);
   template <typename T, typename Function>
@@ -113,6 +118,9 @@ class DeviceScheduler final : public Device {
   std::uint64_t waiting_read_cost_ = 0;
   std::uint64_t uncommitted_cost_ = 0;
   std::uint64_t completed_cost_ = 0;
+  // Both decay together. They exclude idle periods, in which the scrub would dominate.
+  double recent_cost_ = 0;
+  double recent_overhead_ = 0;
   double metadata_urgency_ = 0;
   VirtualClock metadata_clock_;
   Future<> next_poll_;

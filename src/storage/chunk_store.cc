@@ -318,6 +318,7 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   has_unsynced_overwrites_ = !overwrites.empty();
   if (has_unsynced_overwrites_) {
     next_buffer_index_ ^= 1;
+    device_.record_overhead(round.get_buffered_bytes() / kPaidIoBytes);
     status = co_await write_data(std::move(overwrites));
     CO_RETURN_IF_ERROR(status);
   }
@@ -532,7 +533,7 @@ void ChunkStore::fill_status(proto::ShardStatus& status) {
 
   const qos::PriceController& price = device_.update_price();
   status.set_completed_io_count(device_.get_completed_cost());
-  status.set_capacity_iops(static_cast<std::uint64_t>(price.get_capacity_iops()));
+  status.set_capacity_iops(static_cast<std::uint64_t>(device_.get_net_capacity_iops()));
   status.set_is_saturated(price.get_congestion().price > 0);
   status.set_floor_divisor(static_cast<float>(price.get_congestion().floor_divisor));
 }

@@ -67,6 +67,7 @@ class CommitRound {
     return chunks_.size() * sizeof(JournaledRecord) + staged_block_count_ * sizeof(JournaledBlock);
   }
   std::uint64_t get_data_bytes() const { return data_bytes_; }
+  std::uint64_t get_buffered_bytes() const { return buffered_bytes_; }
 
   // Call these once each, in this order, after the last update.
   std::vector<std::byte> encode_journal_payload(std::uint32_t buffer_index);
