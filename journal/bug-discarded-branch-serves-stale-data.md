@@ -19,6 +19,7 @@ stay silent directly after they have reported to the restore.
 ## Test
 
 `DiscardedMapRestoreTest`, and `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand`.
+`ReadsWaitForAHolderThatFailsAfterItsReport` is an expected failure. The restored records may not list such a holder, so no operator could end a wait for it.
 
 ## Costs
 

@@ -15,4 +15,4 @@ errors if the former state is lost for good; a lift after that can still bring s
 
 ## Test
 
-`UnprovenRestoreTest.DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition`.
+`UnprovenRestoreTest.DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition`. `UnlistedNameStaysDeletedOnceNoVolumeIsRefused` is an expected failure.

@@ -2,6 +2,7 @@
 
 #include "manager/store/records.h"
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -19,6 +20,13 @@ class AddedKeeperTest : public RestoreTest {
     simulator.run_for(3s);
   }
 
+  void remove_node(const std::string& name) {
+    admin::v1::RemoveNodeRequest request;
+    request.set_name(name);
+    request.set_accept_rollback_risk(true);
+    ASSERT_OK(get_status(call_manager(&Manager::remove_node, request)));
+  }
+
   void try_creation(const std::string& name) {
     if (create_detached_volume(name, 5s).is_ok()) {
       confirmed_names.push_back(name);
@@ -29,6 +37,10 @@ class AddedKeeperTest : public RestoreTest {
   void create_without(const std::vector<std::string>& names, const KeyValueList& next_etcd) {
     replace_keepers(names);
     try_creation("first");
+    run_only(names, next_etcd);
+  }
+
+  void run_only(const std::vector<std::string>& names, const KeyValueList& next_etcd) {
     crash_nodes(NodeType::kStorage);
     crash_nodes(NodeType::kHost);
     replace_etcd(next_etcd, {NodeType::kManager});
@@ -66,10 +78,7 @@ TEST_F(AddedKeeperTest, EarlierKeepersConfirmNothingThatARestoreUndoes) {
 TEST_F(AddedKeeperTest, TheyCountOnceALostKeeperIsRemoved) {
   replace_keepers({"storage1", "storage2"});
   create_unconfirmed_volume("first");
-  admin::v1::RemoveNodeRequest request;
-  request.set_name("storage1");
-  request.set_accept_rollback_risk(true);
-  ASSERT_OK(get_status(call_manager(&Manager::remove_node, request)));
+  remove_node("storage1");
   // Of the first keepers, only storage3 remains.
   cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
   ASSERT_OK(get_status(create_detached_volume("second", 5s)));
@@ -137,6 +146,15 @@ TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
   ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
   cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
   ASSERT_OK(get_status(create_detached_volume("created", 5s)));
+}
+
+TEST_F(AddedKeeperTest, RemovedKeeperThatReturnsToARolledBackEtcdConfirmsNothing) {
+  replace_keepers({"storage1", "storage2"});
+  remove_node("storage1");
+  run_only({"storage1", "storage2"}, etcd_snapshot);
+  expect_at_most("removed_keepers_confirm_commands",
+                 create_detached_volume("second", 5s).is_ok() ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {

@@ -1,6 +1,7 @@
 // I22 when the branch that a restore discards has moved data to another storage node.
 
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -54,6 +55,17 @@ TEST_F(DiscardedMapRestoreTest, VolumesAreRefusedUntilTheirNodesReturn) {
   EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
   read_surviving_data();
   ASSERT_OK(check_histories());
+}
+
+TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
+  cluster.start_node(cluster.get_node("storage4"));
+  ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
+  cluster.crash_node(cluster.get_node("storage4"), CrashMode::kProcessKill);
+  simulator.run_for(10s);
+  read_surviving_data();
+  expect_at_most("discarded_branch_serves_stale_data",
+                 get_volumes()[0]->get_history().check_history().is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

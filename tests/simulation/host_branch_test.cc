@@ -1,6 +1,7 @@
 // I22: a rollback across a branch with two terms that only the hosts know.
 
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -136,6 +137,16 @@ TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplic
   start_nodes(NodeType::kStorage);
   resume_and_restore();
   EXPECT_EQ(show_volume("volume1")->state(), "refused");
+}
+
+TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
+  stop_keepers();
+  ASSERT_OK(change_attachment(1, "host2"));
+  roll_back_etcd();
+  resume_and_restore();
+  expect_at_most("host_attachment_is_refused",
+                 show_volume("volume1")->attached_host() == "host2" ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 // The managers' watches lag, so host1's position precedes the record that it has received.

@@ -56,6 +56,14 @@ class UnprovenRestoreTest : public RestoreTest {
     EXPECT_EQ(show_volume("volume0")->attached_host(), "");
   }
 
+  void expect_deletion_to_outlast_lift(const std::string& bug_name) {
+    const bool is_confirmed = delete_volume("later").is_ok();
+    mount_state_directories();
+    ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+    expect_at_most(bug_name, is_confirmed && show_volume("later").is_ok() ? 1 : 0, 0,
+                   ExpectedFailure{.regression_limit = 1});
+  }
+
   std::map<std::string, std::string> absent_journals;
   KeyValueList intact_etcd;
 };
@@ -284,6 +292,12 @@ TEST_F(UpdatedVolumeRestoreTest, BackupFromAnEarlierRefusalRevertsNoUpdate) {
   EXPECT_EQ(show_volume("updated")->paid_iops(), 800);
 }
 
+TEST_F(UnprovenRestoreTest, UnlistedNameStaysDeletedOnceNoVolumeIsRefused) {
+  ASSERT_OK(delete_volume("volume0"));
+  ASSERT_OK(delete_volume("volume1"));
+  expect_deletion_to_outlast_lift("lift_revives_unlisted_deletion");
+}
+
 // The backup lists an earlier volume with the name "later".
 class ReusedNameRestoreTest : public UnprovenRestoreTest {
  protected:
@@ -296,12 +310,7 @@ class ReusedNameRestoreTest : public UnprovenRestoreTest {
 };
 
 TEST_F(ReusedNameRestoreTest, DeletedNameDoesNotReturn) {
-  const bool is_confirmed = delete_volume("later").is_ok();
-  mount_state_directories();
-  ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
-  expect_at_most("lift_undoes_command_on_reused_name",
-                 is_confirmed && show_volume("later").is_ok() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  expect_deletion_to_outlast_lift("lift_undoes_command_on_reused_name");
 }
 
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
