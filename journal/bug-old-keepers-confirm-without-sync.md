@@ -20,7 +20,8 @@ quorum's state directories fail or stall, those nodes stop, and etcd is lost. No
 ## Test
 
 `OldKeeperTest.CommandIsNotConfirmedBeforeTheyHaveFetchedIt` failed before the fix. `PollsOfAnyManagerConfirmACommand` checks progress.
+`CommandIsNotConfirmedWithoutASync` and `ManagerThatIsCutOffFromTheOthersConfirmsACommand` are expected failures.
 
 ## Costs
 
-Commands take up to about 3 s until a write quorum of the keepers is upgraded.
+Commands take up to about 3 s until a write quorum of the keepers is upgraded. They time out on a manager that cannot reach those which the old keepers poll.

@@ -143,7 +143,7 @@ Status abandon_storage(const Invocation& invocation, const std::vector<std::stri
   const std::uint32_t group_count = response->lost_group_count();
   return print_result(
       invocation, {{"lost_group_count", group_count}},
-      group_count == 0 ? "No placement group is lost with these nodes alone; nothing was changed.\n"
+      group_count == 0 ? "No placement group is lost with these nodes alone; no data was changed.\n"
                        : fmt::format("{} placement groups start empty. Existing volumes fail reads "
                                      "of their blocks in them until they write those again.\n",
                                      group_count));

@@ -7,6 +7,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -69,6 +70,15 @@ class OldKeeperTest : public RestoreTest {
     return cluster.get_manager(cluster.get_node(name));
   }
 
+  Status create_volume_on(const std::string& manager_name) {
+    admin::v1::CreateVolumeRequest request;
+    request.set_name(manager_name);
+    request.set_size_bytes(kMiB);
+    request.set_paid_iops(500);
+    return get_status(
+        simulator.run_until_ready(get_manager(manager_name).create_volume(request, 5s)));
+  }
+
   // A keeper's poll then never shows the latest revision.
   Future<> add_revisions_continuously() {
     while (true) {
@@ -88,13 +98,22 @@ TEST_F(OldKeeperTest, PollsOfAnyManagerConfirmACommand) {
   std::ranges::for_each(keepers, &OldKeeper::start_polling);
   const Future<> revisions = add_revisions_continuously();
   for (const char* name : {"manager0", "manager1"}) {
-    admin::v1::CreateVolumeRequest request;
-    request.set_name(name);
-    request.set_size_bytes(kMiB);
-    request.set_paid_iops(500);
-    auto creation = get_manager(name).create_volume(request, 5s);
-    ASSERT_OK(get_status(simulator.run_until_ready(creation)));
+    ASSERT_OK(create_volume_on(name));
   }
+}
+
+// These keepers write no file, like those whose state directories have failed.
+TEST_F(OldKeeperTest, CommandIsNotConfirmedWithoutASync) {
+  std::ranges::for_each(keepers, &OldKeeper::start_polling);
+  expect_at_most("old_keepers_confirm_without_sync", create_volume_on("manager0").is_ok() ? 1 : 0,
+                 0, ExpectedFailure{.regression_limit = 1});
+}
+
+TEST_F(OldKeeperTest, ManagerThatIsCutOffFromTheOthersConfirmsACommand) {
+  std::ranges::for_each(keepers, &OldKeeper::start_polling);
+  cluster.get_fabric().set_partitioned("manager0", "manager1", true);
+  expect_at_most("old_keepers_need_other_managers", create_volume_on("manager1").is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(OldKeeperTest, RestoreRefusesNoVolumeWhileTheyWouldDiscardTheEvidence) {
