@@ -12,3 +12,5 @@ receiver, so the rules for the unread requests of a closed connection (I11) cove
 the order of the requests, which NBD does not promise. Their ports accept either order, and this one's requires only the valid write's reply during the outage.
 
 **Cost.** The request itself still waits, since nobody can tell whether it is valid. It has left the ring, so a ring stop now waits for it too.
+A tester (a model) found that 512 of them then delayed a stop by 5.4 s, because each took its own query. They now share one
+(`MigrationTest.ConcurrentRequestsBeyondTheSizeShareOneConfirmation`).

@@ -14,3 +14,5 @@ whose log is a file preallocates 1 MiB past its end. While it cannot renew that 
 another manager. A result line can still be lost if the log fails during its command; the `started` line is then written already.
 
 **Alternative.** Storing such lines in etcd would not work for a restore, which runs while etcd is refused.
+
+**journald.** Its default rate limit could also drop audit lines, so the unit allows a million lines a second. That has not run under systemd.

@@ -114,6 +114,16 @@ TEST_F(MigrationTest, RequestBeyondTheSizeOfBothHostsNeedsNoManager) {
   }
 }
 
+TEST_F(MigrationTest, ConcurrentRequestsBeyondTheSizeShareOneConfirmation) {
+  start_prepared();
+  std::vector<Future<>> refreshes(512);
+  for (Future<>& refresh : refreshes) {
+    refresh = get_guest(*owner).get_volume().refresh_size();
+  }
+  simulator->run_for(100ms);
+  EXPECT_TRUE(refreshes.back().is_ready());
+}
+
 TEST_F(MigrationTest, LargeDiscardsDoNotLengthenThePause) {
   options.cache_size_bytes = 512 * kMiB;
   options.host_cpu = CpuModel{.event_time = 5us};

@@ -76,20 +76,26 @@ Future<Result<proto::VolumeRecord>> VolumeMetadata::update_lease(
 }
 
 Future<> VolumeMetadata::refresh_size() {
+  const TimePoint call_time = context_.loop.get_time();
   while (is_migration_open(record_.migration()) && get_local_export_id() != 0) {
     // It also limits the calls that a guest's invalid requests cause.
     const Semaphore::Permit permit = co_await size_refresh_.acquire();
+    if (size_query_time_ > call_time) {
+      co_return;
+    }
     co_await context_.loop.sleep_for(kSizeRefreshInterval);
+    const TimePoint query_time = context_.loop.get_time();
     // G24: no manager is needed unless the other host knows a larger size.
     const MigrationLink link(context_, *this);
     auto call = link.call<proto::GetPeerSizeResponse>(proto::GetPeerSizeRequest(),
                                                       {.timeout = kPeerSizeTimeout});
     const auto peer = co_await call;
-    if (peer.is_ok() && peer->body.size_bytes() <= record_.size_bytes()) {
-      co_return;
+    Status status;
+    if (!peer.is_ok() || peer->body.size_bytes() > record_.size_bytes()) {
+      status = co_await refresh_record();
     }
-    const Status status = co_await refresh_record();
     if (status.is_ok()) {
+      size_query_time_ = query_time;
       co_return;
     }
   }

@@ -65,6 +65,7 @@ class VolumeMetadata {
   CommittedEnd committed_end_;
   std::uint64_t guest_size_bytes_ = 0;
   Semaphore size_refresh_{1};
+  TimePoint size_query_time_ = TimePoint::min();  // The start of the latest successful one.
   Condition changed_;
 };
 
