@@ -19,7 +19,8 @@ both timeouts after each round.
 `AdminTest.ClientWaitsUntilItsDeadlineForAManagerThatIsSlowToAccept`. `StormTest` loses a rack, boots and
 migrates twelve guests with backlogs on a saturated simulated backend; its bystanders keep 90%, so it does not
 reproduce that part. The fleet runs were not repeated. The script `k16_storms` runs all three events, and a tenant that offers
-1.5 GB/s, on 19 real nodes with verifying guests. Bystanders kept 0.90 to 0.97, and no command failed.
+1.5 GB/s, on 19 real nodes with verifying guests. No command failed in 11 runs. Bystanders kept 0.90 to 0.98, except for one window
+of 0.89 after a lost rack. Its reads and its writes both waited 110 to 150 ms once. The five cores had almost no idle time, which is the likely cause but was not proven.
 
 ## Costs and alternatives
 
