@@ -112,6 +112,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [flaky-tests](flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
 | [storage-fix-mutations](storage-fix-mutations.md) | Whether the tests of the storage fixes fail without them |
 | [error-oracle](error-oracle.md) | Which errors a fault excuses, and the faults that the injector lacked |
+| [random-machine-loss](random-machine-loss.md) | Losing a machine for good at any step of a recovery |
 | [changed-tests](changed-tests.md) | Whether the tests that changed after 0.1.0 are as strict as before |
 | [data-path-review](data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
 | [real-process-faults](real-process-faults.md) | Power loss, disk faults and partitions on one machine |

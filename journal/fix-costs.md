@@ -33,6 +33,12 @@ An earlier series of `full-host` with 816e01f had waits of 45 to 342 s, and a p9
 | A host limits the mappings of all frontends together | [frontend-exhausts-address-space](bug-frontend-exhausts-address-space.md) |
 | A manager runs no command while its standard error is blocked | [blocked-log-loses-audit-lines](bug-blocked-log-loses-audit-lines.md) |
 | A command takes three more round trips and a sync on the metadata replicas | [abandoned-delete-hits-new-volume](bug-abandoned-delete-hits-new-volume.md), [restore-undoes-confirmed-commands](bug-restore-undoes-confirmed-commands.md) |
+| A source host's restart stalls a migrating vhost-user disk for the rest of the memory copy | [host-end-loses-dirty-log](bug-host-end-loses-dirty-log.md) |
+| A read of a block that is bad everywhere, and so a salvage, waits for a stopped holder | [rebuilt-bad-block-fails-reads](bug-rebuilt-bad-block-fails-reads.md) |
+| Added storage nodes confirm no command while most earlier replicas are down | [added-keepers-split-write-quorum](bug-added-keepers-split-write-quorum.md) |
+| After both hosts crash, dirty data in a group without devices makes the whole volume wait | [absent-group-hides-newer-data](bug-absent-group-hides-newer-data.md) |
+| Discards beyond half of the dirty budget take as long as their destage | [waiting-discard-stalls-writes](bug-waiting-discard-stalls-writes.md) |
+| Overwrites take 8% (4 KiB) to 33% (16 KiB and more) more storage device operations, by arithmetic | [torn-block-on-every-replica](bug-torn-block-on-every-replica.md) |
 
 ## Bugs in the fixes
 
