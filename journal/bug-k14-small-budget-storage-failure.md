@@ -37,3 +37,6 @@ seconds admits at most `B / S` of the paid rate. With `S` = 1.3 s, 90% needs `B`
 1.5 s with the part that destage needs. A budget of 1.05 s gets about 0.6; that test had one for half of its
 seeds, where two volumes chose the same mirror, and now gives each its own. A shorter `S` would suspend storage nodes for ordinary pauses.
 `PaidRateTest.BudgetBelowOneSecondCoversTheLossOfAStorageNode` is the expected failure.
+
+**Still open.** Of 30 seeds, three give mixed guests 0.85 to 0.88 while the capacity halves (`PaidRateMissTest`), and one gives writers 0.85 with slow syncs.
+Neither was traced. Five mixed seeds miss without the longer rounds, the limit on the saved floor and the check of a reader's concurrency, so those are not the cause.

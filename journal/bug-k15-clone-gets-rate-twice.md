@@ -17,3 +17,5 @@ pacer, after they complete.
 `ImageCacheTest.HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads` went from 1.31 to 1.41 to between 1.00 and 1.03, for ten seeds.
 Its storage nodes now have one shard each. With random counts, one shard's price was 40 times the others', and the ratio followed
 the placement of the two small volumes: 0.75 to 1.39, although a trace showed that the clone was charged exactly once for each read.
+That remains open, as the expected failure `EqualWeightsGetEqualRatesOnUnequalStorageShards`. A reader pays the price of each shard that it
+uses, so a few percent more reads of the expensive one halve its spare rate.

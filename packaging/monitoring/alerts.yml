@@ -48,10 +48,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A write has waited for more than 10 minutes to reach the backend."}
       - alert: TwinblkCachePredictedFull
-        expr: predict_linear(twinblk_host_log_bytes[15m], 1800) > twinblk_host_log_limit_bytes
+        # A writer that is paced to its destage rate stays near 0.7.
+        expr: >-
+          predict_linear(twinblk_host_log_bytes[15m], 1800) > twinblk_host_log_limit_bytes
+          or predict_linear(twinblk_volume_dirty_fill_ratio[15m], 1800) > 0.75
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The write log will reach its limit within 30 minutes."}
+        annotations: {summary: "The write log or a dirty budget will limit writes within 30 minutes."}
       - alert: TwinblkSlowHandoff
         expr: increase(twinblk_host_lease_recovery_seconds_sum[15m])
           / increase(twinblk_host_lease_recovery_seconds_count[15m]) > 5

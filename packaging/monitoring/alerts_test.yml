@@ -106,12 +106,16 @@ tests:
       - {series: 'twinblk_host_log_limit_bytes{instance="bad"}', values: 1000x60}
       - {series: 'twinblk_host_log_bytes{instance="good"}', values: 750x60}
       - {series: 'twinblk_host_log_limit_bytes{instance="good"}', values: 1000x60}
+      - {series: 'twinblk_volume_dirty_fill_ratio{instance="bad",volume="db"}', values: 0+0.012x60}
+      - {series: 'twinblk_volume_dirty_fill_ratio{instance="good",volume="db"}', values: 0.72x60}
     alert_rule_test:
       - alertname: TwinblkCachePredictedFull
         eval_time: 50m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
-            exp_annotations: {summary: "The write log will reach its limit within 30 minutes."}
+            exp_annotations: {summary: "The write log or a dirty budget will limit writes within 30 minutes."}
+          - exp_labels: {instance: bad, volume: db, severity: warning}
+            exp_annotations: {summary: "The write log or a dirty budget will limit writes within 30 minutes."}
   - interval: 1m
     input_series:
       - {series: 'twinblk_host_lease_recovery_seconds_sum{instance="bad"}', values: 0x45 8x15}

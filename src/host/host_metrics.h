@@ -16,6 +16,7 @@ struct HostMetrics {
     std::string name;
     std::uint64_t paid_iops = 0;
     proto::VolumeReport report;
+    double dirty_fill_fraction = 0;  // Zero without an open fragment or a budget.
   };
 
   bool is_device_failed = false;

@@ -175,7 +175,12 @@ void VolumeRegistry::fill_metrics(HostMetrics& metrics) const {
     metrics.totals.add_statistics(controller->get_statistics());
     if (controller->is_active()) {
       const proto::VolumeRecord& record = controller->get_metadata().get_record();
-      metrics.volumes.push_back({record.name(), record.paid_iops(), controller->create_report()});
+      const LeaseSession* session = controller->get_session();
+      const std::optional<DirtyUsage> usage =
+          session != nullptr ? session->get_usage() : std::nullopt;
+      metrics.volumes.push_back(
+          {record.name(), record.paid_iops(), controller->create_report(),
+           usage && usage->budget_bytes > 0 ? usage->get_fill_fraction(record.paid_iops()) : 0});
     }
   }
 }

@@ -39,6 +39,8 @@ void add_volume_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
       std::ranges::any_of(report.throttle_reasons(),
                           [](const std::string& reason) { return reason != "limit"; }));
   add("volume_dirty_bytes", "Data in the write log.", report.dirty_bytes());
+  add("volume_dirty_fill_ratio", "The used part of the dirty budget or of the record limit.",
+      volume.dirty_fill_fraction);
   add("volume_oldest_dirty_age_seconds", "Age of the oldest write that is not on the backend.",
       static_cast<double>(activity.oldest_dirty_age_ms()) / 1000);
   add("volume_oldest_request_age_seconds", "Age of the oldest request in progress.",

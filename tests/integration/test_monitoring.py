@@ -83,7 +83,7 @@ def test_volume_series_end_but_host_totals_remain(shared_cluster: LocalCluster) 
     run_requests(volume)
     text = scrape_node(url)
     label = f'{{volume="{volume.name}"}}'
-    assert text.count(label) == 6
+    assert text.count(label) == 7
     assert get_value(text, f"volume_ios_total{label}") >= 1 + 64 + 1
     assert get_value(text, 'host_request_duration_seconds_count{operation="write"}') == 2
 
@@ -91,6 +91,20 @@ def test_volume_series_end_but_host_totals_remain(shared_cluster: LocalCluster) 
     volume.delete()
     wait_until(lambda: label not in scrape_node(url), "the volume's series end")
     assert get_value(scrape_node(url), "host_written_bytes_total") == MIB + 4096
+
+
+def test_dirty_fill_ratio_refers_to_the_budget_of_the_volume(cluster: LocalCluster) -> None:
+    url = get_metrics_urls(cluster)["host0"]
+    volume = cluster.create_volume(16 * MIB).attach("host0")
+    cluster.kill_nodes([f"storage{index}" for index in range(4)])
+    run_program("qemu-io", "-f", "raw", volume.nbd_uri, "-c", "write 0 4M")
+
+    def has_expected_ratio() -> bool:
+        ratio = get_value(scrape_node(url), f'volume_dirty_fill_ratio{{volume="{volume.name}"}}')
+        budget_bytes = int(volume.get_report()["dirty_budget_bytes"] or 0)
+        return 4 * MIB <= ratio * budget_bytes < 4.5 * MIB
+
+    wait_until(has_expected_ratio, "the ratio is that of 4 MiB")
 
 
 def test_occupied_metrics_address_is_named(cluster: LocalCluster) -> None:

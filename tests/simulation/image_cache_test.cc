@@ -12,36 +12,48 @@ const SimulatedNode* find_host_with_most_shards(SimulatedCluster& cluster) {
                           [](const SimulatedNode* node) { return node->devices.size(); });
 }
 
-TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
+// Without `storage_shard_count`, each storage node divides the same capacity among a random number.
+double measure_clone_to_plain_ratio(std::uint64_t seed,
+                                    std::optional<std::uint32_t> storage_shard_count) {
   constexpr std::uint64_t kVolumeBytes = 512 * kMiB;
   spdlog::set_level(spdlog::level::off);
-  LoadScenario scenario(get_test_seed(),
-                        {.host_count = 12,
-                         .storage_count = 3,
-                         .max_shard_count = 8,
-                         .storage_shard_count = 1,
-                         .storage_size_bytes = 4 * kGiB,
-                         .scrub_interval = 1h,
-                         .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
-                         .cache_device = {.is_zero_elided = true},
-                         .storage_device = {.is_zero_elided = true}});
+  LoadScenario scenario(seed, {.host_count = 12,
+                               .storage_count = 3,
+                               .max_shard_count = 8,
+                               .storage_shard_count = storage_shard_count,
+                               .storage_size_bytes = 4 * kGiB,
+                               .scrub_interval = 1h,
+                               .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
+                               .cache_device = {.is_zero_elided = true},
+                               .storage_device = {.is_zero_elided = true}});
   const SimulatedNode* host = find_host_with_most_shards(scenario.get_cluster());
-  ASSERT_GT(host->devices.size(), 4);
+  EXPECT_GT(host->devices.size(), 4);
   LoadedVolume* plain = &scenario.add_volume(host->name, kVolumeBytes, 500);
   scenario.create_image("base", *plain);
   LoadedVolume* clone =
       &scenario.add_volume(host->name, kVolumeBytes, 500, kVolumeBytes / 2, "base");
   scenario.destage_volume(*clone);
   for (const SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
-    node->devices.front()->get_options().service_time = 1ms;
+    for (const auto& device : node->devices) {
+      device->get_options().service_time = 1ms * std::ssize(node->devices);
+    }
   }
   plain->load = clone->load = {.write_fraction = 0, .queue_depth = 256};
   scenario.run_for(3s);
   const TimeInterval interval = scenario.run_for(4s);
-  const double ratio =
-      compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval);
+  return compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval);
+}
+
+TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
+  const double ratio = measure_clone_to_plain_ratio(get_test_seed(), 1);
   expect_at_most("clone_to_plain_rate_ratio", ratio, 1.1);
   EXPECT_GE(ratio, 0.9);
+}
+
+TEST(ImageCacheTest, EqualWeightsGetEqualRatesOnUnequalStorageShards) {
+  const double ratio = measure_clone_to_plain_ratio(get_test_seed(), std::nullopt);
+  expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1,
+                 ExpectedFailure{.regression_limit = 2.5, .is_deterministic = false});
 }
 
 TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {

@@ -81,9 +81,21 @@ class MixedGuest final : public Export {
 
 class PaidRateTest : public testing::Test {
  protected:
+  explicit PaidRateTest(std::uint64_t seed = get_test_seed()) : simulator_(seed) {}
+
   static void SetUpTestSuite() {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
+  }
+
+  double measure_mixed_guests_at_half_capacity() {
+    start_guests({30, 50, 50, 70}, 64 * kMiB);
+    // A read and a write take four operations, and a quarter of one in an overwrite buffer.
+    constexpr double kCostFactor = 4.25 / 4;
+    set_floor_fraction(0.42 / kCostFactor);
+    simulator_.run_for(2s);
+    set_floor_fraction(0.84 / kCostFactor);
+    return measure_worst_window(8s);
   }
 
   // Starts one host and one guest for each of `write_percents`.
@@ -177,7 +189,7 @@ class PaidRateTest : public testing::Test {
     return {reasons.begin(), reasons.end()};
   }
 
-  Simulator simulator_{get_test_seed()};
+  Simulator simulator_;
   SimulationLogScope log_scope_{simulator_};
   std::map<std::string, GuestRecord> records_;
   std::uint64_t floor_iops_ = 0;  // In device operations.
@@ -185,13 +197,18 @@ class PaidRateTest : public testing::Test {
 };
 
 TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
-  start_guests({30, 50, 50, 70}, 64 * kMiB);
-  // A read and a write take four operations, and a quarter of one in an overwrite buffer.
-  constexpr double kCostFactor = 4.25 / 4;
-  set_floor_fraction(0.42 / kCostFactor);
-  simulator_.run_for(2s);
-  set_floor_fraction(0.84 / kCostFactor);
-  expect_at_least("worst_window", measure_worst_window(8s), kWindowTarget);
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget);
+}
+
+// About one seed in ten misses the previous test's target.
+class PaidRateMissTest : public PaidRateTest {
+ protected:
+  PaidRateMissTest() : PaidRateTest(/*seed=*/4) {}
+};
+
+TEST_F(PaidRateMissTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.7, .is_deterministic = false});
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
