@@ -12,6 +12,7 @@ that as the conservative choice. But a failed device gets no records, so no read
 
 The probe's completion counts as a read, and an abandoned read no longer counts as pending. The log also reuses the
 sector, so successive records on it would have reached the limit of four locations. Overlapping ones now count once.
+Batched reads skip those locations, since each reuse would otherwise have left another read pending.
 
 ## Tests
 

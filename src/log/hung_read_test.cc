@@ -47,10 +47,9 @@ TEST_F(HungReadTest, RecordIsDamagedUntilItsReadEnds) {
 TEST_F(HungReadTest, ReadOfSeveralRecordsReturnsTheOthers) {
   interceptor.hung_pages = {find_data_page(last_key)};
   const std::vector<RecordKey> keys{last_key, make_key(1, 19)};
-  // The first read of the record alone marks its location, so the second batch does not wait.
+  // The second batch does not read the hung location again.
   for (const Duration timeout : {11s, 1s}) {
     Future<std::vector<BlockData>> batch = log->read_records(keys);
-    const Future<Result<BlockData>> read = read_last_record();
     simulator.run_for(timeout);
     ASSERT_TRUE(batch.is_ready());
     EXPECT_TRUE(batch.get_value()[0].bytes.is_empty());

@@ -26,8 +26,17 @@ struct RecordRun {
   Future<Result<Buffer>> bytes;
 };
 
-std::pair<std::uint64_t, std::uint64_t> make_hung_read_key(const RecordSlot& slot) {
+using HungReadKey = decltype(LogState::hung_read_counts)::key_type;
+
+HungReadKey make_hung_read_key(const RecordSlot& slot) {
   return {slot.page + slot.get_data_page_count(), slot.page};
+}
+
+bool overlaps_hung_read(const LogState& state, const RecordSlot& slot) {
+  return std::ranges::any_of(state.hung_read_counts, [&](const auto& entry) {
+    const auto [end_page, first_page] = entry.first;
+    return slot.page < end_page && first_page < slot.page + slot.get_data_page_count();
+  });
 }
 
 std::vector<RecordRun> find_runs(const LogState& state, const std::vector<RecordKey>& keys) {
@@ -35,8 +44,7 @@ std::vector<RecordRun> find_runs(const LogState& state, const std::vector<Record
   std::vector<RecordRun> runs;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const RecordSlot* slot = state.index.find_slot(keys[index]);
-    if (slot == nullptr || slot->type != EntryType::kData ||
-        state.hung_read_counts.contains(make_hung_read_key(*slot))) {
+    if (slot == nullptr || slot->type != EntryType::kData || overlaps_hung_read(state, *slot)) {
       continue;
     }
     const std::uint32_t segment_index = state.geometry.get_segment_index(slot->page);
@@ -100,8 +108,8 @@ Future<> wait_until_overtaken(LogState& state) {
   co_await state.loop.sleep_for(kHungReadTimeout / 2);
 }
 
-Future<> track_hung_read(LogState& state, RecordSlot slot, Future<Result<BlockData>> read) {
-  const auto key = make_hung_read_key(slot);
+template <typename T>
+Future<> track_hung_read(LogState& state, HungReadKey key, Future<T> read) {
   ++state.hung_read_counts[key];
   co_await wait_for_any(read);
   if (--state.hung_read_counts[key] == 0) {
@@ -122,7 +130,7 @@ Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, Blo
       co_return read.take_value();
     }
     COUNT_PROBE("log.hung_read_abandoned");
-    state.hung_reads.add_task(track_hung_read(state, slot, std::move(read)));
+    state.hung_reads.add_task(track_hung_read(state, make_hung_read_key(slot), std::move(read)));
   }
   co_return make_error(ErrorCode::kTimeout, "a read of page={} exceeded timeout_s={}", slot.page,
                        kHungReadTimeout / std::chrono::seconds(1));
@@ -196,9 +204,11 @@ Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
       std::ranges::any_of(output, [](const BlockData& data) { return !data.bytes.is_empty(); }));
   result.set_value(std::move(output));
   // The caller reads the records of a hung run one at a time, which finds the location.
-  for (const RecordRun& run : runs) {
-    if (is_pending(run)) {
+  for (RecordRun& run : runs) {
+    if (run.bytes.is_pending() || run.bytes.is_ready()) {
       state.segments.unpin_segment(run.segment_index);
+      state.hung_reads.add_task(
+          track_hung_read(state, {run.pages.get_end(), run.pages.first}, std::move(run.bytes)));
     }
   }
 }
