@@ -13,7 +13,7 @@ then the right position, also for a destination of an earlier release. [The firs
 **Test.** `LostInflightRegionTest` and `test_write_that_reads_have_passed_migrates_after_its_host_is_killed`.
 
 **Cost.** The host keeps a descriptor for each mapping. The specification says that only the driver writes that ring. A driver that
-fills it once and never again could break at a host's restart; Linux stores every entry. Nothing is stored if the holder ends too.
+fills it once and never again could break at a host's restart; Linux stores every entry. Nothing is stored if the holder ends too (`killed_holder_loses_requests`).
 
 **Alternatives.** Completing in order would make reads wait for throttled writes. Listing the requests in the unpublished part of the used ring needs a marker that
 each completion overwrites. Refusing `migrate --to` would not cover a host that ends later.

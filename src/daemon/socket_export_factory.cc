@@ -23,7 +23,7 @@ struct CombinedExport final : Export {
   std::string describe_guest_problem() const override {
     return vhost_user->describe_guest_problem();
   }
-  bool may_start_forwarded_read(ByteRange range) override {
+  bool may_peer_access(ByteRange range) override {
     return connections->may_access_range(range, nullptr);
   }
   void notify_end() override { vhost_user->notify_end(); }

@@ -92,8 +92,8 @@ class Export {
   virtual bool has_connections() const { return false; }
   // Why a guest is not served although the volume is; empty if there is no such guest.
   virtual std::string describe_guest_problem() const { return {}; }
-  // I11 for a read that the other host of a migration has forwarded. After false, try again later.
-  virtual bool may_start_forwarded_read(ByteRange /*range*/) { return true; }
+  // I11 for a request of the other host of a migration. After false, try again later.
+  virtual bool may_peer_access(ByteRange /*range*/) { return true; }
   // Call it before the destruction if no later process will serve this export.
   virtual void notify_end() {}
 };

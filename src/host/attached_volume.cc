@@ -42,23 +42,37 @@ std::uint64_t count_padding_ios(ByteRange range) {
 }  // namespace
 
 AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
-                               const ReadStatistics& reads, std::function<void()> on_guest_start)
+                               const ReadStatistics& reads, std::function<void()> on_guest_start,
+                               std::function<void()> drop_closed_writes)
     : loop_(context.loop),
       metadata_(metadata),
       reads_(reads),
       link_(context, metadata),
       on_guest_start_(std::move(on_guest_start)),
+      drop_closed_writes_(std::move(drop_closed_writes)),
       export_id_(metadata.get_local_export_id()),
       admission_(loop_),
       tracker_(context.monitor, metadata.get_record().name(), reads,
                std::bind_front(&AttachedVolume::find_stage, this)),
-      scheduler_(loop_, commit_queue_, tracker_,
-                 {.get_usage =
-                      [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
-                  .read_blocks = [this](BlockRange range) { return read_partial_block(range); },
-                  .get_volume_size_bytes =
-                      [this] { return is_serving() ? get_size_bytes() : UINT64_MAX; }}),
+      scheduler_(
+          loop_, commit_queue_, tracker_,
+          {.get_usage =
+               [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
+           .read_blocks = [this](BlockRange range) { return read_partial_block(range); },
+           .get_volume_size_bytes = [this] { return is_serving() ? get_size_bytes() : UINT64_MAX; },
+           .prepare_admission = [this] { drop_superseded_writes(); }}),
       rate_updates_(follow_rate()) {}
+
+void AttachedVolume::drop_superseded_writes() {
+  if (!is_waiting_for_move_ && !is_migration_open(metadata_.get_record().migration())) [[likely]] {
+    return;
+  }
+  const bool can_admit = session_ != nullptr && session_->get_usage().has_value();
+  if (scheduler_.has_waiting_writes() && (is_waiting_for_move_ || !can_admit)) {
+    drop_closed_writes_();
+  }
+  is_waiting_for_move_ = !can_admit && scheduler_.has_waiting_writes();
+}
 
 void AttachedVolume::set_guest_size_bytes(std::uint64_t size_bytes) {
   if (export_id_ == metadata_.get_local_export_id()) {

@@ -15,7 +15,7 @@ namespace twinblk {
 class AttachedVolume final : public BlockVolume {
  public:
   AttachedVolume(ShardContext& context, VolumeMetadata& metadata, const ReadStatistics& reads,
-                 std::function<void()> on_guest_start);
+                 std::function<void()> on_guest_start, std::function<void()> drop_closed_writes);
 
   std::uint64_t get_export_id() const { return export_id_; }
   CommitQueue& get_commit_queue() { return commit_queue_; }
@@ -30,6 +30,9 @@ class AttachedVolume final : public BlockVolume {
   bool has_pending_writes() const {
     return commit_queue_.get_record_count() > 0 || scheduler_.has_waiting_writes();
   }
+  // I11: the other host of a migration serves later requests that this export never sees. So from
+  // then until this host admits writes again, those of its closed connections are dropped.
+  void drop_superseded_writes();
 
   // These serve the other host of a migration. They never forward, and may outlive this object.
   Future<Result<BufferList>> read_for_peer(BlockRange range);
@@ -105,6 +108,8 @@ class AttachedVolume final : public BlockVolume {
   MigrationLink link_;
   Semaphore forwarded_blocks_{8 * kMiB / kBlockSize};  // In flight to the other host.
   std::function<void()> on_guest_start_;
+  std::function<void()> drop_closed_writes_;
+  bool is_waiting_for_move_ = false;
   std::uint64_t export_id_;
   LeaseSession* session_ = nullptr;
   Status error_;

@@ -65,7 +65,7 @@ Reply<proto::ForwardReadResponse> handle_request(VolumeController& controller,
                          "first_block={} and block_count={} are outside the limits", range.first,
                          range.count);
   }
-  if (!controller.may_start_forwarded_read(range)) {
+  if (!controller.may_peer_access(range)) {
     co_return make_error(ErrorCode::kUnavailable, "a write of a closed connection is unfinished");
   }
   Message<proto::ForwardReadResponse> response;

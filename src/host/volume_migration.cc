@@ -113,6 +113,9 @@ void VolumeMigration::update_streams() {
 Future<> VolumeMigration::follow_migration() {
   while (true) {
     update_streams();
+    if (is_participating()) {
+      controller_.find_current_export()->drop_superseded_writes();
+    }
     Future<> step;
     if (!is_participating()) {
       backoff_.reset_delay();

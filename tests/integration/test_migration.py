@@ -1,6 +1,7 @@
 """Live migration with NBD clients and with real guests. docs/migration.md has the phases."""
 
 import os
+import signal
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,7 +12,7 @@ import pytest
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from migrating_guest import MigratingGuest
 from nbd_client import connect_nbd, find_data_extents, get_socket_path
-from volume_state import wait_for_report
+from volume_state import pause_and_wait, wait_for_report
 
 MIGRATION_COUNT = int(os.environ.get("TWINBLK_MIGRATION_COUNT", 4))
 COPYING_STEP_COUNT = 2
@@ -66,6 +67,12 @@ def test_only_a_write_moves_the_volume_and_the_source_is_then_refused(volume: Vo
     wait_until(lambda: not Path(get_socket_path(volume.nbd_uri)).exists(), "the old export ends")
 
 
+def wait_for_close(connection: socket.socket) -> None:
+    connection.settimeout(120)
+    while connection.recv(4096):
+        pass
+
+
 def test_write_of_a_closed_connection_changes_no_block_that_the_destination_has_read(
     volume: Volume,
 ) -> None:
@@ -79,11 +86,35 @@ def test_write_of_a_closed_connection_changes_no_block_that_the_destination_has_
         with socket.socket(fileno=os.dup(source.aio_get_fd())) as connection:
             connection.shutdown(socket.SHUT_WR)
             first_contents = destination.pread(1, last_offset)
-            connection.settimeout(120)
-            while connection.recv(4096):
-                pass
+            wait_for_close(connection)
         assert destination.pread(1, last_offset) == first_contents
     volume.cluster.run("volume", "migrate", volume.name, "--abort")
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_write_of_a_closed_connection_to_the_other_export_is_dropped(
+    cluster: LocalCluster, is_moved: bool
+) -> None:
+    volume = cluster.create_volume(MIB).attach()
+    uris = {"host0": volume.nbd_uri, "host1": prepare_migration(volume, "host1")}
+    live_host, closed_host = reversed(uris) if is_moved else uris
+    if is_moved:
+        cluster.run("volume", "migrate", volume.name, "--commit")
+    closed = nbd.NBD()
+    closed.connect_uri(uris[closed_host])
+    with (connect_nbd(uris[live_host]) as live,
+          socket.socket(fileno=os.dup(closed.aio_get_fd())) as connection):
+        pause_and_wait(cluster, [closed_host])
+        closed.aio_pwrite(b"o" * 4096, 0)
+        connection.shutdown(socket.SHUT_WR)
+        if not is_moved:
+            live.pwrite(b"n" * 4096, 0)
+        expected = live.pread(1, 0)
+
+        cluster.signal_nodes([closed_host], signal.SIGCONT)
+
+        wait_for_close(connection)
+        assert live.pread(1, 0) == expected
 
 
 @pytest.mark.parametrize("options", [[], ["--commit", "--abort"], ["--to", "host1", "--commit"]])

@@ -192,6 +192,9 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece, TimePoint
 
 Future<> WriteScheduler::admit_waiting_pieces() {
   while (true) {
+    if (!waiting_.empty()) {
+      callbacks_.prepare_admission();
+    }
     if (waiting_.empty()) {
       co_await piece_enqueued_.wait();
       continue;

@@ -34,6 +34,8 @@ class WriteScheduler {
     std::function<Future<Result<BufferList>>(BlockRange)> read_blocks;
     // UINT64_MAX without a valid lease, since another host may have written under a larger size.
     std::function<std::uint64_t()> get_volume_size_bytes = [] { return UINT64_MAX; };
+    // Precedes each attempt to admit a waiting piece. It may call cancel_waiting_pieces().
+    std::function<void()> prepare_admission = [] {};
   };
 
   WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, RequestTracker& tracker,
