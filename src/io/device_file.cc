@@ -138,12 +138,15 @@ bool has_lock_of_ended_process(const std::filesystem::path& path) {
 
 Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
   const TimePoint deadline = read_boot_clock() + options.lock_timeout;
-  // O_EXCL refuses a mounted block device.
+  // O_EXCL refuses a block device that is mounted or has another daemon. Its lock is shared,
+  // because udev delays the events of a device that has an exclusive one.
   std::error_code ignored_error;
-  const int flags = std::filesystem::is_block_file(options.path, ignored_error) ? O_EXCL : 0;
+  const bool is_block_device = std::filesystem::is_block_file(options.path, ignored_error);
+  const int flags = is_block_device ? O_EXCL : 0;
+  const int lock_type = is_block_device ? LOCK_SH : LOCK_EX;
   while (true) {
     FileDescriptor file(open(options.path.c_str(), O_RDWR | O_CLOEXEC | flags));
-    if (file.is_valid() && flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
+    if (file.is_valid() && flock(file.get(), lock_type | LOCK_NB) == 0) {
       return file;
     }
     if (errno != EWOULDBLOCK && errno != EBUSY) {

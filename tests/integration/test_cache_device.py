@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import KIB, MIB, LocalCluster, wait_until
+from local_cluster import KIB, MIB, LocalCluster, run_program, wait_until
 from nbd_client import verify_bytes, write_bytes
 from volume_state import pause_copies_of_new_write
 
@@ -111,3 +111,22 @@ def test_host_refuses_a_wrong_or_locked_device(cluster: LocalCluster) -> None:
     path.unlink()
     path.mkdir()
     assert_refused("Is a directory")
+
+
+def test_block_device_is_exclusive_but_admits_the_lock_of_udev(cluster: LocalCluster) -> None:
+    path = get_device_path(cluster, "host0")
+    cluster.kill_nodes(["host0"])
+    image_path = path.rename(path.with_suffix(".image"))
+    result = run_program("/sbin/losetup", "--find", "--show", image_path, expected_exit_code=None)
+    if result.returncode != 0:
+        pytest.skip(f"a loop device needs root: {result.stderr}")
+    with open(result.stdout.strip(), "rb") as device:
+        run_program("/sbin/losetup", "--detach", device.name)  # It takes effect at the last close.
+        path.symlink_to(device.name)
+        cluster.start_node("host0")
+        cluster.wait_until_healthy()
+
+        fcntl.flock(device, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+        with pytest.raises(OSError, match="busy"):
+            os.open(path, os.O_RDWR | os.O_EXCL)
