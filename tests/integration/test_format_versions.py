@@ -85,7 +85,7 @@ def test_other_versions_are_refused_and_kept(
         wait_until(lambda: find_file(name, pattern).stat().st_size, f"{name} has written {pattern}")
         stop_node(name)
         path = find_file(name, pattern)
-        unsupported_version = 3 if format_name in ("label", "chunk_store") else 2
+        unsupported_version = {"label": 3, "chunk_store": 4}.get(format_name, 2)
         write_version(path, format_name, unsupported_version)
         digest = compute_digest(path)
         if format_name == "log":
