@@ -9,6 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from migrating_guest import MigratingGuest
 from nbd_client import connect_nbd, find_data_extents, get_socket_path
@@ -67,17 +68,18 @@ def test_only_a_write_moves_the_volume_and_the_source_is_then_refused(volume: Vo
     wait_until(lambda: not Path(get_socket_path(volume.nbd_uri)).exists(), "the old export ends")
 
 
-def wait_for_close(connection: socket.socket) -> None:
+def receive_until_closed(connection: socket.socket) -> bytes:
     connection.settimeout(120)
-    while connection.recv(4096):
-        pass
+    return b"".join(iter(lambda: connection.recv(4096), b""))
 
 
+@pytest.mark.parametrize("is_adjacent", [False, True])
 def test_write_of_a_closed_connection_changes_no_block_that_the_destination_has_read(
-    volume: Volume,
+    volume: Volume, is_adjacent: bool
 ) -> None:
     volume.cluster.run("volume", "update", volume.name, "--iops", 50, "--limit-iops", 50)
     last_offset = 99 * 4096
+    read_offset = last_offset + (512 if is_adjacent else 0)
     source = nbd.NBD()
     source.connect_uri(volume.nbd_uri)
     with connect_nbd(prepare_migration(volume, "host1")) as destination:
@@ -85,10 +87,13 @@ def test_write_of_a_closed_connection_changes_no_block_that_the_destination_has_
             source.aio_pwrite(b"w", offset)
         with socket.socket(fileno=os.dup(source.aio_get_fd())) as connection:
             connection.shutdown(socket.SHUT_WR)
-            first_contents = destination.pread(1, last_offset)
-            wait_for_close(connection)
-        assert destination.pread(1, last_offset) == first_contents
+            first_contents = destination.pread(1, read_offset)
+            replies = receive_until_closed(connection)
+        assert destination.pread(1, read_offset) == first_contents
     volume.cluster.run("volume", "migrate", volume.name, "--abort")
+    if is_adjacent:
+        with expect_known_bug("forwarded_read_drops_adjacent_write", is_deterministic=False):
+            assert b"closed" not in replies, "a write has failed"
 
 
 @pytest.mark.parametrize("is_moved", [False, True])
@@ -113,7 +118,7 @@ def test_write_of_a_closed_connection_to_the_other_export_is_dropped(
 
         cluster.signal_nodes([closed_host], signal.SIGCONT)
 
-        wait_for_close(connection)
+        receive_until_closed(connection)
         assert live.pread(1, 0) == expected
 
 
