@@ -13,13 +13,11 @@ outdated replicas served reads until they had merged the other holders.
 Each write is on two nodes, so the check also runs with one missing. With more, every volume is refused if the discarded branch changed the map, which positions
 now show. An unproven group serves no read until every reachable node has reported its groups and the replicas have merged them.
 
-Like the other evidence about maps, this misses a change in a branch's last 3 s if two nodes are lost. Reads also do not wait for holders that fail or
-stay silent directly after they have reported to the restore.
+Like the other evidence about maps, this misses a change in a branch's last 3 s if two nodes are lost.
 
 ## Test
 
 `DiscardedMapRestoreTest`, and `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand`.
-`ReadsWaitForAHolderThatFailsAfterItsReport` is an expected failure. The restored records may not list such a holder, so no operator could end a wait for it.
 
 ## Costs
 

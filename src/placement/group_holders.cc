@@ -1,5 +1,9 @@
 #include "placement/group_holders.h"
 
+#include <set>
+#include <string_view>
+#include <vector>
+
 #include "base/probe.h"
 #include "placement/placement_map.h"
 #include "placement/shard_devices.h"
@@ -38,21 +42,37 @@ void adopt_complete_holders(proto::PlacementGroup& group, std::uint64_t map_vers
   }
 }
 
-// True while a replica that could serve reads lacks blocks that a reachable holder may have.
-bool awaits_reachable_holder(const proto::PlacementMap& map, const proto::PlacementGroup& group,
-                             std::span<const ShardObservation> observations) {
+// The shards that may have blocks which a replica that could serve reads lacks.
+std::vector<std::uint32_t> list_unmerged_holders(const proto::PlacementGroup& group,
+                                                 std::span<const ShardObservation> observations) {
   const HolderEvidence evidence(group, observations);
-  return std::ranges::any_of(group.replicas(), [&](const Replica& replica) {
-    const auto& status = observations[replica.shard_id()].get_replica_status(group.index());
-    const auto is_awaited = [&](std::uint32_t holder_id) {
-      return !map.shards(static_cast<int>(holder_id)).is_suspended() &&
+  std::vector<std::uint32_t> holder_ids = list_holder_ids(group);
+  std::erase_if(holder_ids, [&](std::uint32_t holder_id) {
+    return std::ranges::none_of(group.replicas(), [&](const Replica& replica) {
+      const auto& status = observations[replica.shard_id()].get_replica_status(group.index());
+      return is_in_sync(replica) && status.is_caught_up() &&
              may_have_newer_blocks(group, holder_id) &&
-             evidence.awaits_merge(replica.shard_id(), holder_id);
-    };
-    return is_in_sync(replica) && status.is_caught_up() &&
-           (status.group_version() != group.version() ||
-            std::ranges::any_of(list_holder_ids(group), is_awaited));
+             (status.group_version() != group.version() ||
+              evidence.awaits_merge(replica.shard_id(), holder_id));
+    });
   });
+  return holder_ids;
+}
+
+// Each write is on two nodes, so one unreachable node hides none.
+bool must_wait_for_shards(const proto::PlacementMap& map, const proto::PlacementGroup& group,
+                          std::span<const std::uint32_t> shard_ids) {
+  std::set<std::string_view> node_names;
+  for (const std::uint32_t shard_id : shard_ids) {
+    const proto::PlacementShard& shard = map.shards(static_cast<int>(shard_id));
+    if (!shard.is_suspended()) {
+      return true;
+    }
+    if (!shard.is_removed()) {
+      node_names.insert(shard.node_name());
+    }
+  }
+  return group.needs_every_write() && node_names.size() > 1;
 }
 
 }  // namespace
@@ -144,11 +164,14 @@ void apply_inventories(proto::PlacementMap& map, std::span<const ShardObservatio
     shard.set_needs_inventory(false);
     shard.set_version(map.version());
   }
-  const bool lacks_inventory = std::ranges::any_of(map.shards(), [&](const auto& shard) {
-    const ShardObservation& observation = observations[shard.id()];
-    return observation.follows_restore ||
-           (shard.needs_inventory() && !shard.is_suspended() && !observation.status);
-  });
+  const bool follows_restore =
+      std::ranges::any_of(observations, &ShardObservation::follows_restore);
+  std::vector<std::uint32_t> unreported_ids;
+  for (const proto::PlacementShard& shard : map.shards()) {
+    if (shard.needs_inventory() && !observations[shard.id()].status) {
+      unreported_ids.push_back(shard.id());
+    }
+  }
   for (proto::PlacementGroup& group : *map.mutable_groups()) {
     if (!group.is_unproven()) {
       continue;
@@ -159,7 +182,11 @@ void apply_inventories(proto::PlacementMap& map, std::span<const ShardObservatio
     });
     if (!is_served) {
       adopt_complete_holders(group, map.version(), observations);
-    } else if (!lacks_inventory && !awaits_reachable_holder(map, group, observations)) {
+      continue;
+    }
+    std::vector<std::uint32_t> shard_ids = list_unmerged_holders(group, observations);
+    shard_ids.insert(shard_ids.end(), unreported_ids.begin(), unreported_ids.end());
+    if (!follows_restore && !must_wait_for_shards(map, group, shard_ids)) {
       group.set_is_unproven(false);
       group.set_version(map.version());
     }

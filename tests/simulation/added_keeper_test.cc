@@ -142,6 +142,10 @@ TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
   Manager& manager = cluster.get_manager(cluster.get_node("manager0"));
   const Status status = get_status(simulator.run_until_ready(manager.drain_node(drain, 30s)));
   EXPECT_THAT(std::string(status.get_message()), testing::HasSubstr("depend on its replica"));
+  admin::v1::RemoveNodeRequest removal;
+  removal.set_name("storage0");
+  EXPECT_EQ(call_manager(&Manager::remove_node, removal, 5s).get_status().get_code(),
+            ErrorCode::kTimeout);
   cluster.start_node(cluster.get_node("storage4"));
   ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
   cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);

@@ -1,7 +1,6 @@
 // I22 when the branch that a restore discards has moved data to another storage node.
 
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -35,16 +34,20 @@ class DiscardedMapRestoreTest : public RestoreTest {
     start_nodes(NodeType::kHost);
     cluster.permit_data_errors();
   }
+
+  void expect_current_data() {
+    for (std::size_t index = 0; index < get_volumes().size(); ++index) {
+      ASSERT_OK(change_attachment(index, "host3"));
+      ASSERT_OK(run_step("read", get_volumes()[index]->find_attached_guest()->read_whole_volume()));
+    }
+    ASSERT_OK(check_histories());
+  }
 };
 
 TEST_F(DiscardedMapRestoreTest, WritesAreFoundWithoutOneOfTheirNodes) {
   cluster.start_node(cluster.get_node("storage4"));
   ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
-  for (std::size_t index = 0; index < get_volumes().size(); ++index) {
-    ASSERT_OK(change_attachment(index, "host3"));
-    ASSERT_OK(run_step("read", get_volumes()[index]->find_attached_guest()->read_whole_volume()));
-  }
-  ASSERT_OK(check_histories());
+  expect_current_data();
 }
 
 TEST_F(DiscardedMapRestoreTest, VolumesAreRefusedUntilTheirNodesReturn) {
@@ -63,9 +66,11 @@ TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
   cluster.crash_node(cluster.get_node("storage4"), CrashMode::kProcessKill);
   simulator.run_for(10s);
   read_surviving_data();
-  expect_at_most("discarded_branch_serves_stale_data",
-                 get_volumes()[0]->get_history().check_history().is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    ASSERT_OK(volume->get_history().check_history());
+  }
+  cluster.start_node(cluster.get_node("storage4"));
+  expect_current_data();
 }
 
 }  // namespace

@@ -508,6 +508,33 @@ class RestorePlanner {
     store_record(plan_.values, key, *cluster);
   }
 
+  // They joined on a discarded branch. The map must list them for reads to wait for their data.
+  void add_unlisted_shards(proto::PlacementMap& map) const {
+    std::set<ReportingShard> listed_shards;
+    for (const proto::PlacementShard& shard : map.shards()) {
+      listed_shards.emplace(shard.node_name(), shard.shard_index());
+    }
+    for (const auto& [shard, report] : input_.reports) {
+      const auto& entries = report.recent_entries();
+      const auto entry =
+          std::ranges::find(entries, make_node_key(shard.first), &proto::MetadataEntry::key);
+      proto::NodeRecord node;
+      if (listed_shards.contains(shard) || report.position().is_provisional() ||
+          input_.lost_nodes.contains(shard.first) || entry == entries.end() ||
+          !node.ParseFromString(entry->value()) || node.role() != proto::NODE_ROLE_STORAGE ||
+          std::cmp_greater_equal(shard.second, node.shards_size())) {
+        continue;
+      }
+      proto::PlacementShard& added = *map.add_shards();
+      added.set_id(static_cast<std::uint32_t>(map.shards_size() - 1));
+      added.set_node_name(shard.first);
+      added.set_shard_index(shard.second);
+      added.set_rack(node.rack());
+      added.set_address(node.shards(static_cast<int>(shard.second)).address());
+      added.set_is_suspended(true);
+    }
+  }
+
   Status advance_placement_map() {
     if (!plan_.values.contains(kMapKey)) {
       return {};
@@ -517,9 +544,13 @@ class RestorePlanner {
       return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
     }
     if (!general_cause_.empty() || is_map_outdated_) {
+      if (general_cause_.empty() && has_discarded_branch_) {
+        add_unlisted_shards(map);
+      }
       placement::mark_map_unproven(map);
       // Any replica may have been in sync in a later map.
       for (proto::PlacementGroup& group : *map.mutable_groups()) {
+        group.set_needs_every_write(general_cause_.empty());
         for (const proto::Replica& replica : group.replicas()) {
           if (!placement::is_in_sync(replica)) {
             placement::retain_shard(group, replica.shard_id(), map.version());
