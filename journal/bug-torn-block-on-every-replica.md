@@ -34,3 +34,4 @@ misses, with 0.895. Requiring the backlog to last 0.3 s worked too, but lowered 
 selected replica's device is lost in the same power loss, the other two may be torn.
 
 **Tests.** `TornBlockTest` and `ChunkStoreTest.CrashDamagesNoBlockOfProtectedUpdates`, which also opens journals of version 2.
+`TornBlockTest.PowerLossOnFullFileSystemsLeavesEveryBlockReadable` is an expected failure.
