@@ -19,8 +19,7 @@ double compute_price(BackgroundCongestion congestion) {
 }  // namespace
 
 BackgroundCongestion BackgroundPacer::get_local_congestion() {
-  const PriceController& price = scheduler_.update_price();
-  return {price.get_spare_fraction(), price.get_congestion().floor_divisor};
+  return {scheduler_.update_price().get_spare_fraction()};
 }
 
 Future<RequestTag> BackgroundPacer::admit_transfer() {
@@ -41,7 +40,8 @@ RequestTag BackgroundPacer::charge_cost(std::uint64_t cost) {
       std::max(kMinFloorIops, kFloorFraction * scheduler_.update_price().get_capacity_iops());
   pacer_.set_options({.paid_iops = floor_iops, .weight = kWeightFactor * floor_iops});
   const double price = std::max(compute_price(local), compute_price(source_) / kSourceDivisor);
-  const Congestion congestion{price, std::max(local.floor_divisor, source_.floor_divisor)};
+  // This floor is a share of the capacity, so the divisor of the paid rates does not apply.
+  const Congestion congestion{price};
   return {.slack = pacer_
                        .charge_request(Traffic::kRead, static_cast<double>(cost), congestion,
                                        loop_.get_time())

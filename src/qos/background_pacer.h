@@ -10,7 +10,6 @@ namespace twinblk::qos {
 // What traffic without a weight needs to know of a shard.
 struct BackgroundCongestion {
   double spare_fraction = 1;
-  double floor_divisor = 1;
 
   bool is_congested() const { return spare_fraction < 1; }
 };

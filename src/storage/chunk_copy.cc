@@ -134,10 +134,8 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
     }
     store.add_copied_bytes(get_total_size(response->payload));
     if (!source.is_urgent) {
-      pacer.charge_transfer(
-          count_paid_ios(get_total_size(response->payload)),
-          {1 - qos::clamp_signal(response->body.floor_fraction(), 0, 1),
-           qos::clamp_signal(response->body.floor_divisor(), 1, qos::kMaxFloorDivisor)});
+      pacer.charge_transfer(count_paid_ios(get_total_size(response->payload)),
+                            {1 - qos::clamp_signal(response->body.floor_fraction(), 0, 1)});
     }
     Result<ChunkContents> contents = decode_contents(*response, chunk_block_count, is_repair);
     CO_RETURN_IF_ERROR(contents);
@@ -193,7 +191,6 @@ Future<Result<Message<proto::CopyChunkResponse>>> serve_chunk_copy(
   response.body.set_zero_batch_number(result->contents.zero_version.batch_number);
   response.body.set_end_block(result->end_block);
   response.body.set_floor_fraction(static_cast<float>(1 - congestion.spare_fraction));
-  response.body.set_floor_divisor(static_cast<float>(congestion.floor_divisor));
   for (BlockRun& run : result->contents.runs) {
     proto::VersionRun& encoded = *response.body.add_runs();
     set_run(encoded, run.first_block, run.block_count, run.version);

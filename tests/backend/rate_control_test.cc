@@ -127,6 +127,20 @@ TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
   verify_no_eviction();
 }
 
+TEST(OversubscribedRebuildTest, CatchUpKeepsItsShareWhenPaidRatesFarExceedTheCapacity) {
+  TenantLoad load(std::vector<TenantOptions>(
+      6, {.paid_iops = 2000, .is_writing = true, .is_destage_urgent = true}));
+  load.set_total_iops(3000);
+  load.measure_for(3s);
+  BackendCluster& cluster = load.get_cluster();
+  cluster.stop_node(cluster.get_nodes()[0]);
+  load.get_device(0).wipe_contents();
+  cluster.start_node(cluster.get_nodes()[0]);
+  load.measure_for(1s);
+  // The least floor copies the 1,536 chunks in 96 s.
+  EXPECT_TRUE(cluster.wait_until_healthy(120s));
+}
+
 TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
   start_load(0.6);
   BackendCluster& cluster = load_.get_cluster();
