@@ -351,11 +351,11 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   blocked_cost_bytes_ += header.get_cost_bytes();
   const std::uint64_t initial_failure_count = failure_count_;
   Status status;
+  Future<Status> cancellation = position->cancellation.get_future();
   if (piece.is_partial()) {
-    Future<Status> cancellation = position->cancellation.get_future();
     Future<Status> merge = merge_partial_blocks(piece, position);
     co_await wait_for_any(merge, cancellation);
-    status = cancellation.is_ready() ? cancellation.take_value() : merge.take_value();
+    status = cancellation.is_ready() ? cancellation.get_value() : merge.take_value();
   }
   BlockData data;
   StageTicket ticket;
@@ -371,7 +371,11 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   } else if (status.is_ok()) {
     data = BlockData::from_bytes(piece.data);
   }
-  co_await wait_for_earlier_pieces(header.range, position);
+  Future<> turn = wait_for_earlier_pieces(header.range, position);
+  co_await wait_for_any(turn, cancellation);
+  if (!turn.is_ready()) {
+    status = cancellation.get_value();
+  }
   if (failure_count_ != initial_failure_count) {
     status = last_failure_;
   }

@@ -85,7 +85,7 @@ class WriteScheduler {
     BlockRange range;
     Origin origin;
     Condition unblocked;
-    Promise<Status> cancellation;  // Ends the wait for the edge reads.
+    Promise<Status> cancellation;  // Ends the wait for the edge reads or for earlier pieces.
   };
   using BlockedRanges = std::list<BlockedRange>;
 

@@ -176,6 +176,20 @@ TEST_F(WriteSchedulerTest, CancellationEndsAWriteThatWaitsForItsEdgeRead) {
   EXPECT_EQ(get_byte(0), 2);
 }
 
+TEST_F(WriteSchedulerTest, CancellationEndsAWriteBehindTheEdgeReadOfAnotherSubmitter) {
+  start_write(0, 512, 1);
+  Future<Status> closed_write =
+      scheduler.modify_range({0, kBlockSize}, create_filled_buffer(kBlockSize, 2), SubmitterId{7});
+  start_write(0, kBlockSize, 3);
+  scheduler.cancel_waiting_pieces(SubmitterId{7});
+  run_ready_coroutines();
+  ASSERT_TRUE(closed_write.is_ready());
+  EXPECT_EQ(closed_write.get_value().get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(commit_queue.get_record_count(), 0);
+  complete_read(0);
+  EXPECT_EQ(get_byte(0), 3);
+}
+
 TEST_F(WriteSchedulerTest, FailedEdgeReadFailsOnlyItsOwnWrite) {
   start_write(0, 512, 1);
   start_write(512, 512, 2);
