@@ -18,6 +18,7 @@ Like the other evidence about maps, this misses a change in a branch's last 3 s 
 ## Test
 
 `DiscardedMapRestoreTest`, and `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand`.
+`MapChangeOfTheLastSecondsIsNoticed` is an expected failure.
 
 ## Costs
 

@@ -99,22 +99,51 @@ TEST_F(AddedKeeperTest, DrainOfSilentKeepersDoesNotReplaceTheirQuorum) {
   create_unconfirmed_volume("first");
 }
 
-TEST_F(AddedKeeperTest, UndrainThatOnlyItsNodeHasConfirmedOutlastsARollback) {
-  cluster.add_node(NodeType::kStorage, "rack0");
-  simulator.run_for(3s);
+// storage4 alone has confirmed its undrain.
+class UndrainedKeeperTest : public AddedKeeperTest {
+ protected:
+  void SetUp() override {
+    cluster.add_node(NodeType::kStorage, "rack0");
+    simulator.run_for(3s);
+    drain.set_name("storage4");
+    ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
+    replace_keepers({"storage1", "storage2"});
+    undrain.set_name("storage4");
+    ASSERT_OK(get_status(call_manager(&Manager::undrain_node, undrain, 5s)));
+  }
+
+  void roll_back_etcd() {
+    run_only({"storage1", "storage2"}, etcd_snapshot);
+    create_spare_volume("second");
+  }
+
+  bool is_draining_after_restore() {
+    std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::start_nodes, this));
+    EXPECT_TRUE(restore_backup().is_ok());
+    const KeyValue entry = cluster.get_metadata_server().read_key(make_node_key("storage4"));
+    return parse_record<proto::NodeRecord>(entry)->is_draining();
+  }
+
   admin::v1::DrainNodeRequest drain;
-  drain.set_name("storage4");
-  ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
-  replace_keepers({"storage1", "storage2"});
   admin::v1::UndrainNodeRequest undrain;
-  undrain.set_name("storage4");
-  ASSERT_OK(get_status(call_manager(&Manager::undrain_node, undrain, 5s)));
-  create_without({"storage1", "storage2"}, KeyValueList(etcd_snapshot));
-  create_spare_volume("second");
-  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::start_nodes, this));
-  ASSERT_OK(get_status(restore_backup()));
-  const KeyValue entry = cluster.get_metadata_server().read_key(make_node_key("storage4"));
-  EXPECT_FALSE(parse_record<proto::NodeRecord>(entry)->is_draining());
+};
+
+TEST_F(UndrainedKeeperTest, UndrainOutlastsARollback) {
+  roll_back_etcd();
+  EXPECT_FALSE(is_draining_after_restore());
+}
+
+TEST_F(UndrainedKeeperTest, DrainAfterTheRollbackRemains) {
+  roll_back_etcd();
+  ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
+  expect_at_most("restore_undoes_repeated_drain", is_draining_after_restore() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+TEST_F(UndrainedKeeperTest, RepeatedUndrainSucceeds) {
+  expect_at_most("restore_undoes_repeated_drain",
+                 call_manager(&Manager::undrain_node, undrain, 5s).is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRefusal) {

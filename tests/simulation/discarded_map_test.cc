@@ -1,6 +1,7 @@
 // I22 when the branch that a restore discards has moved data to another storage node.
 
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 // etcd.
 class DiscardedMapRestoreTest : public RestoreTest {
  protected:
-  void SetUp() override {
+  void write_on_discarded_branch(Duration write_duration = 20s, Duration trim_duration = 15s) {
     const std::vector<std::string> outdated_names{"storage1", "storage2", "storage3"};
     cluster.crash_node(cluster.get_node("storage3"), CrashMode::kProcessKill);
     simulator.run_for(30s);  // storage0 then has every group.
@@ -18,11 +19,11 @@ class DiscardedMapRestoreTest : public RestoreTest {
     }
     take_backups();
     cluster.add_node(NodeType::kStorage, "rack1");
-    simulator.run_for(20s);
+    simulator.run_for(write_duration);
     for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
       volume->set_enabled(false);
     }
-    simulator.run_for(15s);  // The hosts destage and trim.
+    simulator.run_for(trim_duration);  // The hosts destage and trim.
     crash_nodes(NodeType::kHost);
     crash_nodes(NodeType::kStorage);
     replace_etcd(etcd_snapshot, {NodeType::kManager});
@@ -45,12 +46,14 @@ class DiscardedMapRestoreTest : public RestoreTest {
 };
 
 TEST_F(DiscardedMapRestoreTest, WritesAreFoundWithoutOneOfTheirNodes) {
+  write_on_discarded_branch();
   cluster.start_node(cluster.get_node("storage4"));
   ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
   expect_current_data();
 }
 
 TEST_F(DiscardedMapRestoreTest, VolumesAreRefusedUntilTheirNodesReturn) {
+  write_on_discarded_branch();
   EXPECT_EQ(restore_backup({"storage0", "storage4"})->refused_volumes_size(), 3);
   start_nodes(NodeType::kStorage);
   ASSERT_OK(get_status(restore_backup()));
@@ -61,6 +64,7 @@ TEST_F(DiscardedMapRestoreTest, VolumesAreRefusedUntilTheirNodesReturn) {
 }
 
 TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
+  write_on_discarded_branch();
   cluster.start_node(cluster.get_node("storage4"));
   ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
   cluster.crash_node(cluster.get_node("storage4"), CrashMode::kProcessKill);
@@ -71,6 +75,15 @@ TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
   }
   cluster.start_node(cluster.get_node("storage4"));
   expect_current_data();
+}
+
+TEST_F(DiscardedMapRestoreTest, MapChangeOfTheLastSecondsIsNoticed) {
+  write_on_discarded_branch(1s, 1900ms);
+  ASSERT_OK(get_status(restore_backup({"storage0", "storage4"})));
+  read_surviving_data();
+  expect_at_most("discarded_branch_serves_stale_data",
+                 get_volumes()[0]->get_history().check_history().is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // I22: a rollback across a branch with two terms that only the hosts know.
 
+#include "manager/store/records.h"
+#include "metadata/lease_transitions.h"
 #include "simulation/restore_fixture.h"
 #include "targets/target_check.h"
 
@@ -146,6 +148,28 @@ TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
   resume_and_restore();
   expect_at_most("host_attachment_is_refused",
                  show_volume("volume1")->attached_host() == "host2" ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+TEST_F(HostBranchRestoreTest, FencedHostAcknowledgesNoWriteWhileNoWitnessRuns) {
+  const std::uint64_t volume_id = show_volume("volume0")->id();
+  stop_keepers();
+  cluster.get_fabric().set_isolated("host0", true);
+  const auto record = parse_record<proto::VolumeRecord>(
+      cluster.get_metadata_server().read_key(make_volume_key(volume_id)));
+  SimulatedNode& spare = cluster.get_node(has_copy_on_host(*record, "host1") ? "host2" : "host1");
+  cluster.set_paused(spare, true);
+  ASSERT_OK(change_attachment(0, "host3"));
+  roll_back_etcd();
+  cluster.get_fabric().reset_connections("host0");
+  cluster.get_fabric().set_isolated("host0", false);
+  cluster.set_paused(cluster.get_node("host0"), false);
+  cluster.set_paused(spare, false);
+  get_volumes()[0]->set_enabled(true);
+  simulator.run_for(10s);
+  const Status status = get_volumes()[0]->get_history().check_history();
+  expect_at_most("rollback_without_witness_ends_fence",
+                 status.get_message().starts_with("a fenced session acknowledged") ? 1 : 0, 0,
                  ExpectedFailure{.regression_limit = 1});
 }
 
