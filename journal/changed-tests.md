@@ -191,6 +191,29 @@ A second reader found the check the same, but nothing asserts that the command t
 64 KiB. It now has the default 4 MiB, with the same requests and limit. A second reader saw it fail without its fix
 (41 ms against 20), but could not show that it is as sensitive as before.
 
+## Changes after commit bdb7162
+
+Second readers (models) read the differences that they had not written. They ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ErrorChecker`, `restore_faults.cc` | Two seeds refused a volume as the failure model permits ([error-oracle](error-oracle.md)) | The checker and the injector were wrong; otherwise as strict |
+| `QueryOmitsGroupsWithoutDevices` | Replaced by `QueryWaitsForGroupsWithoutDevices` | It required the bug |
+| `EarlierReleaseRecoversLog*` | An old host gets no lease before the destage, and one afterwards | Accepted: the expected failure asked released code to change |
+| `FleetTest.OversubscribedVolumes*`, `MixedGuestsKeepPaidRate*`, `OversubscribedWritersKeepTheirShare*` | They derive the devices' speed from 3.25 operations for each write instead of 3 | The devices are 6 to 8% faster, which is [the fix's cost](bug-torn-block-on-every-replica.md). The load keeps its ratio, but the oversubscribed case is **about 1% looser** |
+| `WriterWithABudgetOfTwoSeconds*` | Four hosts, and different mirrors | Accepted. It failed on half of the seeds, whose shared mirror left 1 s; `BudgetBelowOneSecond*` has that case |
+| `ImageCacheTest.HalfWritten*` | One shard on each storage node, and a lower bound | **Narrower.** After an objection, the old setup is the expected failure `EqualWeightsGetEqualRates*` |
+| `AddedKeeperTest`, `OldKeeperTest`, `SecondRefusalTest`, `ForeignBackupTest`, `KeeperQuorumTest`, the random lift test, the manager's fixture | Setups that depended on the bugs were replaced, and cases added | As strict |
+| `MigrationThatWasPrepared*`, `TrimPointOfReturningCopy*` | The source's guest pauses; the owner is drained first | As strict |
+| `test_stalled_log_reader.py`, `test_paused_guest.py`, `test_guest_survives_a_crash_*`, `SavedReservationTest` | They follow the new behaviour | As strict or stricter |
+| `ReadCacheRandomTest` | 80 seeds instead of 40, which no longer reached an injected error | A superset |
+| `test_format_versions.py` | The unsupported storage version is 4 | As strict |
+
+Nobody read `BackendFixture::find_stamp`, the ports of six reproducers, or the exemptions of the new `BranchesOf*` and
+`RepeatedRefusals*`. The first skips the requests of a volume that ends refused, which `FencedHostAcknowledgesNoWrite*` covers.
+
+The 487 directed simulations that take under a second also passed with `TWINBLK_TEST_SEED` from 2 to 25, at db99321.
+
 ## Accepted losses
 
 - Fixed seeds select other interleavings after each change of the random sequence, so
