@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -122,18 +123,32 @@ bool has_lock_of_ended_process(const std::filesystem::path& path) {
     return false;
   }
   // A line is "1: FLOCK ADVISORY WRITE PID MAJOR:MINOR:INODE 0 EOF".
+  const std::string inode = fmt::format(":{}", file_status.st_ino);
+  const std::string device =
+      fmt::format("{:02x}:{:02x}", major(file_status.st_dev), minor(file_status.st_dev));
+  bool has_running_candidate = false;
+  bool has_ended_owner = false;
   std::ifstream locks("/proc/locks");
   for (std::string line; std::getline(locks, line);) {
     std::string field;
     std::string pid;
     std::istringstream(line) >> field >> field >> field >> field >> pid >> field;
+    if (!field.ends_with(inode)) {
+      continue;
+    }
     // A zombie has no executable.
-    if (field.ends_with(fmt::format(":{}", file_status.st_ino)) &&
-        (access(fmt::format("/proc/{}/exe", pid).c_str(), F_OK) == 0 || errno != ENOENT)) {
+    const bool is_running =
+        access(fmt::format("/proc/{}/exe", pid).c_str(), F_OK) == 0 || errno != ENOENT;
+    if (field != device + inode) {
+      has_running_candidate |= is_running;
+    } else if (is_running) {
       return false;
+    } else {
+      has_ended_owner = true;
     }
   }
-  return true;
+  // On Btrfs and overlayfs, the line's device can differ from st_dev.
+  return has_ended_owner || !has_running_candidate;
 }
 
 Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {

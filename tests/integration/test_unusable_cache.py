@@ -1,5 +1,6 @@
 """A host starts and stops whatever the state of its cache device."""
 
+import fcntl
 import os
 import re
 import signal
@@ -9,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from faulty_disk import FaultyDisks
-from local_cluster import KIB, MIB, LocalCluster, wait_until
+from local_cluster import KIB, MIB, LocalCluster, run_program, wait_until
+from namespaces import enter_namespace
 from nbd_client import verify_bytes, write_bytes
 from test_cache_device import get_device_path, overwrite_start, wait_until_reported_failed
 
@@ -51,6 +53,29 @@ def test_host_serves_without_an_unusable_device(
     if fault == "lock_of_dead_process":
         cluster.wait_until_healthy()
         verify_bytes(volume.nbd_uri, data + data)
+
+
+def test_lock_on_another_file_system_is_not_taken_for_that_of_the_device(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    path = get_device_path(cluster, "host0")
+    cluster.kill_nodes(["host0"])
+    file_paths = [tmp_path / name / "file" for name in ("device", "other")]
+    with enter_namespace("mnt"):
+        for file_path in file_paths:
+            file_path.parent.mkdir()
+            run_program("mount", "-t", "tmpfs", "tmpfs", file_path.parent)
+            file_path.touch()
+        assert file_paths[0].stat().st_ino == file_paths[1].stat().st_ino
+        path.unlink()
+        path.symlink_to(file_paths[0])
+        with path.open("rb") as device, file_paths[1].open("rb") as other:
+            subprocess.run(["flock", "0"], stdin=device, check=True)
+            fcntl.flock(other, fcntl.LOCK_EX)
+
+            cluster.start_node("host0")
+
+            wait_until_reported_failed(cluster, "host0", path)
 
 
 def test_stop_abandons_the_operations_of_a_hung_device(
