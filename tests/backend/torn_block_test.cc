@@ -72,5 +72,25 @@ TEST_F(TornBlockTest, PowerLossOnFullFileSystemsLeavesEveryBlockReadable) {
                  ExpectedFailure{.regression_limit = 1});
 }
 
+// journal/bug-handoff-tears-every-replica.md
+TEST_F(TornBlockTest, PowerLossAfterHandoffLeavesEveryBlockReadable) {
+  start_three_nodes();
+  bool is_readable = true;
+  std::uint64_t epoch = 1;
+  for (Duration delay = 1ms; delay < 30ms && is_readable; delay += 1ms) {
+    ASSERT_TRUE(cluster_->wait_until_healthy());
+    write_blocks(kRange, 1);
+    cluster_->stop_node(get_node(0));
+    Future<Status> write = start_write(kRange, 2);
+    ASSERT_FALSE(completes_within(write, 50ms));
+    write = {};
+    volume_ = open_volume(*host_, Epoch{++epoch});
+    interrupt_overwrite(3, delay);
+    is_readable = get_simulator().run_until_ready(volume_->read(kRange)).is_ok();
+  }
+  expect_at_most("failed_read_count", is_readable ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 }  // namespace
 }  // namespace twinblk::testing
