@@ -186,6 +186,12 @@ void apply_inventories(proto::PlacementMap& map, std::span<const ShardObservatio
     }
     std::vector<std::uint32_t> shard_ids = list_unmerged_holders(group, observations);
     shard_ids.insert(shard_ids.end(), unreported_ids.begin(), unreported_ids.end());
+    // A replica that missed the poll may be caught up without having merged the holders.
+    for (const Replica& replica : group.replicas()) {
+      if (is_in_sync(replica) && !observations[replica.shard_id()].status) {
+        shard_ids.push_back(replica.shard_id());
+      }
+    }
     if (!follows_restore && !must_wait_for_shards(map, group, shard_ids)) {
       group.set_is_unproven(false);
       group.set_version(map.version());
