@@ -9,4 +9,8 @@ Not confirmed. The messages imply that the empty etcd had a placement map, which
 
 ## Status
 
-Open, without a directed test; no fix was tried. The documented step for that state is to empty etcd again and restore.
+Open; no fix was tried. The documented step for that state is to empty etcd again and restore.
+
+## Test
+
+`EmptiedEtcdTest` runs that seed as an expected failure. Two directed scenarios did not reproduce it.

@@ -10,3 +10,4 @@ Not confirmed. Those groups may have moved entirely to the temporary devices, wh
 ## Status
 
 Open, without a test; no fix was tried.
+The same exchange of devices in the backend simulator, with and without an unproven map and with seven durations, left every block readable.

@@ -7,6 +7,7 @@
 #include "simulation/restore_fixture.h"
 #include "simulation/simulated_journal_file.h"
 #include "simulation/simulated_migration.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -16,16 +17,27 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+Status run_restore_faults(std::uint64_t seed) {
+  ScenarioOptions options{.volumes{2, {.size_bytes = 128 * kKiB, .max_think_time = 1s}}};
+  options.cluster.max_shard_count = 2;
+  options.cluster.destage_delay = seed % 2 == 0 ? 200ms : 20s;
+  RestoreScenario scenario(seed, options);
+  RETURN_IF_ERROR(scenario.start_volumes());
+  RETURN_IF_ERROR(inject_restore_faults(scenario));
+  return scenario.check_histories();
+}
+
 TEST(RandomRestoreTest, ReplacedEtcdAndDisturbedRestoresUndoNoConfirmedCommand) {
-  expect_seeds_pass([](std::uint64_t seed) {
-    ScenarioOptions options{.volumes{2, {.size_bytes = 128 * kKiB, .max_think_time = 1s}}};
-    options.cluster.max_shard_count = 2;
-    options.cluster.destage_delay = seed % 2 == 0 ? 200ms : 20s;
-    RestoreScenario scenario(seed, options);
-    RETURN_IF_ERROR(scenario.start_volumes());
-    RETURN_IF_ERROR(inject_restore_faults(scenario));
-    return scenario.check_histories();
-  });
+  expect_seeds_pass(run_restore_faults);
+}
+
+// Only this seed's schedule is known to show the bug, so a pass after other changes proves no fix.
+TEST(EmptiedEtcdTest, AcceptsTheOwnBackupAfterADetectedRollback) {
+  configure_log();
+  const Status status = run_restore_faults(80289);
+  expect_at_most("emptied_etcd_rejects_own_backup",
+                 status.get_message().starts_with("the backup has cluster_id=") ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 class RestoreFaultTest : public RestoreTest {
