@@ -53,3 +53,4 @@ small fix needs a second reader as much as a large one.
 Later batches repeated this. [lift-drops-new-placement-map](bug-lift-drops-new-placement-map.md) read zeroes although a
 random model test covered the lift, and [unverified-seal-discards-log](bug-unverified-seal-discards-log.md) lost a write
 after a rollback had been detected. Fixes that make something wait for evidence most often added a stall elsewhere.
+[rebuilt-bad-block-fails-reads](bug-rebuilt-bad-block-fails-reads.md) turned one error into a wait, and caused three such bugs.
