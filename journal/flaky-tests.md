@@ -32,3 +32,13 @@ that did not answer. None hung, so a long stall explains a failure, but not that
 appeared. It sent SIGSTOP and paused the guest without waiting. A process stops only once one thread has taken the signal, so the
 shard had probably answered already. That cause is inferred, not reproduced. The test now waits for the stop, with the same
 assertions, and passed 16 of 16 runs on a saturated machine.
+
+## A learner that etcd could not promote
+
+`QuorumReturnsIfTheOthersRestartBeforeAPromotedMemberAnswers` failed once in CI's ASan stage, in its setup. It took a learner's
+published name as proof that the learner had the log, then ended that etcd and paused its successor. But the name is only a forwarded
+proposal. With a slow sync the learner had acknowledged nothing, and etcd promotes only at 90% of the leader's index. The product is
+not affected, since there the successor runs and catches up.
+
+With 300 ms added to each `fdatasync` of the first etcd (`strace -e inject`), 6 of 6 runs failed at the same line. The setup now waits
+for three further entries in the learner's log, and 6 of 6 pass. Without the fix that it guards, 4 of 4 still fail at the last assertion.

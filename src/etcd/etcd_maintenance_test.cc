@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "etcd/etcd_process.h"
+#include "etcd/raft_log.h"
 #include "etcd/test_cluster.h"
 
 namespace twinblk {
@@ -105,6 +106,10 @@ TEST_F(EtcdMaintenanceTest, SilentLearnerDoesNotKeepARestartedMemberOut) {
 
 TEST_F(EtcdMaintenanceTest, QuorumReturnsIfTheOthersRestartBeforeAPromotedMemberAnswers) {
   start_cluster(3);
+  // etcd promotes a learner that has acknowledged 90% of the log, so the last entries must be few.
+  for (int index = 0; index < 60; ++index) {
+    write_key("key", "value");
+  }
   kill_member(0);
   // The initializing etcd pauses its wrapper, and so publishes its name. The real one pauses
   // itself.
@@ -120,6 +125,15 @@ TEST_F(EtcdMaintenanceTest, QuorumReturnsIfTheOthersRestartBeforeAPromotedMember
   };
   ASSERT_TRUE(wait_until_paused(0));
   ASSERT_TRUE(wait_for_role(/*is_learner=*/true));
+  // The name does not imply an acknowledgement. A member sends one before it logs the next entries.
+  const auto get_position = [this](int index) {
+    return *read_raft_log_position(get_etcd_directory(get_options(index)));
+  };
+  for (int round = 0; round < 3; ++round) {
+    write_key("key", "value");
+    const RaftLogPosition position = std::max(get_position(1), get_position(2));
+    ASSERT_TRUE(wait_until([&] { return get_position(0) >= position; }));
+  }
   signal_member(0, SIGCONT);
   ASSERT_TRUE(wait_until_paused(0));
   ASSERT_TRUE(wait_for_role(/*is_learner=*/false));

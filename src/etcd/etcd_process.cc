@@ -19,7 +19,6 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
-// Covers the transfer of a snapshot.
 
 std::vector<std::string> make_etcd_arguments(const EtcdMemberOptions& options,
                                              const InitialCluster& cluster) {
