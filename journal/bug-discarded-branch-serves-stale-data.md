@@ -13,13 +13,16 @@ outdated replicas served reads until they had merged the other holders.
 Each write is on two nodes, so the check also runs with one missing. With more, every volume is refused if the discarded branch changed the map, which positions
 now show. An unproven group serves no read until every reachable node has reported its groups and the replicas have merged them.
 
-Like the other evidence about maps, this misses a change in a branch's last 3 s if two nodes are lost.
+At first, positions showed a change only after 3 s, like `map_version`, and a restore with two lost nodes missed the changes of a
+branch's last seconds. That delay keeps a lagging replica from looking outdated, which cannot apply to another branch. `map_revision`
+is now that of the latest map that the manager has watched or read, and a node fetches a position with every map from a manager.
 
 ## Test
 
 `DiscardedMapRestoreTest`, and `RandomRestoreTest.BranchesOfTheHistoryUndoNoConfirmedCommand`.
-`MapChangeOfTheLastSecondsIsNoticed` is an expected failure.
+`MapChangeOfTheLastSecondsIsNoticed` was an expected failure.
 
 ## Costs
 
-After such a restore, backend reads wait for 1.5 s and the merge.
+After such a restore, backend reads wait for 1.5 s and the merge. With two lost nodes, any change of the map on the
+discarded branch causes a refusal, even one that moved no data.

@@ -287,8 +287,10 @@ Status NodeJournal::accept_position(const proto::MetadataPosition& position) {
   const bool is_later = is_new_generation || position.revision() > position_.revision();
   const std::uint64_t map_version =
       std::max(position.map_version(), is_new_generation ? 0 : position_.map_version());
+  const Revision map_revision =
+      std::max(position.map_revision(), is_new_generation ? 0 : position_.map_revision());
   if (is_later || latest_revision > position_.latest_revision() ||
-      map_version > position_.map_version()) {
+      map_version > position_.map_version() || map_revision > position_.map_revision()) {
     proto::JournalUpdate update;
     *update.mutable_position() = is_later ? position : position_;
     if (update.position().latest_revision() < latest_revision) {
@@ -298,8 +300,7 @@ Status NodeJournal::accept_position(const proto::MetadataPosition& position) {
           other.has_latest_proof() ? other.latest_proof() : other.proof();
     }
     update.mutable_position()->set_map_version(map_version);
-    update.mutable_position()->set_map_revision(
-        (position.map_version() == map_version ? position : position_).map_revision());
+    update.mutable_position()->set_map_revision(map_revision);
     record_update(std::move(update));
   }
   if (!options_.keeps_replica) {

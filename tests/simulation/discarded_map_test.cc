@@ -1,7 +1,6 @@
 // I22 when the branch that a restore discards has moved data to another storage node.
 
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -36,6 +35,15 @@ class DiscardedMapRestoreTest : public RestoreTest {
     cluster.permit_data_errors();
   }
 
+  void expect_lift_with_current_data() {
+    start_nodes(NodeType::kStorage);
+    ASSERT_OK(get_status(restore_backup()));
+    simulator.run_for(20s);
+    EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
+    read_surviving_data();
+    ASSERT_OK(check_histories());
+  }
+
   void expect_current_data() {
     for (std::size_t index = 0; index < get_volumes().size(); ++index) {
       ASSERT_OK(change_attachment(index, "host3"));
@@ -55,12 +63,7 @@ TEST_F(DiscardedMapRestoreTest, WritesAreFoundWithoutOneOfTheirNodes) {
 TEST_F(DiscardedMapRestoreTest, VolumesAreRefusedUntilTheirNodesReturn) {
   write_on_discarded_branch();
   EXPECT_EQ(restore_backup({"storage0", "storage4"})->refused_volumes_size(), 3);
-  start_nodes(NodeType::kStorage);
-  ASSERT_OK(get_status(restore_backup()));
-  simulator.run_for(20s);
-  EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
-  read_surviving_data();
-  ASSERT_OK(check_histories());
+  expect_lift_with_current_data();
 }
 
 TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
@@ -79,11 +82,8 @@ TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
 
 TEST_F(DiscardedMapRestoreTest, MapChangeOfTheLastSecondsIsNoticed) {
   write_on_discarded_branch(1s, 1900ms);
-  ASSERT_OK(get_status(restore_backup({"storage0", "storage4"})));
-  read_surviving_data();
-  expect_at_most("discarded_branch_serves_stale_data",
-                 get_volumes()[0]->get_history().check_history().is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(restore_backup({"storage0", "storage4"})->refused_volumes_size(), 3);
+  expect_lift_with_current_data();
 }
 
 }  // namespace

@@ -110,10 +110,10 @@ proto::MetadataPosition GuardedStore::get_position() const {
   position.set_latest_revision(latest_revision_);
   position.set_is_provisional(!has_placement_map(replica_));
   position.set_deletion_revision(replica_.find_entry(kDeletionKey).revision);
-  for (const auto& [version, change] : map_changes_) {
-    if (loop_.get_time() >= change.time + kMaxReplicaLag) {
+  position.set_map_revision(latest_map_revision_);
+  for (const auto& [version, delivery_time] : map_changes_) {
+    if (loop_.get_time() >= delivery_time + kMaxReplicaLag) {
       position.set_map_version(version);
-      position.set_map_revision(change.revision);
     }
   }
   return position;
@@ -172,6 +172,7 @@ Future<Result<KeyValue>> GuardedStore::read_key(std::string key) {
   CO_RETURN_IF_ERROR(finish_operation(start_revision, entry->revision, entry->read_revision));
   entry->revision = add_base(entry->revision);
   entry->read_revision = add_base(entry->read_revision);
+  record_map_revision(*entry);  // A manager serves a map before its watch delivers it.
   co_return std::move(entry);
 }
 
@@ -426,6 +427,8 @@ Future<Status> GuardedStore::load_snapshot() {
   replica_ = {};
   history_ = {};
   map_changes_.clear();
+  latest_map_version_ = 0;
+  latest_map_revision_ = 0;
   history_.generation = *std::move(generation);
   latest_revision_ = 0;
   load_time_ = loop_.get_time();
@@ -451,13 +454,23 @@ Future<Status> GuardedStore::apply_next_changes() {
   co_return needs_snapshot_ ? Status() : apply_entries(*std::move(list));
 }
 
-void GuardedStore::record_map_version(const KeyValue& entry) {
-  const TimePoint now = loop_.get_time();
-  if (std::uint64_t version = 0; absl::SimpleAtoi(entry.value.value_or(""), &version)) {
-    map_changes_.emplace(version, MapChange{entry.revision, now});
+std::uint64_t GuardedStore::record_map_revision(const KeyValue& entry) {
+  std::uint64_t version = 0;
+  if (entry.key != "placement/version" || !absl::SimpleAtoi(entry.value.value_or(""), &version)) {
+    return 0;
   }
+  if (version > latest_map_version_) {
+    latest_map_version_ = version;
+    latest_map_revision_ = entry.revision;
+  }
+  return version;
+}
+
+void GuardedStore::record_map_delivery(std::uint64_t version) {
+  const TimePoint now = loop_.get_time();
+  map_changes_.emplace(version, now);
   while (map_changes_.size() > 1 &&
-         now >= std::next(map_changes_.begin())->second.time + kMaxReplicaLag) {
+         now >= std::next(map_changes_.begin())->second + kMaxReplicaLag) {
     map_changes_.erase(map_changes_.begin());
   }
 }
@@ -467,8 +480,8 @@ Status GuardedStore::apply_entries(KeyValueList list) {
   for (KeyValue& entry : list.entries) {
     has_history_changed = has_history_changed || entry.key.starts_with(kHistoryKeyPrefix);
     entry.revision = add_base(entry.revision);
-    if (entry.key == "placement/version") {
-      record_map_version(entry);
+    if (const std::uint64_t version = record_map_revision(entry); version != 0) {
+      record_map_delivery(version);
     }
     replica_.apply_entry(std::move(entry));
   }

@@ -69,11 +69,6 @@ class GuardedStore final : public MetadataStore {
   Future<Result<MetadataHistory>> read_history();
 
  private:
-  struct MapChange {
-    Revision revision = 0;
-    TimePoint time;  // When the watch delivered it.
-  };
-
   Revision get_base() const;
   Revision add_base(Revision raw_revision) const;
   Future<Status> wait_until_usable();
@@ -93,7 +88,9 @@ class GuardedStore final : public MetadataStore {
   Future<Status> load_snapshot();
   Future<Status> apply_next_changes();
   Status apply_entries(KeyValueList list);
-  void record_map_version(const KeyValue& entry);
+  // Returns the version in `entry`, or zero if it is not that of the placement map's version.
+  std::uint64_t record_map_revision(const KeyValue& entry);
+  void record_map_delivery(std::uint64_t version);
 
   EventLoop& loop_;
   VerifiedStore raw_store_;
@@ -101,7 +98,9 @@ class GuardedStore final : public MetadataStore {
   MetadataReplica replica_;
   ClusterMembership membership_{replica_};
   MetadataHistory history_;
-  std::map<std::uint64_t, MapChange> map_changes_;  // By version.
+  std::map<std::uint64_t, TimePoint> map_changes_;  // When the watch delivered each version.
+  std::uint64_t latest_map_version_ = 0;
+  Revision latest_map_revision_ = 0;
   Revision loaded_revision_ = 0;
   TimePoint load_time_;
   proto::MetadataPosition read_position_;
