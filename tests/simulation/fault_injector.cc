@@ -43,6 +43,7 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
       {&FaultInjector::destage_volume, 2},
       {&FaultInjector::create_image, 16},
       {&FaultInjector::restart_host_as_planned, 8},
+      {&FaultInjector::delay_destage_past_restart, 4},
       {&FaultInjector::install_foreign_state, 4},
       {&FaultInjector::serve_stale_metadata, 6},
       {&FaultInjector::migrate_volume, 16},

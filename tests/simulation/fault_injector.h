@@ -84,6 +84,7 @@ class FaultInjector {
 
   // restart_faults.cc
   Future<> restart_host_as_planned();
+  Future<> delay_destage_past_restart();
   Future<> lose_host_during_planned_restart(SimulatedNode& lost_node);
 
   // Faults that remove one copy of data, one at a time (destructive_faults.cc).

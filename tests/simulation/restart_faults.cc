@@ -1,8 +1,11 @@
-// The part of FaultInjector that restarts hosts as planned.
+// The part of FaultInjector that restarts hosts.
+
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/probe.h"
@@ -57,6 +60,37 @@ Future<> FaultInjector::restart_host_as_planned() {
   if (should_move && !volume.is_changing_attachment()) {
     std::ignore = co_await volume.change_attachment(host, 10s);
   }
+}
+
+// Destage writes of a crashed owner arrive after it has restarted with a higher epoch. Its new
+// capability admits them, so only the chunks' versions fence them (I14).
+Future<> FaultInjector::delay_destage_past_restart() {
+  VolumeWorkload& volume = choose_volume();
+  if (volume.get_attached_host().empty()) {
+    co_return;
+  }
+  COUNT_PROBE("fault.delay_destage_past_restart");
+  SimulatedNode& owner = cluster_.get_node(volume.get_attached_host());
+  spdlog::info("fault: delaying the destage writes of {} past its restart", owner.name);
+  SimulatedFabric& fabric = cluster_.get_fabric();
+  const auto set_links_blocked = [&](bool is_blocked) {
+    for (const SimulatedNode* node : cluster_.list_nodes(NodeType::kStorage)) {
+      fabric.set_link_blocked(owner.name, node->name, is_blocked);
+    }
+  };
+  volume.start_burst();
+  set_links_blocked(true);
+  co_await loop_.sleep_for(20ms);
+  Future<Status> destage = volume.destage_volume(5s);
+  co_await loop_.sleep_for(50ms);
+  crash_if_permitted(owner, CrashMode::kProcessKill);
+  Duration& max_delay = fabric.get_options().max_retransmission_delay;
+  const Duration normal_delay = std::exchange(max_delay, 5s);
+  set_links_blocked(false);
+  max_delay = normal_delay;
+  cluster_.start_node(owner);
+  co_await loop_.sleep_for(5s);
+  std::ignore = co_await destage;
 }
 
 // `lost_node` loses power during the planned restart of another host. It then gets empty devices,
