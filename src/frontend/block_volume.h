@@ -34,6 +34,10 @@ inline BlockRange get_covering_blocks(ByteRange range) {
   return {first, divide_rounding_up(range.offset + range.size_bytes, kBlockSize) - first};
 }
 
+inline ByteRange to_byte_range(BlockRange blocks) {
+  return {blocks.first * kBlockSize, blocks.get_size_bytes()};
+}
+
 // Identifies the connection or queue that submitted a modification, by an address of its state.
 enum class SubmitterId : std::uintptr_t { kNone = 0 };
 

@@ -34,6 +34,13 @@ Future<Result<BufferList>> hold_permit(Future<Result<BufferList>> read, ReadWind
   co_return co_await read;
 }
 
+// `blocks` must overlap `range`.
+ByteRange limit_to_blocks(ByteRange range, BlockRange blocks) {
+  const std::uint64_t start = std::max(range.offset, blocks.first * kBlockSize);
+  const std::uint64_t end = std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
+  return {start, end - start};
+}
+
 std::uint64_t count_padding_ios(ByteRange range) {
   return count_paid_ios(get_covering_blocks(range).get_size_bytes()) -
          count_paid_ios(range.size_bytes);
@@ -114,7 +121,8 @@ void AttachedVolume::set_error(const Status& error) {
 
 template <typename T>
 Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQuery<T> forward,
-                                                    BlockRange range, Future<Result<T>> result) {
+                                                    ByteRange range, Future<Result<T>> result) {
+  const BlockRange blocks = get_covering_blocks(range);
   for (bool is_retry = false;; is_retry = true) {
     if (is_retry || (!result.is_pending() && !result.is_ready())) {
       while (error_.is_ok() && !is_serving()) {
@@ -123,7 +131,7 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
           continue;
         }
         const Semaphore::Permit permit =
-            co_await forwarded_blocks_.acquire(std::min(range.count, kForwardedSliceBlocks));
+            co_await forwarded_blocks_.acquire(std::min(blocks.count, kForwardedSliceBlocks));
         if (!link_.should_forward_reads()) {
           continue;
         }
@@ -133,7 +141,7 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
         }
       }
       CO_RETURN_IF_ERROR(error_);
-      result = std::invoke(query, session_->get_contents(), range);
+      result = std::invoke(query, session_->get_contents(), blocks);
     }
     if (!result.is_ready()) {
       Promise<void> cancellation;
@@ -161,15 +169,16 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
   }
 }
 
-Future<Result<BufferList>> AttachedVolume::read_blocks(BlockRange range) {
+Future<Result<BufferList>> AttachedVolume::read_blocks(ByteRange range) {
+  const BlockRange blocks = get_covering_blocks(range);
   Future<Result<BufferList>> result;
   if (error_.is_ok() && is_serving()) {
-    result = session_->get_contents().read_blocks(range);
+    result = session_->get_contents().read_blocks(blocks);
     // I6: the lease is checked after the data was read.
     if (result.is_ready() && result.get_value().is_ok() && is_serving()) {
       return result;
     }
-  } else if (range.count > kForwardedSliceBlocks && link_.should_forward_reads()) {
+  } else if (blocks.count > kForwardedSliceBlocks && link_.should_forward_reads()) {
     return forward_in_slices(range);
   }
   return query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks, range,
@@ -177,16 +186,17 @@ Future<Result<BufferList>> AttachedVolume::read_blocks(BlockRange range) {
 }
 
 Future<Result<BufferList>> AttachedVolume::read_partial_block(BlockRange range) {
-  Future<Result<BufferList>> read = read_blocks(range);
+  Future<Result<BufferList>> read = read_blocks(to_byte_range(range));
   admission_.record_overhead(read.is_ready() ? 0 : 1);
   return read;
 }
 
-Future<Result<BufferList>> AttachedVolume::forward_in_slices(BlockRange range) {
+Future<Result<BufferList>> AttachedVolume::forward_in_slices(ByteRange range) {
+  const BlockRange blocks = get_covering_blocks(range);
   SliceReads reads;
-  for (std::uint64_t first = range.first; first < range.get_end(); first += kForwardedSliceBlocks) {
+  for (std::uint64_t first = blocks.first; first < blocks.get_end(); first += kForwardedSliceBlocks) {
     reads.push_back(query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks,
-                                      range.intersect({first, kForwardedSliceBlocks})));
+                                      limit_to_blocks(range, {first, kForwardedSliceBlocks})));
   }
   return join_slices(std::move(reads));
 }
@@ -211,7 +221,7 @@ Future<Result<T>> AttachedVolume::query_for_peer(Query<T> query, BlockRange rang
   Promise<Result<T>> promise;
   Future<Result<T>> result = promise.get_future();
   peer_queries_.add_task(
-      answer_peer(query_under_lease<T>(query, nullptr, range), std::move(promise)));
+      answer_peer(query_under_lease<T>(query, nullptr, to_byte_range(range)), std::move(promise)));
   return result;
 }
 
@@ -234,10 +244,8 @@ Future<> AttachedVolume::follow_rate() {
   }
 }
 
-Future<Result<BufferList>> AttachedVolume::read_within_share(BlockRange range,
-                                                             std::uint64_t size_bytes,
-                                                             TimePoint now) {
-  const std::uint64_t slice_bytes = admission_.record_read_arrival(size_bytes, now);
+Future<Result<BufferList>> AttachedVolume::read_within_share(ByteRange range,                                                             TimePoint now) {
+  const std::uint64_t slice_bytes = admission_.record_read_arrival(range.size_bytes, now);
   return slice_bytes == 0 ? read_blocks(range)
                           : read_in_slices(range, slice_bytes / kBlockSize, now);
 }
@@ -257,29 +265,30 @@ bool AttachedVolume::predict_image_miss(std::uint64_t size_bytes) {
 
 // The window would leave the backend idle, which has its own controller. So a read that waits for
 // another node returns its permit at once.
-Future<Result<BufferList>> AttachedVolume::read_with_permit(BlockRange range,
+Future<Result<BufferList>> AttachedVolume::read_with_permit(ByteRange range,
                                                             ReadWindow::Permit permit) {
   const std::uint64_t miss_bytes = reads_.miss_bytes;
   Future<Result<BufferList>> read = read_blocks(range);
   const bool is_local = reads_.miss_bytes == miss_bytes && is_serving() &&
-                        !predict_image_miss(range.get_size_bytes());
+                        !predict_image_miss(get_covering_blocks(range).get_size_bytes());
   return is_local && !read.is_ready() ? hold_permit(std::move(read), std::move(permit))
                                       : std::move(read);
 }
 
-Future<Result<BufferList>> AttachedVolume::read_in_slices(BlockRange range,
+Future<Result<BufferList>> AttachedVolume::read_in_slices(ByteRange range,
                                                           std::uint64_t slice_block_count,
                                                           TimePoint now) {
   COUNT_PROBE("host.read_sliced");
+  const BlockRange blocks = get_covering_blocks(range);
   absl::InlinedVector<std::pair<BlockRange, Future<ReadWindow::Permit>>, 1> slices;
-  for (std::uint64_t first = range.first; first < range.get_end(); first += slice_block_count) {
-    const BlockRange slice = range.intersect({first, slice_block_count});
+  for (std::uint64_t first = blocks.first; first < blocks.get_end(); first += slice_block_count) {
+    const BlockRange slice = blocks.intersect({first, slice_block_count});
     slices.emplace_back(slice, admission_.acquire_read_permit(slice.get_size_bytes(), now));
   }
   SliceReads reads;
   for (auto& [slice, grant] : slices) {
     ReadWindow::Permit permit = co_await grant;
-    reads.push_back(read_with_permit(slice, std::move(permit)));
+    reads.push_back(read_with_permit(limit_to_blocks(range, slice), std::move(permit)));
   }
   co_return co_await join_slices(std::move(reads));
 }
@@ -308,7 +317,7 @@ Future<Result<BufferList>> AttachedVolume::read_admitted_range(ByteRange range, 
                                                                TimePoint now) {
   timer.mark_admitted();
   Future<Result<BufferList>> result =
-      read_within_share(get_covering_blocks(range), range.size_bytes, now);
+      read_within_share(range, now);
   if (!result.is_ready()) {
     return wait_for_read(range, std::move(timer), std::move(result));
   }
@@ -363,14 +372,11 @@ Future<Status> AttachedVolume::write_zeroes(ByteRange range) {
 Future<Result<std::vector<ByteRange>>> AttachedVolume::find_allocated_ranges(ByteRange range) {
   const auto allocated =
       co_await query_under_lease(&VolumeContents::find_allocated_ranges,
-                                 &MigrationLink::find_allocated_ranges, get_covering_blocks(range));
+                                 &MigrationLink::find_allocated_ranges, range);
   CO_RETURN_IF_ERROR(allocated);
   std::vector<ByteRange> result;
   for (const BlockRange& blocks : *allocated) {
-    const std::uint64_t start = std::max(range.offset, blocks.first * kBlockSize);
-    const std::uint64_t end =
-        std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
-    result.push_back({start, end - start});
+    result.push_back(limit_to_blocks(range, blocks));
   }
   co_return result;
 }

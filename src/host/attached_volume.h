@@ -63,27 +63,27 @@ class AttachedVolume final : public BlockVolume {
   using Query = Future<Result<T>> (VolumeContents::*)(BlockRange);
 
   template <typename T>
-  using ForwardedQuery = Future<Result<T>> (MigrationLink::*)(BlockRange) const;
+  using ForwardedQuery = Future<Result<T>> (MigrationLink::*)(ByteRange) const;
 
   // `forward` is null for a query that must be answered here. `result` is the first attempt, if the
   // caller has started it.
   template <typename T>
-  Future<Result<T>> query_under_lease(Query<T> query, ForwardedQuery<T> forward, BlockRange range,
+  Future<Result<T>> query_under_lease(Query<T> query, ForwardedQuery<T> forward, ByteRange range,
                                       Future<Result<T>> result = {});
   template <typename T>
   Future<Result<T>> query_for_peer(Query<T> query, BlockRange range);
   template <typename T>
   Future<> answer_peer(Future<Result<T>> query, Promise<Result<T>> promise);
-  Future<Result<BufferList>> read_blocks(BlockRange range);
-  Future<Result<BufferList>> forward_in_slices(BlockRange range);
-  // `size_bytes` is what the guest asked for.
-  Future<Result<BufferList>> read_within_share(BlockRange range, std::uint64_t size_bytes,
+  // These return the blocks that cover `range`.
+  Future<Result<BufferList>> read_blocks(ByteRange range);
+  Future<Result<BufferList>> forward_in_slices(ByteRange range);
+  Future<Result<BufferList>> read_within_share(ByteRange range,
                                                TimePoint now);
-  Future<Result<BufferList>> read_in_slices(BlockRange range, std::uint64_t slice_block_count,
+  Future<Result<BufferList>> read_in_slices(ByteRange range, std::uint64_t slice_block_count,
                                             TimePoint now);
   Future<Result<BufferList>> read_partial_block(BlockRange range);
   bool predict_image_miss(std::uint64_t size_bytes);
-  Future<Result<BufferList>> read_with_permit(BlockRange range, ReadWindow::Permit permit);
+  Future<Result<BufferList>> read_with_permit(ByteRange range, ReadWindow::Permit permit);
   Future<Result<BufferList>> read_after_admission(ByteRange range, RequestTimer timer,
                                                   Future<> admission);
   Future<Result<BufferList>> read_admitted_range(ByteRange range, RequestTimer& timer,

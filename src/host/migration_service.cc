@@ -65,7 +65,14 @@ Reply<proto::ForwardReadResponse> handle_request(VolumeController& controller,
                          "first_block={} and block_count={} are outside the limits", range.first,
                          range.count);
   }
-  if (!controller.may_peer_access(range)) {
+  const std::uint64_t padding_bytes =
+      std::uint64_t{request.head_padding_bytes()} + request.tail_padding_bytes();
+  if (padding_bytes >= range.get_size_bytes()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "padding_bytes={} fills block_count={}",
+                         padding_bytes, range.count);
+  }
+  if (!controller.may_peer_access({range.first * kBlockSize + request.head_padding_bytes(),
+                                   range.get_size_bytes() - padding_bytes})) {
     co_return make_error(ErrorCode::kUnavailable, "a write of a closed connection is unfinished");
   }
   Message<proto::ForwardReadResponse> response;

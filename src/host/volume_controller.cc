@@ -191,7 +191,7 @@ void VolumeController::update_export() {
         migration_->handle_guest_start();
       }
     };
-    const auto drop_closed_writes = [this] { may_peer_access(get_covering_blocks(kWholeVolume)); };
+    const auto drop_closed_writes = [this] { may_peer_access(kWholeVolume); };
     attached_ = std::make_unique<AttachedVolume>(context_, metadata_, statistics_.reads,
                                                  handle_guest_start, drop_closed_writes);
     metadata_.notify_changed();

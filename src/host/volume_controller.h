@@ -39,9 +39,9 @@ class VolumeController {
   VolumeMigration& get_migration() { return *migration_; }
   // Null unless the export that the record demands exists.
   AttachedVolume* find_current_export() const;
-  bool may_peer_access(BlockRange range) {
+  bool may_peer_access(ByteRange range) {
     return !export_.is_ok() || *export_ == nullptr ||
-           (*export_)->may_peer_access({range.first * kBlockSize, range.get_size_bytes()});
+           (*export_)->may_peer_access(range);
   }
   Result<proto::AdoptVolumeResponse> describe_export() const;
 

@@ -9,7 +9,6 @@ from pathlib import Path
 import nbd
 import pytest
 
-from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from migrating_guest import MigratingGuest
 from nbd_client import connect_nbd, find_data_extents, get_socket_path
@@ -92,8 +91,7 @@ def test_write_of_a_closed_connection_changes_no_block_that_the_destination_has_
         assert destination.pread(1, read_offset) == first_contents
     volume.cluster.run("volume", "migrate", volume.name, "--abort")
     if is_adjacent:
-        with expect_known_bug("forwarded_read_drops_adjacent_write", is_deterministic=False):
-            assert b"closed" not in replies, "a write has failed"
+        assert b"closed" not in replies, "a write has failed"
 
 
 @pytest.mark.parametrize("is_moved", [False, True])

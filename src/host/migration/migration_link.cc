@@ -20,10 +20,14 @@ bool MigrationLink::should_forward_reads() const {
 }
 
 Future<Result<Message<proto::ForwardReadResponse>>> MigrationLink::forward_read(
-    BlockRange range, bool is_block_status) const {
+    ByteRange range, bool is_block_status) const {
+  const BlockRange blocks = get_covering_blocks(range);
   proto::ForwardReadRequest request;
-  request.set_first_block(range.first);
-  request.set_block_count(range.count);
+  request.set_first_block(blocks.first);
+  request.set_block_count(blocks.count);
+  request.set_head_padding_bytes(static_cast<std::uint32_t>(range.offset % kBlockSize));
+  request.set_tail_padding_bytes(static_cast<std::uint32_t>(
+      blocks.get_size_bytes() - range.size_bytes - request.head_padding_bytes()));
   request.set_is_block_status(is_block_status);
   const CallOptions options{.timeout = kForwardTimeout,
                             .channel = Channel::kSmallWrites,
@@ -53,29 +57,30 @@ Future<Result<Message<proto::ForwardReadResponse>>> MigrationLink::forward_read(
   co_return make_error(ErrorCode::kUnavailable, "host={} did not serve the read", get_peer_host());
 }
 
-Future<Result<BufferList>> MigrationLink::read_blocks(BlockRange range) const {
+Future<Result<BufferList>> MigrationLink::read_blocks(ByteRange range) const {
+  const BlockRange blocks = get_covering_blocks(range);
   auto response = co_await forward_read(range, /*is_block_status=*/false);
   CO_RETURN_IF_ERROR(response);
-  if (get_total_size(response->payload) != range.get_size_bytes()) {
+  if (get_total_size(response->payload) != blocks.get_size_bytes()) {
     co_return make_error(ErrorCode::kCorruption,
                          "host={} returned size_bytes={} for block_count={}", get_peer_host(),
-                         get_total_size(response->payload), range.count);
+                         get_total_size(response->payload), blocks.count);
   }
   co_return std::move(response->payload);
 }
 
-Future<Result<std::vector<BlockRange>>> MigrationLink::find_allocated_ranges(
-    BlockRange range) const {
+Future<Result<std::vector<BlockRange>>> MigrationLink::find_allocated_ranges(ByteRange range) const {
+  const BlockRange blocks = get_covering_blocks(range);
   const auto response = co_await forward_read(range, /*is_block_status=*/true);
   CO_RETURN_IF_ERROR(response);
   const proto::ForwardReadResponse& body = response->body;
   std::vector<BlockRange> ranges;
-  std::uint64_t previous_end = range.first;
+  std::uint64_t previous_end = blocks.first;
   for (int index = 0; index < body.first_blocks_size(); ++index) {
     const BlockRange part{body.first_blocks(index),
                           index < body.block_counts_size() ? body.block_counts(index) : 0};
-    if (part.first < previous_end || part.first >= range.get_end() || part.count == 0 ||
-        part.count > range.get_end() - part.first) {
+    if (part.first < previous_end || part.first >= blocks.get_end() || part.count == 0 ||
+        part.count > blocks.get_end() - part.first) {
       co_return make_error(ErrorCode::kCorruption, "host={} returned a malformed block status",
                            get_peer_host());
     }

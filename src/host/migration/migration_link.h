@@ -38,12 +38,13 @@ class MigrationLink {
   // True if this host exports the volume and the other one has the attachment.
   bool should_forward_reads() const;
   // These make one attempt, which the other host answers under its read lease (I6). They fail with
-  // kUnavailable, after a delay, if the caller should decide again where to read.
-  Future<Result<BufferList>> read_blocks(BlockRange range) const;
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) const;
+  // kUnavailable, after a delay, if the caller should decide again where to read. The results are
+  // those of the blocks that cover `range`.
+  Future<Result<BufferList>> read_blocks(ByteRange range) const;
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(ByteRange range) const;
 
  private:
-  Future<Result<Message<proto::ForwardReadResponse>>> forward_read(BlockRange range,
+  Future<Result<Message<proto::ForwardReadResponse>>> forward_read(ByteRange range,
                                                                    bool is_block_status) const;
 
   ShardContext& context_;
