@@ -16,13 +16,17 @@ dropped records. The owner's last trim had reached only the mirror, so the recor
 | The survivor has the trim point | The drop stores it in etcd |
 | Its device is still writing it | The drop waits, since the fence does not stop that write |
 | A later failover meets the same fault before the first drop is destaged | A drop stores its epoch. The copies of later fragments count, because none was chosen with a higher trim point than its holder's |
+| The holder that sent the trim takes the lease again, as it does for a drop | The acquisition stores its destaged sequence, so the tail needs no drop. The manager accepts it only from the present lease, which could have stored it just before |
 | A copy that was silent during the drop is the last one of its fragment | It counts after `--accept-rollback-risk`. A block may then change to a dropped write |
 
 Believing every trim point, and hiding the dropped blocks until they are logged or destaged again, would need no operator.
 It lost because a trim point beyond the fragment removes its list of blocks, so a partial destage would leave the replicas different.
 Trimming only through etcd while a tail is pending would stop a full log while the managers are down (G24).
 
+The last row remains only if another host takes the lease before the holder reaches a manager. Announcing each trim to the
+other copy first would not be safe: a copy that is not fenced yet could learn of a write that the fenced holder completed late (I13).
+
 ## Tests
 
-`DroppedTailTrimTest` and `RecoveryPlanTest.TrimPointOfSealedFragmentCountsIfItOpenedAfterLastDrop`.
+`DroppedTailTrimTest`, `MissedDropTest.NextLeaseOfHolderStoresItsUnreportedTrimPoint` and `RecoveryPlanTest.TrimPointOfSealedFragmentCountsIfItOpenedAfterLastDrop`.
 `MissedDropTest.LossOfTheOtherCopyNeedsNoOperator` has the last row as an expected failure, and checks the command.

@@ -44,6 +44,10 @@ class LeaseSession {
   // Nothing while no fragment takes new writes.
   std::optional<DirtyUsage> get_usage() const;
 
+  // What this lease may store as the trim point. Zero until its destage has started.
+  Sequence get_destaged_sequence() const {
+    return destager_ ? contents_->get_index().get_destaged_sequence() : Sequence{0};
+  }
   // Starts to destage the writes so far, or looks up the cut of a repeated `operation_id`. Returns
   // true once they are on the backend, and trimmed in the log and in the volume's record.
   bool poll_destage(std::uint64_t operation_id);

@@ -115,6 +115,8 @@ void VolumeController::stop_session() {
     attached_->set_session(nullptr);
   }
   if (session_) {
+    stopped_lease_epoch_ = session_->get_lease_epoch();
+    stopped_destaged_sequence_ = session_->get_destaged_sequence();
     session_.reset();
     metadata_.notify_changed();
   }
@@ -287,6 +289,8 @@ Future<Status> VolumeController::acquire_lease() {
   const std::string& previous_holder = previous_lease.host();
   proto::UpdateLeaseRequest request;
   request.mutable_acquire()->set_expected_epoch(metadata_.get_record().epoch());
+  request.set_lease_epoch(to_integer(stopped_lease_epoch_));
+  request.set_trim_sequence(to_integer(stopped_destaged_sequence_));
   const auto record = co_await metadata_.update_lease(std::move(request));
   if (record.get_status().get_code() == ErrorCode::kFailedPrecondition) {
     takeover_refusal_time_ = context_.loop.get_time();

@@ -40,8 +40,7 @@ class VolumeController {
   // Null unless the export that the record demands exists.
   AttachedVolume* find_current_export() const;
   bool may_peer_access(ByteRange range) {
-    return !export_.is_ok() || *export_ == nullptr ||
-           (*export_)->may_peer_access(range);
+    return !export_.is_ok() || *export_ == nullptr || (*export_)->may_peer_access(range);
   }
   Result<proto::AdoptVolumeResponse> describe_export() const;
 
@@ -92,6 +91,9 @@ class VolumeController {
   std::unique_ptr<AttachedVolume> attached_;
   std::unique_ptr<LeaseSession> session_;
   std::uint64_t session_generation_ = 0;  // The attachment that the session serves, or zero.
+  // Of the session that was stopped last.
+  Epoch stopped_lease_epoch_{};
+  Sequence stopped_destaged_sequence_{};
   Result<std::unique_ptr<Export>> export_ = std::unique_ptr<Export>();
   std::optional<VolumeMigration> migration_;
   Future<> ended_export_;

@@ -1,6 +1,7 @@
 #include "metadata/lease_transitions.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "metadata/incarnation.h"
 #include "metadata/migration_transitions.h"
@@ -508,6 +509,11 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
     return advance_migration(record, request, find_rack);
   }
   if (request.has_acquire()) {
+    // I7: the caller's last trim may be only on a silent copy, and a drop would invalidate it.
+    if (request.trim_sequence() > record.trim_sequence() &&
+        validate_holder(record, request).is_ok()) {
+      std::ignore = raise_trim_sequence(record, request.trim_sequence());
+    }
     return acquire_lease(record, request);
   }
   if (request.has_report_copy_end()) {

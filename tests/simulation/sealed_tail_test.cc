@@ -345,6 +345,37 @@ class MissedDropTest : public SealedTailTest {
     cluster->get_metadata_server().set_available(true);
   }
 
+  // The holder's own next lease would store the trim point.
+  void drop_tail_in_takeover() {
+    const auto set_managers_reachable = [this](bool is_reachable) {
+      for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+        cluster->get_fabric().set_partitioned(holder->name, manager->name, !is_reachable);
+      }
+    };
+    cluster->get_metadata_server().set_available(false);
+    set_managers_reachable(false);
+    simulator->run_for(15s);
+    cluster->get_metadata_server().set_available(true);
+    ASSERT_TRUE(
+        simulator->run_until([this] { return has_dropped_records(read_record()); }, kTimeout));
+    set_managers_reachable(true);
+  }
+
+  Status lose_holder_after_seal_and_attach() {
+    EXPECT_TRUE(simulator->run_until(
+        [this] {
+          const proto::VolumeRecord record = read_record();
+          const proto::Fragment* open = find_open_fragment(record);
+          return open == nullptr || !has_copy_on_host(*open, trimmed_host->name);
+        },
+        kTimeout));
+    cluster->wipe_node(*holder);
+    cluster->start_node(*owner);
+    cluster->get_fabric().set_isolated(trimmed_host->name, false);
+    set_backend_reachable_from_hosts(true);
+    return run_operation(attach_volume(*mirror));
+  }
+
   SimulatedNode* holder = nullptr;
   const SimulatedNode* trimmed_host = nullptr;
 };
@@ -353,6 +384,7 @@ TEST_F(MissedDropTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   set_device_latency(*holder, 1h);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
+  ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
   ASSERT_EQ(read_block(*holder, kTailBlock), 1);
   cluster->get_fabric().set_isolated(trimmed_host->name, false);
   ASSERT_TRUE(has_copy_on_host(read_record(), trimmed_host->name));
@@ -363,21 +395,24 @@ TEST_F(MissedDropTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
   EXPECT_EQ(read_backend_block(kTailBlock), 1);
 }
 
+TEST_F(MissedDropTest, NextLeaseOfHolderStoresItsUnreportedTrimPoint) {
+  options.destage_delay = 1s;
+  ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
+  cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
+  ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
+  ASSERT_OK(lose_holder_after_seal_and_attach());
+  EXPECT_EQ(read_block(*mirror, 0), 1);
+  EXPECT_EQ(read_block(*mirror, 2), 4);
+  EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
+}
+
 TEST_F(MissedDropTest, LossOfTheOtherCopyNeedsNoOperator) {
   options.destage_delay = 1s;
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
-  ASSERT_TRUE(simulator->run_until(
-      [this] {
-        return has_dropped_records(read_record()) && read_record().fragments(1).is_sealed();
-      },
-      kTimeout));
-  cluster->wipe_node(*holder);
-  cluster->start_node(*owner);
-  cluster->get_fabric().set_isolated(trimmed_host->name, false);
-  set_backend_reachable_from_hosts(true);
-  const Status status = run_operation(attach_volume(*mirror));
+  ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
+  const Status status = lose_holder_after_seal_and_attach();
   ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
   expect_at_most("refusal_count", status.is_ok() ? 0 : 1, 0,
                  ExpectedFailure{.regression_limit = 1});
