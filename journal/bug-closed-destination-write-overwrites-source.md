@@ -12,5 +12,4 @@ writes before they demand the volume, and again just before it admits the first 
 
 **Cost.** A client that shuts down its sending side before its first write has moved the volume gets `EIO` for it.
 
-**Lead.** A write that the source had admitted, but not committed, when it released the lease can still take the volume back after its client has exited. It
-cannot follow a write of the destination, but it could follow a read. That was not reproduced.
+This missed [writes that the source had already admitted](bug-closed-source-write-aborts-migration.md).

@@ -37,7 +37,8 @@ Future<Result<BufferList>> hold_permit(Future<Result<BufferList>> read, ReadWind
 // `blocks` must overlap `range`.
 ByteRange limit_to_blocks(ByteRange range, BlockRange blocks) {
   const std::uint64_t start = std::max(range.offset, blocks.first * kBlockSize);
-  const std::uint64_t end = std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
+  const std::uint64_t end =
+      std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
   return {start, end - start};
 }
 
@@ -74,11 +75,21 @@ void AttachedVolume::drop_superseded_writes() {
   if (!is_waiting_for_move_ && !is_migration_open(metadata_.get_record().migration())) [[likely]] {
     return;
   }
+  drop_superseded_records();
   const bool can_admit = session_ != nullptr && session_->get_usage().has_value();
   if (scheduler_.has_waiting_writes() && (is_waiting_for_move_ || !can_admit)) {
     drop_closed_writes_();
   }
   is_waiting_for_move_ = !can_admit && scheduler_.has_waiting_writes();
+}
+
+void AttachedVolume::drop_superseded_records() {
+  if (commit_queue_.get_writer() == nullptr && commit_queue_.get_record_count() > 0 &&
+      metadata_.get_record().has_migration() &&
+      metadata_.get_local_generation() != session_generation_) {
+    drop_closed_writes_();
+    commit_queue_.drop_abandoned_records();
+  }
 }
 
 void AttachedVolume::set_guest_size_bytes(std::uint64_t size_bytes) {
@@ -103,6 +114,10 @@ void AttachedVolume::cancel_queries() {
 
 void AttachedVolume::set_session(LeaseSession* session) {
   cancel_queries();
+  if (session != nullptr) {
+    drop_superseded_records();
+    session_generation_ = metadata_.get_local_generation();
+  }
   session_ = session;
 }
 
@@ -194,7 +209,8 @@ Future<Result<BufferList>> AttachedVolume::read_partial_block(BlockRange range) 
 Future<Result<BufferList>> AttachedVolume::forward_in_slices(ByteRange range) {
   const BlockRange blocks = get_covering_blocks(range);
   SliceReads reads;
-  for (std::uint64_t first = blocks.first; first < blocks.get_end(); first += kForwardedSliceBlocks) {
+  for (std::uint64_t first = blocks.first; first < blocks.get_end();
+       first += kForwardedSliceBlocks) {
     reads.push_back(query_under_lease(&VolumeContents::read_blocks, &MigrationLink::read_blocks,
                                       limit_to_blocks(range, {first, kForwardedSliceBlocks})));
   }
@@ -244,7 +260,7 @@ Future<> AttachedVolume::follow_rate() {
   }
 }
 
-Future<Result<BufferList>> AttachedVolume::read_within_share(ByteRange range,                                                             TimePoint now) {
+Future<Result<BufferList>> AttachedVolume::read_within_share(ByteRange range, TimePoint now) {
   const std::uint64_t slice_bytes = admission_.record_read_arrival(range.size_bytes, now);
   return slice_bytes == 0 ? read_blocks(range)
                           : read_in_slices(range, slice_bytes / kBlockSize, now);
@@ -316,8 +332,7 @@ Future<Result<BufferList>> AttachedVolume::read_after_admission(ByteRange range,
 Future<Result<BufferList>> AttachedVolume::read_admitted_range(ByteRange range, RequestTimer& timer,
                                                                TimePoint now) {
   timer.mark_admitted();
-  Future<Result<BufferList>> result =
-      read_within_share(range, now);
+  Future<Result<BufferList>> result = read_within_share(range, now);
   if (!result.is_ready()) {
     return wait_for_read(range, std::move(timer), std::move(result));
   }
@@ -370,9 +385,8 @@ Future<Status> AttachedVolume::write_zeroes(ByteRange range) {
 }
 
 Future<Result<std::vector<ByteRange>>> AttachedVolume::find_allocated_ranges(ByteRange range) {
-  const auto allocated =
-      co_await query_under_lease(&VolumeContents::find_allocated_ranges,
-                                 &MigrationLink::find_allocated_ranges, range);
+  const auto allocated = co_await query_under_lease(&VolumeContents::find_allocated_ranges,
+                                                    &MigrationLink::find_allocated_ranges, range);
   CO_RETURN_IF_ERROR(allocated);
   std::vector<ByteRange> result;
   for (const BlockRange& blocks : *allocated) {

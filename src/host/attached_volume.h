@@ -30,6 +30,11 @@ class AttachedVolume final : public BlockVolume {
   bool has_pending_writes() const {
     return commit_queue_.get_record_count() > 0 || scheduler_.has_waiting_writes();
   }
+  // True if a write needs a migration's attachment to come to this host.
+  bool is_attachment_needed() const {
+    return commit_queue_.get_writer() == nullptr &&
+           (commit_queue_.get_record_count() > 0 || scheduler_.has_uncancelled_writes());
+  }
   // I11: the other host of a migration serves later requests that this export never sees. So from
   // then until this host admits writes again, those of its closed connections are dropped.
   void drop_superseded_writes();
@@ -49,6 +54,7 @@ class AttachedVolume final : public BlockVolume {
   Future<Status> modify_range(ByteRange range, Buffer data, SubmitterId submitter_id) override;
   void cancel_waiting_modifications(SubmitterId submitter_id, ByteRange range) override {
     scheduler_.cancel_waiting_pieces(submitter_id, range);
+    commit_queue_.abandon_records(submitter_id);
   }
   Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override;
   void notify_guest_start() override { on_guest_start_(); }
@@ -77,8 +83,7 @@ class AttachedVolume final : public BlockVolume {
   // These return the blocks that cover `range`.
   Future<Result<BufferList>> read_blocks(ByteRange range);
   Future<Result<BufferList>> forward_in_slices(ByteRange range);
-  Future<Result<BufferList>> read_within_share(ByteRange range,
-                                               TimePoint now);
+  Future<Result<BufferList>> read_within_share(ByteRange range, TimePoint now);
   Future<Result<BufferList>> read_in_slices(ByteRange range, std::uint64_t slice_block_count,
                                             TimePoint now);
   Future<Result<BufferList>> read_partial_block(BlockRange range);
@@ -94,6 +99,8 @@ class AttachedVolume final : public BlockVolume {
   void finish_read(ByteRange range, RequestTimer& timer, Result<BufferList>& buffers);
   bool is_serving() const { return session_ != nullptr && session_->is_serving(); }
   void cancel_queries();
+  // As drop_superseded_writes(), for the records that were admitted before the volume moved away.
+  void drop_superseded_records();
   Future<> follow_rate();
   // These three are in request_stages.cc.
   RequestStage find_stage(const RequestTimer::State& request) const;
@@ -112,6 +119,7 @@ class AttachedVolume final : public BlockVolume {
   bool is_waiting_for_move_ = false;
   std::uint64_t export_id_;
   LeaseSession* session_ = nullptr;
+  std::uint64_t session_generation_ = 0;  // The attachment's, when the latest session started.
   Status error_;
   VolumeAdmission admission_;
   RequestTracker tracker_;

@@ -93,7 +93,7 @@ bool VolumeMigration::may_answer_peer(std::uint64_t migration_id) const {
 
 bool VolumeMigration::is_attachment_demanded() const {
   return demanded_migration_id_ == get_migration().id() ||
-         controller_.find_current_export()->has_pending_writes();
+         controller_.find_current_export()->is_attachment_needed();
 }
 
 void VolumeMigration::update_streams() {

@@ -84,6 +84,63 @@ TEST_F(MigrationTest, ReadsOfDestinationSeeWritesOfSourceAndDoNotMoveLease) {
   EXPECT_EQ(volume.migration_destination(), destination->name);
 }
 
+// The source is cut off with an admitted write, and the destination has read its block.
+class AdmittedWriteTest : public MigrationTest {
+ protected:
+  static constexpr SubmitterId kSubmitterId{1};
+
+  void move_with_admitted_write() {
+    start_prepared();
+    cluster->get_fabric().set_isolated(owner->name, true);
+    admitted_write = get_guest(*owner).get_volume().modify_range({0, kBlockSize}, {}, kSubmitterId);
+    ASSERT_OK(commit_migration());
+    ASSERT_EQ(read_block(*destination, 0), 1);
+    ASSERT_FALSE(admitted_write.is_ready());
+  }
+
+  void close_connection() {
+    get_guest(*owner).get_volume().cancel_waiting_modifications(kSubmitterId, kWholeVolume);
+  }
+
+  void end_partition() {
+    cluster->get_fabric().set_isolated(owner->name, false);
+    simulator->run_for(20s);
+    EXPECT_TRUE(admitted_write.is_ready());
+  }
+
+  Future<Status> admitted_write;
+};
+
+TEST_F(AdmittedWriteTest, WriteOfOpenConnectionTakesVolumeBack) {
+  ASSERT_NO_FATAL_FAILURE(move_with_admitted_write());
+  end_partition();
+  ASSERT_OK(run_operation(std::move(admitted_write)));
+  EXPECT_EQ(read_block(*owner, 0), 0);
+}
+
+TEST_F(AdmittedWriteTest, WriteOfClosedConnectionDoesNotTakeVolumeBack) {
+  ASSERT_NO_FATAL_FAILURE(move_with_admitted_write());
+  close_connection();
+  end_partition();
+  ASSERT_EQ(read_record().migration().phase(), Migration::MOVED);
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  ASSERT_OK(write_block(*destination, 1, 2));
+  EXPECT_EQ(read_block(*destination, 0), 1);
+}
+
+TEST_F(AdmittedWriteTest, WriteOfClosedConnectionIsDroppedIfSourceMissedMoveAndAbort) {
+  ASSERT_NO_FATAL_FAILURE(move_with_admitted_write());
+  close_connection();
+  admin::v1::AbortMigrationRequest request;
+  request.set_name(kVolumeName);
+  const auto command = cluster->call_manager(&Manager::abort_migration, request, kTimeout);
+  ASSERT_TRUE(wait_for_phase(Migration::ABORTED));
+  end_partition();
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
 TEST_F(MigrationTest, HostThatMissedGrowthRejectsNoRequestForTheNewRange) {
   start_prepared();
   set_managers_reachable(*owner, false);

@@ -69,7 +69,8 @@ Future<Result<BufferList>> MigrationLink::read_blocks(ByteRange range) const {
   co_return std::move(response->payload);
 }
 
-Future<Result<std::vector<BlockRange>>> MigrationLink::find_allocated_ranges(ByteRange range) const {
+Future<Result<std::vector<BlockRange>>> MigrationLink::find_allocated_ranges(
+    ByteRange range) const {
   const BlockRange blocks = get_covering_blocks(range);
   const auto response = co_await forward_read(range, /*is_block_status=*/true);
   CO_RETURN_IF_ERROR(response);

@@ -55,10 +55,12 @@ void CommitQueue::remove_superseded_blocks() {
     COUNT_PROBE("host.superseded_blocks_not_resent");
     const BlockData data = std::exchange(entry.data, {});
     for (const BlockRange& part : std::views::reverse(parts)) {
-      entries_.push_front({{part, entry.header.is_zero},
-                           entry.header.is_zero
-                               ? BlockData()
-                               : data.get_slice(part.first - range.first, part.count)});
+      entries_.push_front({.header = {part, entry.header.is_zero},
+                           .data = entry.header.is_zero
+                                       ? BlockData()
+                                       : data.get_slice(part.first - range.first, part.count),
+                           .is_abandoned = entry.is_abandoned,
+                           .submitter_id = entry.submitter_id});
       cost_bytes_ += entries_.front().header.get_cost_bytes();
     }
     cost_bytes_ -= entry.header.get_cost_bytes();
@@ -98,10 +100,32 @@ void CommitQueue::fail_completions(const Status& error) {
   for (Entry& entry : entries_) {
     entry.completion.set_value(error);
     entry.timer = {};
+    entry.is_abandoned = true;
   }
   for (Entry& entry : std::exchange(superseded_, {})) {
     entry.completion.set_value(error);
   }
+}
+
+void CommitQueue::abandon_records(SubmitterId submitter_id) {
+  const auto abandon_entry = [&](Entry& entry) {
+    entry.is_abandoned |= entry.submitter_id == submitter_id;
+  };
+  std::ranges::for_each(entries_, abandon_entry);
+  std::ranges::for_each(superseded_, abandon_entry);
+}
+
+void CommitQueue::drop_abandoned_records() {
+  if (!std::ranges::all_of(entries_, &Entry::is_abandoned) ||
+      !std::ranges::all_of(superseded_, &Entry::is_abandoned)) {
+    return;
+  }
+  fail_completions(Status(ErrorCode::kUnavailable,
+                          "the connection closed and the volume moved before the commit"));
+  entries_.clear();
+  cost_bytes_ = 0;
+  resent_count_ = 0;
+  notify_progress();
 }
 
 std::uint64_t CommitQueue::count_discard_ios() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
+#include "frontend/block_volume.h"
 #include "host/monitoring/request_monitor.h"
 #include "log/record.h"
 #include "mirror/fragment_writer.h"
@@ -23,6 +24,8 @@ class CommitQueue {
     Promise<Status> completion;
     RequestTimer timer;         // Set if the record is a whole request.
     bool is_tail_copy = false;  // From append_pending_tails(). Only one writer receives it.
+    bool is_abandoned = false;  // Its connection has closed, or has received an error for it.
+    SubmitterId submitter_id = SubmitterId::kNone;
   };
 
   using Entries = std::deque<Entry, PoolAllocator<Entry>>;
@@ -41,6 +44,10 @@ class CommitQueue {
   const FragmentWriter* get_writer() const { return writer_; }
   // Reports the error to every waiting guest. The records stay, and may still commit.
   void fail_completions(const Status& error);
+  void abandon_records(SubmitterId submitter_id);
+  // Requires that there is no writer. It drops all records or none, because one may contain or
+  // replace the data of another.
+  void drop_abandoned_records();
 
   // True until the records that were sent again have committed. Recovery may have kept their first
   // versions, so a read in between could see a block go back to an earlier write.

@@ -126,6 +126,7 @@ void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange r
                      "the connection closed before the modification was admitted");
   for (BlockedRange& blocked : blocked_ranges_) {
     if (is_cancelled(blocked)) {
+      blocked.is_cancelled = true;
       blocked.cancellation.set_value(error);
     }
   }
@@ -379,6 +380,7 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   if (failure_count_ != initial_failure_count) {
     status = last_failure_;
   }
+  piece.is_abandoned = position->is_cancelled;
   position->unblocked.notify_all();
   blocked_ranges_.erase(position);
   blocked_cost_bytes_ -= header.get_cost_bytes();
@@ -437,8 +439,13 @@ void WriteScheduler::submit_small_piece(Piece& piece, TimePoint now) {
 void WriteScheduler::submit_piece(Piece& piece, BlockData data, const StageTicket& ticket,
                                   TimePoint now) {
   const RecordHeader header{piece.get_blocks(), data.bytes.is_empty()};
-  commit_queue_.push_record(
-      {header, std::move(data), std::move(piece.completion), std::move(piece.timer)}, ticket, now);
+  commit_queue_.push_record({.header = header,
+                             .data = std::move(data),
+                             .completion = std::move(piece.completion),
+                             .timer = std::move(piece.timer),
+                             .is_abandoned = piece.is_abandoned,
+                             .submitter_id = piece.origin.submitter_id},
+                            ticket, now);
 }
 
 }  // namespace twinblk

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <list>
@@ -51,6 +52,10 @@ class WriteScheduler {
   bool has_waiting_writes() const {
     return !waiting_.empty() || !deferred_.empty() || !blocked_ranges_.empty();
   }
+  bool has_uncancelled_writes() const {
+    return !waiting_.empty() || !deferred_.empty() ||
+           !std::ranges::all_of(blocked_ranges_, &BlockedRange::is_cancelled);
+  }
   // Why the first waiting piece was not admitted. Nothing if it waits only for earlier records.
   std::optional<VolumeAdmission::Reason> find_delay_reason() const {
     if (!waiting_.empty()) {
@@ -75,6 +80,7 @@ class WriteScheduler {
     Promise<Status> completion;
     bool is_discard_edge = false;  // The partial first or last block of a discard.
     bool was_deferred = false;     // It precedes every piece that is still deferred.
+    bool is_abandoned = false;     // It was cancelled too late to be dropped.
 
     BlockRange get_blocks() const;
     bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
@@ -86,6 +92,7 @@ class WriteScheduler {
     Origin origin;
     Condition unblocked;
     Promise<Status> cancellation;  // Ends the wait for the edge reads or for earlier pieces.
+    bool is_cancelled = false;
   };
   using BlockedRanges = std::list<BlockedRange>;
 
