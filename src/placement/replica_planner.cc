@@ -123,6 +123,7 @@ class ReplicaPlanner {
   void promote_replicas(PlacementGroup& group);
   void evict_replicas(PlacementGroup& group, const HolderEvidence& evidence);
   ShardIds choose_final_replicas(const PlacementGroup& group) const;
+  bool must_await_absent_devices(const Replica& replica) const;
   void remove_surplus_replicas(PlacementGroup& group, const HolderEvidence& evidence);
   void release_retained_shards(PlacementGroup& group, const HolderEvidence& evidence);
   void readmit_replicas(PlacementGroup& group);
@@ -137,6 +138,7 @@ class ReplicaPlanner {
   std::vector<Rack> racks_;
   std::vector<DataSize> group_bytes_;  // By group index: the size of its largest in-sync replica.
   DataSize mean_group_bytes_;
+  bool has_absent_devices_ = false;
 };
 
 ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
@@ -150,6 +152,7 @@ ReplicaPlanner::ReplicaPlanner(proto::PlacementMap& map,
     const std::size_t rack = rack_indexes.emplace(shard.rack(), rack_indexes.size()).first->second;
     racks_.resize(rack_indexes.size());
     loads_[shard.id()].rack = rack;
+    has_absent_devices_ |= !shard.absent_devices().empty();
     const ShardObservation& observation = observations[shard.id()];
     if (observation.status && !shard.is_suspended() && !observation.is_leaving &&
         !observation.status->is_nearly_full()) {
@@ -340,6 +343,14 @@ ShardIds ReplicaPlanner::choose_final_replicas(const PlacementGroup& group) cons
   return std::ssize(shard_ids) == kReplicaCount ? shard_ids : ShardIds();
 }
 
+// An operator who returns the devices that `twinblk status` asks for removes the present ones,
+// which must not have become the only ones of another group.
+bool ReplicaPlanner::must_await_absent_devices(const Replica& replica) const {
+  const ShardObservation& observation = get_observation(replica);
+  return has_absent_devices_ && is_in_sync(replica) && !has_absent_device(replica) &&
+         is_usable(replica) && !observation.is_leaving && !observation.status->is_nearly_full();
+}
+
 // Without evidence, a running replica stays and a stopped one is retained.
 void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group,
                                              const HolderEvidence& evidence) {
@@ -348,6 +359,7 @@ void ReplicaPlanner::remove_surplus_replicas(PlacementGroup& group,
     const Replica& replica = group.replicas(position);
     const bool is_dispensable = evidence.is_dispensable(replica.shard_id(), final_ids);
     if (std::ranges::count(final_ids, replica.shard_id()) > 0 ||
+        must_await_absent_devices(replica) ||
         (!is_dispensable && (!is_suspended(replica) || get_observation(replica).status))) {
       continue;
     }

@@ -199,5 +199,31 @@ TEST_F(AbsentDeviceTest, OriginalOfImageThatReturnedAfterItsReplacementIsOutdate
   expect_group_lost();
 }
 
+// storage1 keeps its device. storage4, in the same rack, starts late, so its lost groups get
+// joining replicas on storage1, whose other groups are then rebalanced to storage4.
+class MostlyAbsentDeviceTest : public AbsentDeviceTest {
+ protected:
+  void SetUp() override { start_cluster({.node_count = 6}); }
+};
+
+TEST_F(MostlyAbsentDeviceTest, OriginalDevicesMayReturnTogetherWhileGroupsAreLost) {
+  constexpr BlockRange kRange{0, 64 * kChunkBlockCount};
+  write_blocks(kRange, 7);
+  const Devices original_devices = exchange_devices({{0, {}}, {2, {}}, {3, {}}, {4, {}}, {5, {}}});
+  cluster_->stop_node(get_node(4));
+  get_simulator().run_for(2s);
+  cluster_->start_node(get_node(4));
+  get_simulator().run_for(20s);
+  ASSERT_EQ(cluster_->check_redundancy().level, RedundancyLevel::kCritical);
+
+  exchange_devices(original_devices);
+  ASSERT_TRUE(cluster_->wait_until_healthy());
+  EXPECT_EQ(read_blocks(kRange), Stamps(kRange.count, 7));
+  get_simulator().run_for(20s);
+  for (const proto::PlacementMap map = cluster_->get_map(); const auto& group : map.groups()) {
+    EXPECT_EQ(group.replicas_size(), placement::kReplicaCount);
+  }
+}
+
 }  // namespace
 }  // namespace twinblk::testing
