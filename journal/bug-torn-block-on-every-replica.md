@@ -30,9 +30,7 @@ Over 12 seeds each, they missed in 3 of 36 runs before the fix, in 31 with it, a
 to 3 instead of 1.6 and the budgets filled. A write backlog that is draining now lowers no floor, as one of reads did not, and one of 16 seeds
 misses, with 0.895. Requiring the backlog to last 0.3 s worked too, but lowered writers on slow syncs to 0.84.
 
-**Limits.** A shard whose file system is full does not use the buffer, because overwrites must need no space. If the
-selected replica's device is lost in the same power loss, the other two may be torn. So may all three
-[after a handoff](bug-handoff-tears-every-replica.md).
+**Limits.** If the selected replica's device is lost in the same power loss, the other two may be torn. Later fixes cover
+[handoffs](bug-handoff-tears-every-replica.md) and [full file systems](bug-full-file-systems-tear-every-replica.md).
 
 **Tests.** `TornBlockTest` and `ChunkStoreTest.CrashDamagesNoBlockOfProtectedUpdates`, which also opens journals of version 2.
-`TornBlockTest.PowerLossOnFullFileSystemsLeavesEveryBlockReadable` is an expected failure.

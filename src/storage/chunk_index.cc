@@ -126,6 +126,17 @@ void ChunkIndex::link_record(std::uint32_t record_index) {
   if (record.needs_repair != 0) {
     repair_keys_.insert(key);
   }
+  if (max_batch_numbers_.size() > kMaxEpochCount) {
+    max_batch_numbers_.clear();
+  }
+  const BlockVersion version = record.max_version.decode();
+  std::uint64_t& batch_number = max_batch_numbers_[{key.volume_id, version.epoch}];
+  batch_number = std::max(batch_number, version.batch_number);
+}
+
+bool ChunkIndex::may_be_last_batch(VolumeId volume_id, BlockVersion version) const {
+  const auto entry = max_batch_numbers_.find({volume_id, version.epoch});
+  return entry == max_batch_numbers_.end() || entry->second <= version.batch_number;
 }
 
 void ChunkIndex::unlink_record(const ChunkRecord& record) {

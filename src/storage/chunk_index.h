@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <deque>
@@ -106,6 +107,8 @@ class ChunkIndex {
   bool has_records(std::uint32_t group_index) const;
   bool has_bad_blocks(std::uint32_t group_index) const;
   const absl::btree_set<ChunkKey>& get_repair_keys() const { return repair_keys_; }
+  // False if a record has had a later batch of the same volume and epoch.
+  bool may_be_last_batch(VolumeId volume_id, BlockVersion version) const;
   // The number of records of each volume.
   const absl::btree_map<VolumeId, std::uint64_t>& get_volumes() const { return volumes_; }
 
@@ -122,6 +125,7 @@ class ChunkIndex {
   };
 
   static constexpr std::size_t kCachedIndexCount = 8192;
+  static constexpr std::size_t kMaxEpochCount = 200'000;  // In max_batch_numbers_: about 6 MiB.
 
   CachedIndex& get_cached_index(const ChunkKey& key) const;
   bool is_valid(std::uint32_t record_index) const;
@@ -147,6 +151,8 @@ class ChunkIndex {
   mutable std::vector<CachedIndex> cached_indexes_{kCachedIndexCount};
   absl::btree_set<ChunkKey> repair_keys_;
   absl::btree_map<VolumeId, std::uint64_t> volumes_;
+  // By volume and epoch. Any entry may be dropped.
+  absl::flat_hash_map<std::pair<VolumeId, std::uint64_t>, std::uint64_t> max_batch_numbers_;
   absl::btree_set<std::uint32_t> dirty_pages_;
   std::uint32_t marker_count_ = 0;
   Allocators allocators_;

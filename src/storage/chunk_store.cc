@@ -23,6 +23,10 @@ constexpr Duration kMaxReadStall = 5s;
 constexpr int kStallCheckCount = 10;
 // On a full file system, the journal stays in this part of each half instead of filling holes.
 constexpr std::uint64_t kFullJournalBytes = 128 * kKiB;
+// Each overwrite buffer of a node's shards may fill this many bytes of holes, or this fraction of
+// the file system's available space.
+constexpr std::uint64_t kFullBufferBytes = 128 * kKiB;
+constexpr std::uint64_t kBufferSpaceDivisor = 64;
 constexpr Duration kStatusWindow = 2s;
 // For operation_time_us, a round costs its writes, its two syncs and one operation for this size.
 constexpr std::uint64_t kOperationBytes = 64 * kKiB;
@@ -155,7 +159,7 @@ Future<Status> ChunkStore::commit_updates(std::vector<ChunkUpdate> updates, qos:
     return Future<Status>::make_ready(failure_);
   }
   const std::uint64_t cost = compute_cost(updates);
-  split_protected_updates(updates, get_index().get_layout().get_buffer_bytes());
+  split_protected_updates(updates, buffer_limit_bytes_);
   // A whole round takes its earliest deadline, which therefore must not overtake the floor reads.
   tag.slack = std::max<Duration>(tag.slack, 0s) + qos::DeviceScheduler::kWriteDelay;
   queue_.push_back({std::move(updates), loop_.get_time(), device_.admit_request(cost, tag), cost});
@@ -172,6 +176,13 @@ Future<Status> ChunkStore::commit_cancellable_updates(std::vector<ChunkUpdate> u
     queue_.back().is_cancellable = true;
   }
   return result;
+}
+
+std::uint64_t ChunkStore::compute_buffer_limit(std::optional<BackingSpace> space) const {
+  const std::uint64_t share_bytes =
+      space ? space->available_bytes / kBufferSpaceDivisor : UINT64_MAX;
+  return std::min(get_index().get_layout().get_buffer_bytes(),
+                  std::max({share_bytes, used_buffer_bytes_, kFullBufferBytes}));
 }
 
 void ChunkStore::start_commit_loop() {
@@ -201,8 +212,9 @@ Future<> ChunkStore::run_commit_loop() {
         std::max(metadata_->journal.get_used_fraction(), metadata_->tables.get_dirty_fraction()));
     const std::vector<TableReference> pinned_tables = co_await load_queued_tables();
     const std::optional<BackingSpace> space = unscheduled_device_.get_backing_space();
+    buffer_limit_bytes_ = compute_buffer_limit(space);
     CommitRound round(metadata_->index, metadata_->tables,
-                      space ? space->available_bytes : UINT64_MAX);
+                      space ? space->available_bytes : UINT64_MAX, buffer_limit_bytes_);
     if (status.is_ok() && failure_.is_ok()) {
       stage_queued_updates(round);
       status = co_await write_round(round);
@@ -309,6 +321,10 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   // A start restores only the buffered blocks of the last entry.
   if (!writes.empty() || has_unsynced_overwrites_) {
     status = co_await write_data(std::move(writes));
+    if (status.get_code() == ErrorCode::kNoSpace) {
+      overwrites.clear();
+      status = co_await write_without_buffer(round);
+    }
     CO_RETURN_IF_ERROR(status);
     status = co_await device_.sync();
     CO_RETURN_IF_ERROR(status);
@@ -318,6 +334,7 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   has_unsynced_overwrites_ = !overwrites.empty();
   if (has_unsynced_overwrites_) {
     next_buffer_index_ ^= 1;
+    used_buffer_bytes_ = std::max(used_buffer_bytes_, round.get_buffered_bytes());
     device_.record_overhead(round.get_buffered_bytes() / kPaidIoBytes);
     status = co_await write_data(std::move(overwrites));
     CO_RETURN_IF_ERROR(status);
@@ -332,6 +349,16 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   co_return Status();
 }
 
+// Waiting for space would also stop the discards that free it. The journal entry still names the
+// buffer, which is harmless because a start restores only copies that match their checksums.
+Future<Status> ChunkStore::write_without_buffer(const CommitRound& round) {
+  std::vector<DataWrite> writes = round.list_data_writes(next_buffer_index_);
+  std::erase_if(writes, std::mem_fn(&DataWrite::is_to_buffer));
+  std::ranges::move(round.list_buffered_writes(), std::back_inserter(writes));
+  return write_data(std::move(writes));
+}
+
+// Only a write to an overwrite buffer fails with kNoSpace.
 Future<Status> ChunkStore::write_data(std::vector<DataWrite> writes) {
   const TimePoint deadline = std::ranges::min_element(queue_, {}, &Submission::deadline)->deadline;
   for (const DataWrite& write : writes) {
@@ -339,8 +366,10 @@ Future<Status> ChunkStore::write_data(std::vector<DataWrite> writes) {
   }
   WritePipeline pipeline;
   for (DataWrite& write : writes) {
-    Future<> turn =
-        pipeline.add_write(waiting_device_.write_by(deadline, write.offset, std::move(write.data)));
+    Future<> turn = pipeline.add_write(
+        write.is_to_buffer
+            ? device_.write_by(deadline, write.offset, std::move(write.data))
+            : waiting_device_.write_by(deadline, write.offset, std::move(write.data)));
     co_await turn;
   }
   co_return co_await pipeline.wait_for_all();

@@ -97,12 +97,14 @@ class ChunkStore {
   void verify_table(const ChunkRecord& record, BlockTable& table);
   void reclaim_free_space();
   void fail_device(const Status& cause);
+  std::uint64_t compute_buffer_limit(std::optional<BackingSpace> space) const;
   void start_commit_loop();
   Future<> run_commit_loop();
   Result<TableReference> get_table_for_update(const ChunkUpdate& update);
   Future<std::vector<TableReference>> load_queued_tables();
   void stage_queued_updates(CommitRound& round);
   Future<Status> write_round(CommitRound& round);
+  Future<Status> write_without_buffer(const CommitRound& round);
   Future<Status> write_data(std::vector<DataWrite> writes);
   Future<Status> vacate_overwrite_buffers();
   Future<Status> switch_journal_half();
@@ -128,6 +130,8 @@ class ChunkStore {
   // The last round's buffered blocks are durable only in the buffer that is not the next one.
   bool has_unsynced_overwrites_ = false;
   std::uint32_t next_buffer_index_ = 0;
+  std::uint64_t used_buffer_bytes_ = 0;  // The most that one round has buffered.
+  std::uint64_t buffer_limit_bytes_ = compute_buffer_limit(unscheduled_device_.get_backing_space());
   std::optional<TimePoint> last_refusal_time_;
 
   // The round that is writing; its operation count is zero otherwise.

@@ -31,10 +31,10 @@ void append_object(std::vector<std::byte>& output, const T& object) {
   output.insert(output.end(), bytes.begin(), bytes.end());
 }
 
-std::uint64_t count_protected_bytes(const ChunkUpdate& update) {
+std::uint64_t count_data_bytes(const ChunkUpdate& update) {
   std::uint64_t size_bytes = 0;
   for (const BlockRun& run : update.contents.runs) {
-    size_bytes += update.is_protected ? run.data.bytes.get_size() : 0;
+    size_bytes += run.data.bytes.get_size();
   }
   return size_bytes;
 }
@@ -43,7 +43,8 @@ std::uint64_t count_protected_bytes(const ChunkUpdate& update) {
 
 void split_protected_updates(std::vector<ChunkUpdate>& updates, std::uint64_t max_bytes) {
   const auto fits = [=](const ChunkUpdate& update) {
-    return count_protected_bytes(update) <= max_bytes;
+    return (!update.is_protected && update.kind != Kind::kMergeUnlessFenced) ||
+           count_data_bytes(update) <= max_bytes;
   };
   if (std::ranges::all_of(updates, fits)) {
     return;
@@ -87,8 +88,30 @@ const ChunkRecord* CommitRound::find_record(const ChunkKey& key) const {
   return chunk == chunks_.end() ? index_.find_record(key) : &chunk->second.record;
 }
 
+// A lease holder does not wait for the last batch of its predecessor. The replica that protects
+// the chunk may lack that batch, and then cannot repair its blocks.
+bool CommitRound::needs_protection(const ChunkUpdate& update, const TableReference& table) const {
+  if (update.is_protected || update.kind != Kind::kMergeUnlessFenced) {
+    return update.is_protected;
+  }
+  return std::ranges::any_of(update.contents.runs, [&](const BlockRun& run) {
+    const auto may_be_unfinished = [&](BlockVersion version) {
+      return version != BlockVersion() && version.epoch < run.version.epoch &&
+             index_.may_be_last_batch(update.key.volume_id, version);
+    };
+    if (table) {
+      return std::ranges::any_of(
+          std::span(table->entries).subspan(run.first_block, run.block_count), may_be_unfinished,
+          &BlockEntry::get_version);
+    }
+    const ChunkRecord* record = index_.find_record(update.key);
+    return record != nullptr && may_be_unfinished(record->max_version.decode());
+  });
+}
+
 bool CommitRound::can_stage(const ChunkUpdate& update, const TableReference& table) const {
-  if (buffered_bytes_ + count_protected_bytes(update) > index_.get_layout().get_buffer_bytes()) {
+  if (buffered_bytes_ > 0 && buffered_bytes_ + count_data_bytes(update) > max_buffered_bytes_ &&
+      needs_protection(update, table)) {
     return false;
   }
   // Zero ranges are planned from the index, and read from it.
@@ -274,6 +297,7 @@ void CommitRound::stage_merge(const ChunkUpdate& update, TableReference table) {
     COUNT_PROBE("storage.write_below_zero_range");
     return;
   }
+  const bool is_protected = needs_protection(update, table);
   StagedChunk& chunk = stage_chunk(update.key);
   if (table && chunk.record.has_table() && !chunk.is_table_new) {
     chunk.table = std::move(table);
@@ -283,8 +307,7 @@ void CommitRound::stage_merge(const ChunkUpdate& update, TableReference table) {
   }
   for (const BlockRun& run : update.contents.runs) {
     if (survives_zeroing(run, chunk.record.zero_version.decode())) {
-      // A full file system may have no blocks for the buffer, and must still accept overwrites.
-      stage_run(chunk, run, update.is_protected && data_bytes_ < available_bytes_);
+      stage_run(chunk, run, is_protected);
     }
   }
   if (!chunk.blocks.empty() && chunk.record.data_block_count.value() == 0 &&
@@ -462,7 +485,7 @@ std::vector<DataWrite> CommitRound::list_data_writes(std::uint32_t buffer_index)
   std::uint64_t offset = index_.get_layout().get_buffer_offset(buffer_index);
   for (DataWrite& part : list_buffered_writes()) {
     if (writes.empty() || writes.back().size_bytes + part.size_bytes > kMaxDataWriteBytes) {
-      writes.push_back({offset, 0, {}});
+      writes.push_back({offset, 0, {}, /*is_to_buffer=*/true});
     }
     std::ranges::move(part.data, std::back_inserter(writes.back().data));
     writes.back().size_bytes += part.size_bytes;

@@ -37,9 +37,10 @@ struct DataWrite {
   std::uint64_t offset;
   std::uint64_t size_bytes;
   BufferList data;
+  bool is_to_buffer = false;
 };
 
-// Divides the protected updates whose data exceeds `max_bytes`.
+// Divides the updates that a round may protect if their data exceeds `max_bytes`.
 void split_protected_updates(std::vector<ChunkUpdate>& updates, std::uint64_t max_bytes);
 
 // Computes the device writes for a group of updates, and applies them to the index and the tables
@@ -49,8 +50,13 @@ class CommitRound {
  public:
   // Once the round's data reaches `available_bytes`, an update may only overwrite data blocks. If
   // that is low, the round also writes its new tables, so that no checkpoint needs space for them.
-  CommitRound(ChunkIndex& index, TableCache& tables, std::uint64_t available_bytes)
-      : index_(index), tables_(tables), available_bytes_(available_bytes) {}
+  // Only its first protected update may exceed `max_buffered_bytes`.
+  CommitRound(ChunkIndex& index, TableCache& tables, std::uint64_t available_bytes,
+              std::uint64_t max_buffered_bytes)
+      : index_(index),
+        tables_(tables),
+        available_bytes_(available_bytes),
+        max_buffered_bytes_(max_buffered_bytes) {}
 
   // False if the update replaces or ignores the record's whole table.
   static bool needs_table(const ChunkRecord& record, const ChunkUpdate& update);
@@ -102,6 +108,7 @@ class CommitRound {
   BlockRange get_table_range(std::uint32_t table_index) const;
   StagedChunk& stage_chunk(const ChunkKey& key);
   Status validate_merge(const ChunkUpdate& update, const TableReference& table) const;
+  bool needs_protection(const ChunkUpdate& update, const TableReference& table) const;
   void stage_merge(const ChunkUpdate& update, TableReference table);
   std::uint32_t count_available_records(const ChunkUpdate& update) const;
   bool has_zero_neighbour(const ChunkUpdate& update) const;
@@ -116,6 +123,7 @@ class CommitRound {
   ChunkIndex& index_;
   TableCache& tables_;
   std::uint64_t available_bytes_;
+  std::uint64_t max_buffered_bytes_;
   std::map<ChunkKey, StagedChunk> chunks_;
   // The groups and volumes whose zero ranges the round changes, with chunk_index 0.
   std::set<ChunkKey> range_prefixes_;

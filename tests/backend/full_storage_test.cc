@@ -143,6 +143,23 @@ TEST_F(FullStorageTest, JournalOfOverwritesLeavesSpaceForDeletion) {
   expect_space_for_another_volume();
 }
 
+TEST_F(FullStorageTest, OverwriteBuffersDoNotFillTheFileSystem) {
+  constexpr std::uint64_t kBlockCount = kMiB / kBlockSize;
+  start_cluster({.node_count = 3, .device_size_bytes = 64 * kGiB, .placement = {}});
+  set_file_system_sizes(24 * kMiB);
+  // The rounds then collect several messages.
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).get_options().sync_latency = 20ms;
+  }
+  for (std::uint64_t stamp = 1; stamp < 4; ++stamp) {
+    Future<Status> write = start_write({0, 18 * kBlockCount}, stamp);
+    ASSERT_TRUE(completes_within(write, 10s));
+  }
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_GT(get_device(index).get_backing_space()->available_bytes, 0U);
+  }
+}
+
 TEST_F(FullStorageTest, RestartDoesNotForgetFreedSpace) {
   start_three_nodes();
   set_file_system_sizes(8 * kMiB);
