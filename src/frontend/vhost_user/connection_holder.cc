@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <iterator>
 #include <list>
 #include <tuple>
 #include <vector>
@@ -107,6 +109,7 @@ class Holder {
       wait_for_event();
       if (channel_.is_valid() && !receive_connections()) {
         channel_ = {};
+        descriptors_.clear();
       }
       connections_.remove_if([this](Connection& connection) {
         const int socket = connection.socket.get();
@@ -160,21 +163,28 @@ class Holder {
         return is_complete.is_ok();
       }
       Message message = reader_.take_message();
+      // This drops the start of an update that did not fit in the channel.
+      descriptors_.resize(*message.decode_payload<std::size_t>());
+      std::ranges::move(message.descriptors, std::back_inserter(descriptors_));
+      if (message.header.type == kPartialUpdate) {
+        continue;
+      }
       struct stat status{};
-      fstat(message.descriptors.at(0).get(), &status);
+      fstat(descriptors_.at(0).get(), &status);
       auto connection = std::ranges::find(connections_, status.st_ino, &Connection::inode);
       if (connection == connections_.end()) {
-        connection = connections_.insert(connection,
-                                         {std::move(message.descriptors.front()), status.st_ino});
+        connection =
+            connections_.insert(connection, {std::move(descriptors_.front()), status.st_ino});
       }
-      message.descriptors.erase(message.descriptors.begin());
-      connection->ring_files = std::move(message.descriptors);
+      descriptors_.erase(descriptors_.begin());
+      connection->ring_files = std::exchange(descriptors_, {});
       connection->is_served = message.header.type == kServedConnection;
     }
   }
 
   FileDescriptor channel_;
   MessageReader reader_;
+  std::vector<FileDescriptor> descriptors_;  // Of the incomplete update.
   std::list<Connection> connections_;
 };
 
@@ -203,7 +213,7 @@ void HeldConnection::set_ring_table(RingTable table) {
   if (table.files != shared_files_) {
     std::vector<int> descriptors{table_file_.get()};
     for (const std::shared_ptr<SharedMapping>& file : table.files) {
-      if (file->get_descriptor() >= 0 && descriptors.size() + 1 < kMaxFileDescriptorCount) {
+      if (file->get_descriptor() >= 0) {
         descriptors.push_back(file->get_descriptor());
       }
     }

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <csignal>
@@ -92,8 +93,17 @@ class HolderSupervisor {
  private:
   // Requires mutex_.
   bool send_socket(MessageType type, int socket) const {
-    return channel_.is_valid() &&
-           send_message(channel_.get(), type, 0, {}, descriptors_.at(socket)).is_ok();
+    const std::span<const int> descriptors = descriptors_.at(socket);
+    bool is_sent = channel_.is_valid();
+    for (std::size_t first = 0; is_sent && first < descriptors.size();
+         first += kMaxFileDescriptorCount) {
+      const std::size_t count = std::min(kMaxFileDescriptorCount, descriptors.size() - first);
+      const bool is_last = first + count == descriptors.size();
+      is_sent = send_message(channel_.get(), is_last ? type : kPartialUpdate, 0,
+                             encode_payload(first), descriptors.subspan(first, count))
+                    .is_ok();
+    }
+    return is_sent;
   }
 
   Status start_and_await_holder() {

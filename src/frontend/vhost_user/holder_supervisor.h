@@ -11,10 +11,12 @@ namespace twinblk::vhost_user {
 
 // The holder is this program with this name as argv[0], and its channel as standard input.
 inline constexpr const char* kHolderProgramName = "twinblk-holder";
-// Each message to the holder has one socket, which the host serves or has stopped serving, and
-// then the files for store_unfinished_heads().
+// Each update for the holder has one socket, which the host serves or has stopped serving, and then
+// the files for store_unfinished_heads(). Its messages before the last are kPartialUpdate. Each
+// payload is the std::size_t index of that message's first descriptor.
 inline constexpr MessageType kServedConnection{1};
 inline constexpr MessageType kUnservedConnection{2};
+inline constexpr MessageType kPartialUpdate{3};
 
 // Starts the holder, and replaces it whenever it exits. It needs a thread of its own.
 [[noreturn]] void supervise_connection_holder();
