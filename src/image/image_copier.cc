@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/block_ranges.h"
+#include "base/paid_io.h"
 #include "base/probe.h"
 #include "image/image_layout.h"
 
@@ -14,6 +15,7 @@ using Interval = boost::icl::interval_set<std::uint64_t>::interval_type;
 
 // A write of the source can wait for one background batch, so the size follows this duration.
 constexpr Duration kBatchDuration = std::chrono::milliseconds(50);
+constexpr std::uint64_t kBatchesPerSecond = std::chrono::seconds(1) / kBatchDuration;
 constexpr std::uint64_t kMinBatchBlockCount = 256 * kKiB / kBlockSize;
 constexpr std::uint64_t kMaxBatchBlockCount = 8 * kMiB / kBlockSize;
 constexpr std::size_t kMaxBatchRangeCount = 256;
@@ -92,7 +94,10 @@ Status ImageCopier::check_progress() const {
                     kStallTimeout.count());
 }
 
-Future<Status> ImageCopier::copy_blocks() {
+Future<Status> ImageCopier::copy_blocks(std::uint64_t paid_iops) {
+  // A smaller batch that is slow waits for the backend's latency, which its size does not change.
+  const std::uint64_t paid_block_count =
+      paid_iops / kBatchesPerSecond * (kPaidIoBytes / kBlockSize);
   std::uint64_t batch_block_count = kMinBatchBlockCount;
   for (std::uint64_t first = 0; first < image_range_.count; first += kStripeRegionBlockCount) {
     const BlockRange region = image_range_.intersect({first, kStripeRegionBlockCount});
@@ -113,7 +118,9 @@ Future<Status> ImageCopier::copy_blocks() {
       status = co_await copy_batch(*ranges, batch_block_count);
       CO_RETURN_IF_ERROR(status);
       const bool is_fast = loop_.get_time() - start_time < kBatchDuration;
-      batch_block_count = std::clamp(is_fast ? batch_block_count * 5 / 4 : batch_block_count / 2,
+      const std::uint64_t max_block_count =
+          is_fast ? kMaxBatchBlockCount : std::max(batch_block_count / 2, paid_block_count);
+      batch_block_count = std::clamp(std::min(batch_block_count * 5 / 4, max_block_count),
                                      kMinBatchBlockCount, kMaxBatchBlockCount);
     } while (!ranges->empty());
     mark_copied(region);

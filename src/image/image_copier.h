@@ -24,8 +24,8 @@ class ImageCopier {
   ImageCopier& operator=(const ImageCopier&) = delete;
   ~ImageCopier();
 
-  // Call it once. Completes when the image is durable.
-  Future<Status> copy_blocks();
+  // Call it once, with the source's rate. Completes when the image is durable.
+  Future<Status> copy_blocks(std::uint64_t paid_iops);
   // Completes when the copier will no longer read `ranges`, or is destroyed.
   Future<> preserve_ranges(std::vector<BlockRange> ranges);
 

@@ -164,7 +164,7 @@ TEST_F(AllocationQueryTest, ColdCloneWithoutASpareSharePaysOnceForAnInheritedBlo
 TEST_F(AllocationQueryTest, ImageCopyPreservesBlocksWhileItsListingIsPaced) {
   remove_spare_capacity();
   ImageCopier copier(host_->loop, *volume_, open_volume(3, Epoch{1}), kVolumeRange.count);
-  const Future<Status> copy = copier.copy_blocks();
+  const Future<Status> copy = copier.copy_blocks(kRate.paid_iops);
   const Future<> preservation =
       copier.preserve_ranges({{kVolumeRange.count - kChunkBlockCount, 1}});
   simulator_.run_for(100ms);

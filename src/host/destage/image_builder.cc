@@ -86,7 +86,7 @@ class ImageBuilder::Build {
     // A clone's `stored_` remembers unwritten blocks, and does not see these writes.
     co_await builder_.backend_.wait_for_started_writes();
     const Future<> preservation = preserve_dirty_blocks(rate.paid_iops);
-    const Status status = co_await copier_->copy_blocks();
+    const Status status = co_await copier_->copy_blocks(rate.paid_iops);
     response_.set_is_complete(status.is_ok());
     co_return status;
   }

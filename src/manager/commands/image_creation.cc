@@ -195,7 +195,7 @@ class ImageCreation {
     std::unique_ptr<BackendVolume> image = co_await image_opening;
     image->set_rate(rate);
     ImageCopier copier(context_.loop, *stored, std::move(image), block_count);
-    Future<Status> copy = copier.copy_blocks();
+    Future<Status> copy = copier.copy_blocks(rate.paid_iops);
     while (!copy.is_ready()) {
       CO_RETURN_IF_ERROR(copier.check_progress());
       report_progress(copier.get_data_bytes());
