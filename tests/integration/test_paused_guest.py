@@ -61,6 +61,11 @@ def restart_host_during_pause(
     guest.execute_qmp("cont")
 
 
+def has_progress(guest: MonitoredGuest) -> bool:
+    """Whether a writer has started and finished a round since /tmp/rounds0 was removed."""
+    return int(guest.run_command("cat /tmp/rounds0 | wc -l").split()[-1]) >= 2
+
+
 def read_disk_size(guest: MonitoredGuest) -> int:
     return 512 * int(guest.run_command("cat /sys/block/vda/size").split()[-1])
 
@@ -145,15 +150,13 @@ def test_resumed_guest_survives_later_restarts(
         cluster.start_node("host0")
         guest.source.run_command("rm -f /tmp/rounds*")
 
-        def has_progress() -> bool:
-            return int(guest.source.run_command("cat /tmp/rounds0 | wc -l").split()[-1]) >= 2
-
         def is_reported() -> bool:
             return should_kill_holder and "has not returned" in str(cluster.run_json("status"))
 
-        wait_until(lambda: has_progress() or is_reported(), "the guest continues or is reported")
+        wait_until(lambda: has_progress(guest.source) or is_reported(),
+                   "the guest continues or is reported")
         with expect_known_bug("paused_vm_loses_holder") if should_kill_holder else nullcontext():
-            assert has_progress()
+            assert has_progress(guest.source)
 
 
 def test_killed_holder_is_replaced_with_its_connections(
@@ -190,7 +193,8 @@ def test_guest_that_resumes_during_a_planned_stop_only_stalls(
 
         guest.source.execute_qmp("cont")
 
-        wait_until(lambda: not holder_program.exists(), "the holder exits")
+        # Path.exists() would raise the EACCES or ESRCH of a process that exits during the lookup.
+        wait_until(lambda: not os.path.exists(holder_program), "the holder exits")
         cluster.start_node("host0")
         guest.verify_progress()
         guest.verify_final_contents()
@@ -234,6 +238,26 @@ def test_connection_with_a_dirty_log_outlives_its_host(
         assert held_socket.is_socket()
         guest.resume_on_source()
         guest.verify_final_contents()
+
+
+def test_disk_continues_after_a_host_restart_during_the_memory_copy(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0")
+        guest.prepare_destination("host1")
+        guest.start_memory_copy(should_pause_before_switchover=False)
+
+        cluster.kill_nodes(["host0"])
+        cluster.start_node("host0")
+
+        guest.source.run_command("rm -f /tmp/rounds*")
+        wait_until(
+            lambda: has_progress(guest.source) or "has not returned" in str(volume.get_report()),
+            "the guest continues or is reported")
+        with expect_known_bug("source_restart_stalls_migrating_disk"):
+            assert has_progress(guest.source)
 
 
 def test_holder_answers_the_messages_that_precede_a_start(cluster: LocalCluster) -> None:
