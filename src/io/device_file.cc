@@ -127,7 +127,6 @@ bool has_lock_of_ended_process(const std::filesystem::path& path) {
   const std::string device =
       fmt::format("{:02x}:{:02x}", major(file_status.st_dev), minor(file_status.st_dev));
   bool has_running_candidate = false;
-  bool has_ended_owner = false;
   std::ifstream locks("/proc/locks");
   for (std::string line; std::getline(locks, line);) {
     std::string field;
@@ -139,16 +138,14 @@ bool has_lock_of_ended_process(const std::filesystem::path& path) {
     // A zombie has no executable.
     const bool is_running =
         access(fmt::format("/proc/{}/exe", pid).c_str(), F_OK) == 0 || errno != ENOENT;
-    if (field != device + inode) {
-      has_running_candidate |= is_running;
-    } else if (is_running) {
-      return false;
-    } else {
-      has_ended_owner = true;
+    // A running process, such as udev's worker, can share that lock.
+    if (field == device + inode && !is_running) {
+      return true;
     }
+    has_running_candidate |= is_running;
   }
   // On Btrfs and overlayfs, the line's device can differ from st_dev.
-  return has_ended_owner || !has_running_candidate;
+  return !has_running_candidate;
 }
 
 Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {

@@ -78,6 +78,20 @@ def test_lock_on_another_file_system_is_not_taken_for_that_of_the_device(
             wait_until_reported_failed(cluster, "host0", path)
 
 
+def test_lock_of_a_running_prober_does_not_hide_that_of_a_dead_process(
+    cluster: LocalCluster,
+) -> None:
+    path = get_device_path(cluster, "host0")
+    cluster.kill_nodes(["host0"])
+    with path.open("rb") as device, path.open("rb") as probed_device:
+        subprocess.run(["flock", "--shared", "0"], stdin=device, check=True)
+        fcntl.flock(probed_device, fcntl.LOCK_SH)
+
+        cluster.start_node("host0")
+
+        wait_until_reported_failed(cluster, "host0", path)
+
+
 def test_stop_abandons_the_operations_of_a_hung_device(
     unstarted_cluster: LocalCluster, faulty_disks: FaultyDisks
 ) -> None:
