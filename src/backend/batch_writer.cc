@@ -12,6 +12,7 @@
 #include "base/probe.h"
 #include "base/task_set.h"
 #include "proto/storage.pb.h"
+#include "rpc/client_connection.h"
 
 namespace twinblk::backend {
 namespace {
@@ -32,6 +33,9 @@ constexpr Duration kMinPingDelay = 400ms;
 constexpr Duration kMinSlowLatencyAfterOutage = 25s;
 // Between one and two times kMinSlowLatency an eviction is due, and the dirty budget is filling.
 constexpr Duration kEvictionCheckInterval = 50ms;
+// A shard that is still awaited then may be one that cannot be evicted. Its connection is replaced
+// if it is silent, because TCP would retransmit long after the end of a partition.
+constexpr Duration kMinProbeDelay = 2 * kMinSlowLatency;
 constexpr int kSlowLatencyFactor = 4;
 // The pacer releases pieces a few at a time, in amounts too small to forward. A periodic write
 // collects them for this long.
@@ -439,6 +443,10 @@ void PieceWriter::report_slow_shards() {
   }
   proto::ReportSlowShardsRequest request;
   for (const auto& [shard_id, delay] : delays) {
+    if (delay >= kMinProbeDelay) {
+      context_.rpc_client.get_connection(context_.placement.get_endpoint(shard_id), Channel::kBulk)
+          ->request_probe();
+    }
     const ShardProgress& progress = progress_[shard_id];
     const ErrorCode code = progress.last_error.get_code();
     // A refusal explains only the delay before it.

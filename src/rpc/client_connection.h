@@ -96,12 +96,13 @@ class ClientConnection {
   // False if the object has no stream, no calls, no reconnect delay to enforce and nothing to
   // report.
   bool is_active() const { return connect_task_.is_pending() || is_peer_declining(); }
+  // Closes the connection, and so fails its calls, if the peer stays silent despite a ping.
+  void request_probe();
 
  private:
   friend class Call;
 
   void abandon_call(Call& call);
-  void request_probe();
   void fail_calls(const Status& cause);
 
   void present_capability(std::uint64_t object_id);

@@ -110,5 +110,22 @@ TEST_F(PartialPartitionTest, NodeThatOneHostCannotReachIsSuspendedWithin3Seconds
   EXPECT_EQ(list_suspended_nodes(), NodeNames{get_node(0).record.name()});
 }
 
+// Only one of the two can be evicted, so no write to the other is abandoned.
+TEST_F(PartialPartitionTest, WriteDoesNotWaitForRetransmissionAfterTwoRacksReturn) {
+  cluster_->get_fabric().get_options().max_retransmission_delay = 17s;
+  for (std::uint64_t stamp = 1; stamp <= 4; ++stamp) {
+    ASSERT_TRUE(cluster_->wait_until_healthy());
+    get_simulator().run_for(20s);
+    write_blocks({0, 32 * kChunkBlockCount}, stamp);
+    for (const char* name : {"storage1", "storage2", "storage4", "storage5"}) {
+      cluster_->get_fabric().set_isolated(name, true);
+    }
+    Future<Status> write = start_scattered_write(32, stamp);
+    get_simulator().run_for(17s);
+    cluster_->get_fabric().heal_partitions();
+    ASSERT_TRUE(completes_within(write, 5s)) << "stamp=" << stamp;
+  }
+}
+
 }  // namespace
 }  // namespace twinblk::testing
