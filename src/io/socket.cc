@@ -5,7 +5,9 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <array>
+#include <span>
 #include <string_view>
 
 namespace twinblk {
@@ -20,9 +22,23 @@ struct SocketOption {
 };
 
 constexpr SocketOption kTcpOptions[] = {
-    {IPPROTO_TCP, TCP_NODELAY, 1},   {SOL_SOCKET, SO_REUSEADDR, 1},   {SOL_SOCKET, SO_KEEPALIVE, 1},
-    {IPPROTO_TCP, TCP_KEEPIDLE, 15}, {IPPROTO_TCP, TCP_KEEPINTVL, 5}, {IPPROTO_TCP, TCP_KEEPCNT, 3},
+    {IPPROTO_TCP, TCP_NODELAY, 1},
+    {SOL_SOCKET, SO_REUSEADDR, 1},
+    {SOL_SOCKET, SO_KEEPALIVE, 1},
 };
+// Both end a connection after 30 s without an answer.
+constexpr SocketOption kDefaultKeepaliveOptions[] = {{IPPROTO_TCP, TCP_KEEPIDLE, 15},
+                                                     {IPPROTO_TCP, TCP_KEEPINTVL, 5},
+                                                     {IPPROTO_TCP, TCP_KEEPCNT, 3}};
+constexpr SocketOption kFastKeepaliveOptions[] = {{IPPROTO_TCP, TCP_KEEPIDLE, 1},
+                                                  {IPPROTO_TCP, TCP_KEEPINTVL, 1},
+                                                  {IPPROTO_TCP, TCP_KEEPCNT, 29}};
+
+bool set_socket_options(int descriptor, std::span<const SocketOption> options) {
+  return std::ranges::all_of(options, [&](const SocketOption& option) {
+    return setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) == 0;
+  });
+}
 
 // BBR paces with a timer for each burst, and periodically limits a connection to four packets for
 // 200 ms (see journal/transport-tuning.md). Every kernel has Reno and allows it without privileges.
@@ -38,16 +54,19 @@ bool replace_paced_congestion_control(int descriptor) {
 
 }  // namespace
 
+bool set_fast_keepalive(int descriptor, bool is_fast) {
+  return set_socket_options(descriptor, is_fast ? kFastKeepaliveOptions : kDefaultKeepaliveOptions);
+}
+
 Result<FileDescriptor> open_stream_socket(int family) {
   FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) {
     return make_system_error(ErrorCode::kUnavailable, "create", "a socket");
   }
   if (family != AF_UNIX) {
-    for (const auto& [level, name, value] : kTcpOptions) {
-      if (setsockopt(descriptor.get(), level, name, &value, sizeof(value)) != 0) {
-        return make_system_error(ErrorCode::kUnavailable, "configure", "a TCP socket");
-      }
+    if (!set_socket_options(descriptor.get(), kTcpOptions) ||
+        !set_fast_keepalive(descriptor.get(), false)) {
+      return make_system_error(ErrorCode::kUnavailable, "configure", "a TCP socket");
     }
     if (!replace_paced_congestion_control(descriptor.get())) {
       return make_system_error(ErrorCode::kUnavailable, "set", "the TCP congestion control");

@@ -65,6 +65,9 @@ class Socket final : private Reactor::EventHandler {
 
 using SocketHandler = std::function<void(std::unique_ptr<Socket>)>;
 
+// Makes an idle TCP socket probe its peer every second, or restores the default.
+bool set_fast_keepalive(int descriptor, bool is_fast);
+
 // Returns a non-blocking stream socket. Connections accepted from it inherit its TCP options.
 Result<FileDescriptor> open_stream_socket(int family);
 

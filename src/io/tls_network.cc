@@ -15,12 +15,16 @@ Future<Result<std::unique_ptr<Stream>>> connect_with_tls(UringEventLoop& loop,
       loop, kTransportConnectTimeout, connect_tcp_socket(loop.get_reactor(), endpoint.address));
   Result<std::unique_ptr<Socket>> socket = co_await attempt;
   CO_RETURN_IF_ERROR(socket);
+  // While this side only waits, nothing else reveals that the server's machine has rebooted.
+  const int descriptor = (*socket)->get_descriptor();
+  set_fast_keepalive(descriptor, true);
   TlsConnection connection{*std::move(socket), std::move(context), TlsSide::kClient,
                            fmt::format("{} at {}", endpoint.name, endpoint.address)};
   Future<Result<std::unique_ptr<Stream>>> handshake =
       establish_tls_stream(std::move(workers), std::move(connection));
   Result<std::unique_ptr<Stream>> stream = co_await handshake;
   CO_RETURN_IF_ERROR(stream);
+  set_fast_keepalive(descriptor, false);
   if (const std::string& name = (*stream)->get_peer().name; name != endpoint.name) {
     co_return make_error(ErrorCode::kPermissionDenied,
                          "the certificate of {} has name=\"{}\", not the expected \"{}\"",

@@ -1,6 +1,7 @@
 #include "io/tls_network.h"
 
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 
 #include "io/tls_connector.h"
 #include "io/tls_test_fixture.h"
@@ -167,6 +168,28 @@ TEST_F(TlsNetworkTest, DataThatArrivesWithTheLastHandshakeMessageIsReceived) {
     ASSERT_TRUE(received.is_ok()) << received.get_status().get_message();
     EXPECT_TRUE(have_equal_bytes(*received, data));
   }
+}
+
+TEST_F(TlsNetworkTest, HandshakeFailsSoonAfterRebootOfServer) {
+  const FileDescriptor listener = *listen_on_tcp_socket("127.0.0.1:0");
+  auto attempt = network->connect({"storage0", get_local_address(listener)});
+  FileDescriptor server;
+  for (char byte = 0; recv(server.get(), &byte, 1, MSG_DONTWAIT) != 1;) {
+    ASSERT_FALSE(attempt.is_ready());
+    wait_for(loop->sleep_for(1ms));
+    if (!server.is_valid()) {
+      server = FileDescriptor(accept(listener.get(), nullptr, nullptr));
+    }
+  }
+  // The first option acknowledges the ClientHello, and the second makes the close silent.
+  const int is_enabled = 1;
+  ASSERT_EQ(setsockopt(server.get(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(int)), 0);
+  if (setsockopt(server.get(), IPPROTO_TCP, TCP_REPAIR, &is_enabled, sizeof(int)) != 0) {
+    GTEST_SKIP() << "TCP_REPAIR needs root";
+  }
+  server = FileDescriptor();
+  const auto stream = wait_for(limit_duration(*loop, 12s, std::move(attempt)));
+  EXPECT_EQ(stream.get_status().get_code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(TlsNetworkTest, InvalidAddressesAndFilesGiveErrors) {
