@@ -15,4 +15,4 @@ timer. A slow index costs one more etcd commit.
 
 ## Test
 
-`LogLivenessTest.SealDoesNotWaitForIndex`.
+`LogLivenessTest.SealDoesNotWaitForIndex` and `PlannedStopDurationTest.StopExceeds13SecondsWhileSealsKeepCommitting`.

@@ -1,12 +1,28 @@
 // The durations of a planned stop that docs/operations.md states.
 
+#include "base/probe.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/scripted_fixture.h"
 
 namespace twinblk {
 namespace {
 
-using PlannedStopDurationTest = ScriptedFixture;
+class PlannedStopDurationTest : public ScriptedFixture {
+ protected:
+  void add_volume(const std::string& name, const SimulatedNode& host) {
+    admin::v1::CreateVolumeRequest creation;
+    creation.set_name(name);
+    creation.set_size_bytes(kMiB);
+    creation.set_paid_iops(500);
+    admin::v1::AttachVolumeRequest attachment;
+    attachment.set_name(name);
+    attachment.set_host(host.name);
+    ASSERT_TRUE(
+        run_operation(cluster->call_manager(&Manager::create_volume, creation, 5s)).is_ok());
+    ASSERT_TRUE(
+        run_operation(cluster->call_manager(&Manager::attach_volume, attachment, 5s)).is_ok());
+  }
+};
 
 TEST_F(PlannedStopDurationTest, HostWithOnlySealedFragmentsExitsWithinHalfASecond) {
   options.host_count = 6;
@@ -28,16 +44,7 @@ TEST_F(PlannedStopDurationTest, HostWithOnlySealedFragmentsExitsWithinHalfASecon
 
 TEST_F(PlannedStopDurationTest, LateTakeoverWithoutSealEndsStopWithin13Seconds) {
   start_cluster();
-  admin::v1::CreateVolumeRequest creation;
-  creation.set_name("volume_of_mirror");
-  creation.set_size_bytes(kMiB);
-  creation.set_paid_iops(500);
-  admin::v1::AttachVolumeRequest attachment;
-  attachment.set_name(creation.name());
-  attachment.set_host(mirror->name);
-  ASSERT_TRUE(run_operation(cluster->call_manager(&Manager::create_volume, creation, 5s)).is_ok());
-  ASSERT_TRUE(
-      run_operation(cluster->call_manager(&Manager::attach_volume, attachment, 5s)).is_ok());
+  ASSERT_NO_FATAL_FAILURE(add_volume("volume_of_mirror", *mirror));
   cluster->wipe_node(*owner);
   const Duration start_time = simulator->get_elapsed_time();
   const Future<> stop = cluster->stop_host(*mirror, /*is_announced=*/true);
@@ -54,6 +61,21 @@ TEST_F(PlannedStopDurationTest, LateTakeoverWithoutSealEndsStopWithin13Seconds) 
   // An earlier exit would show that the managers were silent.
   EXPECT_GT((simulator->get_elapsed_time() - start_time) / 1ms, 10000);
   EXPECT_LE((simulator->get_elapsed_time() - start_time) / 1ms, 13000);
+}
+
+// An exit after 13 s would leave open fragments, which the loss of their mirror would refuse.
+TEST_F(PlannedStopDurationTest, StopExceeds13SecondsWhileSealsKeepCommitting) {
+  start_cluster();
+  for (int index = 0; index < 800; ++index) {
+    ASSERT_NO_FATAL_FAILURE(add_volume(fmt::format("other{}", index), *owner));
+  }
+  const std::uint64_t timeout_count = get_probe_counts()["host.planned_stop_timed_out"];
+  cluster->get_fabric().set_extra_latency(owner->name, 60ms);
+  const Duration start_time = simulator->get_elapsed_time();
+  const Future<> stop = cluster->stop_host(*owner, /*is_announced=*/true);
+  ASSERT_TRUE(simulator->run_until([&] { return stop.is_ready(); }, kTimeout));
+  EXPECT_GT((simulator->get_elapsed_time() - start_time) / 1ms, 13000);
+  EXPECT_EQ(get_probe_counts()["host.planned_stop_timed_out"], timeout_count);
 }
 
 }  // namespace
