@@ -215,6 +215,25 @@ TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
                  ExpectedFailure{.regression_limit = 1});
 }
 
+TEST_F(LogLivenessTest, BusyMirrorWithVaryingHighLatencyIsReplaced) {
+  options.cache_size_bytes = 512 * kMiB;
+  options.destage_delay = 100ms;
+  start_cluster();
+  mirror->devices.front()->get_options().max_latency = 100ms;
+  const std::uint64_t epoch = read_record().epoch();
+  const Duration start_time = simulator->get_elapsed_time();
+  std::vector<Future<Status>> writes(32);
+  while (read_record().epoch() == epoch) {
+    ASSERT_LT((simulator->get_elapsed_time() - start_time) / 1ms, 20000);
+    for (std::uint64_t index = 0; index < writes.size(); ++index) {
+      if (!writes[index].is_pending()) {
+        writes[index] = get_guest(*owner).write_blocks({16 * index, 16}, 1);
+      }
+    }
+    simulator->run_for(1ms);
+  }
+}
+
 TEST_F(LogLivenessTest, PauseDuringPlannedStopDoesNotSkipSeal) {
   start_cluster();
   ASSERT_OK(write_block(*owner, 0, 1));
