@@ -163,6 +163,8 @@ class SegmentedWriteLog final : public WriteLog {
     return state_->index.list_fragments(volume_id);
   }
 
+  bool is_damaged(const RecordKey& key) const override { return state_->index.is_damaged(key); }
+
   std::optional<RecordHeader> find_header(const RecordKey& key) const override {
     const RecordSlot* slot = state_->index.find_slot(key);
     return slot != nullptr ? std::optional(slot->get_header()) : std::nullopt;

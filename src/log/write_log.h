@@ -84,6 +84,7 @@ class WriteLog {
   virtual std::vector<FragmentContents> list_fragments(VolumeId volume_id) const = 0;
   // Answers from memory, for durable records only.
   virtual std::optional<RecordHeader> find_header(const RecordKey& key) const = 0;
+  virtual bool is_damaged(const RecordKey& key) const = 0;
   // Returns blocks of a data record, verified against their checksums and identity. `range` is in
   // volume blocks. Fails with kNotFound, kInvalidArgument, kIoError, kCorruption, or kTimeout if it
   // hangs on a device that completes later reads; the last three mark the record as damaged.

@@ -176,14 +176,37 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
       co_await background_bytes_.acquire(record->data.bytes.get_size());
   const RecordHeader header = record->header;
   const bool is_rewrite = !header.is_zero && log_.is_ok() && (*log_)->find_header(key);
+  if (unverified_rewrites_.contains({key.volume_id, key.epoch, key.sequence})) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "volume_id={}: the rewrite of sequence={} is not verified yet",
+                         key.volume_id, key.sequence);
+  }
+  const bool is_damaged = is_rewrite && (*log_)->is_damaged(key);
   Future<Status> append = start_append(*std::move(record), authority);
   const Status status = co_await append;
   CO_RETURN_IF_ERROR(finish_append(key, authority, status));
   if (is_rewrite) {
-    const Status read_status = co_await verify_rewrite(key, header.range);
+    Future<Status> verification = verify_rewrite(key, header.range);
+    if (is_damaged) {
+      Promise<Status> promise;
+      Future<Status> result = promise.get_future();
+      verifications_.add_task(track_rewrite(key, std::move(verification), std::move(promise)));
+      verification = std::move(result);
+    }
+    const Status read_status = co_await verification;
     CO_RETURN_IF_ERROR(read_status);
   }
   co_return Message<proto::EmptyResponse>();
+}
+
+// It outlasts the request, whose caller may time out before a hung read does.
+Future<> CopyService::track_rewrite(RecordKey key, Future<Status> verification,
+                                    Promise<Status> result) {
+  const std::tuple rewrite{key.volume_id, key.epoch, key.sequence};
+  unverified_rewrites_.insert(rewrite);
+  const Status status = co_await verification;
+  unverified_rewrites_.erase(rewrite);
+  result.set_value(status);
 }
 
 // The log may have rewritten a damaged record into the same unreadable area.
@@ -323,7 +346,13 @@ void CopyService::describe_contents(VolumeId volume_id, proto::CopyReport& repor
       output.set_first(to_integer(range.first));
       output.set_last(to_integer(range.last));
     }
-    for (const Sequence sequence : contents.damaged) {
+    std::set<Sequence> damaged(contents.damaged.begin(), contents.damaged.end());
+    for (const auto& [rewrite_volume_id, epoch, sequence] : unverified_rewrites_) {
+      if (rewrite_volume_id == volume_id && epoch == contents.epoch) {
+        damaged.insert(sequence);
+      }
+    }
+    for (const Sequence sequence : damaged) {
       fragment.add_damaged(to_integer(sequence));
     }
   }

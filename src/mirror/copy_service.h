@@ -5,8 +5,11 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
+#include <tuple>
 
 #include "base/synchronization.h"
+#include "base/task_set.h"
 #include "io/event_loop.h"
 #include "log/write_log.h"
 #include "mirror/copy_delays.h"
@@ -121,6 +124,7 @@ class CopyService {
   Status validate_append(const RecordKey& key, const AppendAuthority& authority) const;
   Future<Status> append_after(Future<> space, Record record);
   Future<Status> verify_rewrite(RecordKey key, BlockRange range);
+  Future<> track_rewrite(RecordKey key, Future<Status> verification, Promise<Status> result);
   bool is_full() const;
   void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
 
@@ -129,6 +133,8 @@ class CopyService {
   CopyServiceOptions options_;
   TimePoint start_time_;
   TimePoint progress_time_;
+  // Damaged records whose rewrite has not been read back. They are still reported as damaged.
+  std::set<std::tuple<VolumeId, Epoch, Sequence>> unverified_rewrites_;
   // Of the latest series of failures in verify_rewrite().
   TimePoint first_rewrite_failure_time_ = TimePoint::min();
   TimePoint last_rewrite_failure_time_ = TimePoint::min();
@@ -141,6 +147,7 @@ class CopyService {
   Semaphore background_bytes_{768 * kKiB};
   absl::flat_hash_map<VolumeId, VolumeState> volumes_;
   RecordReceiver receiver_{loop_, *this};
+  TaskSet verifications_;
 };
 
 }  // namespace twinblk

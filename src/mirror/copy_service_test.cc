@@ -101,6 +101,25 @@ TEST_F(CopyServiceTest, FenceRefusesAppendsAndRenewalsOfLowerEpochs) {
   EXPECT_EQ(append_record(4, 2), ErrorCode::kOk);
 }
 
+TEST_F(CopyServiceTest, RewrittenRecordIsReportedAsDamagedUntilItIsReadBack) {
+  const AppendRequest append = create_append(2, 1);
+  ASSERT_EQ(send_append(append), ErrorCode::kOk);
+  device_.get_options().read_error_probability = 1;
+  ASSERT_FALSE(simulator_.run_until_ready(log_->read(append.key, append.header.range)).is_ok());
+  device_.get_options().read_error_probability = 0;
+  simulator_.run_for(std::chrono::seconds(1));
+
+  const auto request = encode_record({append.key, append.header, create_data(1)}, Epoch{2});
+  auto repair = service_.handle_request(request);
+  const std::uint64_t read_count = device_.get_counters().read_count;
+  ASSERT_TRUE(simulator_.run_until([&] { return device_.get_counters().read_count > read_count; }));
+  EXPECT_EQ(fence_copy(2).fragments(0).damaged_size(), 1);
+  EXPECT_EQ(send_request(request).get_status().get_code(), ErrorCode::kUnavailable);
+
+  EXPECT_TRUE(simulator_.run_until_ready(repair).is_ok());
+  EXPECT_EQ(fence_copy(2).fragments(0).damaged_size(), 0);
+}
+
 TEST_F(CopyServiceTest, AppendThatFenceDidNotReportIsNotAcknowledged) {
   const AppendRequest request = create_append(2, 1);
   auto append =
