@@ -5,6 +5,7 @@
 #include "etcd/etcd_process.h"
 #include "etcd/raft_log.h"
 #include "etcd/test_cluster.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -80,6 +81,45 @@ TEST_F(EtcdMaintenanceTest, ReplacementAtAnotherAddressRemovesItsPredecessorForG
   ASSERT_TRUE(wait_until_logged(2, "it is already running at"));
   kill_member(0);
   EXPECT_EQ(read_key("key"), "value");
+}
+
+// journal/bug-etcd-rejoin-stalls-quorum.md. Only some shutdowns receive a pipelined message.
+TEST_F(EtcdMaintenanceTest, RemovalOfAMemberThatHungInItsShutdownStallsNoOther) {
+  start_cluster(3);
+  MemberClient client = create_client(0);
+  for (int attempt = 1;; ++attempt) {
+    signal_member(2, SIGTERM);
+    const TimePoint pause_time = loop->get_time() + std::chrono::milliseconds(400);
+    while (loop->get_time() < pause_time) {
+      std::ignore = client.list_members();  // Makes the leader send a heartbeat.
+    }
+    signal_member(2, SIGSTOP);
+    if (attempt == 8 || testing::Value(read_member_log(2),
+                                       HasSubstr(R"(process Raft message","local-member-id)"))) {
+      break;
+    }
+    kill_member(2);
+    start_member(2);
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  std::uint64_t member_id = 0;
+  ASSERT_TRUE(wait_until([&] {
+    const Result<MemberList> members = create_client(0).list_members();
+    if (members.is_ok()) {
+      member_id =
+          find_member(*members, make_member_url(get_options(2).members[2].peer_address))->id();
+    }
+    return members.is_ok();
+  }));
+  std::ignore = create_client(0).remove_member(member_id);
+  const TimePoint deadline = loop->get_time() + std::chrono::seconds(8);
+  bool is_serving = false;
+  wait_until([&] {
+    is_serving = create_client(0).list_members().is_ok() && create_client(1).list_members().is_ok();
+    return is_serving || loop->get_time() > deadline;
+  });
+  expect_at_most("etcd_rejoin_stalls_quorum", is_serving ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
 }
 
 TEST_F(EtcdMaintenanceTest, SilentLearnerDoesNotKeepARestartedMemberOut) {
