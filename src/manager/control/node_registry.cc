@@ -56,7 +56,7 @@ Status apply_layout(proto::NodeRecord& node, const Request& request) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node {0} is registered with rack={1} and shard_count={2}, not {3} and {4}; "
                       "restore its configuration, or run `twinblk node remove {0}`, start it and "
-                      "run `twinblk node undrain {0}`",
+                      "run `twinblk node undrain {0}` once its log asks for that",
                       node.name(), node.rack(), node.shards_size(), request.rack(), shard_count);
   }
   node.set_name(request.name());
