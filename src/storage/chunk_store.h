@@ -61,6 +61,8 @@ class ChunkStore {
   qos::BackgroundPacer& get_background_pacer() { return background_pacer_; }
   BadBlockReporter& get_bad_block_reporter() { return bad_block_reporter_; }
   ZeroCompactor& get_compactor() { return compactor_; }
+  SpaceReclaimer& get_reclaimer() { return reclaimer_; }
+  bool is_waiting_for_space() const { return waiting_device_.is_waiting(); }
   TableCache& get_tables() { return metadata_->tables; }
   const Geometry& get_geometry() const { return metadata_->superblock.geometry; }
   std::uint64_t get_sequence() const { return metadata_->journal.get_sequence(); }

@@ -21,6 +21,7 @@ constexpr Duration kMaxRepairBackoff = 4s;
 constexpr Duration kRepairTimeout = 2s;
 constexpr std::size_t kMaxConcurrentRepairCount = 8;
 constexpr Duration kManagerTimeout = 2s;
+constexpr Duration kSpaceCheckInterval = 500ms;
 // Every running node sends its position to a manager within this time.
 constexpr Duration kWitnessDelay = 5s;
 constexpr std::size_t kEraseBatchSize = 1024;
@@ -109,7 +110,23 @@ void append_erasures(const ChunkIndex& index, const ChunkKey& first, bool is_one
   }
 }
 
-Future<> release_volume(ChunkStore& store, VolumeId volume_id) {
+// Frees the data of a deleted volume before its queued `erasures`, whose journal entry needs space.
+// The blocks are bad until then. A round that reuses such a slot claims it from the reclaimer.
+Future<> discard_if_out_of_space(EventLoop& loop, ChunkStore& store,
+                                 std::vector<ChunkUpdate> erasures) {
+  while (!store.is_waiting_for_space()) {
+    co_await loop.sleep_for(kSpaceCheckInterval);
+  }
+  const DeviceLayout& layout = store.get_index().get_layout();
+  for (const ChunkUpdate& erasure : erasures) {
+    const ChunkRecord* record = store.get_index().find_record(erasure.key);
+    if (record != nullptr && record->has_slot()) {
+      store.get_reclaimer().add_free_range(layout.get_block_offset(*record, 0), layout.slot_bytes);
+    }
+  }
+}
+
+Future<> release_volume(EventLoop& loop, ChunkStore& store, VolumeId volume_id) {
   COUNT_PROBE("storage.volume_released");
   const std::uint32_t group_count = store.get_geometry().group_count;
   for (std::uint32_t group_index = 0; group_index < group_count && store.get_failure().is_ok();) {
@@ -118,6 +135,7 @@ Future<> release_volume(ChunkStore& store, VolumeId volume_id) {
       append_erasures(store.get_index(), {group_index, volume_id}, true, updates);
       group_index += updates.size() < kEraseBatchSize ? 1 : 0;
     }
+    const Future<> discard = discard_if_out_of_space(loop, store, updates);
     Future<Status> commit = store.commit_updates(std::move(updates));
     co_await wait_for_any(commit);
   }
@@ -132,7 +150,7 @@ Future<Result<proto::FindDeletedVolumesRequest>> release_if_deleted(
                                                                               kManagerTimeout);
   CO_RETURN_IF_ERROR(response);
   for (const std::uint64_t volume_id : response->deleted_volume_ids()) {
-    co_await release_volume(context.store, VolumeId{volume_id});
+    co_await release_volume(context.loop, context.store, VolumeId{volume_id});
   }
   proto::FindDeletedVolumesRequest hints;
   for (const std::uint64_t volume_id : response->recently_deleted_ids()) {

@@ -160,6 +160,14 @@ TEST_F(FullStorageTest, OverwriteBuffersDoNotFillTheFileSystem) {
   }
 }
 
+TEST_F(FullStorageTest, DeletionFreesSpaceWithoutABlockForTheJournal) {
+  start_three_nodes();
+  write_blocks({0, 4 * kMiB / kBlockSize}, 7);
+  set_file_system_sizes(4 * kMiB);
+  cluster_->delete_volume(kVolumeId);
+  expect_space_for_another_volume();
+}
+
 TEST_F(FullStorageTest, RestartDoesNotForgetFreedSpace) {
   start_three_nodes();
   set_file_system_sizes(8 * kMiB);
