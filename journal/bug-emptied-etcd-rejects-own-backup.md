@@ -5,12 +5,14 @@ The nodes were then refused as foreign, and the restore rejected the backup.
 
 ## Cause
 
-Not confirmed. The messages imply that the empty etcd had a placement map, which a manager may have created from its cached nodes.
+`GuardedStore::wait_for_changes` waited for the next change before it reported that the history was replaced. For half a second the cache
+thus listed the storage nodes of etcd's previous contents. A manager that had not read a placement map yet created one from them, and an etcd
+with a map counts as another cluster. The recorded rollback was a wrong guess: it only kept the managers from reading the map.
 
-## Status
+## Fix
 
-Open; no fix was tried. The documented step for that state is to empty etcd again and restore.
+The store reports a replaced history at once, and the first map's transaction compares a node record.
 
 ## Test
 
-`EmptiedEtcdTest` runs that seed as an expected failure. Two directed scenarios did not reproduce it.
+`EmptiedEtcdTest.GetsNoMapFromTheNodesOfThePreviousContents` failed before the fix, with the seed's message.

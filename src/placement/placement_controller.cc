@@ -322,6 +322,8 @@ Future<Result<bool>> PlacementController::Implementation::update_map() {
     if (!is_planned.is_ok() || !*is_planned) {
       co_return is_planned;
     }
+    // `nodes` may stem from etcd's previous contents. With a map, an emptied etcd is a new cluster.
+    comparisons.push_back({make_node_key(nodes.front().name()), nodes.front().revision()});
   } else if (const std::uint64_t digest = placement::compute_input_digest(map, observations);
              digest != settled_input_digest_ || has_entry_of_latest_version(map)) {
     placement::update_groups(map, observations);

@@ -7,7 +7,6 @@
 #include "simulation/restore_fixture.h"
 #include "simulation/simulated_journal_file.h"
 #include "simulation/simulated_migration.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -31,13 +30,25 @@ TEST(RandomRestoreTest, ReplacedEtcdAndDisturbedRestoresUndoNoConfirmedCommand) 
   expect_seeds_pass(run_restore_faults);
 }
 
-// Only this seed's schedule is known to show the bug, so a pass after other changes proves no fix.
-TEST(EmptiedEtcdTest, AcceptsTheOwnBackupAfterADetectedRollback) {
-  configure_log();
-  const Status status = run_restore_faults(80289);
-  expect_at_most("emptied_etcd_rejects_own_backup",
-                 status.get_message().starts_with("the backup has cluster_id=") ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+using EmptiedEtcdTest = RestoreTest;
+
+// The managers have cached the storage nodes, but have read no placement map.
+TEST_F(EmptiedEtcdTest, GetsNoMapFromTheNodesOfThePreviousContents) {
+  close_manager_ports(true);
+  freeze_replicas(true);
+  std::erase_if(etcd_snapshot.entries,
+                [](const KeyValue& entry) { return entry.key.starts_with("placement/"); });
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  close_manager_ports(false);
+  simulator.run_for(3s);
+  close_manager_ports(true);
+  cluster.get_metadata_server().set_available(false);
+  freeze_replicas(false);
+  replace_etcd(make_empty_etcd(), {});
+  simulator.run_for(3s);
+  EXPECT_FALSE(cluster.get_metadata_server().read_key("placement/version").value.has_value());
+  close_manager_ports(false);
+  ASSERT_OK(get_status(restore_backup()));
 }
 
 class RestoreFaultTest : public RestoreTest {

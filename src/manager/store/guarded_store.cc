@@ -217,7 +217,7 @@ Future<Result<Revision>> GuardedStore::commit(Transaction transaction) {
 Future<Result<KeyValueList>> GuardedStore::wait_for_changes(std::string prefix, Revision revision) {
   Status status = co_await wait_until_usable();
   CO_RETURN_IF_ERROR(status);
-  if (revision >= history_.revision) {
+  if (revision >= history_.revision && !has_replaced_history_) {
     co_await progress_.wait();
     CO_RETURN_IF_ERROR(watch_error_);
     status = co_await wait_until_usable();
