@@ -8,10 +8,18 @@ Found by an independent tester (a model), whose part was the review of the resto
 After a rollback the node is still draining, so the drain writes nothing, and the restore sees only the undrain on the discarded branch. Also, a
 repeated undrain needs a quorum, because it cannot tell whether the node had been removed.
 
-## Status
+## Fix
 
-Open; no fix was tried. A drain would have to write its record even without a change.
+A drain of a draining storage node rewrites its record once in each term, since a term begins after every rollback. An undrain that its node
+may confirm stores its term in the record, so a repetition in that term is confirmed in the same way.
+
+A flag in place of the term would have let a repetition on a rolled-back etcd succeed beside a drain that a quorum had confirmed.
 
 ## Test
 
-`UndrainedKeeperTest.DrainAfterTheRollbackRemains` and `RepeatedUndrainSucceeds` are expected failures.
+`UndrainedKeeperTest.DrainAfterTheRollbackRemains` and `RepeatedUndrainSucceeds` failed before the fix. The script no longer exists.
+
+## Costs
+
+After a manager's restart or an outage of etcd, a repeated undrain needs a write quorum like any other command. If two branches have a
+command for one node, the restore cannot order them and keeps that of the selected branch.

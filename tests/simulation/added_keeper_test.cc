@@ -136,14 +136,25 @@ TEST_F(UndrainedKeeperTest, UndrainOutlastsARollback) {
 TEST_F(UndrainedKeeperTest, DrainAfterTheRollbackRemains) {
   roll_back_etcd();
   ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
-  expect_at_most("restore_undoes_repeated_drain", is_draining_after_restore() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_TRUE(is_draining_after_restore());
 }
 
 TEST_F(UndrainedKeeperTest, RepeatedUndrainSucceeds) {
-  expect_at_most("restore_undoes_repeated_drain",
-                 call_manager(&Manager::undrain_node, undrain, 5s).is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(get_status(call_manager(&Manager::undrain_node, undrain, 5s)));
+}
+
+// A restore does not wait for a removed node.
+TEST_F(AddedKeeperTest, RemovedNodeDoesNotConfirmItsRepeatedUndrain) {
+  cluster.add_node(NodeType::kStorage, "rack0");
+  simulator.run_for(3s);
+  remove_node("storage4");
+  replace_keepers({"storage1", "storage2"});
+  admin::v1::UndrainNodeRequest undrain;
+  undrain.set_name("storage4");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(call_manager(&Manager::undrain_node, undrain, 5s).get_status().get_code(),
+              ErrorCode::kTimeout);
+  }
 }
 
 TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRefusal) {

@@ -50,25 +50,42 @@ Status check_bound_node(const Operation& operation, const proto::NodeRecord& nod
   return {};
 }
 
+Future<Status> commit_node_flags(Operation& operation, proto::NodeRecord& node) {
+  // The caller has checked the other nodes' flags in the cache, without suspending since.
+  Transaction transaction{
+      {{kFlagVersionKey, operation.context.cache.get_entry_revision(kFlagVersionKey)}},
+      {{kFlagVersionKey, "1"}}};
+  operation.add_fence_comparison(transaction);
+  add_conditional_write(transaction, make_node_key(node.name()), node);
+  const Result<Revision> revision =
+      co_await operation.context.records.commit(std::move(transaction));
+  CO_RETURN_IF_ERROR(revision);
+  node.set_revision(*revision);
+  co_return Status();
+}
+
 Future<Status> write_node_flags(Operation& operation, proto::NodeRecord& node, bool is_draining,
                                 bool is_removed) {
-  if (node.is_draining() != is_draining || node.is_removed() != is_removed) {
-    CO_RETURN_IF_ERROR(check_bound_node(operation, node));
-    node.set_command_id(operation.get_command_id());
-    node.set_is_draining(is_draining);
-    node.set_is_removed(is_removed);
-    // The caller has checked the other nodes' flags in the cache, without suspending since.
-    Transaction transaction{
-        {{kFlagVersionKey, operation.context.cache.get_entry_revision(kFlagVersionKey)}},
-        {{kFlagVersionKey, "1"}}};
-    operation.add_fence_comparison(transaction);
-    add_conditional_write(transaction, make_node_key(node.name()), node);
-    const Result<Revision> revision =
-        co_await operation.context.records.commit(std::move(transaction));
-    CO_RETURN_IF_ERROR(revision);
-    node.set_revision(*revision);
+  if (node.is_draining() == is_draining && node.is_removed() == is_removed) {
+    co_return Status();
   }
-  co_return Status();
+  CO_RETURN_IF_ERROR(check_bound_node(operation, node));
+  node.clear_undrain_term_id();
+  if (node.role() == proto::NODE_ROLE_STORAGE && !is_draining && !node.is_removed()) {
+    operation.undrained_node = node.name();
+    node.set_undrain_term_id(operation.context.store.get_position().term_id());
+  }
+  node.set_command_id(operation.get_command_id());
+  node.set_is_draining(is_draining);
+  node.set_is_removed(is_removed);
+  co_return co_await commit_node_flags(operation, node);
+}
+
+// True if a rollback before the current term may hide an undrain, which a restore would prefer.
+bool may_have_hidden_undrain(const ManagerContext& context, const proto::NodeRecord& node) {
+  return node.role() == proto::NODE_ROLE_STORAGE && !node.is_removed() &&
+         std::min(node.revision(), context.cache.get_entry_revision(kFlagVersionKey)) <
+             context.store.get_position().term_revision();
 }
 
 Status check_remaining_racks(const MetadataCache& cache, const proto::NodeRecord& drained,
@@ -99,6 +116,9 @@ Future<Status> start_drain(Operation& operation, proto::NodeRecord& node) {
       CO_RETURN_IF_ERROR(check_remaining_racks(operation.context.cache, node, kReplicaRackCount));
     }
     const Status status = co_await write_node_flags(operation, node, true, false);
+    CO_RETURN_IF_ERROR(status);
+  } else if (may_have_hidden_undrain(operation.context, node)) {
+    const Status status = co_await commit_node_flags(operation, node);
     CO_RETURN_IF_ERROR(status);
   }
   operation.has_set_draining = true;
@@ -192,7 +212,8 @@ Future<Result<admin::v1::Node>> try_undrain_node(Operation& operation,
                                                  const admin::v1::UndrainNodeRequest& request) {
   Result<proto::NodeRecord> node = co_await read_current_node(operation.context, request.name());
   CO_RETURN_IF_ERROR(node);
-  if (node->role() == proto::NODE_ROLE_STORAGE && node->is_draining() && !node->is_removed()) {
+  // A repetition. In a later term, a rollback may hide a drain that followed the record.
+  if (node->undrain_term_id() == operation.context.store.get_position().term_id()) {
     operation.undrained_node = node->name();
   }
   const Status status = co_await write_node_flags(operation, *node, false, false);
