@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "metadata/generation.h"
+#include "metadata/legacy_refusal.h"
 #include "metadata/record_keys.h"
 #include "proto/placement.pb.h"
 
@@ -69,6 +70,16 @@ proto::JournalUpdate list_response_entries(const google::protobuf::MessageLite& 
   return update;
 }
 
+void convert_legacy_refusal(proto::JournalUpdate& update) {
+  add_legacy_refusal(*update.mutable_position());
+  if (update.has_legacy_former_report()) {
+    proto::FormerContents& contents = *update.add_former_contents();
+    contents.set_restore_id(kLegacyRefusalId);
+    *contents.mutable_report() = update.legacy_former_report();
+    *contents.mutable_replica() = update.legacy_former_replica();
+  }
+}
+
 }  // namespace
 
 NodeJournal::NodeJournal(EventLoop& loop, RpcClient& rpc_client, const ShardOptions& shard,
@@ -102,6 +113,7 @@ void NodeJournal::load_file() {
                    status);
       return;
     }
+    convert_legacy_refusal(update);
     apply_update(update);
   }
 }
@@ -172,6 +184,7 @@ void NodeJournal::record_update(proto::JournalUpdate update) {
   if (!update.has_position()) {
     *update.mutable_position() = position_;
   }
+  convert_legacy_refusal(update);
   apply_update(update);
   needs_replacement_ = needs_replacement_ || unwritten_frames_.size() > kMaxUnwrittenBytes;
   if (!needs_replacement_) {

@@ -6,6 +6,7 @@
 
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
+#include "metadata/legacy_refusal.h"
 #include "metadata/metadata_replica.h"
 
 namespace twinblk {
@@ -198,6 +199,7 @@ Status RestoreSources::add_report(const ReportingShard& shard, proto::RestoreRep
                       shard.first);
   }
   report_times_[shard] = now;
+  add_legacy_refusal(*report.mutable_position());
   const auto accept_positions = [this](proto::RestoreReportRequest& accepted) {
     add_reported_history(accepted.position());
     if (accepted.replica_position().cluster_id() != cluster_id_) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "manager/store/records.h"
+#include "metadata/legacy_refusal.h"
 #include "metadata/metadata_replica.h"
 
 namespace twinblk {
@@ -23,6 +24,7 @@ Result<MetadataHistory> MetadataHistory::parse_entries(const KeyValue& generatio
   Result<proto::GenerationRecord> generation =
       parse_record<proto::GenerationRecord>(generation_entry);
   RETURN_IF_ERROR(generation);
+  add_legacy_refusal(*generation);
   Result<proto::TermList> terms = parse_record<proto::TermList>(terms_entry);
   RETURN_IF_ERROR(terms);
   if (!terms->terms().empty() && terms->terms().rbegin()->first_revision() == 0) {
