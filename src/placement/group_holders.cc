@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "metadata/generation.h"
 #include "placement/placement_map.h"
 #include "placement/shard_devices.h"
 
@@ -59,20 +60,23 @@ std::vector<std::uint32_t> list_unmerged_holders(const proto::PlacementGroup& gr
   return holder_ids;
 }
 
-// Each write is on two nodes, so one unreachable node hides none.
+// Each write is on two nodes, so one unreachable node hides none unless another is lost.
 bool must_wait_for_shards(const proto::PlacementMap& map, const proto::PlacementGroup& group,
                           std::span<const std::uint32_t> shard_ids) {
-  std::set<std::string_view> node_names;
+  const std::uint64_t restored_version = get_generation_base(get_map_generation(map.version()));
+  std::set<std::string_view> node_names(map.lost_node_names().begin(), map.lost_node_names().end());
+  bool may_any_return = false;
   for (const std::uint32_t shard_id : shard_ids) {
     const proto::PlacementShard& shard = map.shards(static_cast<int>(shard_id));
     if (!shard.is_suspended()) {
       return true;
     }
-    if (!shard.is_removed()) {
+    may_any_return |= !shard.is_removed();
+    if (!shard.is_removed() || shard.version() > restored_version) {
       node_names.insert(shard.node_name());
     }
   }
-  return group.needs_every_write() && node_names.size() > 1;
+  return group.needs_every_write() && may_any_return && node_names.size() > 1;
 }
 
 }  // namespace
@@ -196,6 +200,9 @@ void apply_inventories(proto::PlacementMap& map, std::span<const ShardObservatio
       group.set_is_unproven(false);
       group.set_version(map.version());
     }
+  }
+  if (!has_unproven_group(map)) {
+    map.clear_lost_node_names();
   }
 }
 

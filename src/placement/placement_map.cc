@@ -15,6 +15,7 @@ proto::PlacementMap copy_header(const proto::PlacementMap& map) {
   header.set_version(map.version());
   header.set_chunk_size_bytes(map.chunk_size_bytes());
   header.set_group_count(map.group_count());
+  *header.mutable_lost_node_names() = map.lost_node_names();
   return header;
 }
 
@@ -145,6 +146,16 @@ void mark_map_unproven(proto::PlacementMap& map) {
   }
   for (proto::PlacementGroup& group : *map.mutable_groups()) {
     group.set_is_unproven(true);
+  }
+}
+
+bool has_unproven_group(const proto::PlacementMap& map) {
+  return std::ranges::any_of(map.groups(), &proto::PlacementGroup::is_unproven);
+}
+
+void record_lost_node(proto::PlacementMap& map, const std::string& node_name) {
+  if (has_unproven_group(map) && std::ranges::count(map.lost_node_names(), node_name) == 0) {
+    map.add_lost_node_names(node_name);
   }
 }
 

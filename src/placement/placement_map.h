@@ -96,6 +96,9 @@ inline bool may_have_newer_blocks(const proto::PlacementGroup& group, std::uint3
 // For a restored map that may be older than the storage devices. No shard then erases a group
 // before the managers have learned which groups it holds.
 void mark_map_unproven(proto::PlacementMap& map);
+bool has_unproven_group(const proto::PlacementMap& map);
+// Adds `node_name` to lost_node_names if a group is unproven.
+void record_lost_node(proto::PlacementMap& map, const std::string& node_name);
 
 // Managers evict such a replica at once, unless fewer than two complete ones would remain (I13).
 bool has_suspended_in_sync_replica(const proto::PlacementMap& map,

@@ -44,6 +44,7 @@ void change_device(proto::PlacementMap& map, proto::PlacementShard& shard,
   if (devices[0].format_id() != 0) {
     spdlog::warn("storage node={} shard={} changed its device from format_id={:x} to {:x}",
                  shard.node_name(), shard.shard_index(), devices[0].format_id(), new_id.format_id);
+    record_lost_node(map, shard.node_name());
   }
   shard.clear_absent_devices();
   shard.set_format_id(status.format_id());

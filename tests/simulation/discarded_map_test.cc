@@ -51,6 +51,18 @@ class DiscardedMapRestoreTest : public RestoreTest {
     }
     ASSERT_OK(check_histories());
   }
+
+  // The node fails before any replica has merged its data, and returns later.
+  void expect_reads_to_wait_for(const std::string& name) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+    simulator.run_for(10s);
+    read_surviving_data();
+    for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+      ASSERT_OK(volume->get_history().check_history());
+    }
+    cluster.start_node(cluster.get_node(name));
+    expect_current_data();
+  }
 };
 
 TEST_F(DiscardedMapRestoreTest, WritesAreFoundWithoutOneOfTheirNodes) {
@@ -70,14 +82,33 @@ TEST_F(DiscardedMapRestoreTest, ReadsWaitForAHolderThatFailsAfterItsReport) {
   write_on_discarded_branch();
   cluster.start_node(cluster.get_node("storage4"));
   ASSERT_EQ(restore_backup({"storage0"})->refused_volumes_size(), 0);
-  cluster.crash_node(cluster.get_node("storage4"), CrashMode::kProcessKill);
-  simulator.run_for(10s);
-  read_surviving_data();
-  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
-    ASSERT_OK(volume->get_history().check_history());
-  }
-  cluster.start_node(cluster.get_node("storage4"));
-  expect_current_data();
+  expect_reads_to_wait_for("storage4");
+}
+
+TEST_F(DiscardedMapRestoreTest, ReadsWaitForOneHolderIfAnUnlistedOneIsLost) {
+  write_on_discarded_branch();
+  cluster.start_node(cluster.get_node("storage0"));
+  ASSERT_EQ(restore_backup({"storage4"})->refused_volumes_size(), 0);
+  expect_reads_to_wait_for("storage0");
+}
+
+TEST_F(DiscardedMapRestoreTest, ReadsWaitForOneHolderIfAnotherHasAnEmptyDevice) {
+  write_on_discarded_branch();
+  cluster.get_node("storage0").devices[0]->wipe_contents();
+  start_nodes(NodeType::kStorage);
+  ASSERT_EQ(restore_backup()->refused_volumes_size(), 0);
+  expect_reads_to_wait_for("storage4");
+}
+
+TEST_F(DiscardedMapRestoreTest, ReadsWaitForOneHolderIfAnotherIsRemovedAfterItsReport) {
+  write_on_discarded_branch();
+  start_nodes(NodeType::kStorage);
+  ASSERT_EQ(restore_backup()->refused_volumes_size(), 0);
+  cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
+  admin::v1::RemoveNodeRequest request;
+  request.set_name("storage0");
+  const auto removal = cluster.call_manager(&Manager::remove_node, request, kProgressTimeout);
+  expect_reads_to_wait_for("storage4");
 }
 
 TEST_F(DiscardedMapRestoreTest, MapChangeOfTheLastSecondsIsNoticed) {

@@ -401,7 +401,7 @@ class RestorePlanner {
         names.insert(node.name());
       }
     }
-    has_every_storage_journal_ = names.empty();
+    lost_storage_names_ = names;
     // Each write is on two storage nodes.
     const bool has_every_write = names.size() < 2;
     if (((is_map_outdated_ && !names.empty()) || (has_discarded_map_ && !has_every_write)) &&
@@ -548,6 +548,9 @@ class RestorePlanner {
         add_unlisted_shards(map);
       }
       placement::mark_map_unproven(map);
+      for (const std::string& name : lost_storage_names_) {
+        placement::record_lost_node(map, name);
+      }
       // Any replica may have been in sync in a later map.
       for (proto::PlacementGroup& group : *map.mutable_groups()) {
         group.set_needs_every_write(general_cause_.empty());
@@ -621,7 +624,7 @@ class RestorePlanner {
       return false;
     }
     if (merge_histories({former, input_.reports, generation_, is_map_outdated_,
-                         has_every_storage_journal_, refusal.source_revision()},
+                         lost_storage_names_.empty(), refusal.source_revision()},
                         plan_.values)) {
       return true;
     }
@@ -687,8 +690,8 @@ class RestorePlanner {
   std::string general_cause_;
   bool is_map_outdated_ = false;
   bool has_discarded_branch_ = false;
-  bool has_discarded_map_ = false;  // A discarded branch has changed the placement map.
-  bool has_every_storage_journal_ = true;
+  bool has_discarded_map_ = false;            // A discarded branch has changed the placement map.
+  std::set<std::string> lost_storage_names_;  // Of the nodes that are lost or lack their journals.
 };
 
 }  // namespace
