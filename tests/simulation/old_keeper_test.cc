@@ -131,5 +131,30 @@ TEST_F(OldKeeperTest, RestoreRefusesNoVolumeWhileTheyWouldDiscardTheEvidence) {
   EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
 }
 
+// Only the hosts know the branch that the restore discards, and only storage3 is old.
+TEST_F(OldKeeperTest, RestoreLeavesNoUnprovenMapToThem) {
+  keepers.clear();
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    volume->set_enabled(false);
+  }
+  simulator.run_for(3s);
+  take_backups();
+  ASSERT_OK(change_paid_iops(0, 1234));
+  crash_nodes(NodeType::kHost);
+  replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
+  create_spare_volume("created");
+  cluster.crash_node(cluster.get_node("storage3"), CrashMode::kProcessKill);
+  keepers.emplace_back(cluster, "storage3", "manager0").start_polling();
+  simulator.run_for(2s);
+  start_nodes(NodeType::kHost);
+  auto restore = get_manager("manager0").restore_metadata({}, 15s);
+  EXPECT_THAT(std::string(simulator.run_until_ready(restore).get_status().get_message()),
+              testing::HasSubstr("storage3 runs an earlier release, which would erase data"));
+
+  keepers.clear();
+  start_nodes(NodeType::kStorage);
+  EXPECT_EQ(restore_backup()->refused_volumes_size(), 0);
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "manager/restore/plan_writer.h"
+#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {
@@ -80,6 +81,27 @@ Status validate_evidence_is_kept(const RestorePlan& plan, const RestoreReports& 
                         "release, which would discard what a later restore needs to prove them. "
                         "Start any absent storage nodes, or upgrade every host and storage node",
                         shard.first);
+    }
+  }
+  return {};
+}
+
+// A storage node of an earlier release would serve an unproven group, and erase the groups that the
+// map does not give it.
+Status validate_devices_are_merged(const RestorePlan& plan, const RestoreReports& reports,
+                                   const std::set<std::string>& lost_nodes) {
+  const proto::PlacementMap map = read_map(plan.values);
+  if (!placement::has_unproven_group(map)) {
+    return {};
+  }
+  for (const proto::PlacementShard& shard : map.shards()) {
+    const auto report = reports.find({shard.node_name(), shard.shard_index()});
+    if (report != reports.end() && !report->second.keeps_former_reports() &&
+        !lost_nodes.contains(shard.node_name())) {
+      return make_error(ErrorCode::kTimeout,
+                        "the placement map may be outdated, and node {} runs an earlier release, "
+                        "which would erase data that the map lacks. Upgrade every storage node",
+                        shard.node_name());
     }
   }
   return {};
@@ -353,8 +375,9 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
     plan = make_plan(command, *former_plans);
     CO_RETURN_IF_ERROR(plan);
   }
-  CO_RETURN_IF_ERROR(validate_evidence_is_kept(
-      *plan, session_->sources.get_reports(Evidence::kCurrent), command.lost_nodes));
+  const RestoreReports& reports = session_->sources.get_reports(Evidence::kCurrent);
+  CO_RETURN_IF_ERROR(validate_evidence_is_kept(*plan, reports, command.lost_nodes));
+  CO_RETURN_IF_ERROR(validate_devices_are_merged(*plan, reports, command.lost_nodes));
   session_->unregistered_shards = plan->unregistered_shards;
   for (const auto& [node_name, shard_index] : plan->unregistered_shards) {
     if (!command.lost_nodes.contains(node_name)) {
