@@ -11,8 +11,9 @@ Absence from unproven records was taken for a proof.
 
 While a refusal is open, the deletion of an unlisted volume or image fails, unless it repeats a deletion or every refused volume was deleted.
 Deleting the volume at the lift instead would have destroyed data after the answer that nothing was there. The second exception ends the
-errors if the former state is lost for good; a lift after that can still bring such a name back.
+errors if the former state is lost for good. Such a deletion is recorded, and a lift returns the
+object as `NAME-ID`, as for [a reused name](bug-lift-undoes-command-on-reused-name.md).
 
 ## Test
 
-`UnprovenRestoreTest.DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition`. `UnlistedNameStaysDeletedOnceNoVolumeIsRefused` is an expected failure.
+`UnprovenRestoreTest.DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition`. `UnlistedNameStaysDeletedOnceNoVolumeIsRefused` failed without the record.

@@ -8,16 +8,20 @@ Found by an independent tester (a model), whose part was the review of the resto
 
 The commands act on the obsolete volume that the backup lists. The lift adds its successor.
 
-## Status
+## Fix
 
-Open; no fix was built, because each of the three is worse than the bug. The refusing generation cannot tell an obsolete record from a current one.
+The deletion of a refused volume or an incomplete image records its name, and a lift returns another object of that name as `NAME-ID`.
+So the name stays deleted, and a later `volume create` of it gets an empty volume. The lift applies an update of the obsolete volume to its successor.
 
-| Fix | Harm |
+| Rejected fix | Harm |
 |---|---|
-| Apply the command to the successor at the lift | An operator who salvages the obsolete volume, finds it empty and deletes it destroys the real data |
+| Delete the successor at the lift | An operator who salvages the obsolete volume, finds it empty and deletes it destroys the real data |
 | Reject commands on refused volumes | A full backend can then not be salvaged volume by volume |
-| Return the successor under another name | The volume still returns, and its guest's configuration no longer finds it |
 
 ## Test
 
-`ReusedNameRestoreTest.DeletedNameDoesNotReturn` is an expected failure.
+`ReusedNameRestoreTest.DeletedNameDoesNotReturn` and `UpdateAppliesToTheSuccessor` failed before the fix. The script no longer exists.
+
+## Costs
+
+The successor's data stays allocated until an operator deletes `NAME-ID`.

@@ -3,7 +3,6 @@
 #include "metadata/record_keys.h"
 #include "proto/placement.pb.h"
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -20,7 +19,7 @@ class UnprovenRestoreTest : public RestoreTest {
 
   void refuse_volumes(const std::vector<std::string>& expected_names) {
     ASSERT_OK(change_attachment(0, "host2"));
-    create_spare_volume("later");
+    later_id = create_spare_volume("later");
     simulator.run_for(2s);
     crash_nodes(NodeType::kStorage);
     exchange_storage_journals();
@@ -56,14 +55,16 @@ class UnprovenRestoreTest : public RestoreTest {
     EXPECT_EQ(show_volume("volume0")->attached_host(), "");
   }
 
-  void expect_deletion_to_outlast_lift(const std::string& bug_name) {
-    const bool is_confirmed = delete_volume("later").is_ok();
+  // The command has not seen the volume, so its data must remain.
+  void expect_deletion_to_outlast_lift() {
+    ASSERT_OK(delete_volume("later"));
     mount_state_directories();
     ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
-    expect_at_most(bug_name, is_confirmed && show_volume("later").is_ok() ? 1 : 0, 0,
-                   ExpectedFailure{.regression_limit = 1});
+    EXPECT_EQ(show_volume("later").get_status().get_code(), ErrorCode::kNotFound);
+    ASSERT_OK(get_status(show_volume(fmt::format("later-{}", later_id))));
   }
 
+  std::uint64_t later_id = 0;
   std::map<std::string, std::string> absent_journals;
   KeyValueList intact_etcd;
 };
@@ -295,7 +296,7 @@ TEST_F(UpdatedVolumeRestoreTest, BackupFromAnEarlierRefusalRevertsNoUpdate) {
 TEST_F(UnprovenRestoreTest, UnlistedNameStaysDeletedOnceNoVolumeIsRefused) {
   ASSERT_OK(delete_volume("volume0"));
   ASSERT_OK(delete_volume("volume1"));
-  expect_deletion_to_outlast_lift("lift_revives_unlisted_deletion");
+  expect_deletion_to_outlast_lift();
 }
 
 // The backup lists an earlier volume with the name "later".
@@ -309,8 +310,32 @@ class ReusedNameRestoreTest : public UnprovenRestoreTest {
   }
 };
 
-TEST_F(ReusedNameRestoreTest, DeletedNameDoesNotReturn) {
-  expect_deletion_to_outlast_lift("lift_undoes_command_on_reused_name");
+TEST_F(ReusedNameRestoreTest, DeletedNameDoesNotReturn) { expect_deletion_to_outlast_lift(); }
+
+TEST_F(ReusedNameRestoreTest, UpdateAppliesToTheSuccessor) {
+  api::UpdateVolumeRequest update;
+  update.set_name("later");
+  update.set_paid_iops(700);
+  update.set_size_bytes(2 * kMiB);
+  ASSERT_OK(get_status(call_manager(&Manager::update_volume, update)));
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  const Result<api::Volume> volume = show_volume("later");
+  EXPECT_EQ(volume->id(), later_id);
+  EXPECT_EQ(volume->paid_iops(), 700);
+  EXPECT_EQ(volume->size_bytes(), 2 * kMiB);
+}
+
+TEST_F(ReusedNameRestoreTest, DeletionInTheBackupRenamesNoLaterVolume) {
+  ASSERT_OK(delete_volume("later"));
+  take_backups();
+  mount_state_directories();
+  ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  absent_journals.clear();
+  refuse_volumes({"volume0", "volume1"});
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  EXPECT_EQ(show_volume("later")->id(), later_id);
 }
 
 TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {

@@ -113,10 +113,20 @@ Future<Result<Transaction>> check_tombstones(Operation& operation, std::string k
   co_return transaction;
 }
 
+void mark_deleted_name(const ManagerContext& context, const std::string& key,
+                       Transaction& transaction) {
+  if (const MetadataHistory& history = context.store.get_history();
+      history.generation.is_unproven()) {
+    transaction.mutations.push_back({make_deleted_name_key(key), std::to_string(history.revision)});
+  }
+}
+
 Future<Status> validate_absence(ManagerContext& context, std::string key) {
   if (!context.store.get_history().generation.is_unproven()) {
     co_return Status();
   }
+  Transaction transaction{.comparisons = {{key, context.cache.get_entry_revision(key)}}};
+  mark_deleted_name(context, key, transaction);
   MetadataCache& cache = context.cache;
   const Status status = co_await cache.synchronize();
   CO_RETURN_IF_ERROR(status);
@@ -129,8 +139,12 @@ Future<Status> validate_absence(ManagerContext& context, std::string key) {
   const bool were_refusals_deleted =
       cache.get_entry_revision(kDeletionKey) != 0 &&
       std::ranges::none_of(std::views::values(cache.get_volumes()), is_unproven);
-  if (is_repeated || were_refusals_deleted) {
+  if (is_repeated) {
     co_return Status();
+  }
+  if (were_refusals_deleted) {
+    const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+    co_return revision.get_status();
   }
   co_return make_error(ErrorCode::kRefused,
                        "the metadata has no {}, but it was restored without a proof that it is "

@@ -24,6 +24,10 @@ Future<Result<Revision>> commit_deletion(ManagerContext& context, std::string ke
 // check valid.
 Future<Result<Transaction>> check_tombstones(Operation& operation, std::string key);
 
+// In an unproven generation, makes `transaction` keep every lift from using the name `key` (I22).
+void mark_deleted_name(const ManagerContext& context, const std::string& key,
+                       Transaction& transaction);
+
 // Call it before a deletion reports that `key` does not exist. It fails while the lift of a refusal
 // may bring that key back (I22), unless the command repeats a deletion.
 Future<Status> validate_absence(ManagerContext& context, std::string key);

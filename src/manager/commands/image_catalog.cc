@@ -38,10 +38,9 @@ Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::stri
   co_return co_await context.records.read_record<proto::ImageRecord>(make_image_key(name));
 }
 
-Future<Result<Revision>> delete_image_record(Operation& operation,
-                                             const proto::ImageRecord& record) {
+Future<Result<Revision>> delete_image_record(Operation& operation, const proto::ImageRecord& record,
+                                             Transaction transaction) {
   const std::string key = make_image_key(record.image().name());
-  Transaction transaction;
   transaction.comparisons.push_back({key, record.revision()});
   transaction.mutations.push_back({key, std::nullopt});
   operation.add_fence_comparison(transaction);
@@ -146,7 +145,13 @@ Future<Result<admin::v1::DeleteImageResponse>> try_delete_image(
     const Status status = co_await context.cache.synchronize();
     CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(require_no_clone(context.cache, record->image()));
-    const Result<Revision> revision = co_await delete_image_record(operation, *record);
+    Transaction transaction;
+    // A refusal makes every image incomplete.
+    if (!record->is_complete()) {
+      mark_deleted_name(context, make_image_key(request.name()), transaction);
+    }
+    const Result<Revision> revision =
+        co_await delete_image_record(operation, *record, std::move(transaction));
     CO_RETURN_IF_ERROR(revision);
   }
   admin::v1::DeleteImageResponse response;

@@ -14,8 +14,8 @@ namespace twinblk {
 // A linearizable read. A name that does not exist gives an empty record with revision zero.
 Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::string name);
 // Fails with kConflict if the record has changed. It does not look for clones.
-Future<Result<Revision>> delete_image_record(Operation& operation,
-                                             const proto::ImageRecord& record);
+Future<Result<Revision>> delete_image_record(Operation& operation, const proto::ImageRecord& record,
+                                             Transaction transaction = {});
 
 // Makes the new `volume` a clone, whose size defaults to the image's.
 Future<Status> set_clone_image(ManagerContext& context, std::string image_name,

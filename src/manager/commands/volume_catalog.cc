@@ -134,6 +134,7 @@ void mark_changed_rates(const admin::v1::UpdateVolumeRequest& request,
           {make_update_key(record.id(), name), std::to_string(record.revision())});
     }
   };
+  mark_field("size_bytes", request.has_size_bytes());
   mark_field("paid_iops", request.has_paid_iops());
   mark_field("weight", request.has_weight());
   mark_field("default_weight", request.has_weight() && request.weight() == 0);
@@ -438,6 +439,9 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     transaction.comparisons.push_back({make_volume_key(record.id()), record.revision()});
     transaction.mutations.push_back({make_volume_key(record.id()), std::nullopt});
     transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
+    if (is_unproven(record)) {
+      mark_deleted_name(operation.context, make_name_key(record.name()), transaction);
+    }
     const Result<Revision> revision = co_await commit_deletion(
         operation.context, make_name_key(record.name()), record.id(), std::move(transaction));
     CO_RETURN_IF_ERROR(revision);

@@ -47,31 +47,36 @@ proto::ClusterRecord unite_id_ranges(const proto::ClusterRecord& former,
   return united;
 }
 
-// See make_update_key().
+// See make_update_key() and make_deleted_name_key().
 Revision read_update_revision(const PlanValues& values, const std::string& key) {
   const auto entry = values.find(key);
   Revision revision = 0;
   return entry != values.end() && absl::SimpleAtoi(entry->second, &revision) ? revision : 0;
 }
 
-// Applies to `volume` each update of `other` that is later than those of its own history.
+// Applies to `volume` each update of `other` that is later than those of its own history, and
+// than `min_revision`.
 void merge_updates(const proto::VolumeRecord& other, const PlanValues& other_values,
-                   const PlanValues& own_values, proto::VolumeRecord& volume) {
-  const auto read_revision = [&](const PlanValues& values, std::string_view field_name) {
-    return read_update_revision(values, make_update_key(volume.id(), field_name));
+                   const PlanValues& own_values, proto::VolumeRecord& volume,
+                   Revision min_revision = 0) {
+  const auto read_other_revision = [&](std::string_view field_name) {
+    return read_update_revision(other_values, make_update_key(other.id(), field_name));
   };
   const auto is_later = [&](std::string_view field_name) {
-    return read_revision(other_values, field_name) > read_revision(own_values, field_name);
+    return read_other_revision(field_name) >
+           std::max(min_revision,
+                    read_update_revision(own_values, make_update_key(volume.id(), field_name)));
   };
-  volume.set_size_bytes(std::max(volume.size_bytes(), other.size_bytes()));
+  if (other.id() == volume.id() || is_later("size_bytes")) {
+    volume.set_size_bytes(std::max(volume.size_bytes(), other.size_bytes()));
+  }
   bool has_default_weight = volume.weight() == volume.paid_iops();
   if (is_later("paid_iops")) {
     volume.set_paid_iops(other.paid_iops());
   }
   if (is_later("weight")) {
     volume.set_weight(other.weight());
-    has_default_weight =
-        read_revision(other_values, "default_weight") == read_revision(other_values, "weight");
+    has_default_weight = read_other_revision("default_weight") == read_other_revision("weight");
   }
   if (has_default_weight) {
     volume.set_weight(volume.paid_iops());
@@ -103,6 +108,9 @@ class HistoryMerger {
     const std::map<std::uint64_t, std::string> former_keys = list_object_keys(input_.former);
     for (const auto& [id, key] : keys_) {
       if (!former_keys.contains(id) && is_volume_id_allocated(former_cluster_, id)) {
+        if (const auto volume = find_record<proto::VolumeRecord>(values_, make_volume_key(id))) {
+          obsolete_volumes_[volume->name()] = *volume;
+        }
         erase_object(values_, key);
       }
     }
@@ -167,9 +175,7 @@ class HistoryMerger {
     }
     copy_accepted_losses(former, map);
     // The devices then decide, as in any restore with an outdated map.
-    const bool is_outdated =
-        input_.is_map_outdated ||
-        std::ranges::any_of(former.groups(), &proto::PlacementGroup::is_unproven);
+    const bool is_outdated = input_.is_map_outdated || placement::has_unproven_group(former);
     const bool is_merged =
         (!is_outdated || input_.has_every_storage_journal) && merge_in_sync_replicas(former, map);
     if (is_merged && is_outdated) {
@@ -191,10 +197,21 @@ class HistoryMerger {
     return ranges.empty() ? former_cluster_.next_volume_id() : ranges.rbegin()->first_id();
   }
 
-  // The refusal may not have listed the object, so that a later one took its name.
+  // The former plan has the generation after that of its records.
+  Revision find_former_end_revision() const {
+    const auto record = find_record<proto::GenerationRecord>(input_.former, kGenerationKey);
+    return record ? static_cast<Revision>(get_generation_base(record->generation())) : 0;
+  }
+
+  // The refusal may not have listed the object, so that a later one took its name, or a command
+  // deleted the name. Such a command has not seen the object, whose data therefore remains.
   std::string choose_name(std::string name, std::uint64_t id,
                           std::string (*make_key)(std::string_view)) const {
-    for (; values_.contains(make_key(name)); ++id) {
+    const auto is_unavailable = [this](const std::string& key) {
+      return values_.contains(key) ||
+             read_update_revision(values_, make_deleted_name_key(key)) > find_former_end_revision();
+    };
+    for (; is_unavailable(make_key(name)); ++id) {
       name = fmt::format("{:.44}-{}", name, id);
     }
     return name;
@@ -234,6 +251,9 @@ class HistoryMerger {
       end_exports(volume);
       merge_updates(*current, values_, input_.former, volume);
       erase_object(values_, key);
+    } else if (const auto obsolete = obsolete_volumes_.find(volume.name());
+               obsolete != obsolete_volumes_.end()) {
+      merge_updates(obsolete->second, values_, input_.former, volume, find_former_end_revision());
     }
     if (const auto name = image_names_.find(volume.image().id()); name != image_names_.end()) {
       volume.mutable_image()->set_name(name->second);
@@ -261,6 +281,8 @@ class HistoryMerger {
   const std::map<std::uint64_t, std::string> keys_;
   NodeMerger nodes_;
   std::map<std::uint64_t, std::string> image_names_;  // By id.
+  // By name: the listed volumes that the former history had deleted.
+  std::map<std::string, proto::VolumeRecord> obsolete_volumes_;
 };
 
 }  // namespace

@@ -18,6 +18,10 @@ std::string make_update_key(std::uint64_t volume_id, std::string_view field_name
   return fmt::format("{}{:016x}/{}", kUpdateKeyPrefix, volume_id, field_name);
 }
 
+std::string make_deleted_name_key(std::string_view key) {
+  return fmt::format("{}deleted/{}", kRefusalKeyPrefix, key);
+}
+
 Result<MetadataHistory> MetadataHistory::parse_entries(const KeyValue& generation_entry,
                                                        const KeyValue& terms_entry,
                                                        Revision revision) {

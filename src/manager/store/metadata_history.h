@@ -28,6 +28,10 @@ inline constexpr std::string_view kUpdateKeyPrefix = "refusal/updates/";
 // histories.
 std::string make_update_key(std::uint64_t volume_id, std::string_view field_name);
 
+// The result exists if a command has deleted the name or image record `key` in an unproven
+// generation. Its value is a revision of that generation.
+std::string make_deleted_name_key(std::string_view key);
+
 inline constexpr std::uint64_t kMaxGeneration = 1023;
 
 // The history records at one revision. All revisions include the generation's base.
