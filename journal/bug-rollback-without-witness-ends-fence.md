@@ -10,4 +10,4 @@ Only a quorum of replicas for each attachment and each lease change would differ
 
 ## Test
 
-`HostBranchRestoreTest.FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` is an expected failure.
+`FencedHostRestoreTest.FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` is an expected failure.

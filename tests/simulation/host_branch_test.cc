@@ -144,34 +144,82 @@ TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplic
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
   stop_keepers();
   ASSERT_OK(change_attachment(1, "host2"));
+  get_volumes()[1]->set_enabled(true);
   roll_back_etcd();
   resume_and_restore();
-  expect_at_most("host_attachment_is_refused",
-                 show_volume("volume1")->attached_host() == "host2" ? 0 : 1, 0,
+  EXPECT_EQ(show_volume("volume1")->attached_host(), "host2");
+  ASSERT_OK(verify_data());
+}
+
+TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach) {
+  stop_keepers();
+  ASSERT_OK(change_attachment(1, "host2"));
+  roll_back_etcd();
+  ASSERT_OK(change_attachment(1, ""));
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume1")->attached_host(), "");
+}
+
+// volume0 is forced away from host0, which then reaches a rolled-back etcd and a spare mirror.
+class FencedHostRestoreTest : public HostBranchRestoreTest {
+ protected:
+  void fence_host() {
+    cluster.get_fabric().set_isolated("host0", true);
+    cluster.set_paused(spare_, true);
+    ASSERT_OK(change_attachment(0, "host3"));
+  }
+
+  bool is_fenced_write_acknowledged() {
+    cluster.get_fabric().reset_connections("host0");
+    cluster.get_fabric().set_isolated("host0", false);
+    cluster.set_paused(cluster.get_node("host0"), false);
+    cluster.set_paused(spare_, false);
+    get_volumes()[0]->set_enabled(true);
+    simulator.run_for(10s);
+    const Status status = get_volumes()[0]->get_history().check_history();
+    return status.get_message().starts_with("a fenced session acknowledged");
+  }
+
+ private:
+  SimulatedNode& find_spare_host() {
+    const auto record = parse_record<proto::VolumeRecord>(
+        cluster.get_metadata_server().read_key(make_volume_key(show_volume("volume0")->id())));
+    return cluster.get_node(has_copy_on_host(*record, "host1") ? "host2" : "host1");
+  }
+
+  SimulatedNode& spare_ = find_spare_host();
+};
+
+TEST_F(FencedHostRestoreTest, FencedHostAcknowledgesNoWriteWhileNoWitnessRuns) {
+  stop_keepers();
+  fence_host();
+  roll_back_etcd();
+  expect_at_most("rollback_without_witness_ends_fence", is_fenced_write_acknowledged() ? 1 : 0, 0,
                  ExpectedFailure{.regression_limit = 1});
 }
 
-TEST_F(HostBranchRestoreTest, FencedHostAcknowledgesNoWriteWhileNoWitnessRuns) {
-  const std::uint64_t volume_id = show_volume("volume0")->id();
-  stop_keepers();
-  cluster.get_fabric().set_isolated("host0", true);
-  const auto record = parse_record<proto::VolumeRecord>(
-      cluster.get_metadata_server().read_key(make_volume_key(volume_id)));
-  SimulatedNode& spare = cluster.get_node(has_copy_on_host(*record, "host1") ? "host2" : "host1");
-  cluster.set_paused(spare, true);
-  ASSERT_OK(change_attachment(0, "host3"));
-  roll_back_etcd();
-  cluster.get_fabric().reset_connections("host0");
-  cluster.get_fabric().set_isolated("host0", false);
-  cluster.set_paused(cluster.get_node("host0"), false);
-  cluster.set_paused(spare, false);
-  get_volumes()[0]->set_enabled(true);
-  simulator.run_for(10s);
-  const Status status = get_volumes()[0]->get_history().check_history();
-  expect_at_most("rollback_without_witness_ends_fence",
-                 status.get_message().starts_with("a fenced session acknowledged") ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+class LateWitnessTest : public FencedHostRestoreTest, public testing::WithParamInterface<int> {};
+
+// The parameter shifts etcd's return against the polls of storage0, the only running witness.
+TEST_P(LateWitnessTest, FencedHostAcknowledgesNoWriteBeforeAKeeperPolls) {
+  get_volumes()[0]->set_enabled(false);
+  get_volumes()[1]->set_enabled(false);
+  simulator.run_for(30s);
+  take_backups();
+  fence_host();
+  set_hosts_paused(true);
+  for (const char* name : {"storage1", "storage2", "storage3"}) {
+    cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+  }
+  simulator.run_for(2s + GetParam() * 1ms);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  EXPECT_FALSE(is_fenced_write_acknowledged());
+  start_nodes(NodeType::kStorage);
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume0")->attached_host(), "host3");
 }
+
+INSTANTIATE_TEST_SUITE_P(DelayMs, LateWitnessTest, testing::Range(0, 1000, 200));
 
 // The managers' watches lag, so host1's position precedes the record that it has received.
 TEST_F(HostBranchRestoreTest, RecordThatAHostTakesToARolledBackEtcdIsNoChangeThere) {

@@ -31,6 +31,18 @@ Result<bool> check_attachment(Operation& operation, const proto::VolumeRecord& v
   return true;
 }
 
+// Call it before a command confirms the attachment of a record. A rollback before the current term
+// may hide another attachment, which a restore must then not adopt.
+Future<Status> record_unchanged_attachment(ManagerContext& context, Revision volume_revision) {
+  if (std::max(volume_revision, context.cache.get_entry_revision(kUnchangedAttachmentKey)) >=
+      context.store.get_position().term_revision()) {
+    co_return Status();
+  }
+  Transaction transaction{.mutations = {{kUnchangedAttachmentKey, "1"}}};
+  const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+  co_return revision.get_status();
+}
+
 // Tells the host that had an export but not the attachment that `migration` has ended.
 void notify_migration_peer(Operation& operation, const proto::VolumeView& view,
                            const proto::Migration& migration) {
@@ -256,6 +268,9 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
     const Status status = co_await end_migration(operation, volume->view);
     CO_RETURN_IF_ERROR(status);
   }
+  const Status status =
+      co_await record_unchanged_attachment(operation.context, volume->get_record().revision());
+  CO_RETURN_IF_ERROR(status);
   const auto adopted = co_await wait_for_attached_host(operation, volume->view);
   CO_RETURN_IF_ERROR(adopted);
   co_return describe_export(request.name(), *adopted);
@@ -274,6 +289,8 @@ Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
         co_await commit_attachment(operation, volume->view, std::string(), std::move(transaction));
     CO_RETURN_IF_ERROR(status);
   }
+  const Status status = co_await record_unchanged_attachment(operation.context, record.revision());
+  CO_RETURN_IF_ERROR(status);
   // I11: only an open fragment lets the previous host acknowledge writes or serve reads.
   if (find_open_fragment(record) == nullptr) {
     co_return describe_volume(volume->name, record);

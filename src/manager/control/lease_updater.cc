@@ -175,6 +175,11 @@ Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
                                                proto::UpdateLeaseRequest request) {
   const Result<std::set<std::string>> hosts = list_request_hosts(request);
   CO_RETURN_IF_ERROR(hosts);
+  // On a rolled-back etcd, a fenced caller would get a new fragment.
+  const Status term_status = co_await context.replicas.check_recent_term();
+  if (!term_status.is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd is unavailable: {}", term_status);
+  }
   std::optional<proto::VolumeView> view =
       find_cached_view(context.cache, request.volume_id(), *hosts);
   std::optional<Endpoint> silent_holder;

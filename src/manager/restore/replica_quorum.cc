@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kUpdateTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kChangeInterval = std::chrono::milliseconds(500);
+constexpr Duration kPositionPollTimeout = std::chrono::milliseconds(300);  // It delays a failover.
 constexpr std::uint64_t kMaxLagMs = 10'000;
 
 // One UpdateReplicaRequest to each keeper.
@@ -223,6 +224,27 @@ Future<Status> ReplicaQuorum::wait_until_stored(const std::string& name, Revisio
 
 Future<Status> ReplicaQuorum::confirm_history() {
   return repeat_rounds(context_.store.get_position().latest_revision(), confirmed_revision_);
+}
+
+Future<Status> ReplicaQuorum::poll_positions() {
+  const std::uint64_t term_id = context_.store.get_position().term_id();
+  if (term_id != polled_term_id_) {
+    const Status status = co_await context_.cache.wait_until_loaded();
+    CO_RETURN_IF_ERROR(status);
+    KeeperPoll poll(context_, context_.cache.get_replica_keepers(), /*revision=*/0);
+    co_await wait_at_most(context_.loop, kPositionPollTimeout,
+                          poll.wait_for_answers(/*needs_every_answer=*/false));
+    polled_term_id_ = term_id;
+  }
+  co_return Status();
+}
+
+Future<Status> ReplicaQuorum::check_recent_term() {
+  Status status = co_await context_.store.wait_until_usable();
+  if (status.is_ok() && context_.store.is_term_recent()) {
+    status = co_await position_poll_.request_read();
+  }
+  co_return status;
 }
 
 Future<std::vector<std::string>> ReplicaQuorum::list_lagging_replicas() {

@@ -29,6 +29,9 @@ class ReplicaQuorum {
   // Waits until a write quorum has answered. Call it between the allocation of an id and a write
   // under that id, which a rolled-back etcd may have allocated twice.
   Future<Status> confirm_history();
+  // Call it before a lease update. If etcd may just have been rolled back, it checks the positions
+  // of the keepers that answer in time. The update's commit fails if they have shown a rollback.
+  Future<Status> check_recent_term();
   // Describes each keeper that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
   // Changes the KeeperConfiguration whenever other keepers are selected. It never completes.
@@ -39,6 +42,7 @@ class ReplicaQuorum {
   // `entry` is that of kKeepersKey. Returns false, and updates it, if the keepers have changed.
   Future<Result<bool>> poll_keepers(KeyValue& entry);
   Future<Status> run_round();
+  Future<Status> poll_positions();
   Future<Status> repeat_rounds(Revision revision, const Revision& reached_revision);
 
   ManagerContext& context_;
@@ -47,6 +51,8 @@ class ReplicaQuorum {
   Revision confirmed_revision_ = 0;  // Seen before a write quorum had a valid position.
   std::map<std::string, Revision> stored_revisions_;  // By name. No entry is erased.
   CoalescedRead round_{[this] { return run_round(); }};
+  std::uint64_t polled_term_id_ = 0;  // Of the latest complete poll_positions().
+  CoalescedRead position_poll_{[this] { return poll_positions(); }};
 };
 
 }  // namespace twinblk

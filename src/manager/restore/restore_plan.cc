@@ -13,6 +13,7 @@
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
 #include "metadata/incarnation.h"
+#include "metadata/lease_transitions.h"
 #include "metadata/metadata_replica.h"
 #include "placement/group_holders.h"
 #include "placement/placement_map.h"
@@ -77,6 +78,7 @@ class RestorePlanner {
     const proto::MetadataEntry* entry;
     const proto::MetadataPosition* position;
     std::string_view node_name;
+    Revision branch_revision = 0;  // Where a discarded branch left the source, if that is known.
   };
 
   KeeperConfiguration read_keepers() const {
@@ -128,6 +130,60 @@ class RestorePlanner {
       previous = next;
       merge_entry(*next.entry);
     }
+    for (const auto& [key, branch_entries] : branch_entries_) {
+      if (previous_entries.contains(key) || !adopt_branch_record(branch_entries)) {
+        refuse_diverged_entry(branch_entries.back().node_name, *branch_entries.back().entry);
+      }
+    }
+  }
+
+  // True if neither branch has changed the host's record, so that a copy names the same process and
+  // device in both.
+  bool is_host_unchanged(const std::string& name, Revision branch_revision) const {
+    const std::string key = make_node_key(name);
+    const auto own = revisions_.find(key);
+    auto report = input_.reports.find({name, 0});
+    if (own == revisions_.end() || own->second >= branch_revision ||
+        report == input_.reports.end()) {
+      return false;
+    }
+    const auto is_later = [&](const proto::MetadataEntry& entry) {
+      return entry.key() == key && entry.revision() > own->second;
+    };
+    for (; report != input_.reports.end() && report->first.first == name; ++report) {
+      if (report->second.position().cluster_id() != plan_.history.generation.cluster_id() ||
+          std::ranges::any_of(report->second.recent_entries(), is_later)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // `entries` have one key. Returns false unless the latest is a volume's record that continues the
+  // source's, and one term of a discarded branch has made all changes.
+  bool adopt_branch_record(const std::vector<ReportedEntry>& entries) {
+    const ReportedEntry& latest = *std::ranges::max_element(
+        entries, {}, [](const ReportedEntry& next) { return next.entry->revision(); });
+    const std::string& key = latest.entry->key();
+    const auto is_in_same_term = [&](const ReportedEntry& other) {
+      return other.position->term_id() == latest.entry->term_id() &&
+             other.entry->term_id() == latest.entry->term_id();
+    };
+    const auto is_unchanged = [&](const std::string& host) {
+      return is_host_unchanged(host, latest.branch_revision);
+    };
+    proto::VolumeRecord volume;
+    if (!input_.lost_nodes.empty() || !key.starts_with(kVolumeKeyPrefix) ||
+        !plan_.values.contains(key) || update_revisions_[key] != 0 ||
+        std::max(revisions_[key], revisions_[kUnchangedAttachmentKey]) >= latest.branch_revision ||
+        !std::ranges::all_of(entries, is_in_same_term) || !latest.entry->has_value() ||
+        !volume.ParseFromString(latest.entry->value()) ||
+        !std::ranges::all_of(list_volume_hosts(volume), is_unchanged)) {
+      return false;
+    }
+    COUNT_PROBE("manager.restore_adopted_branch_record");
+    store_record(plan_.values, key, std::move(volume));
+    return true;
   }
 
   void record_discarded_branch(const proto::MetadataPosition& position, Revision branch_revision) {
@@ -226,7 +282,8 @@ class RestorePlanner {
         continue;
       }
       if (entry.revision() >= branch_revision || entry.revision() > revisions_[entry.key()]) {
-        refuse_diverged_entry(node_name, entry);
+        branch_entries_[entry.key()].push_back(
+            {&entry, &report.position(), node_name, is_branch_known ? branch_revision : 0});
       }
     }
     if (report.dropped_revision() >= branch_revision) {
@@ -678,6 +735,7 @@ class RestorePlanner {
   RestorePlan plan_;
   std::map<std::string_view, Revision> revisions_;         // In the source, by key.
   std::map<std::string_view, Revision> update_revisions_;  // From other branches, by key.
+  std::map<std::string_view, std::vector<ReportedEntry>> branch_entries_;  // Their other changes.
   std::uint64_t generation_ = 0;
   Revision latest_revision_ = 0;
   // The terms after the snapshot, by first revision. The nodes' positions stay in the history.

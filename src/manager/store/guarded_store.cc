@@ -105,6 +105,10 @@ Future<Status> GuardedStore::wait_for_witnesses() {
   co_return Status();
 }
 
+bool GuardedStore::is_term_recent() const {
+  return loop_.get_time() < term_time_ + kMaxWitnessDelay;
+}
+
 proto::MetadataPosition GuardedStore::get_position() const {
   proto::MetadataPosition position = history_.get_position();
   position.set_latest_revision(latest_revision_);
@@ -492,6 +496,7 @@ Status GuardedStore::apply_entries(KeyValueList list) {
         replica_.find_entry(kGenerationKey), replica_.find_entry(kTermsKey), history_.revision);
     RETURN_IF_ERROR(history);
     history_ = *std::move(history);
+    term_time_ = loop_.get_time();
   }
   return {};
 }

@@ -44,6 +44,10 @@ class GuardedStore final : public MetadataStore {
   // An etcd without a placement map may have been emptied. This waits until running nodes would
   // have reported that, and fails if they do.
   Future<Status> wait_for_witnesses();
+  // Afterwards get_position() has the term that follows the latest outage of etcd.
+  Future<Status> wait_until_usable();
+  // True if a running node may not have sent its position since the latest term began.
+  bool is_term_recent() const;
   // Fails if the node belongs to another cluster. Fails too if etcd lacks a revision that the node
   // has seen, and then records the rollback if the node proves it or a second one claims it.
   Future<Status> verify_position(std::string node_name, proto::MetadataPosition position);
@@ -71,7 +75,6 @@ class GuardedStore final : public MetadataStore {
  private:
   Revision get_base() const;
   Revision add_base(Revision raw_revision) const;
-  Future<Status> wait_until_usable();
   // Call when a raw operation that began at `start_revision` has returned `raw_revision`, and etcd
   // was at `raw_store_revision`.
   Status finish_operation(Revision start_revision, Revision raw_revision,
@@ -103,6 +106,7 @@ class GuardedStore final : public MetadataStore {
   Revision latest_map_revision_ = 0;
   Revision loaded_revision_ = 0;
   TimePoint load_time_;
+  TimePoint term_time_;  // When the watch delivered the history records.
   proto::MetadataPosition read_position_;
   Revision latest_revision_ = 0;
   Revision term_revision_ = 0;  // etcd's own revision of the terms, after verify_store().

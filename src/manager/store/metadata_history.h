@@ -18,6 +18,8 @@ inline constexpr const char* kGenerationKey = "history/generation";
 inline constexpr const char* kTermsKey = "history/terms";
 // Each command that drains, undrains or removes a node writes it.
 inline constexpr const char* kFlagVersionKey = "node-flag-version";
+// Written once in each term in which a command confirms an attachment of an earlier term.
+inline constexpr const char* kUnchangedAttachmentKey = "unchanged-attachment";
 inline constexpr std::string_view kRefusalKeyPrefix = "refusal/";
 // While the generation is unproven, each transaction that may end a volume or image writes it.
 inline constexpr const char* kDeletionKey = "refusal/deletion";
