@@ -31,6 +31,10 @@ a worst window of 493 of 500, because the dirty budget outlasts the copy. With [
 report](bug-refusal-hides-hung-device.md), the wait in the test below fell from 31 to 11 s. It still grows with
 the size of the blocked groups.
 
+**An attempt to remove it.** With the slow node evicted anyway, and the joining replica counted as the second copy, the test's write
+took 1.9 s instead of 11.3 s. Emptying the one complete replica's device after that write then left the cluster unhealthy for the
+120 s observed, although the slow device had recovered. Without the change it recovers, so the change was dropped.
+
 **A design that was not built.** The map could mark the slow replica as the *base* and the joining one as current since then,
 and let the two be merged if the third is lost. The joining replica would need a durable record that it has lost
 nothing since, which today only a complete one has. A manager of the previous release would keep the marks without

@@ -65,5 +65,31 @@ TEST_F(KnownLimitsTest, SlowDeviceDuringRebuildDelaysWritesOnlyUntilItsEviction)
   expect_at_most("write_delay_s", delay.count(), 4, ExpectedFailure{.regression_limit = 15});
 }
 
+// journal/bug-catch-up-suspends-slow-devices.md
+TEST_F(KnownLimitsTest, CatchUpBetweenEquallySlowDevicesSuspendsNoNode) {
+  constexpr std::uint64_t kBlockCount = 4 * kMiB / kBlockSize;  // Of a chunk.
+  start_cluster({.node_count = 6, .device_size_bytes = kGiB, .placement = {.group_count = 16}});
+  write_blocks({0, 32 * kBlockCount}, 7);
+  for (std::size_t index = 0; index < 6; ++index) {
+    get_device(index).get_options().service_time = 8ms;
+  }
+  std::vector<Extent> extents(32);
+  for (std::uint64_t chunk = 0; chunk < extents.size(); ++chunk) {
+    extents[chunk] = make_extent({chunk * kBlockCount, 1}, 8);
+  }
+  const auto& suspension_count = get_probe_counter("placement.slow_shard_suspended");
+  const std::uint64_t initial_count = suspension_count;
+  for (int count = 0; count < 40; ++count) {
+    if (count == 10) {
+      ASSERT_EQ(suspension_count, initial_count);
+      cluster_->add_node();
+    }
+    ASSERT_TRUE(get_simulator().run_until_ready(volume_->write(extents)).is_ok());
+    get_simulator().run_for(20ms);
+  }
+  expect_at_most("suspension_count", static_cast<double>(suspension_count - initial_count), 0,
+                 ExpectedFailure{.regression_limit = 30, .is_deterministic = false});
+}
+
 }  // namespace
 }  // namespace twinblk::testing
