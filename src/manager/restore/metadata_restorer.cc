@@ -322,7 +322,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
        .former_plans = &former_plans,
        .has_every_confirmed_command =
            sources.has_every_confirmed_command(*source, Evidence::kCurrent),
-       .undrained_nodes = sources.list_undrained_nodes(*source)});
+       .undrained_nodes = sources.list_undrained_nodes(*source),
+       .discarded = sources.list_discarded_records(*source)});
 }
 
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
@@ -346,7 +347,8 @@ Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
          .reports = sources.get_reports(evidence),
          .lost_nodes = absent_nodes,
          .restore_id = session_->generation.restore_id(),
-         .has_every_confirmed_command = sources.has_every_confirmed_command(*source, evidence)});
+         .has_every_confirmed_command = sources.has_every_confirmed_command(*source, evidence),
+         .discarded = sources.list_discarded_records(*source)});
     // Only the former source may list a node that has not reported.
     if (former_plan.get_status().get_code() == ErrorCode::kTimeout) {
       return former_plan.get_status();

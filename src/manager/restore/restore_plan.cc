@@ -44,6 +44,7 @@ class RestorePlanner {
   Result<RestorePlan> make_plan() {
     merge_recent_entries();
     RETURN_IF_ERROR(check_nodes());
+    RETURN_IF_ERROR(check_node_count());
     undrain_nodes();
     if (generation_ > kMaxGeneration) {
       return make_error(ErrorCode::kFailedPrecondition, "generation={} exceeds the limit {}",
@@ -51,6 +52,7 @@ class RestorePlanner {
     }
     compare_map_versions();
     compare_log_epochs();
+    refuse_lost_logs();
     restore_images();
     advance_volumes();
     advance_volume_ids();
@@ -188,6 +190,7 @@ class RestorePlanner {
 
   void record_discarded_branch(const proto::MetadataPosition& position, Revision branch_revision) {
     has_discarded_branch_ = true;
+    min_node_count_ = std::max<std::size_t>(min_node_count_, position.node_count());
     has_discarded_map_ |= position.map_revision() >= branch_revision;
   }
 
@@ -399,9 +402,61 @@ class RestorePlanner {
            input_.source.contains_position(report->second.replica_position());
   }
 
+  // Those of the plan, and those that joined on a discarded branch.
+  std::vector<proto::NodeRecord> list_known_nodes() const {
+    std::map<std::string, proto::NodeRecord> added_nodes;
+    for (const proto::NodeRecord& node : input_.discarded.nodes) {
+      if (!plan_.values.contains(make_node_key(node.name())) &&
+          !added_nodes[node.name()].is_removed()) {
+        added_nodes[node.name()] = node;
+      }
+    }
+    auto nodes = list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix);
+    std::ranges::copy(std::views::values(added_nodes), std::back_inserter(nodes));
+    return nodes;
+  }
+
+  bool has_journal(const std::string& name) const {
+    const auto report = input_.reports.find({name, 0});
+    return report != input_.reports.end() &&
+           report->second.position().cluster_id() == plan_.history.generation.cluster_id();
+  }
+
+  // A discarded branch may have had nodes that no source lists.
+  Status check_node_count() const {
+    std::set<std::string> names = input_.lost_nodes;
+    for (const proto::NodeRecord& node : list_known_nodes()) {
+      if (node.role() != proto::NODE_ROLE_MANAGER) {
+        names.insert(node.name());
+      }
+    }
+    for (const auto& [shard, report] : input_.reports) {
+      names.insert(shard.first);
+    }
+    if (names.size() < min_node_count_) {
+      return make_error(ErrorCode::kTimeout,
+                        "{} node(s) that joined in a discarded history have not reported. Start "
+                        "them, or pass --lost-node for each one that is lost for good",
+                        min_node_count_ - names.size());
+    }
+    return {};
+  }
+
+  // A host that has its journal reports such a record itself.
+  void refuse_lost_logs() {
+    for (const proto::VolumeRecord& volume : input_.discarded.volumes) {
+      if (!volume.fragments().empty() &&
+          std::ranges::none_of(list_volume_hosts(volume),
+                               std::bind_front(&RestorePlanner::has_journal, this))) {
+        causes_.emplace(make_volume_key(volume.id()),
+                        "a discarded history has its log on hosts that are lost");
+      }
+    }
+  }
+
   Status check_nodes() {
     std::vector<std::string> missing_names;
-    for (const auto& node : list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)) {
+    for (const proto::NodeRecord& node : list_known_nodes()) {
       if (!is_reporting_node(node)) {
         continue;
       }
@@ -448,11 +503,9 @@ class RestorePlanner {
              (position.map_version() > map_version && plan_.history.is_compatible_with(position));
     });
     std::set<std::string> names = input_.lost_nodes;  // Of storage nodes without their journals.
-    for (const auto& node : list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)) {
-      const auto report = input_.reports.find({node.name(), 0});
+    for (const proto::NodeRecord& node : list_known_nodes()) {
       if (node.role() != proto::NODE_ROLE_STORAGE || node.is_removed() ||
-          (report != input_.reports.end() &&
-           report->second.position().cluster_id() == plan_.history.generation.cluster_id())) {
+          has_journal(node.name())) {
         names.erase(node.name());
       } else {
         names.insert(node.name());
@@ -748,6 +801,7 @@ class RestorePlanner {
   std::string general_cause_;
   bool is_map_outdated_ = false;
   bool has_discarded_branch_ = false;
+  std::size_t min_node_count_ = 0;            // The highest node_count of a discarded branch.
   bool has_discarded_map_ = false;            // A discarded branch has changed the placement map.
   std::set<std::string> lost_storage_names_;  // Of the nodes that are lost or lack their journals.
 };

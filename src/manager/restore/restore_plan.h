@@ -29,6 +29,7 @@ struct RestoreInput {
   // See RestoreSources.
   bool has_every_confirmed_command = false;
   std::set<std::string> undrained_nodes;
+  DiscardedRecords discarded;
 };
 
 struct RestorePlan {

@@ -397,6 +397,30 @@ std::set<std::string> RestoreSources::list_undrained_nodes(const RestoreSource& 
   return names;
 }
 
+DiscardedRecords RestoreSources::list_discarded_records(const RestoreSource& source) const {
+  DiscardedRecords records;
+  for (const RestoreSource& other : sources_) {
+    if (other.history.generation.generation() != source.history.generation.generation() ||
+        source.contains_position(other.history.get_position())) {
+      continue;
+    }
+    const Revision branch_revision = find_branch_revision(other.history, source.history);
+    for (const proto::MetadataEntry& entry : other.snapshot.entries()) {
+      if (entry.revision() < branch_revision || !entry.has_value()) {
+        continue;
+      }
+      if (proto::NodeRecord node;
+          entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value())) {
+        records.nodes.push_back(std::move(node));
+      } else if (proto::VolumeRecord volume; entry.key().starts_with(kVolumeKeyPrefix) &&
+                                             volume.ParseFromString(entry.value())) {
+        records.volumes.push_back(std::move(volume));
+      }
+    }
+  }
+  return records;
+}
+
 std::set<ReportingShard> RestoreSources::list_needed_replicas(Evidence evidence) const {
   const RestoreSource* selected = select_source(evidence);
   const bool is_unopposed = selected != nullptr &&

@@ -42,6 +42,12 @@ struct RestoreSource {
   std::map<std::uint64_t, Revision> branch_revisions;
 };
 
+// What other sources have stored since they left the selected one. A key may occur repeatedly.
+struct DiscardedRecords {
+  std::vector<proto::NodeRecord> nodes;
+  std::vector<proto::VolumeRecord> volumes;
+};
+
 // What the nodes know now or, as the restore_id of a refusal, what they knew before it.
 enum class Evidence : std::uint64_t { kCurrent = 0 };  // NOLINT(performance-enum-size)
 
@@ -90,6 +96,7 @@ class RestoreSources {
   // The storage nodes whose own replica, on a discarded branch, may have confirmed an undrain that
   // `source` does not contradict.
   std::set<std::string> list_undrained_nodes(const RestoreSource& source) const;
+  DiscardedRecords list_discarded_records(const RestoreSource& source) const;
   // The shards whose replica may be a better source than the selected one.
   std::set<ReportingShard> list_needed_replicas(Evidence evidence) const;
   // One such replica of each shard, except for `lost_nodes` that are silent.

@@ -68,6 +68,11 @@ bool ends_object(const MetadataReplica& replica, const Transaction::Mutation& mu
          (previous->has_image() && previous->image().id() != next->image().id());
 }
 
+bool is_host_or_storage_node(const KeyValue& entry) {
+  const auto node = parse_record<proto::NodeRecord>(entry);
+  return entry.value && node.is_ok() && node->role() != proto::NODE_ROLE_MANAGER;
+}
+
 Status convert_to_unavailable(const Status& status) {
   return status.is_ok() ? status : make_error(ErrorCode::kUnavailable, "{}", status);
 }
@@ -112,6 +117,7 @@ bool GuardedStore::is_term_recent() const {
 proto::MetadataPosition GuardedStore::get_position() const {
   proto::MetadataPosition position = history_.get_position();
   position.set_latest_revision(latest_revision_);
+  position.set_node_count(static_cast<std::uint32_t>(node_keys_.size()));
   position.set_is_provisional(!has_placement_map(replica_));
   position.set_deletion_revision(replica_.find_entry(kDeletionKey).revision);
   position.set_map_revision(latest_map_revision_);
@@ -431,6 +437,7 @@ Future<Status> GuardedStore::load_snapshot() {
   replica_ = {};
   history_ = {};
   map_changes_.clear();
+  node_keys_.clear();
   latest_map_version_ = 0;
   latest_map_revision_ = 0;
   history_.generation = *std::move(generation);
@@ -486,6 +493,10 @@ Status GuardedStore::apply_entries(KeyValueList list) {
     entry.revision = add_base(entry.revision);
     if (const std::uint64_t version = record_map_revision(entry); version != 0) {
       record_map_delivery(version);
+    }
+    if (entry.key.starts_with(kNodeKeyPrefix) && !node_keys_.contains(entry.key) &&
+        is_host_or_storage_node(entry)) {
+      node_keys_.insert(entry.key);
     }
     replica_.apply_entry(std::move(entry));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -104,6 +105,7 @@ class GuardedStore final : public MetadataStore {
   std::map<std::uint64_t, TimePoint> map_changes_;  // When the watch delivered each version.
   std::uint64_t latest_map_version_ = 0;
   Revision latest_map_revision_ = 0;
+  std::set<std::string> node_keys_;  // Of the hosts and storage nodes.
   Revision loaded_revision_ = 0;
   TimePoint load_time_;
   TimePoint term_time_;  // When the watch delivered the history records.

@@ -1,0 +1,23 @@
+# A restore did not wait for nodes that joined on a discarded branch
+
+Found by an independent tester (a model), whose part was the review of the restore fixes. The scripts are
+`restore_skips_added_storage_nodes.py` and `restore_skips_added_hosts.py`. Those nodes had the only current data. The volume was
+served stale, and `status` later advised to empty their devices.
+
+## Cause
+
+The restore knew only the nodes of the selected source.
+
+## Fix
+
+It also waits for the nodes of the other sources, and counts them when it decides whether every write is present. No source may list such a
+node, so each position has the number of registered nodes, and the restore waits until it knows that many. A volume is refused if another
+source shows its log on hosts that are all lost.
+
+## Test
+
+The four tests of `AddedNodeRestoreTest` failed before the fix.
+
+## Costs
+
+Positions have a new field. A node that was added and removed on a branch without a source has to be named with `--lost-node`.

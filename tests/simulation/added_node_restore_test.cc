@@ -1,0 +1,105 @@
+// I22 when only nodes that joined on a discarded branch have the latest writes.
+
+#include "simulation/restore_fixture.h"
+
+namespace twinblk {
+namespace {
+
+class AddedNodeRestoreTest : public RestoreTest {
+ protected:
+  void stop_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
+    }
+  }
+
+  void start_named_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      cluster.start_node(cluster.get_node(name));
+    }
+  }
+
+  // storage1 to storage3 follow the rolled-back etcd.
+  void roll_back_etcd() {
+    crash_nodes(NodeType::kHost);
+    crash_nodes(NodeType::kStorage);
+    replace_etcd(etcd_snapshot, {NodeType::kManager});
+    start_named_nodes({"storage1", "storage2", "storage3"});
+    simulator.run_for(3s);
+    create_spare_volume("created");
+    start_named_nodes({"host0", "host1", "host2", "host3"});
+    cluster.permit_data_errors();
+  }
+
+  void write_to_added_storage_nodes() {
+    stop_nodes({"storage3"});
+    simulator.run_for(30s);  // storage0 then has every group.
+    stop_nodes({"storage1", "storage2"});
+    take_backups();
+    cluster.add_node(NodeType::kStorage, "rack1");
+    cluster.add_node(NodeType::kStorage, "rack2");
+    simulator.run_for(30s);
+    stop_nodes({"storage0"});
+    simulator.run_for(20s);
+    roll_back_etcd();
+  }
+
+  void write_to_added_hosts() {
+    ASSERT_OK(change_attachment(0, ""));
+    ASSERT_OK(change_attachment(1, ""));
+    simulator.run_for(30s);
+    stop_nodes({"host0", "host1", "host2", "host3", "storage1", "storage2", "storage3"});
+    take_backups();
+    cluster.add_node(NodeType::kHost, "rack0");
+    cluster.add_node(NodeType::kHost, "rack1");
+    simulator.run_for(3s);
+    ASSERT_OK(change_attachment(0, "host4"));
+    simulator.run_for(20s);
+    roll_back_etcd();
+    start_named_nodes({"storage0"});
+  }
+
+  void expect_restore_to_wait(const std::string& message,
+                              std::vector<std::string> lost_nodes = {}) {
+    EXPECT_THAT(std::string(restore_backup(std::move(lost_nodes)).get_status().get_message()),
+                testing::HasSubstr(message));
+  }
+
+  void expect_current_data(std::vector<std::string> lost_nodes = {}) {
+    start_named_nodes({"storage4", "storage5"});
+    ASSERT_EQ(restore_backup(std::move(lost_nodes))->refused_volumes_size(), 0);
+    read_surviving_data();
+    ASSERT_OK(check_histories());
+  }
+};
+
+TEST_F(AddedNodeRestoreTest, WaitsForStorageNodesThatAReplicaLists) {
+  write_to_added_storage_nodes();
+  start_named_nodes({"storage0"});
+  expect_restore_to_wait("including storage4, storage5");
+  expect_current_data();
+}
+
+TEST_F(AddedNodeRestoreTest, WaitsForStorageNodesThatNoSourceLists) {
+  write_to_added_storage_nodes();
+  expect_restore_to_wait("2 node(s) that joined", {"storage0"});
+  expect_current_data({"storage0"});
+}
+
+TEST_F(AddedNodeRestoreTest, RefusesTheVolumesIfTheStorageNodesAreEmpty) {
+  write_to_added_storage_nodes();
+  cluster.wipe_node(cluster.get_node("storage4"));
+  cluster.wipe_node(cluster.get_node("storage5"));
+  start_nodes(NodeType::kStorage);
+  EXPECT_EQ(restore_backup()->refused_volumes_size(), 3);
+}
+
+TEST_F(AddedNodeRestoreTest, WaitsForHostsAndRefusesTheirVolumeIfTheyAreLost) {
+  write_to_added_hosts();
+  expect_restore_to_wait("including host4, host5");
+  EXPECT_THAT(restore_backup({"host4", "host5"})->refused_volumes(),
+              testing::ElementsAre("volume0"));
+}
+
+}  // namespace
+}  // namespace twinblk
