@@ -1,5 +1,7 @@
 // Reads that hang on a device that completes others.
 
+#include <random>
+
 #include "log/testing/assertions.h"
 #include "log/testing/log_harness.h"
 
@@ -79,6 +81,28 @@ TEST_F(HungReadTest, SuccessiveRecordsOnOneSectorAreOneLocation) {
   }
   EXPECT_TRUE(has_code(status, ErrorCode::kTimeout));
   EXPECT_EQ(log->count_hung_locations(), 1U);
+}
+
+TEST_F(HungReadTest, ReuseOfHungSectorLeavesFewReadsPending) {
+  interceptor.hung_pages = {find_data_page(make_key(1, 2)) + kBlockCount / 2};
+  ASSERT_TRUE(is_ok(trim_volume(1, 20)));
+  int failure_count = 0;
+  int hung_count = 0;
+  std::minstd_rand random(1);
+  for (std::uint64_t sequence = 1; failure_count < 30; ++sequence) {
+    ASSERT_LT(sequence, 20000U) << failure_count;
+    const std::uint64_t block_count = 1 + random() % kBlockCount;
+    ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), block_count)));
+    const TimePoint start_time = loop.get_time();
+    if (!verify_record(make_key(2, sequence), block_count).is_ok()) {
+      ASSERT_LT(*interceptor.hung_pages.begin() - find_data_page(make_key(2, sequence)),
+                block_count);
+      ++failure_count;
+    }
+    hung_count += loop.get_time() - start_time >= 10s ? 1 : 0;
+    ASSERT_TRUE(is_ok(trim_volume(2, sequence)));
+  }
+  EXPECT_LE(hung_count, 10);
 }
 
 TEST_F(HungReadTest, QueuedReadSucceeds) {

@@ -32,11 +32,31 @@ HungReadKey make_hung_read_key(const RecordSlot& slot) {
   return {slot.page + slot.get_data_page_count(), slot.page};
 }
 
-bool overlaps_hung_read(const LogState& state, const RecordSlot& slot) {
-  return std::ranges::any_of(state.hung_read_counts, [&](const auto& entry) {
-    const auto [end_page, first_page] = entry.first;
-    return slot.page < end_page && first_page < slot.page + slot.get_data_page_count();
-  });
+BlockRange get_data_pages(const RecordSlot& slot) {
+  return {slot.page, slot.get_data_page_count()};
+}
+
+// The pages that all hung reads which overlap the record have in common. Nothing if there is no
+// such read.
+std::optional<BlockRange> find_suspect_pages(const LogState& state, const RecordSlot& slot) {
+  std::optional<BlockRange> common_pages;
+  for (const auto& [key, read_count] : state.hung_read_counts) {
+    const auto [end_page, first_page] = key;
+    if (const BlockRange pages{first_page, end_page - first_page};
+        pages.overlaps(get_data_pages(slot))) {
+      const BlockRange earlier_pages = common_pages.value_or(pages);
+      common_pages = earlier_pages.overlaps(pages) ? earlier_pages.intersect(pages) : BlockRange();
+    }
+  }
+  return common_pages;
+}
+
+// A record that has only some of the suspect pages may be readable, and may be the last copy.
+bool includes_hung_page(const LogState& state, const RecordSlot& slot) {
+  const std::optional<BlockRange> pages = find_suspect_pages(state, slot);
+  return state.hung_read_counts.contains(make_hung_read_key(slot)) ||
+         (pages && pages->overlaps(get_data_pages(slot)) &&
+          pages->intersect(get_data_pages(slot)) == *pages);
 }
 
 std::vector<RecordRun> find_runs(const LogState& state, const std::vector<RecordKey>& keys) {
@@ -44,7 +64,7 @@ std::vector<RecordRun> find_runs(const LogState& state, const std::vector<Record
   std::vector<RecordRun> runs;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const RecordSlot* slot = state.index.find_slot(keys[index]);
-    if (slot == nullptr || slot->type != EntryType::kData || overlaps_hung_read(state, *slot)) {
+    if (slot == nullptr || slot->type != EntryType::kData || find_suspect_pages(state, *slot)) {
       continue;
     }
     const std::uint32_t segment_index = state.geometry.get_segment_index(slot->page);
@@ -120,7 +140,7 @@ Future<> track_hung_read(LogState& state, HungReadKey key, Future<T> read) {
 }  // namespace
 
 Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range) {
-  if (!state.hung_read_counts.contains(make_hung_read_key(slot))) {
+  if (!includes_hung_page(state, slot)) {
     const SegmentIdentity identity =
         state.segments.get_identity(state.geometry.get_segment_index(slot.page));
     auto read = read_record_data(state.loop, state.device, identity, slot, range);
