@@ -42,3 +42,11 @@ not affected, since there the successor runs and catches up.
 
 With 300 ms added to each `fdatasync` of the first etcd (`strace -e inject`), 6 of 6 runs failed at the same line. The setup now waits
 for three further entries in the learner's log, and 6 of 6 pass. Without the fix that it guards, 4 of 4 still fail at the last assertion.
+
+## A writer that used the page cache
+
+`test_guest_survives_host_restarts_with_requests_in_flight` once timed out under ASan with three requests in flight instead of four. The host had all three,
+and the oldest was a writeback of 32 KiB at offset 0. BusyBox's `dd` drops `O_DIRECT` for sizes below a page: 64 writes and 64 reads of 512 bytes
+made 9 requests. So that writer blocked only if it was the one that closed the device last, and otherwise ran on in the page cache.
+
+It now uses 4,608 bytes, for which the same `dd` makes 128 requests. These guests thereby also write partial blocks for the first time.

@@ -16,9 +16,10 @@ from volume_state import wait_for_report
 QUEUE_COUNT = 4
 # Each vCPU has a queue. Its writer overwrites the MiB with its index in requests of its own size
 # and reads it back, until /tmp/stop exists. /tmp/roundsN counts the rounds.
+# The first size covers partial blocks, because BusyBox's dd drops O_DIRECT for sizes below a page.
 START_WRITERS = (
-    "cpu=0; for size in 512 4096 65536 1048576; do ("
-    "count=$((size > 4096 ? 1048576 / size : 64)); until [ -e /tmp/stop ]; do "
+    "cpu=0; for size in 4608 4096 65536 1048576; do ("
+    "count=$((size > 4608 ? 1048576 / size : 64)); until [ -e /tmp/stop ]; do "
     "head -c $((size * count)) /dev/urandom >/tmp/data$cpu && "
     "taskset $((1 << cpu)) dd if=/tmp/data$cpu of=/dev/vda oflag=direct bs=$size "
     "seek=$((cpu * 1048576 / size)) status=none && "
