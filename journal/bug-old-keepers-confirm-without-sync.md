@@ -9,7 +9,7 @@ A keeper of 200f777 cannot say what it has synced, and counts as durable so that
 
 ## Fix
 
-Such a keeper counts for the revision that its latest poll names. It polls one manager, so the managers ask each other. That revision is never
+Such a keeper counts for the revision that its latest poll names. It polls one manager, so the managers ask each other, through etcd if a call fails. That revision is never
 the latest in a busy cluster, so a round now finds the highest revision that a quorum has.
 
 The keeper began to write that revision when its previous poll returned, normally a second earlier. More cannot be proven: no message of 200f777
@@ -20,8 +20,10 @@ quorum's state directories fail or stall, those nodes stop, and etcd is lost. No
 ## Test
 
 `OldKeeperTest.CommandIsNotConfirmedBeforeTheyHaveFetchedIt` failed before the fix. `PollsOfAnyManagerConfirmACommand` checks progress.
-`CommandIsNotConfirmedWithoutASync` and `ManagerThatIsCutOffFromTheOthersConfirmsACommand` are expected failures.
+`ManagerThatIsCutOffFromTheOthersConfirmsACommand` failed without the exchange through etcd. `CommandIsNotConfirmedWithoutASync` is an expected
+failure. No manager can pass it together with the test of progress, since the keepers of both send the same messages.
 
 ## Costs
 
-Commands take up to about 3 s until a write quorum of the keepers is upgraded. They time out on a manager that cannot reach those which the old keepers poll.
+Commands take up to about 3 s until a write quorum of the keepers is upgraded. If a manager is unreachable meanwhile, a waiting command adds about two writes to etcd
+per second and old keeper.

@@ -112,8 +112,16 @@ TEST_F(OldKeeperTest, CommandIsNotConfirmedWithoutASync) {
 TEST_F(OldKeeperTest, ManagerThatIsCutOffFromTheOthersConfirmsACommand) {
   std::ranges::for_each(keepers, &OldKeeper::start_polling);
   cluster.get_fabric().set_partitioned("manager0", "manager1", true);
-  expect_at_most("old_keepers_need_other_managers", create_volume_on("manager1").is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(create_volume_on("manager1"));
+
+  // The exchange through etcd ends with the command.
+  const auto read_poll_revision = [this] {
+    simulator.run_for(5s);
+    return cluster.get_metadata_server().read_key("polled-replicas/keepers/storage0").revision;
+  };
+  const Revision revision = read_poll_revision();
+  EXPECT_GT(revision, 0);
+  EXPECT_EQ(read_poll_revision(), revision);
 }
 
 TEST_F(OldKeeperTest, RestoreRefusesNoVolumeWhileTheyWouldDiscardTheEvidence) {

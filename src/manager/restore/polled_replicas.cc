@@ -12,6 +12,17 @@ namespace {
 
 constexpr Duration kQueryTimeout = std::chrono::milliseconds(250);
 
+std::string make_poll_key(const std::string& keeper_name) {
+  return fmt::format("{}keepers/{}", kPolledReplicaKeyPrefix, keeper_name);
+}
+
+std::string make_request_key() { return fmt::format("{}request", kPolledReplicaKeyPrefix); }
+
+bool is_poll_requested(const MetadataCache& cache, const std::string& keeper_name) {
+  return cache.get_entry_revision(make_request_key()) >
+         cache.get_entry_revision(make_poll_key(keeper_name));
+}
+
 }  // namespace
 
 void PolledReplicas::register_method(RpcServer& server) {
@@ -29,6 +40,25 @@ void PolledReplicas::record_poll(const std::string& keeper_name,
   proto::UpdateReplicaResponse& poll = latest_polls_[keeper_name];
   *poll.mutable_position() = request.position();
   poll.set_durable_revision(request.replica_revision());
+  if (is_poll_requested(context_.cache, keeper_name) &&
+      context_.cache.get_replica_keepers().get_recipients().contains(keeper_name)) {
+    start_write(make_poll_key(keeper_name), poll.SerializeAsString());
+  }
+}
+
+void PolledReplicas::start_write(const std::string& key, std::string value) {
+  if (Future<Result<Revision>>& write = writes_[key]; !write.is_pending()) {
+    write = context_.store.commit({.mutations = {{key, std::move(value)}}});
+  }
+}
+
+Revision PolledReplicas::request_stored_poll(const std::string& keeper_name) {
+  if (!is_poll_requested(context_.cache, keeper_name)) {
+    start_write(make_request_key(), "1");
+  }
+  proto::UpdateReplicaResponse poll;
+  const KeyValue entry = context_.cache.get_entry(make_poll_key(keeper_name));
+  return poll.ParseFromString(entry.value.value_or("")) ? get_valid_revision(poll) : 0;
 }
 
 proto::UpdateReplicaResponse PolledReplicas::get_latest_poll(const std::string& keeper_name) const {
@@ -58,6 +88,8 @@ Future<Revision> PolledReplicas::find_revision(std::string keeper_name, Revision
       revision = std::max(revision, get_valid_revision(*poll));
     } else if (poll.get_status().get_code() == ErrorCode::kUnsupported) {
       revision = assumed_revision;
+    } else {
+      revision = std::max(revision, request_stored_poll(keeper_name));
     }
   }
   co_return revision;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <string_view>
 
 #include "metadata/metadata_store.h"
 #include "proto/restore.pb.h"
@@ -10,6 +11,9 @@ namespace twinblk {
 
 struct ManagerContext;
 class RpcServer;
+
+// Managers that cannot reach each other exchange the polls through these keys.
+inline constexpr std::string_view kPolledReplicaKeyPrefix = "polled-replicas/";
 
 // Tracks the keepers of the previous release during an upgrade. They know no UpdateReplicaRequest,
 // but each of their polls of some manager names the revision that the previous one fetched.
@@ -27,8 +31,13 @@ class PolledReplicas {
  private:
   proto::UpdateReplicaResponse get_latest_poll(const std::string& keeper_name) const;
   Revision get_valid_revision(const proto::UpdateReplicaResponse& poll) const;
+  // Does nothing while an earlier write of `key` is pending. A failure is ignored.
+  void start_write(const std::string& key, std::string value);
+  // Returns the revision of the poll that etcd has, and requests the next one.
+  Revision request_stored_poll(const std::string& keeper_name);
 
   ManagerContext& context_;
+  std::map<std::string, Future<Result<Revision>>> writes_;            // By key.
   std::map<std::string, proto::UpdateReplicaResponse> latest_polls_;  // By keeper.
 };
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "manager/restore/polled_replicas.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
 #include "metadata/legacy_refusal.h"
@@ -47,7 +48,8 @@ void record_diverged_terms(const MetadataHistory& other, MetadataHistory& histor
 // A node command and an accepted loss write other keys too.
 bool changes_without_command(std::string_view key) {
   return key.starts_with(kHistoryKeyPrefix) || key.starts_with(kMarkKeyPrefix) ||
-         key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/") || key == "node-version";
+         key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/") ||
+         key == "node-version" || key.starts_with(kPolledReplicaKeyPrefix);
 }
 
 // The replica may show a branch that the position, in a term after the source's end, does not.
