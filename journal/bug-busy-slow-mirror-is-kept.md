@@ -1,15 +1,19 @@
-# A slow cache device was kept while its guest wrote a moderate load
+# A slow cache device is kept while its guest writes a moderate load (open)
 
-An independent tester (a model) found it. The script is `busy_slow_mirror_is_kept.py`. A mirror or local device took 0 to 100 ms for each write.
-For all of 45 s the guest's median was about 95 ms, and health was `ok`.
+An independent tester (a model) found it. The script is `busy_slow_mirror_is_kept.py`. A mirror or local device takes 0 to 100 ms for each write.
+For all of 45 s the guest's median is about 95 ms, and health is `ok`.
 
-| Cause | Fix |
-|---|---|
-| The slowness created a backlog, which raised the latency limit from 25 to 75 ms. That assumed 4 MiB in flight, but one stream of the log has at most 2 MiB | A copy reports its bytes in flight, and the limit is their time at 56 MB/s, from 25 to 75 ms. A copy of an earlier release keeps 75 ms |
-| One fast record or renewal restarted the observation | It continues while slow samples outnumber fast ones |
+**Cause.** The slowness creates a backlog, which raises the latency limit from 25 to 75 ms. One fast record or renewal also restarts the observation.
 
-The two changes were not measured separately. In 60 simulated seeds the mirror is now replaced after a median of 1.2 s, and at most 7.2 s. Before, it was kept for 50 s in 8 of 8.
+**Attempts.** Each let the observation continue while slow samples outnumbered fast ones. They differ in the limit for a backlogged device.
 
-**Test.** `LogLivenessTest.BusyMirrorWithVaryingHighLatencyIsReplaced`. The script passes for the mirror and the local device.
+| Limit | Median and longest time to the replacement, in 40 to 60 seeds | Why it lost |
+|---|---|---|
+| The time of the bytes in flight at 56 MB/s | 1.2 and 7 s | It sealed without a fault: in 4 of 11 runs of `equal_saturated_caches_seal.py`, and in 11 of 16 seeds of `OverloadedCacheDeviceSealsNothing`. It was committed as d992570 and reverted |
+| The same, only for a device that has shown twice that bandwidth | 1.8 and 6 s | That test still failed in 6 of 32 seeds |
+| Their time at 28 MB/s | 2 and 11 s | The script failed in 2 of 3 runs on busy CPUs, whose scheduling delays add to the limit |
+| 75 ms | 7 and 47 s | Too slow to justify the risk of needless seals |
 
-**Cost.** A saturated device that gives one shard 28 to 56 MB/s can now be replaced too, if the other copy is much faster.
+With 2 MiB in flight, this device has the mean latency of a healthy one of 40 MB/s that only has a queue, which must be kept.
+
+**Test.** `LogLivenessTest.BusyMirrorWithVaryingHighLatencyIsReplaced` is an expected failure.

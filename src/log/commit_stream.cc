@@ -199,9 +199,6 @@ void CommitStream::commit_batch() {
   commit.segment = segment_;
   commit.submit_time = state_.loop.get_time();
   state_.record_write_start(commit.submit_time);
-  commit.size_bytes = (segment_->next_page - first_page) * kBlockSize;
-  state_.pending_batch_bytes += commit.size_bytes;
-  commit.initial_pending_bytes = state_.pending_batch_bytes;
   if (!queue_.empty()) {
     state_.write_load.backlog_time = commit.submit_time;
   }
@@ -215,9 +212,6 @@ void CommitStream::Commit::resume() {
   --written_segment->commit_count;
   const TimePoint now = stream->state_.loop.get_time();
   stream->state_.write_load.write_latency = now - submit_time;
-  stream->state_.write_load.in_flight_bytes =
-      std::max(initial_pending_bytes, stream->state_.pending_batch_bytes);
-  stream->state_.pending_batch_bytes -= size_bytes;
   stream->state_.record_write_end(now);
   stream->complete_batch(*this, write.get_value());
   if (written_segment != stream->segment_ && written_segment->commit_count == 0) {

@@ -86,8 +86,6 @@ class CommitStream final : private Continuation {
     std::shared_ptr<OpenSegment> segment;  // Null unless the write is in flight.
     std::uint64_t mark = 0;
     TimePoint submit_time;
-    std::uint64_t size_bytes = 0;
-    std::uint64_t initial_pending_bytes = 0;  // LogState::pending_batch_bytes at submit_time.
     EntryQueue entries;
     Future<Status> write;
     // Reused, so that it stays in the processor's cache. It is zero from `header_size` on.

@@ -77,7 +77,6 @@ struct LogState {
   std::uint64_t last_assigned_mark = 0;
   Status device_status;
   WriteLoad write_load;
-  std::uint64_t pending_batch_bytes = 0;
   std::uint32_t pending_write_count = 0;
   std::uint32_t pending_read_count = 0;
   std::optional<TimePoint> read_stall_start_time;

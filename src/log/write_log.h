@@ -24,8 +24,6 @@ struct FragmentContents {
 
 struct WriteLoad {
   Duration write_latency{};  // Of the latest batch. It excludes the wait in the log's queue.
-  // Of all batches, at the start or the end of the latest one, whichever is more.
-  std::uint64_t in_flight_bytes = 0;
   // When a full batch was last submitted while more records were waiting.
   std::optional<TimePoint> backlog_time;
   // Since when writes have been in flight without any completion.

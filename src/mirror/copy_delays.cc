@@ -15,8 +15,7 @@ constexpr Duration kPeakWindow = 1s;
 constexpr int kSchedulingDelayFactor = 6;
 constexpr Duration kMaxSchedulingAllowance = 4s;
 constexpr Duration kSlowLatency = 25ms;
-// The latency of a device of 56 MB/s with the most that a backlogged log has in flight.
-constexpr std::int64_t kMaxInFlightBytes = 4 * kMiB;
+// A backlogged log has up to 4 MiB in flight, so this is the latency of a device of 56 MB/s.
 constexpr Duration kSlowBackloggedLatency = 75ms;
 constexpr Duration kBacklogMemory = 500ms;
 // The batches in flight can complete together, and reads can double the time to the next ones.
@@ -28,14 +27,6 @@ constexpr Duration kMinSlowDuration = 400ms;
 std::uint32_t encode_duration(Duration duration) {
   return static_cast<std::uint32_t>(
       std::clamp<std::int64_t>(duration / 1us, 0, std::numeric_limits<std::uint32_t>::max()));
-}
-
-Duration compute_backlogged_latency_limit(const proto::CopyLoad& load) {
-  if (!load.has_in_flight_bytes() || load.in_flight_bytes() >= kMaxInFlightBytes) {
-    return kSlowBackloggedLatency;
-  }
-  const auto in_flight_bytes = static_cast<std::int64_t>(load.in_flight_bytes());
-  return std::max(kSlowLatency, kSlowBackloggedLatency * in_flight_bytes / kMaxInFlightBytes);
 }
 
 }  // namespace
@@ -72,7 +63,6 @@ void encode_copy_load(const WriteLoad& load, Duration scheduling_delay, TimePoin
                       proto::CopyLoad& message) {
   message.set_scheduling_delay_us(encode_duration(scheduling_delay));
   message.set_write_latency_us(encode_duration(load.write_latency));
-  message.set_in_flight_bytes(load.in_flight_bytes);
   if (load.backlog_time) {
     message.set_backlog_age_us(encode_duration(now - *load.backlog_time));
   }
@@ -92,10 +82,12 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
   }
   const Duration allowance = get_scheduling_allowance(own_scheduling_delay);
   const Duration write_limit =
-      now < backlog_time_ + kBacklogMemory ? compute_backlogged_latency_limit(load) : kSlowLatency;
-  slow_period_.record_sample(
-      write_latency_ >= write_limit + allowance || now - send_time >= kSlowLatency + allowance,
-      now);
+      now < backlog_time_ + kBacklogMemory ? kSlowBackloggedLatency : kSlowLatency;
+  if (write_latency_ >= write_limit + allowance || now - send_time >= kSlowLatency + allowance) {
+    slow_start_time_ = slow_start_time_.value_or(now);
+  } else {
+    slow_start_time_.reset();
+  }
 }
 
 Duration CopyDelays::get_scheduling_allowance(Duration own_scheduling_delay) const {
@@ -108,6 +100,8 @@ Duration CopyDelays::get_backlog_allowance() const {
   return response_time_ < backlog_time_ + kBacklogMemory + allowance ? allowance : Duration();
 }
 
-bool CopyDelays::is_slow() const { return slow_period_.get_duration() >= kMinSlowDuration; }
+bool CopyDelays::is_slow() const {
+  return slow_start_time_ && response_time_ - *slow_start_time_ >= kMinSlowDuration;
+}
 
 }  // namespace twinblk

@@ -2,7 +2,7 @@
 
 // Evidence that distinguishes a failed or slow copy from a queue (journal/failure-detection.md).
 
-#include <algorithm>
+#include <optional>
 
 #include "io/event_loop.h"
 #include "log/write_log.h"
@@ -42,28 +42,6 @@ class SchedulingDelayMeter {
 void encode_copy_load(const WriteLoad& load, Duration scheduling_delay, TimePoint now,
                       proto::CopyLoad& message);
 
-// Finds how long slow samples have outnumbered fast ones, so that jitter hides no slow copy.
-class SlowPeriod {
- public:
-  // `max_excess_count` consecutive fast samples end any period.
-  explicit SlowPeriod(int max_excess_count) : max_excess_count_(max_excess_count) {}
-
-  void record_sample(bool is_slow, TimePoint time) {
-    start_time_ = excess_count_ == 0 ? time : start_time_;
-    excess_count_ = std::clamp(excess_count_ + (is_slow ? 1 : -1), 0, max_excess_count_);
-    duration_ = is_slow ? time - start_time_ : Duration();
-  }
-  // Until the latest sample; zero if that was fast.
-  Duration get_duration() const { return duration_; }
-  int get_excess_count() const { return excess_count_; }
-
- private:
-  int max_excess_count_;
-  int excess_count_ = 0;
-  TimePoint start_time_;
-  Duration duration_{};
-};
-
 // What an owner concludes about one copy from its lease renewals. It performs no I/O.
 class CopyDelays {
  public:
@@ -78,7 +56,7 @@ class CopyDelays {
   Duration get_peak_backlog_allowance() const { return peak_allowance_; }
   // When the copy's device was last seen to work on a queue, which may be of other hosts' records.
   TimePoint get_backlog_time() const { return backlog_time_; }
-  // True if most recent renewals found the device or the round trip slow. A queue affects
+  // True if several consecutive renewals found the device or the round trip slow. A queue affects
   // neither: the device's time excludes it, and renewals have their own connection.
   bool is_slow() const;
 
@@ -86,7 +64,7 @@ class CopyDelays {
   Duration scheduling_delay_{};
   Duration write_latency_{};
   TimePoint backlog_time_ = TimePoint::min();
-  SlowPeriod slow_period_{/*max_excess_count=*/4};
+  std::optional<TimePoint> slow_start_time_;
   TimePoint response_time_;
   Duration peak_allowance_{};
   TimePoint peak_expiry_ = TimePoint::min();

@@ -22,12 +22,12 @@ constexpr Duration kMaxQueueDuration = std::chrono::seconds(10);
 constexpr Duration kSharedStallTimeout = std::chrono::seconds(1);
 // Abandoning a call makes its connection check whether it is silent.
 constexpr Duration kSilentAppendTimeout = std::chrono::seconds(2);
-// A copy is slow if it trails the other one by kMaxLag on most records for kMaxLagDuration, and
+// A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration, and
 // its device or its round trip is the cause.
 constexpr Duration kMaxLag = milliseconds(25);
 constexpr Duration kMaxLagDuration = std::chrono::seconds(1);
 // A volume that rarely writes would otherwise be sealed for two unrelated delays.
-constexpr int kMinLaggingRecordCount = 6;
+constexpr std::uint64_t kMinLaggingRecordCount = 6;
 constexpr int kSimilarSpeedFactor = 4;
 
 const proto::Copy& get_fragment_copy(const proto::Fragment& fragment, int index) {
@@ -153,8 +153,14 @@ void FragmentWriter::commit_synced_records() {
     for (std::size_t index = 0; index < kCopyCount; ++index) {
       const TimePoint sync_time = *sync_times[index];
       last_commit_time_ = std::max(last_commit_time_, sync_time);
-      copies_[index].lag_period.record_sample(sync_time - *sync_times[1 - index] >= kMaxLag,
-                                              last_commit_time_);
+      std::optional<TimePoint>& lag_start_time = copies_[index].lag_start_time;
+      if (sync_time - *sync_times[1 - index] < kMaxLag) {
+        lag_start_time.reset();
+        copies_[index].lagging_record_count = 0;
+      } else {
+        lag_start_time = lag_start_time.value_or(sync_time);
+        ++copies_[index].lagging_record_count;
+      }
     }
     pending_.pop_front();
     options_.on_commit();
@@ -327,8 +333,8 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
       allowance > Duration() &&
       kSimilarSpeedFactor * copies_[1 - copy_index].delays.get_peak_backlog_allowance() >=
           allowance;
-  if (state.lag_period.get_excess_count() >= kMinLaggingRecordCount &&
-      state.lag_period.get_duration() >= kMaxLagDuration &&
+  if (state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
+      last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
       loop_.get_time() - last_commit_time_ < kMaxLagDuration && state.delays.is_slow() &&
       !is_saturation_shared) {
     COUNT_PROBE("mirror.slow_copy_detected");

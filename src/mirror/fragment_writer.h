@@ -84,8 +84,9 @@ class FragmentWriter {
     std::uint64_t absent_bytes = 0;  // See proto::RenewLeaseResponse.
     Status append_status;
     Status renewal_status;
-    // A committed record is a slow sample if it reached this copy much later than the other one.
-    SlowPeriod lag_period{/*max_excess_count=*/64};
+    // Set while every committed record reached this copy much later than the other one.
+    std::optional<TimePoint> lag_start_time;
+    std::uint64_t lagging_record_count = 0;  // Since lag_start_time.
     CopyDelays delays;
     TimePoint polled_progress_time;  // The progress time that last caused an early renewal.
     Promise<void> early_renewal;
