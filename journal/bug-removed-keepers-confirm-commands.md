@@ -7,6 +7,7 @@ confirm commands. etcd is then rolled back past the removal, and only the remove
 
 Open; no fix is possible while a removal may replace a quorum. The returning nodes and etcd are in exactly the state that they would have
 without the removal, in which they must confirm commands, because only one rack is down. Without such a removal, the loss of a quorum would stop commands for good.
+A trial in which a removal did not replace a keeper's answer failed `AddedKeeperTest.TheyCountOnceALostKeeperIsRemoved`, and was dropped.
 
 ## Test
 

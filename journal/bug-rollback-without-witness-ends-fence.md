@@ -5,8 +5,11 @@ it stops. The host resumes, takes another mirror and acknowledges writes. The la
 
 ## Status
 
-Open; no fix was tried. Every running process is in the state that it would have if only the mirror had failed, and must then serve.
-Only a quorum of replicas for each attachment and each lease change would differ, which would stop failover whenever those storage nodes are down.
+Open. Every running process is in the state that it would have if only the mirror had failed, and must then serve.
+
+A trial made each new fragment wait for a write quorum of the keepers, so that a keeper is always a witness. It failed six tests that attach a
+volume while the keepers are down, and was dropped: a failover would depend on storage nodes that hold none of the volume's data.
+[A running keeper](bug-fenced-host-precedes-witness.md) is now asked first.
 
 ## Test
 
