@@ -7,8 +7,9 @@
 **Cause.** A connection was probed only after an abandoned call. A write to a replica that cannot be evicted is abandoned only after
 30 s, so its connection waited for TCP's doubled retransmission timeout.
 
-**Fix.** A host probes the connection of a shard that it has awaited for 2 s. The script's stall is now 0.3 s, without a suspension.
+**Fix.** A host probes the connection of a shard that it has awaited for 1 s, [if its control channel is silent too](bug-slow-link-livelocks-destage.md).
+The script's stall is now 0.3 s, without a suspension.
 
-**Cost.** A write to a node that is paused for over 5 s is sent again.
+**Cost.** A write to a node that is paused for 4 to 9 s is sent again.
 
 **Test.** `PartialPartitionTest.WriteDoesNotWaitForRetransmissionAfterTwoRacksReturn`.

@@ -33,9 +33,7 @@ constexpr Duration kMinPingDelay = 400ms;
 constexpr Duration kMinSlowLatencyAfterOutage = 25s;
 // Between one and two times kMinSlowLatency an eviction is due, and the dirty budget is filling.
 constexpr Duration kEvictionCheckInterval = 50ms;
-// A shard that is still awaited then may be one that cannot be evicted. Its connection is replaced
-// if it is silent, because TCP would retransmit long after the end of a partition.
-constexpr Duration kMinProbeDelay = 2 * kMinSlowLatency;
+constexpr Duration kProbeInterval = 2s;
 constexpr int kSlowLatencyFactor = 4;
 // The pacer releases pieces a few at a time, in amounts too small to forward. A periodic write
 // collects them for this long.
@@ -79,6 +77,7 @@ class PieceWriter {
     Duration max_latency{};
     Status last_error;
     TimePoint last_result_time;
+    Future<> probe;
   };
 
   bool is_outdated(const Piece& piece, std::uint64_t group_version) const {
@@ -102,6 +101,7 @@ class PieceWriter {
   }
   void record_acknowledgement(const std::vector<Delivery>& deliveries, std::uint32_t session_index);
   bool has_untried_discard() const;
+  Future<> probe_if_unreachable(Endpoint endpoint);
   void report_slow_shards();
 
   ClientContext context_;
@@ -408,6 +408,19 @@ void PieceWriter::record_acknowledgement(const std::vector<Delivery>& deliveries
   }
 }
 
+// TCP would retransmit to a shard that cannot be evicted long after the end of a partition.
+// On a slow link, a ping behind the writes would fail too, so another connection is tried first.
+Future<> PieceWriter::probe_if_unreachable(Endpoint endpoint) {
+  const CallOptions options{.timeout = kProbeInterval, .waits_while_peer_answers = true};
+  const Result<Message<proto::EmptyResponse>> response =
+      co_await context_.rpc_client.call<proto::EmptyResponse>(endpoint, proto::PingRequest(),
+                                                              options);
+  if (!response.is_ok()) {
+    context_.rpc_client.get_connection(endpoint, Channel::kBulk)->request_probe();
+  }
+  co_await context_.loop.sleep_for(kProbeInterval);
+}
+
 void PieceWriter::report_slow_shards() {
   std::map<std::uint32_t, Duration> delays;
   const TimePoint now = context_.loop.get_time();
@@ -443,11 +456,10 @@ void PieceWriter::report_slow_shards() {
   }
   proto::ReportSlowShardsRequest request;
   for (const auto& [shard_id, delay] : delays) {
-    if (delay >= kMinProbeDelay) {
-      context_.rpc_client.get_connection(context_.placement.get_endpoint(shard_id), Channel::kBulk)
-          ->request_probe();
+    ShardProgress& progress = progress_[shard_id];
+    if (delay >= kMinSlowLatency && !progress.probe.is_pending()) {
+      progress.probe = probe_if_unreachable(context_.placement.get_endpoint(shard_id));
     }
-    const ShardProgress& progress = progress_[shard_id];
     const ErrorCode code = progress.last_error.get_code();
     // A refusal explains only the delay before it.
     const bool has_refused =

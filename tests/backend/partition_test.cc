@@ -7,6 +7,7 @@
 
 #include "backend_fixture.h"
 #include "base/task_set.h"
+#include "targets/target_check.h"
 
 namespace twinblk::testing {
 namespace {
@@ -125,6 +126,38 @@ TEST_F(PartialPartitionTest, WriteDoesNotWaitForRetransmissionAfterTwoRacksRetur
     cluster_->get_fabric().heal_partitions();
     ASSERT_TRUE(completes_within(write, 5s)) << "stamp=" << stamp;
   }
+}
+
+// A message of 1 MiB takes 8 s.
+class SlowLinkTest : public BackendFixture {
+ protected:
+  // The shards of the small extents finish early. Returns the number of closed connections.
+  std::uint64_t write_large_extent(std::uint64_t small_extent_count) {
+    start_cluster({.node_count = 6, .device_size_bytes = kGiB, .placement = {.group_count = 16}});
+    cluster_->get_managers().front().process = nullptr;
+    cluster_->get_fabric().get_options().link_bytes_per_second = 128 * kKiB;
+    std::vector<Extent> extents{make_extent({0, kMiB / kBlockSize}, 1)};
+    for (std::uint64_t chunk = 1; chunk <= small_extent_count; ++chunk) {
+      extents.push_back(make_extent({chunk * 4 * kMiB / kBlockSize, 1}, 0));
+    }
+    const std::uint64_t initial_count = get_probe_counter("rpc.silent_connection_closed");
+    write_ = volume_->write(std::move(extents));
+    completes_within(write_, 29s);
+    return get_probe_counter("rpc.silent_connection_closed") - initial_count;
+  }
+
+  Future<Status> write_;
+};
+
+TEST_F(SlowLinkTest, DelayedShardIsNotMistakenForAPartitionedOne) {
+  EXPECT_EQ(write_large_extent(8), 0U);
+  EXPECT_TRUE(write_.is_ready());
+}
+
+// journal/bug-slow-link-livelocks-destage.md
+TEST_F(SlowLinkTest, WriteThatDelaysEveryShardKeepsItsConnections) {
+  expect_at_most("closed_connection_count", static_cast<double>(write_large_extent(0)), 0,
+                 ExpectedFailure{.regression_limit = 30});
 }
 
 }  // namespace
