@@ -9,6 +9,9 @@
 **Fix.** While a write waits for space, the slots of a deleted volume are discarded before their erasure. The script's deletion now
 completes in 6.5 s. Discarding the journal's idle half, as the tester suggested, frees nothing if that half was never written.
 
+The first version then awaited the erasure, so a volume that freed too little blocked all later deletions
+(another tester's `small_deletion_blocks_large_deletion`). The release now ends early and is repeated.
+
 **Limit.** Added nodes and a guest's discards still do not end this state, because copies and discards wait for the journal too.
 
-**Test.** `FullStorageTest.DeletionFreesSpaceWithoutABlockForTheJournal`.
+**Tests.** `FullStorageTest.DeletionFreesSpaceWithoutABlockForTheJournal` and `DeletionThatFreesTooLittleDoesNotBlockTheNext`.

@@ -23,10 +23,12 @@ constexpr Duration kMaxReadStall = 5s;
 constexpr int kStallCheckCount = 10;
 // On a full file system, the journal stays in this part of each half instead of filling holes.
 constexpr std::uint64_t kFullJournalBytes = 128 * kKiB;
-// Each overwrite buffer of a node's shards may fill this many bytes of holes, or this fraction of
-// the file system's available space.
-constexpr std::uint64_t kFullBufferBytes = 128 * kKiB;
+// Each overwrite buffer of a node's shards may take this fraction of the available space.
 constexpr std::uint64_t kBufferSpaceDivisor = 64;
+// Or it takes this fraction of the file's allocated size, within bounds, from the free margin.
+constexpr std::uint64_t kFullBufferDivisor = 256;
+constexpr std::uint64_t kMinFullBufferBytes = 128 * kKiB;
+constexpr std::uint64_t kMaxFullBufferBytes = 2 * kMiB;
 constexpr Duration kStatusWindow = 2s;
 // For operation_time_us, a round costs its writes, its two syncs and one operation for this size.
 constexpr std::uint64_t kOperationBytes = 64 * kKiB;
@@ -179,10 +181,14 @@ Future<Status> ChunkStore::commit_cancellable_updates(std::vector<ChunkUpdate> u
 }
 
 std::uint64_t ChunkStore::compute_buffer_limit(std::optional<BackingSpace> space) const {
-  const std::uint64_t share_bytes =
-      space ? space->available_bytes / kBufferSpaceDivisor : UINT64_MAX;
-  return std::min(get_index().get_layout().get_buffer_bytes(),
-                  std::max({share_bytes, used_buffer_bytes_, kFullBufferBytes}));
+  const std::uint64_t buffer_bytes = get_index().get_layout().get_buffer_bytes();
+  if (!space) {
+    return buffer_bytes;
+  }
+  const std::uint64_t margin_bytes =
+      std::clamp(space->used_bytes / kFullBufferDivisor, kMinFullBufferBytes, kMaxFullBufferBytes);
+  return std::min(buffer_bytes, std::max({space->available_bytes / kBufferSpaceDivisor,
+                                          margin_bytes, used_buffer_bytes_}));
 }
 
 void ChunkStore::start_commit_loop() {

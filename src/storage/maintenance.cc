@@ -110,22 +110,28 @@ void append_erasures(const ChunkIndex& index, const ChunkKey& first, bool is_one
   }
 }
 
-// Frees the data of a deleted volume before its queued `erasures`, whose journal entry needs space.
-// The blocks are bad until then. A round that reuses such a slot claims it from the reclaimer.
-Future<> discard_if_out_of_space(EventLoop& loop, ChunkStore& store,
-                                 std::vector<ChunkUpdate> erasures) {
-  while (!store.is_waiting_for_space()) {
-    co_await loop.sleep_for(kSpaceCheckInterval);
-  }
-  const DeviceLayout& layout = store.get_index().get_layout();
-  for (const ChunkUpdate& erasure : erasures) {
-    const ChunkRecord* record = store.get_index().find_record(erasure.key);
-    if (record != nullptr && record->has_slot()) {
-      store.get_reclaimer().add_free_range(layout.get_block_offset(*record, 0), layout.slot_bytes);
+// Frees the data of a deleted volume before its erasure, whose journal entry needs space. The
+// blocks are bad until then. A round that reuses such a slot claims it from the reclaimer.
+Future<> discard_volume_slots(EventLoop& loop, ChunkStore& store, VolumeId volume_id) {
+  const ChunkIndex& index = store.get_index();
+  const DeviceLayout& layout = index.get_layout();
+  for (std::uint32_t group_index = 0; group_index < store.get_geometry().group_count;
+       ++group_index) {
+    ChunkKey key{group_index, volume_id};
+    while (const ChunkRecord* record = index.find_next_chunk(key)) {
+      if (record->has_slot()) {
+        store.get_reclaimer().add_free_range(layout.get_block_offset(*record, 0),
+                                             layout.slot_bytes);
+      }
+      key.chunk_index = record->chunk_index.value() + 1;
+    }
+    if (key.chunk_index > 0) {
+      co_await loop.yield();
     }
   }
 }
 
+// It ends early while the journal waits for space, which may need the deletion of further volumes.
 Future<> release_volume(EventLoop& loop, ChunkStore& store, VolumeId volume_id) {
   COUNT_PROBE("storage.volume_released");
   const std::uint32_t group_count = store.get_geometry().group_count;
@@ -135,9 +141,18 @@ Future<> release_volume(EventLoop& loop, ChunkStore& store, VolumeId volume_id) 
       append_erasures(store.get_index(), {group_index, volume_id}, true, updates);
       group_index += updates.size() < kEraseBatchSize ? 1 : 0;
     }
-    const Future<> discard = discard_if_out_of_space(loop, store, updates);
-    Future<Status> commit = store.commit_updates(std::move(updates));
-    co_await wait_for_any(commit);
+    Future<Status> commit;
+    if (!store.is_waiting_for_space()) {
+      commit = store.commit_updates(std::move(updates));
+    }
+    while (!commit.is_ready()) {
+      if (!commit.is_pending() || store.is_waiting_for_space()) {
+        co_await discard_volume_slots(loop, store, volume_id);
+        co_return;
+      }
+      Future<> timer = loop.sleep_for(kSpaceCheckInterval);
+      co_await wait_for_any(commit, timer);
+    }
   }
 }
 

@@ -160,10 +160,37 @@ TEST_F(FullStorageTest, OverwriteBuffersDoNotFillTheFileSystem) {
   }
 }
 
+TEST_F(FullStorageTest, OverwritesKeepTheirRateOnFullFileSystems) {
+  start_cluster({.node_count = 3, .device_size_bytes = 64 * kGiB, .placement = {}});
+  Extent extent = make_extent({0, 32 * kMiB / kBlockSize}, 7);
+  for (int count = 0; count < 8; ++count) {
+    extent.range.first += extent.range.count;
+    ASSERT_TRUE(get_simulator().run_until_ready(volume_->write({extent})).is_ok());
+  }
+  set_file_system_sizes(280 * kMiB);
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).get_options().sync_latency = 10ms;
+  }
+  Future<Status> write = volume_->write({extent});
+  EXPECT_TRUE(completes_within(write, 1s));
+}
+
 TEST_F(FullStorageTest, DeletionFreesSpaceWithoutABlockForTheJournal) {
   start_three_nodes();
   write_blocks({0, 4 * kMiB / kBlockSize}, 7);
   set_file_system_sizes(4 * kMiB);
+  cluster_->delete_volume(kVolumeId);
+  expect_space_for_another_volume();
+}
+
+TEST_F(FullStorageTest, DeletionThatFreesTooLittleDoesNotBlockTheNext) {
+  start_three_nodes();
+  write_blocks({0, 4 * kMiB / kBlockSize}, 7);
+  volume_ = get_simulator().run_until_ready(host_->backend->open_volume(VolumeId{3}, Epoch{1}));
+  write_blocks({0, 1}, 7);
+  set_file_system_sizes(4 * kMiB);
+  cluster_->delete_volume(VolumeId{3});
+  get_simulator().run_for(20s);
   cluster_->delete_volume(kVolumeId);
   expect_space_for_another_volume();
 }
