@@ -9,6 +9,6 @@ its restarted owner, and was back after 2 s. The guest got I/O errors from 7 to 
 
 **Rejected.** A shorter timeout, which would queue more handshakes on [an overloaded server](fleet-runs.md). Its kernel answers the keepalives.
 
-**Test.** `TlsNetworkTest.HandshakeFailsSoonAfterRebootOfServer`, which needs root.
+**Test.** `PendingHandshakeTest.FailsSoonAfterRebootOfServer`, which needs root.
 
-**Cost.** Six system calls for each outgoing connection.
+**Cost.** Seven system calls for each outgoing connection.

@@ -26,13 +26,13 @@ constexpr SocketOption kTcpOptions[] = {
     {SOL_SOCKET, SO_REUSEADDR, 1},
     {SOL_SOCKET, SO_KEEPALIVE, 1},
 };
-// Both end a connection after 30 s without an answer.
 constexpr SocketOption kDefaultKeepaliveOptions[] = {{IPPROTO_TCP, TCP_KEEPIDLE, 15},
                                                      {IPPROTO_TCP, TCP_KEEPINTVL, 5},
-                                                     {IPPROTO_TCP, TCP_KEEPCNT, 3}};
+                                                     {IPPROTO_TCP, TCP_KEEPCNT, 3},
+                                                     {IPPROTO_TCP, TCP_USER_TIMEOUT, 0}};
 constexpr SocketOption kFastKeepaliveOptions[] = {{IPPROTO_TCP, TCP_KEEPIDLE, 1},
                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 1},
-                                                  {IPPROTO_TCP, TCP_KEEPCNT, 29}};
+                                                  {IPPROTO_TCP, TCP_USER_TIMEOUT, 3000}};
 
 bool set_socket_options(int descriptor, std::span<const SocketOption> options) {
   return std::ranges::all_of(options, [&](const SocketOption& option) {
@@ -55,7 +55,8 @@ bool replace_paced_congestion_control(int descriptor) {
 }  // namespace
 
 bool set_fast_keepalive(int descriptor, bool is_fast) {
-  return set_socket_options(descriptor, is_fast ? kFastKeepaliveOptions : kDefaultKeepaliveOptions);
+  return is_fast ? set_socket_options(descriptor, kFastKeepaliveOptions)
+                 : set_socket_options(descriptor, kDefaultKeepaliveOptions);
 }
 
 Result<FileDescriptor> open_stream_socket(int family) {

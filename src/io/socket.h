@@ -65,7 +65,8 @@ class Socket final : private Reactor::EventHandler {
 
 using SocketHandler = std::function<void(std::unique_ptr<Socket>)>;
 
-// Makes an idle TCP socket probe its peer every second, or restores the default.
+// Makes an idle TCP socket probe its peer every second and fail after 3 s without an
+// acknowledgement, or restores the default.
 bool set_fast_keepalive(int descriptor, bool is_fast);
 
 // Returns a non-blocking stream socket. Connections accepted from it inherit its TCP options.

@@ -15,7 +15,8 @@ Future<Result<std::unique_ptr<Stream>>> connect_with_tls(UringEventLoop& loop,
       loop, kTransportConnectTimeout, connect_tcp_socket(loop.get_reactor(), endpoint.address));
   Result<std::unique_ptr<Socket>> socket = co_await attempt;
   CO_RETURN_IF_ERROR(socket);
-  // While this side only waits, nothing else reveals that the server's machine has rebooted.
+  // While this side only waits, nothing else reveals that the server's machine has rebooted, or
+  // that a partition has made TCP back off.
   const int descriptor = (*socket)->get_descriptor();
   set_fast_keepalive(descriptor, true);
   TlsConnection connection{*std::move(socket), std::move(context), TlsSide::kClient,

@@ -1,6 +1,7 @@
 #include "io/tls_network.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 
 #include "io/tls_connector.h"
@@ -170,26 +171,52 @@ TEST_F(TlsNetworkTest, DataThatArrivesWithTheLastHandshakeMessageIsReceived) {
   }
 }
 
-TEST_F(TlsNetworkTest, HandshakeFailsSoonAfterRebootOfServer) {
-  const FileDescriptor listener = *listen_on_tcp_socket("127.0.0.1:0");
-  auto attempt = network->connect({"storage0", get_local_address(listener)});
-  FileDescriptor server;
-  for (char byte = 0; recv(server.get(), &byte, 1, MSG_DONTWAIT) != 1;) {
-    ASSERT_FALSE(attempt.is_ready());
-    wait_for(loop->sleep_for(1ms));
-    if (!server.is_valid()) {
-      server = FileDescriptor(accept(listener.get(), nullptr, nullptr));
+// The server has acknowledged the ClientHello, and does not answer it.
+class PendingHandshakeTest : public TlsTest {
+ protected:
+  void SetUp() override {
+    for (char byte = 0; recv(server.get(), &byte, 1, MSG_DONTWAIT) != 1;) {
+      ASSERT_FALSE(attempt.is_ready());
+      wait_for(loop->sleep_for(1ms));
+      if (!server.is_valid()) {
+        server = FileDescriptor(accept(listener.get(), nullptr, nullptr));
+      }
     }
+    ASSERT_TRUE(enable_tcp_option(TCP_QUICKACK));
   }
-  // The first option acknowledges the ClientHello, and the second makes the close silent.
-  const int is_enabled = 1;
-  ASSERT_EQ(setsockopt(server.get(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(int)), 0);
-  if (setsockopt(server.get(), IPPROTO_TCP, TCP_REPAIR, &is_enabled, sizeof(int)) != 0) {
+
+  bool enable_tcp_option(int name) {
+    const int is_enabled = 1;
+    return setsockopt(server.get(), IPPROTO_TCP, name, &is_enabled, sizeof(int)) == 0;
+  }
+
+  void expect_early_failure() {
+    const auto stream = wait_for(limit_duration(*loop, 12s, std::move(attempt)));
+    EXPECT_EQ(stream.get_status().get_code(), ErrorCode::kUnavailable);
+  }
+
+  const FileDescriptor listener = *listen_on_tcp_socket("127.0.0.1:0");
+  Future<Result<std::unique_ptr<Stream>>> attempt =
+      network->connect({"storage0", get_local_address(listener)});
+  FileDescriptor server;
+};
+
+TEST_F(PendingHandshakeTest, FailsSoonAfterRebootOfServer) {
+  // It makes the close silent.
+  if (!enable_tcp_option(TCP_REPAIR)) {
     GTEST_SKIP() << "TCP_REPAIR needs root";
   }
   server = FileDescriptor();
-  const auto stream = wait_for(limit_duration(*loop, 12s, std::move(attempt)));
-  EXPECT_EQ(stream.get_status().get_code(), ErrorCode::kUnavailable);
+  expect_early_failure();
+}
+
+TEST_F(PendingHandshakeTest, FailsSoonInPartition) {
+  sock_filter drop_packet{.code = BPF_RET, .k = 0};
+  const sock_fprog filter{1, &drop_packet};
+  if (setsockopt(server.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) != 0) {
+    GTEST_SKIP() << "SO_ATTACH_FILTER needs root";
+  }
+  expect_early_failure();
 }
 
 TEST_F(TlsNetworkTest, InvalidAddressesAndFilesGiveErrors) {
