@@ -117,7 +117,7 @@ void MessageScript::set_scalar(google::protobuf::Message& message, const FieldDe
     case FieldDescriptor::CPPTYPE_DOUBLE:
       return store(double{select_float(integer)}, &Reflection::SetDouble);
     default:
-      message.GetReflection()->SetString(&message, &field, std::string(integer % 300, 'a'));
+      return store(std::string(integer % 300, 'a'), &Reflection::SetString);
   }
 }
 
