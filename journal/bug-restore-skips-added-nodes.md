@@ -16,7 +16,11 @@ source shows its log on hosts that are all lost.
 
 ## Test
 
-The four tests of `AddedNodeRestoreTest` failed before the fix.
+The first four tests of `AddedNodeRestoreTest` failed before the fix.
+
+The first version also refused a volume for a fragment from before the branch, which the selected history had destaged. An independent tester (a model)
+showed that with `restore_refuses_moved_volume.py`, and `FragmentFromBeforeTheBranchRefusesNoMovedVolume` checks it. Only a fragment
+with a later epoch than the restored record, or on an added host, now counts. So a lost log on older hosts goes unnoticed if the selected branch raised the epoch as far.
 
 ## Costs
 

@@ -1,6 +1,7 @@
 // I22 when only nodes that joined on a discarded branch have the latest writes.
 
 #include "simulation/restore_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -99,6 +100,39 @@ TEST_F(AddedNodeRestoreTest, WaitsForHostsAndRefusesTheirVolumeIfTheyAreLost) {
   expect_restore_to_wait("including host4, host5");
   EXPECT_THAT(restore_backup({"host4", "host5"})->refused_volumes(),
               testing::ElementsAre("volume0"));
+}
+
+TEST_F(AddedNodeRestoreTest, NodeOfTheRestoredBranchHidesNoMissingNode) {
+  stop_nodes({"storage1", "storage2", "storage3"});
+  take_backups();
+  cluster.add_node(NodeType::kHost, "rack0");
+  simulator.run_for(3s);
+  crash_nodes(NodeType::kHost);
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  start_named_nodes({"storage1", "storage2", "storage3"});
+  cluster.add_node(NodeType::kHost, "rack1");
+  simulator.run_for(3s);
+  create_spare_volume("created");
+  start_named_nodes({"host0", "host1", "host2", "host3"});
+  expect_at_most("restore_miscounts_added_nodes", restore_backup({"storage0"}).is_ok() ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+TEST_F(AddedNodeRestoreTest, FragmentFromBeforeTheBranchRefusesNoMovedVolume) {
+  const std::vector<std::string> names{"host0", show_volume("volume0")->mirror_host()};
+  ASSERT_FALSE(names[1].empty());
+  ASSERT_OK(change_attachment(0, ""));
+  ASSERT_OK(change_attachment(1, ""));
+  simulator.run_for(30s);
+  crash_nodes(NodeType::kHost);
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  ASSERT_FALSE(change_paid_iops(0, 1234).is_ok());
+  start_nodes(NodeType::kStorage);
+  start_nodes(NodeType::kHost);
+  stop_nodes(names);
+  EXPECT_EQ(restore_backup(names)->refused_volumes_size(), 0);
 }
 
 }  // namespace

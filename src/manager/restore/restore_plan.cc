@@ -442,10 +442,23 @@ class RestorePlanner {
     return {};
   }
 
+  // True if the selected history cannot have had one of the discarded record's fragments. Any other
+  // fragment may precede the branch, and have been destaged since.
+  bool has_unknown_fragment(const proto::VolumeRecord& volume) const {
+    const auto own = find_record<proto::VolumeRecord>(plan_.values, make_volume_key(volume.id()));
+    const auto is_on_added_host = [this](const proto::Copy& copy) {
+      return !plan_.values.contains(make_node_key(copy.host()));
+    };
+    return own && std::ranges::any_of(volume.fragments(), [&](const proto::Fragment& fragment) {
+             return fragment.epoch() > own->epoch() ||
+                    std::ranges::any_of(fragment.copies(), is_on_added_host);
+           });
+  }
+
   // A host that has its journal reports such a record itself.
   void refuse_lost_logs() {
     for (const proto::VolumeRecord& volume : input_.discarded.volumes) {
-      if (!volume.fragments().empty() &&
+      if (has_unknown_fragment(volume) &&
           std::ranges::none_of(list_volume_hosts(volume),
                                std::bind_front(&RestorePlanner::has_journal, this))) {
         causes_.emplace(make_volume_key(volume.id()),
