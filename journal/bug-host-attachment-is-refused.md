@@ -15,11 +15,12 @@ The restore takes the latest reported record if all of these hold:
 | One term of one branch made every change | The volume may have had two owners |
 | No node is lost, and the record's hosts have their journals | A later record may be unknown |
 | Neither branch changed those hosts' records | A copy may name another process or device, or a removed host |
-| The selected branch confirmed no `attach` or `detach` that changed nothing | The restore would undo that command |
+| The selected branch confirmed no `attach`, `detach` or `migrate` that changed nothing | The restore would undo that command |
 
 Such a command wrote nothing, so it now writes the key `unchanged-attachment` once in each term.
 
 ## Test
 
 `HostBranchRestoreTest.AttachmentThatOnlyHostsKnowOutlastsARollback` failed before the fix.
-`AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach` checks the last condition.
+`AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach` checks the last condition. The first version missed `migrate`, as an
+independent tester (a model) showed with `restore_undoes_migration_abort.py`; `AttachmentThatOnlyHostsKnowDoesNotUndoALaterAbort` checks that.

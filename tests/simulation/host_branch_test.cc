@@ -160,6 +160,17 @@ TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach
   EXPECT_EQ(show_volume("volume1")->attached_host(), "");
 }
 
+TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterAbort) {
+  stop_keepers();
+  ASSERT_OK(change_attachment(1, "host2"));
+  roll_back_etcd();
+  admin::v1::AbortMigrationRequest request;
+  request.set_name("volume1");
+  ASSERT_OK(get_status(call_manager(&Manager::abort_migration, request)));
+  resume_and_restore();
+  EXPECT_EQ(show_volume("volume1")->attached_host(), "");
+}
+
 // volume0 is forced away from host0, which then reaches a rolled-back etcd and a spare mirror.
 class FencedHostRestoreTest : public HostBranchRestoreTest {
  protected:

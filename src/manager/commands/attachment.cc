@@ -31,18 +31,6 @@ Result<bool> check_attachment(Operation& operation, const proto::VolumeRecord& v
   return true;
 }
 
-// Call it before a command confirms the attachment of a record. A rollback before the current term
-// may hide another attachment, which a restore must then not adopt.
-Future<Status> record_unchanged_attachment(ManagerContext& context, Revision volume_revision) {
-  if (std::max(volume_revision, context.cache.get_entry_revision(kUnchangedAttachmentKey)) >=
-      context.store.get_position().term_revision()) {
-    co_return Status();
-  }
-  Transaction transaction{.mutations = {{kUnchangedAttachmentKey, "1"}}};
-  const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
-  co_return revision.get_status();
-}
-
 // Tells the host that had an export but not the attachment that `migration` has ended.
 void notify_migration_peer(Operation& operation, const proto::VolumeView& view,
                            const proto::Migration& migration) {
@@ -167,6 +155,16 @@ bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& vo
 }
 
 }  // namespace
+
+Future<Status> record_unchanged_attachment(ManagerContext& context, Revision volume_revision) {
+  if (std::max(volume_revision, context.cache.get_entry_revision(kUnchangedAttachmentKey)) >=
+      context.store.get_position().term_revision()) {
+    co_return Status();
+  }
+  Transaction transaction{.mutations = {{kUnchangedAttachmentKey, "1"}}};
+  const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+  co_return revision.get_status();
+}
 
 Status check_attachment_generation(Operation& operation, const proto::VolumeRecord& volume) {
   const std::uint64_t generation = volume.attachment().generation();

@@ -8,6 +8,9 @@
 
 namespace twinblk {
 
+// Call it before a command confirms the attachment of a record. A rollback before the current term
+// may hide another attachment, which a restore must then not adopt.
+Future<Status> record_unchanged_attachment(ManagerContext& context, Revision volume_revision);
 // Fails if the attachment has changed since the command was bound, or since its first attempt.
 Status check_attachment_generation(Operation& operation, const proto::VolumeRecord& volume);
 // Fails if the command is bound to another migration than the volume's latest.

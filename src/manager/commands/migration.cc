@@ -18,6 +18,9 @@ Future<Result<NamedVolume>> read_migrating_volume(Operation& operation, std::str
   Result<NamedVolume> volume = co_await read_named_volume(operation, name);
   CO_RETURN_IF_ERROR(volume);
   CO_RETURN_IF_ERROR(check_bound_migration(operation, volume->get_record()));
+  const Status status =
+      co_await record_unchanged_attachment(operation.context, volume->get_record().revision());
+  CO_RETURN_IF_ERROR(status);
   co_return std::move(volume);
 }
 
@@ -120,6 +123,8 @@ Future<Result<api::AttachVolumeResponse>> try_migrate_volume(
     CO_RETURN_IF_ERROR(status);
   }
   operation.migration_id = record.migration().id();
+  const Status status = co_await record_unchanged_attachment(operation.context, record.revision());
+  CO_RETURN_IF_ERROR(status);
   const auto adopted = co_await wait_for_destination(operation, volume->view, false);
   CO_RETURN_IF_ERROR(adopted);
   co_return describe_export(request.name(), *adopted);
