@@ -228,6 +228,7 @@ TEST_P(LateWitnessTest, FencedHostAcknowledgesNoWriteBeforeAKeeperPolls) {
   start_nodes(NodeType::kStorage);
   resume_and_restore();
   EXPECT_EQ(show_volume("volume0")->attached_host(), "host3");
+  ASSERT_OK(get_volumes()[0]->get_history().check_history());
 }
 
 INSTANTIATE_TEST_SUITE_P(DelayMs, LateWitnessTest, testing::Range(0, 1000, 200));

@@ -56,11 +56,13 @@ class BranchScenario : RestoreScenario {
     }
     RETURN_IF_ERROR(verify_confirmed_commands());
     read_surviving_data();
-    // A refusal ends an export, so errors are not checked. A refused volume may have had an owner
-    // on each branch, which nothing can prevent without a witness.
+    // A refusal ends an export, so errors are not checked.
     for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
-      if (show_volume(volume->get_name())->state() != "refused") {
-        RETURN_IF_ERROR(volume->get_history().check_history());
+      const Status status = volume->get_history().check_history();
+      // A refused volume may have had an owner on each branch, which only a witness can prevent.
+      if (!status.get_message().starts_with("a fenced session acknowledged") ||
+          show_volume(volume->get_name())->state() != "refused") {
+        RETURN_IF_ERROR(status);
       }
     }
     return {};
