@@ -16,6 +16,8 @@ using Interval = boost::icl::interval_set<std::uint64_t>::interval_type;
 // A write of the source can wait for one background batch, so the size follows this duration.
 constexpr Duration kBatchDuration = std::chrono::milliseconds(50);
 constexpr std::uint64_t kBatchesPerSecond = std::chrono::seconds(1) / kBatchDuration;
+// A longer batch is limited by bandwidth, and could outlast the timeout of check_progress().
+constexpr Duration kMaxBatchDuration = std::chrono::seconds(2);
 constexpr std::uint64_t kMinBatchBlockCount = 256 * kKiB / kBlockSize;
 constexpr std::uint64_t kMaxBatchBlockCount = 8 * kMiB / kBlockSize;
 constexpr std::size_t kMaxBatchRangeCount = 256;
@@ -117,9 +119,11 @@ Future<Status> ImageCopier::copy_blocks(std::uint64_t paid_iops) {
       const TimePoint start_time = loop_.get_time();
       status = co_await copy_batch(*ranges, batch_block_count);
       CO_RETURN_IF_ERROR(status);
-      const bool is_fast = loop_.get_time() - start_time < kBatchDuration;
+      const Duration duration = loop_.get_time() - start_time;
+      const bool is_fast = duration < kBatchDuration;
+      const std::uint64_t floor_block_count = duration < kMaxBatchDuration ? paid_block_count : 0;
       const std::uint64_t max_block_count =
-          is_fast ? kMaxBatchBlockCount : std::max(batch_block_count / 2, paid_block_count);
+          is_fast ? kMaxBatchBlockCount : std::max(batch_block_count / 2, floor_block_count);
       batch_block_count = std::clamp(std::min(batch_block_count * 5 / 4, max_block_count),
                                      kMinBatchBlockCount, kMaxBatchBlockCount);
     } while (!ranges->empty());

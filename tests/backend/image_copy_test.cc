@@ -67,6 +67,18 @@ TEST_F(ImageCopyTest, SlowSyncsDoNotShrinkTheBatches) {
   expect_at_most("duration_s", measure_copy_seconds(data_bytes_), 6);
 }
 
+TEST_F(ImageCopyTest, BatchesOnSlowDevicesDoNotOutlastTheStallTimeout) {
+  write_chunks(12);
+  for (TestStorageNode& node : cluster_.get_nodes()) {
+    node.devices[0]->get_options().service_time = 40ms;
+  }
+  ImageCopier copier(host_->loop, *source_, open_new_volume(), data_bytes_ / kBlockSize);
+  Future<Status> copy = copier.copy_blocks(kRate.paid_iops);
+  simulator_.run_until([&] { return copy.is_ready() || !copier.check_progress().is_ok(); }, 600s);
+  ASSERT_TRUE(copy.is_ready());
+  EXPECT_TRUE(copy.get_value().is_ok());
+}
+
 TEST_F(ImageCopyTest, HolesDoNotLengthenTheCopy) {
   write_chunks(1);
   const double dense_seconds = measure_copy_seconds(data_bytes_);
