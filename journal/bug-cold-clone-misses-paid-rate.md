@@ -12,3 +12,9 @@ That gave only 0.8 in the script, whose cold block tables fill the backend exact
 It now shrinks from 1.025 to 1.07, where the other volumes still get 0.95.
 
 **Test.** `AllocationQueryTest.ColdCloneWithoutASpareSharePaysOnceForAnInheritedBlock`: 0.70 before, 1.04 after.
+
+**Still open.** The script later gave 446 of 500 IOPS. It no longer exists, so the simulator stands in. On 6,000 IOPS, the clone gets
+1.01 beside a neighbour that pays for 4,500, 0.84 beside 5,000 and 0.72 beside 5,400. Nearly each of its reads loads a block table of two I/Os, and
+half of them read data, so 500 reads cost about 1,200. With 5,000 that is 6,200, which does not fit. An even division would still give both 0.97; the clone gets less
+because its floor loses the overhead first, so that no tenant's layout takes a neighbour's rate. That rule was kept.
+`AllocationQueryTest.ColdCloneKeepsItsRateOnANearlySoldBackend` is the expected failure.

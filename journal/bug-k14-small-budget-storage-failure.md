@@ -40,3 +40,9 @@ seeds, where two volumes chose the same mirror, and now gives each its own. A sh
 
 **Still open.** Of 30 seeds, three give mixed guests 0.85 to 0.88 while the capacity halves (`PaidRateMissTest`), and one gives writers 0.85 with slow syncs.
 Neither was traced. Five mixed seeds miss without the longer rounds, the limit on the saved floor and the check of a reader's concurrency, so those are not the cause.
+
+The mixed guests' cause was [the checkpoint](bug-checkpoint-takes-paid-rate.md).
+
+**Delays below half of the budget (open).** A burst that is not delayed leaves `B / 2` for the stall. That must be at least the 1.5 s above, so below
+3 s the two promises exclude each other. From 3 to 4.4 s the delays only buy the margin for stalls of 1.5 s and the rounds after them.
+`SmallBudgetTest.WritesBelowHalfOfTheBudgetAreNotDelayed` is the expected failure: a budget of 2 s delays from 0.125.

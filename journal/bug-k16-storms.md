@@ -25,3 +25,9 @@ of 0.89 after a lost rack. Its reads and its writes both waited 110 to 150 ms on
 ## Costs and alternatives
 
 A command to managers that are all paused or cut off now takes its whole timeout.
+
+## Slow CPUs (open)
+
+The simulator shows the bystanders' miss once CPU time is scarce. With 10 times a real core's cost for each event, three seeds give
+0.93 to 0.96. With 30 times they give 0.80 to 0.87, although all rates held before the loss. The queue that delays them was not traced, and no fix
+was tried. `StormTest.LostRackSparesBystandersOnSlowCpus` is the expected failure.

@@ -18,7 +18,6 @@ log-structured block metadata. The sizing rule now includes the tables.
 A compact form for sparse tables would pass the test, whose volume is empty, and would not help a written volume.
 
 **Reported capacity.** `backend_capacity_iops` counted the tables' operations, so it was three times what such writes
-could get. It now excludes the share that tables and overwrite buffers took under recent load. It still counts syncs, and an independent
-tester (a model) saw oversubscription at 91% of it, which was not traced.
+could get. It now excludes the share that tables and overwrite buffers took under recent load. [Syncs followed later](bug-untrue-backend-reports.md).
 
 **Tests.** `TenantRateTest.RandomWriterKeepsItsRateOverALargeVolume` is an expected failure. `ReportedCapacityTest` checks the report.

@@ -214,7 +214,10 @@ Future<> DeviceScheduler::await_sync(Future<Status> sync, std::uint64_t written_
   sync_end_time_ = advance_time();
   quota.record_completion(written_cost + 1, start_time, true, sync_end_time_);
   price_.record_sync_latency(sync_end_time_ - start_time, is_alone);
-  record_completion(std::max<std::uint64_t>(written_cost, 1));
+  const std::uint64_t cost = std::max<std::uint64_t>(written_cost, 1);
+  record_completion(cost);
+  // Below saturation the rounds are small, and more writes would need no more syncs.
+  record_overhead(price_.get_congestion().price > 0 ? cost : 0);
   result.set_value(sync.take_value());
 }
 
@@ -249,7 +252,9 @@ Future<Status> DeviceScheduler::write(std::uint64_t offset, BufferList data,
     // A late deadline is not enough: a checkpoint would fill the device before each of a commit
     // round's syncs, and so take half of it.
     const double share = kMinMetadataShare + metadata_urgency_ * metadata_urgency_;
-    const double iops = std::max(share * price_.get_capacity_iops(), kMinMetadataIops);
+    // The least rate is much of a slow device, so it shrinks with the spare capacity.
+    const double iops = std::max(share * std::max(price_.get_capacity_iops(), kMinMetadataIops),
+                                 price_.get_spare_fraction() * kMinMetadataIops);
     const TimePoint start_time = metadata_clock_.charge_cost(
         to_duration(static_cast<double>(cost) / iops), loop_.get_time());
     Promise<Status> promise;

@@ -47,11 +47,11 @@ class DeviceScheduler final : public Device {
   const PriceController& update_price();
   // For the response to a request.
   Congestion make_congestion(TimePoint arrival_time);
-  // The paid I/Os that the device has completed, metadata included. A sync counts as one.
-  // Counts operations that serve no paid I/O. read() and unsynced write() count their own.
+  // Counts operations that serve no paid I/O. The methods of Device count their own.
   void record_overhead(std::uint64_t cost);
   // The measured capacity without the recent share of those operations.
   double get_net_capacity_iops() const;
+  // The paid I/Os that the device has completed, metadata included. A sync counts as one.
   std::uint64_t get_completed_cost() const { return completed_cost_; }
 
  private:

@@ -45,6 +45,12 @@ constexpr double kMinDrainFraction = 0.1;
 constexpr double kDrainSeconds = 0.15;
 constexpr double kMinOverloadSeconds = 0.3;
 
+// Readers starve from the first of these fractions down to the second, in means over this time.
+constexpr double kStarvationStartFraction = 0.9;
+constexpr double kStarvationEndFraction = 0.7;
+constexpr double kStarvationSeconds = 1;
+constexpr double kStarvationDivisor = 1.01 * kOversubscribedFloorDivisor;
+
 }  // namespace
 
 void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
@@ -53,6 +59,7 @@ void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
   interval_.seconds += seconds;
   interval_.busy_seconds += load.has_operation ? seconds : 0;
   interval_.unsaturated_seconds += load.is_saturated ? 0 : seconds;
+  interval_.read_waiting_seconds += load.waiting_read_cost > 0 ? seconds : 0;
   interval_.read_backlog_integral += seconds * load.waiting_read_cost;
   interval_.write_backlog_integral += seconds * load.uncommitted_write_cost;
   if (interval_.seconds >=
@@ -63,6 +70,7 @@ void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
 
 void PriceController::record_request(double cost, RequestTag tag) {
   interval_.traffic.add_request(cost, tag);
+  interval_.lagging_cost += tag.slack < kMinSlack / 2 ? cost : 0;
   latency_price_.record_request(cost, tag, congestion_.price, time_);
 }
 
@@ -100,7 +108,23 @@ void PriceController::finish_interval() {
   if (time_ - request_time_ > kMaxRequestGap) {
     congestion_ = {};
   }
+  update_reader_starvation();
   interval_ = {};
+}
+
+double PriceController::get_reported_divisor() const {
+  return std::max(congestion_.floor_divisor, has_starved_readers_ ? kStarvationDivisor : 1);
+}
+
+void PriceController::update_reader_starvation() {
+  const double weight = std::min(interval_.seconds / kStarvationSeconds, 1.0);
+  read_waiting_fraction_ =
+      std::lerp(read_waiting_fraction_, interval_.read_waiting_seconds / interval_.seconds, weight);
+  const double fraction =
+      interval_.completed_cost > 0 ? interval_.lagging_cost / interval_.completed_cost : 0;
+  lagging_fraction_ = std::lerp(lagging_fraction_, std::min(fraction, 2.0), weight);
+  has_starved_readers_ = std::min(read_waiting_fraction_, lagging_fraction_) >
+                         (has_starved_readers_ ? kStarvationEndFraction : kStarvationStartFraction);
 }
 
 // A proportional-integral law on the backlog, for the logarithm of the price.

@@ -38,6 +38,10 @@ class PriceController {
   double get_spare_fraction() const { return get_congestion().price > 0 ? spare_fraction_ : 1; }
   // Paid I/Os per second of work. It understates a parallel device that is lightly loaded.
   double get_capacity_iops() const { return capacity_iops_; }
+  // The floor divisor, for reports. It also exceeds kOversubscribedFloorDivisor while volumes below
+  // their floors keep the read queue occupied, because their queue depths may keep that backlog too
+  // short to raise it.
+  double get_reported_divisor() const;
 
  private:
   // Sums over one control interval.
@@ -45,6 +49,8 @@ class PriceController {
     double seconds = 0;
     double busy_seconds = 0;
     double unsaturated_seconds = 0;
+    double read_waiting_seconds = 0;
+    double lagging_cost = 0;  // Of the requests of volumes that are below their floors.
     double read_backlog_integral = 0;
     double write_backlog_integral = 0;
     double completed_cost = 0;
@@ -55,6 +61,7 @@ class PriceController {
   void finish_interval();
   double compute_step();
   bool update_overload();
+  void update_reader_starvation();
   void apply_step(double step);
 
   Congestion congestion_;
@@ -73,6 +80,10 @@ class PriceController {
   bool is_backlog_draining_ = false;
   bool is_read_backlog_dominant_ = false;
   double relative_backlog_ = 0;  // One at the target.
+  // Recent means of the two sums of Interval, relative to its duration and its completed cost.
+  double read_waiting_fraction_ = 0;
+  double lagging_fraction_ = 0;
+  bool has_starved_readers_ = false;
 };
 
 }  // namespace twinblk::qos

@@ -1,5 +1,6 @@
 #include "storage/chunk_copy.h"
 
+#include "base/block_ranges.h"
 #include "storage/chunk_reader.h"
 #include "storage/missing_blocks.h"
 
@@ -74,6 +75,21 @@ Result<ChunkContents> decode_contents(const Message<proto::CopyChunkResponse>& r
   return contents;
 }
 
+// The paid I/Os on each device. Adjacent runs share an operation, and scattered ones do not.
+std::uint64_t compute_transfer_cost(const proto::CopyChunkResponse& response) {
+  std::vector<BlockRange> ranges;
+  for (const proto::VersionRun& run : response.runs()) {
+    if (static_cast<BlockRun::Kind>(run.kind()) == BlockRun::Kind::kData) {
+      ranges.push_back({run.first_block(), run.block_count()});
+    }
+  }
+  std::uint64_t cost = 0;
+  for (const BlockRange& range : merge_ranges(std::move(ranges))) {
+    cost += count_paid_ios(range.get_size_bytes());
+  }
+  return cost;
+}
+
 bool repairs_any_block(const ChunkContents& contents, std::span<const BadBlock> blocks) {
   return std::ranges::any_of(contents.runs, [blocks](const BlockRun& run) {
     return run.kind == BlockRun::Kind::kData && std::ranges::any_of(blocks, [&run](BadBlock block) {
@@ -134,7 +150,7 @@ Future<Status> copy_chunk(ChunkStore& store, RpcClient& rpc_client, CopySource s
     }
     store.add_copied_bytes(get_total_size(response->payload));
     if (!source.is_urgent) {
-      pacer.charge_transfer(count_paid_ios(get_total_size(response->payload)),
+      pacer.charge_transfer(compute_transfer_cost(response->body),
                             {1 - qos::clamp_signal(response->body.floor_fraction(), 0, 1)});
     }
     Result<ChunkContents> contents = decode_contents(*response, chunk_block_count, is_repair);

@@ -341,7 +341,7 @@ Future<Status> ChunkStore::write_round(CommitRound& round) {
   if (has_unsynced_overwrites_) {
     next_buffer_index_ ^= 1;
     used_buffer_bytes_ = std::max(used_buffer_bytes_, round.get_buffered_bytes());
-    device_.record_overhead(round.get_buffered_bytes() / kPaidIoBytes);
+    device_.record_overhead(count_paid_ios(round.get_buffered_bytes()));
     status = co_await write_data(std::move(overwrites));
     CO_RETURN_IF_ERROR(status);
   }
@@ -570,7 +570,7 @@ void ChunkStore::fill_status(proto::ShardStatus& status) {
   status.set_completed_io_count(device_.get_completed_cost());
   status.set_capacity_iops(static_cast<std::uint64_t>(device_.get_net_capacity_iops()));
   status.set_is_saturated(price.get_congestion().price > 0);
-  status.set_floor_divisor(static_cast<float>(price.get_congestion().floor_divisor));
+  status.set_floor_divisor(static_cast<float>(price.get_reported_divisor()));
 }
 
 }  // namespace twinblk::storage

@@ -65,8 +65,8 @@ class AllocationQueryTest : public ::testing::Test {
     return simulator_.run_until_ready(host_->backend->open_volume(VolumeId{id}, epoch));
   }
 
-  void remove_spare_capacity() {
-    neighbour_.set_rate(3000, /*weight=*/1'000'000);
+  void remove_spare_capacity(std::uint64_t neighbour_iops = 3000) {
+    neighbour_.set_rate(neighbour_iops, /*weight=*/1'000'000);
     for (int count = 0; count < 4; ++count) {
       neighbour_.start_load();
     }
@@ -102,6 +102,19 @@ class AllocationQueryTest : public ::testing::Test {
       const auto extents = co_await clone.read({block, 1});
       EXPECT_EQ(extents->front().is_zero(), block % 2 == 1);
     }
+  }
+
+  double measure_cold_clone_share() {
+    volume_->set_image_size(kVolumeRange.count);
+    CloneVolume clone(std::move(volume_),
+                      std::make_unique<UncachedImage>(open_volume(3, kImmutableEpoch)),
+                      kVolumeRange.get_size_bytes());
+    TaskSet readers;
+    for (int index = 0; index < 32; ++index) {
+      readers.add_task(read_continuously(clone));
+    }
+    simulator_.run_for(3s);
+    return static_cast<double>(read_count_) / (3 * kRate.paid_iops);
   }
 
   BackendCluster cluster_{
@@ -147,18 +160,16 @@ TEST_F(AllocationQueryTest, ColdCloneAndItsNeighbourKeepTheirRates) {
 
 TEST_F(AllocationQueryTest, ColdCloneWithoutASpareSharePaysOnceForAnInheritedBlock) {
   remove_spare_capacity();
-  volume_->set_image_size(kVolumeRange.count);
-  CloneVolume clone(std::move(volume_),
-                    std::make_unique<UncachedImage>(open_volume(3, kImmutableEpoch)),
-                    kVolumeRange.get_size_bytes());
-  TaskSet readers;
-  for (int index = 0; index < 32; ++index) {
-    readers.add_task(read_continuously(clone));
-  }
+  const double share = measure_cold_clone_share();
   verify_neighbour_rate();
-  const double share = static_cast<double>(read_count_) / (3 * kRate.paid_iops);
   expect_at_least("clone_share", share, 0.9);
   EXPECT_LE(share, 1.2);
+}
+
+TEST_F(AllocationQueryTest, ColdCloneKeepsItsRateOnANearlySoldBackend) {
+  remove_spare_capacity(/*neighbour_iops=*/5000);
+  expect_at_least("clone_share", measure_cold_clone_share(), 0.9,
+                  ExpectedFailure{.regression_limit = 0.75});
 }
 
 TEST_F(AllocationQueryTest, ImageCopyPreservesBlocksWhileItsListingIsPaced) {

@@ -141,6 +141,29 @@ TEST(OversubscribedRebuildTest, CatchUpKeepsItsShareWhenPaidRatesFarExceedTheCap
   EXPECT_TRUE(cluster.wait_until_healthy(120s));
 }
 
+TEST(OversubscribedRebuildTest, CatchUpOfScatteredBlocksTakesOnlyItsShare) {
+  constexpr double kDeviceIops = 1000;
+  TenantLoad load(std::vector<TenantOptions>(
+      2, {.paid_iops = 2000, .is_writing = true, .is_destage_urgent = true}));
+  load.set_total_iops(TenantLoad::kNodeCount * kDeviceIops);
+  BackendCluster& cluster = load.get_cluster();
+  TestStorageNode& node = cluster.get_nodes()[0];
+  cluster.stop_node(node);
+  load.measure_for(8s);
+  cluster.start_node(node);
+  load.measure_for(3s);
+  const auto count_copied_blocks = [&] {
+    return static_cast<double>(
+               cluster.check_redundancy().load.usage_by_node.at(node.record.name()).copied_bytes) /
+           kBlockSize;
+  };
+  const double initial_count = count_copied_blocks();
+  cluster.get_simulator().run_for(3s);
+  const double share = (count_copied_blocks() - initial_count) / 3 / kDeviceIops;
+  expect_at_most("catch_up_share", share, 0.105);
+  EXPECT_GE(share, 0.07);
+}
+
 TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
   start_load(0.6);
   BackendCluster& cluster = load_.get_cluster();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "qos/admission/admission.h"
 #include "qos/signals.h"
 #include "simulation/scenario_fixture.h"
 #include "simulation/volume_prefill.h"
@@ -88,14 +89,14 @@ class PaidRateTest : public testing::Test {
     spdlog::cfg::load_env_levels();
   }
 
-  double measure_mixed_guests_at_half_capacity() {
+  double measure_mixed_guests_at_half_capacity(Duration duration = 8s) {
     start_guests({30, 50, 50, 70}, 64 * kMiB);
     // A read and a write take four operations, and a quarter of one in an overwrite buffer.
     constexpr double kCostFactor = 4.25 / 4;
     set_floor_fraction(0.42 / kCostFactor);
     simulator_.run_for(2s);
     set_floor_fraction(0.84 / kCostFactor);
-    return measure_worst_window(8s);
+    return measure_worst_window(duration);
   }
 
   // Starts one host and one guest for each of `write_percents`.
@@ -200,15 +201,15 @@ TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
   expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget);
 }
 
-// About one seed in ten misses the previous test's target.
+// The previous test, continued to the end of the storage nodes' first checkpoint.
 class PaidRateMissTest : public PaidRateTest {
  protected:
   PaidRateMissTest() : PaidRateTest(/*seed=*/4) {}
 };
 
 TEST_F(PaidRateMissTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
-  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.7, .is_deterministic = false});
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.78, .is_deterministic = false});
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
@@ -227,6 +228,24 @@ TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
   cluster_->set_paused(cluster_->get_node("storage0"), true);
   expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
                   ExpectedFailure{.regression_limit = 0});
+}
+
+TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
+  constexpr WritePacer::Write kWrite{.paid_io_count = 1, .cost_bytes = 2 * kBlockSize};
+  constexpr TimePoint kNow(1h);
+  WritePacer pacer;
+  DirtyUsage usage{.budget_bytes = 2 * kPaidIops * kWrite.cost_bytes, .is_backend_saturated = true};
+  while (true) {
+    const auto time = pacer.get_admission_time(usage, kPaidIops, kWrite, kNow);
+    if (!time || *time > kNow) {
+      break;
+    }
+    pacer.record_admission(kWrite, *time, kNow);
+    usage.cost_bytes += kWrite.cost_bytes;
+    ++usage.record_count;
+  }
+  expect_at_least("undelayed_fraction", usage.get_fill_fraction(kPaidIops), 0.5,
+                  ExpectedFailure{.regression_limit = 0.09});
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {

@@ -66,6 +66,16 @@ class StormTest : public testing::Test {
     return *scenario->get_simulator().run_until_ready(scenario->get_cluster().get_status());
   }
 
+  // Returns the fraction of 20 reports that show it.
+  double sample_oversubscription(Duration interval) {
+    int report_count = 0;
+    for (int count = 0; count < 20; ++count) {
+      scenario->run_for(interval);
+      report_count += get_status().is_oversubscribed() ? 1 : 0;
+    }
+    return report_count / 20.0;
+  }
+
   // Calls `method` for all movers at once, without a retry.
   template <typename Request, typename Response>
   void call_for_movers(SimulatedCluster::AdminMethod<Request, Response> method,
@@ -97,6 +107,16 @@ class StormTest : public testing::Test {
     return find_worst_window(bystanders, {start_time, interval.end_time});
   }
 
+  double measure_rack_loss() {
+    start_guests();
+    SimulatedCluster& cluster = scenario->get_cluster();
+    for (const std::size_t index : {std::size_t{0}, kRackCount}) {
+      cluster.crash_node(cluster.get_node(get_host(index)), CrashMode::kPowerLoss);
+    }
+    force_attachments();
+    return measure_bystanders();
+  }
+
   ClusterOptions options{.host_count = 2 * kRackCount,
                          .storage_count = 6,
                          .rack_count = kRackCount,
@@ -111,13 +131,14 @@ class StormTest : public testing::Test {
 };
 
 TEST_F(StormTest, LostRackWithBacklogsSparesBystanders) {
-  start_guests();
-  SimulatedCluster& cluster = scenario->get_cluster();
-  for (const std::size_t index : {std::size_t{0}, kRackCount}) {
-    cluster.crash_node(cluster.get_node(get_host(index)), CrashMode::kPowerLoss);
-  }
-  force_attachments();
-  expect_at_least("worst_window", measure_bystanders(), kWindowTarget);
+  expect_at_least("worst_window", measure_rack_loss(), kWindowTarget);
+}
+
+TEST_F(StormTest, LostRackSparesBystandersOnSlowCpus) {
+  options.host_cpu = options.storage_cpu =
+      CpuModel{.event_time = 60us, .message_time = 30us, .kib_time = 12us};
+  expect_at_least("worst_window", measure_rack_loss(), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
 }
 
 TEST_F(StormTest, ColdBootsSpareBystanders) {
@@ -184,12 +205,42 @@ TEST_F(StormTest, OversubscriptionIsReportedDespiteSlowSyncs) {
   set_mover_load({.write_fraction = 1, .queue_depth = 32});
   scenario->run_for(5s);
   ASSERT_LT(compute_goodput(movers, scenario->run_for(5s)), 1500);
-  int report_count = 0;
-  for (int count = 0; count < 20; ++count) {
-    scenario->run_for(700ms);
-    report_count += get_status().is_oversubscribed() ? 1 : 0;
-  }
-  expect_at_least("reported_fraction", report_count / 20.0, 0.9);
+  expect_at_least("reported_fraction", sample_oversubscription(700ms), 0.9);
+}
+
+TEST_F(StormTest, OversubscriptionByAReaderWithAShortQueueIsReportedUntilItsRateFits) {
+  options.storage_count = 3;
+  options.cache_size_bytes = 16 * kMiB;
+  scenario.emplace(get_test_seed(), options);
+  movers.push_back(&scenario->add_volume("host0", 128 * kMiB, 4500));
+  scenario->destage_volume(*movers.front());
+  limit_backend(1ms);
+  set_mover_load({.write_fraction = 0, .queue_depth = 24});
+  scenario->run_for(3s);
+  ASSERT_LT(find_worst_window(movers, scenario->run_for(2s)), kWindowTarget);
+  EXPECT_EQ(sample_oversubscription(100ms), 1);
+  scenario->set_paid_iops(*movers.front(), 2700);
+  scenario->run_for(2s);
+  EXPECT_EQ(sample_oversubscription(100ms), 0);
+}
+
+TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
+  options.storage_count = 3;
+  options.cache_size_bytes = 16 * kMiB;
+  scenario.emplace(get_test_seed(), options);
+  LoadedVolume& writer = scenario->add_volume("host0", 32 * kMiB, 1000);
+  movers.push_back(&writer);
+  limit_backend(1ms);
+  writer.choose_offset = [block = std::uint64_t{0}]() mutable {
+    return (block += 7) * kBlockSize % (32 * kMiB);
+  };
+  set_mover_load({.write_fraction = 1, .queue_depth = 32});
+  scenario->run_for(10s);
+  const double device_iops = 3 * compute_goodput(movers, scenario->run_for(10s));
+  // The busiest device limits the writer, so it cannot use the whole sum.
+  expect_at_most(
+      "capacity_error",
+      std::abs(static_cast<double>(get_status().backend_capacity_iops()) / device_iops - 1), 0.09);
 }
 
 TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {
