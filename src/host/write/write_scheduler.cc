@@ -34,6 +34,13 @@ std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
   return std::min(range.size_bytes / kBlockSize, kMaxRecordZeroBlocks) * kBlockSize;
 }
 
+// Those of the partial first and last blocks, and one for the whole blocks.
+std::uint64_t count_zeroing_records(ByteRange range) {
+  const std::uint64_t edge_count = (range.offset % kBlockSize != 0 ? 1U : 0U) +
+                                   ((range.offset + range.size_bytes) % kBlockSize != 0 ? 1U : 0U);
+  return std::clamp<std::uint64_t>(get_covering_blocks(range).count, 1, edge_count + 1);
+}
+
 // I11: an error does not end the wait, because a later piece may still take effect.
 Future<Status> wait_for_all(std::vector<Future<Status>> completions, RequestTimer timer) {
   for (Future<Status>& completion : completions) {
@@ -113,6 +120,11 @@ Future<Status> WriteScheduler::enqueue_piece(ByteRange range, Buffer data, Origi
   return completion;
 }
 
+void WriteScheduler::drop_piece(Piece& piece, const Status& error) {
+  admission_.release_position(piece.limit_position, piece.data.get_size());
+  piece.completion.set_value(error);
+}
+
 void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange range) {
   const auto is_cancelled = [&](const auto& piece) {
     return piece.origin.submitter_id == submitter_id && piece.origin.range.overlaps(range);
@@ -134,7 +146,7 @@ void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange r
     for (Piece& piece : std::exchange(*queue, {})) {
       if (is_cancelled(piece)) {
         COUNT_PROBE("host.waiting_piece_cancelled");
-        piece.completion.set_value(error);
+        drop_piece(piece, error);
       } else {
         queue->push_back(std::move(piece));
       }
@@ -146,7 +158,7 @@ void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange r
 void WriteScheduler::fail_waiting_writes(const Status& error) {
   for (std::deque<Piece>* queue : {&deferred_, &waiting_}) {
     for (Piece& piece : std::exchange(*queue, {})) {
-      piece.completion.set_value(error);
+      drop_piece(piece, error);
     }
   }
   ++failure_count_;
@@ -175,9 +187,15 @@ std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece, TimePoint
       .data_bytes = piece.data.get_size(),
       .cost_bytes = RecordHeader{piece.get_blocks(), piece.data.is_empty()}.get_cost_bytes(),
       .limit_position = piece.limit_position,
-      .has_waited = has_waited};
-  if (const auto delay = admission_.try_admit_write(
-          write, *usage, commit_queue_.get_data_bytes() + prepared_bytes_, now)) {
+      .has_waited = has_waited,
+      .record_count = piece.data.is_empty() || piece.is_discard_edge
+                          ? count_zeroing_records(piece.origin.range)
+                          : 1};
+  // A record of zeroes occupies the shards like one of a block.
+  const std::uint64_t queued_bytes =
+      std::max(commit_queue_.get_data_bytes(), commit_queue_.get_record_count() * kBlockSize);
+  if (const auto delay =
+          admission_.try_admit_write(write, *usage, queued_bytes + prepared_bytes_, now)) {
     delay_reason_ = delay->reason;
     return delay->retry_time;
   }

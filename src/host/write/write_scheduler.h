@@ -98,6 +98,7 @@ class WriteScheduler {
 
   Future<Status> enqueue_piece(ByteRange range, Buffer data, Origin origin, TimePoint now,
                                RequestTimer timer = {});
+  void drop_piece(Piece& piece, const Status& error);
   // Admits or defers the piece, or returns when to try again; TimePoint::max() means after
   // progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece, TimePoint now, bool has_waited);

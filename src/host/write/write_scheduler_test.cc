@@ -95,6 +95,32 @@ TEST_F(WriteSchedulerTest, WriteWithMergedEdgesStillFollowsEarlierWriteOfItsInte
   EXPECT_EQ(get_byte(kBlockSize), 2);
 }
 
+TEST_F(WriteSchedulerTest, DroppedRequestsDoNotCountAgainstTheLimit) {
+  admission.set_rate(/*paid_iops=*/500, /*limit_iops=*/500);
+  std::vector<Future<>> waiting_reads;
+  for (std::uint64_t index = 0; index < 64; ++index) {
+    start_write(index * kMiB, kMiB, 1);
+    waiting_reads.push_back(admission.wait_for_limit(kMiB));
+  }
+  scheduler.cancel_waiting_pieces(SubmitterId::kNone);
+  waiting_reads.clear();
+  simulator.run_until_ready(admission.wait_for_limit(kBlockSize));
+  // Only the first write was admitted.
+  EXPECT_GT(simulator.get_elapsed_time(), std::chrono::milliseconds(10));
+  EXPECT_LE(simulator.get_elapsed_time(), std::chrono::milliseconds(130));
+}
+
+TEST_F(WriteSchedulerTest, SmallDiscardsAboveThePaidRateAreLimitedByTheWindow) {
+  admission.set_rate(/*paid_iops=*/500, /*limit_iops=*/0);
+  admission.set_window(/*is_local_copy=*/true, 16 * kBlockSize);
+  admission.record_write_arrival(32 * kMiB, loop.get_time());
+  for (std::uint64_t index = 0; index < 500; ++index) {
+    start_discard({2 * index * kBlockSize, kBlockSize});
+  }
+  EXPECT_LE(commit_queue.get_record_count(), 17);
+  EXPECT_EQ(scheduler.find_delay_reason(), VolumeAdmission::Reason::kFairShare);
+}
+
 TEST_F(WriteSchedulerTest, WriteToTheEndOfTheVolumeIsPaddedWithZeroes) {
   start_write(kGiB + 512, 512, 1);
   complete_read(kGiB / kBlockSize);

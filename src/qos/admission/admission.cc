@@ -126,8 +126,7 @@ std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,
   }
   // The rest is in writes of this size per second.
   const auto cost_bytes = static_cast<double>(write.cost_bytes);
-  const double paid_rate =
-      static_cast<double>(paid_iops) / static_cast<double>(write.paid_io_count);
+  const double paid_rate = static_cast<double>(paid_iops) / write.paid_io_count;
   const double destage_rate = destage_meter_.get_rate(now) / cost_bytes;
   const double read_share = read_meter_.get_rate(now) / static_cast<double>(paid_iops + 1);
   const double reserve_rate = paid_rate * (1 - std::min(read_share, kMaxReadShare));
@@ -163,6 +162,21 @@ std::uint64_t RateLimiter::reserve_position(std::uint64_t paid_io_count, TimePoi
     base_time_ = now - kBurstCredit;
   }
   return std::exchange(next_position_, next_position_ + paid_io_count);
+}
+
+void RateLimiter::release_position(std::uint64_t position, std::uint64_t paid_io_count,
+                                   TimePoint now) {
+  if (position + paid_io_count > next_position_) {
+    return;
+  }
+  released_positions_[position + paid_io_count] = position;
+  while (const auto last = released_positions_.extract(next_position_)) {
+    next_position_ = std::max(last.mapped(), base_position_);
+  }
+  while (!released_positions_.empty() &&
+         get_start_time(released_positions_.begin()->first) <= now) {
+    released_positions_.erase(released_positions_.begin());
+  }
 }
 
 TimePoint RateLimiter::get_start_time(std::uint64_t position) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "base/types.h"
@@ -51,7 +52,7 @@ class RecordAllowance {
 class WritePacer {
  public:
   struct Write {
-    std::uint64_t paid_io_count = 0;
+    double paid_io_count = 0;
     std::uint64_t cost_bytes = 0;
   };
 
@@ -84,6 +85,8 @@ class RateLimiter {
   std::uint64_t get_limit() const { return limit_iops_; }
 
   std::uint64_t reserve_position(std::uint64_t paid_io_count, TimePoint now);
+  // For a dropped request. Its position is reused once no later one is reserved.
+  void release_position(std::uint64_t position, std::uint64_t paid_io_count, TimePoint now);
   TimePoint get_start_time(std::uint64_t position) const;
 
  private:
@@ -92,6 +95,7 @@ class RateLimiter {
   // A position and its start time. Earlier positions are due.
   std::uint64_t base_position_ = 0;
   TimePoint base_time_;
+  std::map<std::uint64_t, std::uint64_t> released_positions_;  // By the position after the request.
 };
 
 }  // namespace twinblk

@@ -141,6 +141,20 @@ TEST(RateLimiterTest, SpacesRequestsByTheirPaidSize) {
   EXPECT_EQ(limiter.get_start_time(second), kStartTime + 3ms);
 }
 
+TEST(RateLimiterTest, ReleasedPositionIsReusedOnlyAfterAllLaterOnes) {
+  RateLimiter limiter;
+  limiter.set_limit(1000, kStartTime);
+  limiter.reserve_position(5, kStartTime);
+  const std::uint64_t first = limiter.reserve_position(100, kStartTime);
+  const std::uint64_t second = limiter.reserve_position(10, kStartTime);
+  limiter.release_position(first, 100, kStartTime);
+  const std::uint64_t third = limiter.reserve_position(1, kStartTime);
+  EXPECT_EQ(limiter.get_start_time(third), kStartTime + 115ms);
+  limiter.release_position(third, 1, kStartTime);
+  limiter.release_position(second, 10, kStartTime);
+  EXPECT_EQ(limiter.get_start_time(limiter.reserve_position(1, kStartTime)), kStartTime + 5ms);
+}
+
 TEST(RateLimiterTest, NewLimitAppliesToWaitingRequests) {
   RateLimiter limiter;
   limiter.set_limit(10, kStartTime);

@@ -1,13 +1,15 @@
 #include "qos/admission/volume_admission.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 
 namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kReadSliceBytes = 64 * kKiB;
-// A write of one paid I/O may need two reads and a second I/O for its data.
-constexpr double kMaxOverheadRatio = 3;
+// Zeroing for one paid I/O may need two reads and two more writes for its edges.
+constexpr double kMaxOverheadRatio = 4;
 // The log is trimmed in order, so the writes behind discards must fit in the budget meanwhile.
 constexpr double kMaxDiscardFraction = 0.5;
 
@@ -15,9 +17,9 @@ constexpr double kMaxDiscardFraction = 0.5;
 
 bool VolumeAdmission::set_rate(std::uint64_t paid_iops, std::uint64_t limit_iops) {
   share_.set_paid_iops(paid_iops);
-  const bool has_new_limit = limit_iops != limiter_.get_limit();
+  const bool has_new_limit = limit_iops != limiter_->get_limit();
   if (has_new_limit) {
-    limiter_.set_limit(limit_iops, loop_.get_time());
+    limiter_->set_limit(limit_iops, loop_.get_time());
     limit_delay_time_ = TimePoint::min();
     limit_changed_.notify_all();
   }
@@ -25,21 +27,25 @@ bool VolumeAdmission::set_rate(std::uint64_t paid_iops, std::uint64_t limit_iops
 }
 
 std::uint64_t VolumeAdmission::reserve_position(std::uint64_t size_bytes) {
-  return limiter_.get_limit() == 0
+  return limiter_->get_limit() == 0
              ? 0
-             : limiter_.reserve_position(count_paid_ios(size_bytes), loop_.get_time());
+             : limiter_->reserve_position(count_paid_ios(size_bytes), loop_.get_time());
 }
 
 Future<> VolumeAdmission::wait_for_limit(std::uint64_t size_bytes) {
-  return limiter_.get_limit() == 0 ? Future<>::make_ready()
-                                   : wait_for_position(reserve_position(size_bytes));
+  return limiter_->get_limit() == 0 ? Future<>::make_ready() : wait_for_position(size_bytes);
 }
 
-Future<> VolumeAdmission::wait_for_position(std::uint64_t position) {
-  while (limiter_.get_start_time(position) > loop_.get_time()) {
-    limit_delay_time_ = limiter_.get_start_time(position);
+Future<> VolumeAdmission::wait_for_position(std::uint64_t size_bytes) {
+  const std::uint64_t position = reserve_position(size_bytes);
+  absl::Cleanup release_if_cancelled = [=, limiter = limiter_, arrival_time = loop_.get_time()] {
+    limiter->release_position(position, count_paid_ios(size_bytes), arrival_time);
+  };
+  while (limiter_->get_start_time(position) > loop_.get_time()) {
+    limit_delay_time_ = limiter_->get_start_time(position);
     co_await wait_at_most(loop_, limit_delay_time_ - loop_.get_time(), limit_changed_.wait());
   }
+  std::move(release_if_cancelled).Cancel();
 }
 
 std::uint64_t VolumeAdmission::record_read_arrival(std::uint64_t size_bytes, TimePoint now) {
@@ -51,7 +57,7 @@ std::uint64_t VolumeAdmission::record_read_arrival(std::uint64_t size_bytes, Tim
 }
 
 void VolumeAdmission::record_read_completion(std::uint64_t size_bytes, TimePoint now) {
-  record_delivery(count_paid_ios(size_bytes), now);
+  record_delivery(static_cast<double>(count_paid_ios(size_bytes)), now);
   pacer_.record_read(count_paid_ios(size_bytes), now);
 }
 
@@ -62,12 +68,14 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
     COUNT_PROBE("host.write_window_full");
     return Delay{Reason::kFairShare, *retry_time};
   }
-  if (const TimePoint start_time = limiter_.get_start_time(write.limit_position);
+  if (const TimePoint start_time = limiter_->get_start_time(write.limit_position);
       start_time > now) {
     limit_delay_time_ = start_time;
     return Delay{Reason::kLimit, start_time};
   }
-  const WritePacer::Write paced_write{count_paid_ios(write.data_bytes), write.cost_bytes};
+  const auto io_count = static_cast<double>(count_paid_ios(write.data_bytes));
+  const WritePacer::Write paced_write{io_count / static_cast<double>(write.record_count),
+                                      write.cost_bytes};
   const std::optional<TimePoint> time =
       pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
   if (!time) {
@@ -86,6 +94,9 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
     share_.clear_delay(/*is_write=*/true);
   }
   record_delivery(paced_write.paid_io_count, now);
+  if (write.record_count > 1) {
+    overhead_meter_.record_amount(io_count - paced_write.paid_io_count, now);
+  }
   return std::nullopt;
 }
 
@@ -97,9 +108,9 @@ bool VolumeAdmission::check_discard_backlog(const DirtyUsage& usage, TimePoint n
   return false;
 }
 
-void VolumeAdmission::record_delivery(std::uint64_t io_count, TimePoint now) {
-  delivery_meter_.record_amount(static_cast<double>(io_count), now);
-  recent_delivery_meter_.record_amount(static_cast<double>(io_count), now);
+void VolumeAdmission::record_delivery(double io_count, TimePoint now) {
+  delivery_meter_.record_amount(io_count, now);
+  recent_delivery_meter_.record_amount(io_count, now);
 }
 
 void VolumeAdmission::record_overhead(std::uint64_t io_count) {

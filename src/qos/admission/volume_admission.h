@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/synchronization.h"
@@ -27,6 +28,7 @@ class VolumeAdmission {
     std::uint64_t cost_bytes = 0;      // In the log.
     std::uint64_t limit_position = 0;  // From reserve_position().
     bool has_waited = false;           // It was queued, or an earlier attempt failed.
+    std::uint64_t record_count = 1;    // That share its paid I/O.
   };
   struct Delay {
     Reason reason;
@@ -60,6 +62,10 @@ class VolumeAdmission {
     share_.record_request(size_bytes, /*is_write=*/true, now);
   }
   std::uint64_t reserve_position(std::uint64_t size_bytes);
+  // For a record that is dropped before its admission.
+  void release_position(std::uint64_t position, std::uint64_t size_bytes) {
+    limiter_->release_position(position, count_paid_ios(size_bytes), loop_.get_time());
+  }
   // Admits the write unless it returns a delay. `usage` and `in_flight_bytes` include the admitted
   // records that have not committed.
   std::optional<Delay> try_admit_write(const Write& write, const DirtyUsage& usage,
@@ -77,12 +83,13 @@ class VolumeAdmission {
  private:
   static constexpr Duration kOverheadTimeConstant = std::chrono::milliseconds(100);
 
-  void record_delivery(std::uint64_t io_count, TimePoint now);
-  Future<> wait_for_position(std::uint64_t position);
+  void record_delivery(double io_count, TimePoint now);
+  Future<> wait_for_position(std::uint64_t size_bytes);
 
   EventLoop& loop_;
   std::uint64_t paid_iops_ = 0;
-  RateLimiter limiter_;
+  // A waiting read may be destroyed after this object.
+  std::shared_ptr<RateLimiter> limiter_ = std::make_shared<RateLimiter>();
   FairShare share_;
   ReadWindow read_window_{loop_, share_};
   WritePacer pacer_;
