@@ -10,4 +10,4 @@ An independent tester (a model) found it while attacking the pacing of allocatio
 **Test.** `TenantRateTest.BlockStatusOfACloneLeavesANeighbourItsRate`: 0.42 before, 1.19 after. Its first version wrote the first block
 of each chunk and passed without the fix, probably because the image's layout puts those stripes in few chunks.
 
-**Cost.** The clones of one image on a shard share that pacer, so their queries can delay each other.
+**Cost.** The clones of one image on a shard shared that pacer, so [their queries delayed each other](bug-clone-block-status-is-slow.md).

@@ -99,6 +99,9 @@ class BackendVolume {
 
   // Charges this volume for reads that read_for_payer() of another Backend has completed.
   virtual void charge_image_reads(std::uint64_t /*paid_io_count*/) {}
+  // Reports the paid I/Os that a clone has added by dividing reads between this volume and its
+  // image.
+  virtual void record_split_reads(std::uint64_t /*paid_io_count*/) {}
 
   // Stores sorted, disjoint extents and completes once they are synced on every in-sync replica.
   // Outstanding calls have no block in common, and complete in any order. The holder stops at an
@@ -112,6 +115,11 @@ class BackendVolume {
 
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
   virtual Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) = 0;
+  // The same, but paced apart from the queries of other payers.
+  virtual Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(
+      BlockRange range, ReadPayer /*payer*/) {
+    return find_allocated_ranges(range);
+  }
   // The same, but it also tells zeroed blocks from unwritten ones. The default claims nothing.
   virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) {
     return Future<Result<WrittenRanges>>::make_ready(WrittenRanges{.allocated = {range}});

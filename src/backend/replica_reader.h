@@ -16,6 +16,8 @@ namespace twinblk::backend {
 // Paces the block tables that one volume's allocation queries read. The pacer is not that of its
 // data, so a query never delays the guest.
 struct QueryPacing {
+  explicit QueryPacing(EventLoop& loop) : pacer(loop) {}
+
   qos::VolumePacer pacer;
   Semaphore concurrency{1};  // A query's cost is known only from its response.
   std::uint64_t total_cost = 0;

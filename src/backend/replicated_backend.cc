@@ -63,6 +63,10 @@ class ReplicatedVolume final : public BackendVolume {
     pacer_.charge_image_reads(static_cast<double>(paid_io_count), context_.loop.get_time());
   }
 
+  void record_split_reads(std::uint64_t paid_io_count) override {
+    pacer_.record_split_reads(static_cast<double>(paid_io_count), context_.loop.get_time());
+  }
+
   Future<Status> write(std::vector<Extent> extents) override {
     CO_RETURN_IF_ERROR(backend::validate_extents(extents));
     CO_RETURN_IF_ERROR(sequencer_.validate_counter());
@@ -80,6 +84,17 @@ class ReplicatedVolume final : public BackendVolume {
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
     Result<WrittenRanges> ranges = co_await find_ranges(range, /*includes_zeroed=*/false);
+    CO_RETURN_IF_ERROR(ranges);
+    co_return std::move(ranges->allocated);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(
+      BlockRange range, ReadPayer payer) override {
+    const std::shared_ptr<backend::QueryPacing> pacing = find_or_create_query_pacing(payer);
+    auto query =
+        reader_.find_ranges({last_batch_id_.volume_id, pacer_, replica_salt_, pacing.get()}, range,
+                            /*includes_zeroed=*/false);
+    Result<WrittenRanges> ranges = co_await query;
     CO_RETURN_IF_ERROR(ranges);
     co_return std::move(ranges->allocated);
   }
@@ -158,6 +173,19 @@ class ReplicatedVolume final : public BackendVolume {
     return pacer;
   }
 
+  std::shared_ptr<backend::QueryPacing> find_or_create_query_pacing(const ReadPayer& payer) {
+    if (!payer_query_pacings_.contains(payer.volume_id)) {
+      std::erase_if(payer_query_pacings_, [now = context_.loop.get_time()](const auto& entry) {
+        return entry.second.use_count() == 1 && entry.second->pacer.get_iops(now) < 1;
+      });
+      payer_query_pacings_[payer.volume_id] = std::make_shared<backend::QueryPacing>(context_.loop);
+    }
+    const std::shared_ptr<backend::QueryPacing>& pacing = payer_query_pacings_[payer.volume_id];
+    pacing->pacer.set_options(
+        make_pacer_options(payer.paid_iops / kQueryRateDivisor, payer.weight));
+    return pacing;
+  }
+
   // If so, the volume's throughput depends on the batch's latency.
   bool has_backlog(const std::vector<Extent>& extents) const {
     std::uint64_t io_count = 0;
@@ -187,7 +215,8 @@ class ReplicatedVolume final : public BackendVolume {
       payer_pacers_;  // Of those that are not open.
   backend::BatchSequencer sequencer_;
   backend::WritePacing pacing_{pacer_};
-  backend::QueryPacing query_pacing_{qos::VolumePacer(context_.loop)};
+  backend::QueryPacing query_pacing_{context_.loop};
+  std::map<VolumeId, std::shared_ptr<backend::QueryPacing>> payer_query_pacings_;
   bool is_urgent_ = false;
   std::uint64_t guest_write_count_ = 0;
   TimePoint backlog_deadline_;

@@ -37,6 +37,11 @@ class ThreadedVolume final : public BackendVolume {
         [paid_io_count, slot = volume_.get_slot()] { (*slot)->charge_image_reads(paid_io_count); });
   }
 
+  void record_split_reads(std::uint64_t paid_io_count) override {
+    channel_.post(
+        [paid_io_count, slot = volume_.get_slot()] { (*slot)->record_split_reads(paid_io_count); });
+  }
+
   Future<Status> write(std::vector<Extent> extents) override {
     return channel_.call<Status>(
         [extents = std::move(extents), slot = volume_.get_slot()]() mutable {
@@ -47,6 +52,14 @@ class ThreadedVolume final : public BackendVolume {
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
     return channel_.call<Result<std::vector<BlockRange>>>(
         [range, slot = volume_.get_slot()] { return (*slot)->find_allocated_ranges(range); });
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(
+      BlockRange range, ReadPayer payer) override {
+    return channel_.call<Result<std::vector<BlockRange>>>(
+        [range, payer, slot = volume_.get_slot()] {
+          return (*slot)->find_allocated_ranges_for_payer(range, payer);
+        });
   }
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {

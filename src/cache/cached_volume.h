@@ -31,6 +31,9 @@ class CachedVolume final : public CacheView {
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
     return backend_->find_written_ranges(range);
   }
+  void record_split_reads(std::uint64_t paid_io_count) override {
+    backend_->record_split_reads(paid_io_count);
+  }
   void mark_shared() override { is_shared_ = true; }
   void set_rate(const VolumeRate& rate) override;
   Future<BackendThrottling> wait_for_throttling() override {

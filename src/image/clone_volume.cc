@@ -6,6 +6,7 @@
 
 #include "backend/extents.h"
 #include "base/block_ranges.h"
+#include "base/paid_io.h"
 #include "base/probe.h"
 #include "image/image_layout.h"
 
@@ -86,6 +87,7 @@ Future<CloneVolume::ReadResult> CloneVolume::read(BlockRange range) {
     return read_after_loads(range);
   }
   ExtentReads reads;
+  std::uint64_t io_count = 0;
   for (std::uint64_t first = range.first; first < range.get_end();) {
     const bool is_unwritten = is_known_unwritten(first);
     BlockRange run{first, 1};
@@ -93,7 +95,12 @@ Future<CloneVolume::ReadResult> CloneVolume::read(BlockRange range) {
       ++run.count;
     }
     reads.push_back(is_unwritten ? image_->read(run) : read_through_object(run));
+    io_count += count_paid_ios(run.get_size_bytes());
     first = run.get_end();
+  }
+  split_io_count_ += io_count - std::min(io_count, count_paid_ios(range.get_size_bytes()));
+  if (split_io_count_ >= kSplitIosPerReport) {
+    object_->record_split_reads(std::exchange(split_io_count_, 0));
   }
   return reads.size() == 1 ? std::move(reads.front()) : collect_extents(std::move(reads), {});
 }

@@ -35,6 +35,8 @@ class CloneVolume final : public BackendVolume {
  private:
   using ReadResult = Result<std::vector<Extent>>;
   static constexpr std::uint64_t kRegionBlockCount = 64 * kMiB / kBlockSize;
+  // Bounds the messages to the backend's thread.
+  static constexpr std::uint64_t kSplitIosPerReport = 4;
 
   // Once it is loaded, a block without a bit is unwritten. Loads and writes only set bits, so their
   // order does not matter.
@@ -58,6 +60,7 @@ class CloneVolume final : public BackendVolume {
   EventLoop* loop_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t completed_write_count_ = 0;
+  std::uint64_t split_io_count_ = 0;  // Not yet reported.
   bool are_loads_throttled_ = false;  // If so, reads ask the object instead of waiting for them.
   // The object serves its queries in order, so the other loads wait here and not ahead of a
   // guest's.

@@ -23,6 +23,7 @@ constexpr std::size_t kFirstRegionChunkCount = 16;
 // Striping only spreads load, so it must not delay the copy, or its check for progress, for long.
 constexpr Duration kLayoutTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxConcurrentReadCount = 64;
+constexpr std::size_t kMaxSeparateQueryCount = 8;
 
 using StripeMap = std::function<std::uint64_t(std::uint64_t)>;
 
@@ -47,6 +48,18 @@ std::vector<Piece> split_into_pieces(const StripeMap& map_stripe, BlockRange ran
     block += count;
   }
   return pieces;
+}
+
+// Returns sorted, disjoint ranges that cover the mapped pieces. A few pieces may be a whole region
+// apart, so the block tables between them are skipped. Many share one query, to save round trips.
+std::vector<BlockRange> list_query_ranges(const std::vector<Piece>& pieces) {
+  std::vector<BlockRange> ranges(pieces.size());
+  std::ranges::transform(pieces, ranges.begin(), &Piece::get_mapped_range);
+  if (ranges.size() > kMaxSeparateQueryCount) {
+    const auto [first, last] = std::ranges::minmax(ranges, {}, &BlockRange::first);
+    ranges = {{first.first, last.get_end() - first.first}};
+  }
+  return clip_ranges(merge_ranges(std::move(ranges)), {0, kMaxVolumeSizeBytes / kBlockSize});
 }
 
 void append_mapped_extents(const StripeMap& map_stripe, const Extent& extent,
@@ -116,22 +129,30 @@ class RemappedVolume final : public BackendVolume {
     return backend_->write(std::move(mapped));
   }
 
-  // One query covers all pieces, since they are close together.
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    return find_allocated_pieces(range, std::nullopt);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(
+      BlockRange range, ReadPayer payer) override {
+    return find_allocated_pieces(range, payer);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_pieces(BlockRange range,
+                                                                std::optional<ReadPayer> payer) {
     const std::vector<Piece> pieces = split_into_pieces(map_stripe_, range);
-    std::uint64_t first = kMaxVolumeSizeBytes / kBlockSize;
-    std::uint64_t end = 0;
-    for (const Piece& piece : pieces) {
-      first = std::min(first, piece.mapped_first);
-      end = std::max(end, piece.get_mapped_range().get_end());
+    const std::vector<BlockRange> queries = list_query_ranges(pieces);
+    std::vector<BlockRange> mapped;
+    for (const BlockRange query : queries) {
+      auto search = payer ? backend_->find_allocated_ranges_for_payer(query, *payer)
+                          : backend_->find_allocated_ranges(query);
+      const Result<std::vector<BlockRange>> parts = co_await search;
+      CO_RETURN_IF_ERROR(parts);
+      mapped.insert(mapped.end(), parts->begin(), parts->end());
     }
-    end = std::clamp(end, first, kMaxVolumeSizeBytes / kBlockSize);
-    const BlockRange query{first, end - first};
-    const Result<std::vector<BlockRange>> mapped = co_await backend_->find_allocated_ranges(query);
-    CO_RETURN_IF_ERROR(mapped);
     std::vector<BlockRange> allocated;
     for (const Piece& piece : pieces) {
-      for (const BlockRange& part : clip_ranges(*mapped, piece.get_mapped_range())) {
+      for (const BlockRange& part : clip_ranges(mapped, piece.get_mapped_range())) {
         allocated.push_back({part.first + piece.range.first - piece.mapped_first, part.count});
       }
     }

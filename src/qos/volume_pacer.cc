@@ -13,6 +13,8 @@ constexpr double kFloorMargin = 1.02;
 // less than 5% of another volume's paid rate.
 constexpr double kFullOverheadDivisor = 1.025;
 constexpr double kMaxOverheadDivisor = 1.07;
+// One paid I/O is divided into at most four reads.
+constexpr double kMaxSplitRatio = 3;
 // Unused time that a volume may spend later. It covers the gap between two destage rounds.
 constexpr Duration kCredit = -kMinSlack;
 // A volume that keeps sending saves less, or it would follow a rising price too late.
@@ -91,10 +93,22 @@ void VolumePacer::record_unwritten_read(double cost, TimePoint now) {
   update_lookup_ratio(now);
 }
 
+void VolumePacer::record_split_reads(double cost, TimePoint now) {
+  split_read_meter_.record_amount(cost, now);
+  update_lookup_ratio(now);
+}
+
 void VolumePacer::update_lookup_ratio(TimePoint now) {
-  const double iops =
+  const double lookup_iops =
       std::min(unwritten_read_meter_.get_rate(now), image_read_meter_.get_rate(now));
-  lookup_ratio_ = iops < 1 ? 0 : iops / std::max(get_iops(now) - iops, iops);
+  // Cache hits are divided too, but must not raise the floor of writes.
+  const double read_iops = std::max(get_iops(now) - write_meter_.get_rate(now), 0.0);
+  const double split_iops =
+      std::min(split_read_meter_.get_rate(now), read_iops * kMaxSplitRatio / (1 + kMaxSplitRatio));
+  const double iops = lookup_iops + split_iops;
+  lookup_ratio_ =
+      iops < 1 ? 0
+               : iops / std::max(get_iops(now) - iops, lookup_iops + split_iops / kMaxSplitRatio);
 }
 
 void VolumePacer::charge_image_reads(double cost, TimePoint now) {
@@ -171,6 +185,9 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   }
   floor_divisor_ += (congestion.floor_divisor - floor_divisor_) / 32;
   meter_.record_amount(cost, now);
+  if (!is_read) {
+    write_meter_.record_amount(cost, now);
+  }
   if (lookup_ratio_ > 0) {
     update_lookup_ratio(now);
   }

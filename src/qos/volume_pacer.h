@@ -66,6 +66,8 @@ class VolumePacer {
   // floor grows by the first, as for PacerOptions::overhead_ratio.
   void record_unwritten_read(double cost, TimePoint now);
   void record_image_read(double cost, TimePoint now) { image_read_meter_.record_amount(cost, now); }
+  // The floor also grows by the cost of dividing reads between a clone and its image.
+  void record_split_reads(double cost, TimePoint now);
   // Accounts for completed reads of the volume's image that another pacer has admitted.
   void charge_image_reads(double cost, TimePoint now);
   // The holder of a turn adds its read to the window, and removes it when it no longer queues.
@@ -149,7 +151,9 @@ class VolumePacer {
   RateMeter meter_{kRateTimeConstant};
   RateMeter unwritten_read_meter_{kRateTimeConstant};
   RateMeter image_read_meter_{kRateTimeConstant};
-  double lookup_ratio_ = 0;  // Like PacerOptions::overhead_ratio, for those two kinds of read.
+  RateMeter split_read_meter_{kRateTimeConstant};
+  RateMeter write_meter_{kRateTimeConstant};
+  double lookup_ratio_ = 0;  // Like PacerOptions::overhead_ratio, for those kinds of read.
   // Of the latest request.
   Duration floor_slack_{};
   double spare_fraction_ = 1;

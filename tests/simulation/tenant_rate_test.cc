@@ -68,6 +68,31 @@ class TenantRateTest : public testing::Test {
     return reader;
   }
 
+  // The image's chunks are partly written, and their block tables exceed the storage nodes' caches.
+  LoadedVolume& start_clone_of_sparse_image(std::uint64_t size_bytes) {
+    options.table_cache_bytes = kMiB;
+    start_cluster();
+    LoadedVolume& source = add_volume("host0", 20'000, size_bytes, 0);
+    source.load = {.write_fraction = 1, .queue_depth = 16, .requests_per_second = 4096};
+    scenario->run_for(1s);
+    source.load.queue_depth = 0;
+    scenario->create_image("base", source);
+    return add_volume("host1", 500, size_bytes, 0, "base");
+  }
+
+  static GuestLoad make_queries(std::uint64_t request_bytes, std::uint64_t queue_depth) {
+    GuestLoad load = make_reads(request_bytes, queue_depth);
+    load.is_block_status = true;
+    return load;
+  }
+
+  double measure_max_latency_ms(LoadedVolume& volume, Duration duration) {
+    scenario->run_for(duration);
+    CHECK(scenario->get_simulator().run_until([&] { return !volume.completions.empty(); }));
+    return static_cast<double>(
+        std::ranges::max(volume.completions, {}, &LoadedVolume::Completion::latency).latency / 1ms);
+  }
+
   double measure_worst_window(LoadedVolume& volume, Duration duration = 3s) {
     scenario->run_for(2s);
     return find_worst_window(std::array{&volume}, scenario->run_for(duration));
@@ -181,24 +206,65 @@ TEST_F(TenantRateTest, WriterOfUncopiedBlocksKeepsItsRateDuringAnImageCopy) {
 }
 
 TEST_F(TenantRateTest, BlockStatusOfACloneLeavesANeighbourItsRate) {
-  options.table_cache_bytes = kMiB;
-  start_cluster();
-  LoadedVolume& source = add_volume("host0", 20'000, 8 * kGiB, 0);
-  source.load = {.write_fraction = 1, .queue_depth = 16, .requests_per_second = 4096};
-  scenario->run_for(1s);
-  source.load.queue_depth = 0;
-  scenario->create_image("base", source);
-  LoadedVolume& clone = add_volume("host1", 500, source.size_bytes, 0, "base");
+  LoadedVolume& clone = start_clone_of_sparse_image(8 * kGiB);
   LoadedVolume& reader = saturate_backend(1000, 2400);
   clone.choose_offset = make_scan(2 * kGiB, clone.size_bytes);
-  clone.load = make_reads(2 * kGiB, 1);
-  clone.load.is_block_status = true;
+  clone.load = make_queries(2 * kGiB, 1);
   clone.load.requests_per_second = 10;
   expect_at_least("image_block_status_starves_neighbour", measure_worst_window(reader),
                   kWindowTarget);
   reader.load.queue_depth = 0;
   scenario->run_for(3s);
   EXPECT_FALSE(clone.completions.empty());
+}
+
+TEST_F(TenantRateTest, BlockStatusOfACloneDoesNotWaitForThatOfASibling) {
+  LoadedVolume& scanner = start_clone_of_sparse_image(8 * kGiB);
+  LoadedVolume& sibling = add_volume("host1", 500, scanner.size_bytes, 0, "base");
+  saturate_backend(1000, 1500);
+  scanner.load = make_queries(2 * kGiB, 8);
+  scenario->run_for(1s);
+  sibling.load = make_queries(kBlockSize, 1);
+  sibling.load.requests_per_second = 10;
+  expect_at_most("max_latency_ms", measure_max_latency_ms(sibling, 3s), 100);
+}
+
+TEST_F(TenantRateTest, ShortBlockStatusOfAStripedImageReadsOnlyTheTablesOfItsStripes) {
+  LoadedVolume& clone = start_clone_of_sparse_image(4 * kGiB);
+  saturate_backend(1000, 2400);
+  scenario->run_for(1s);
+  // The two stripes of each request are in the first and the last chunk of their region.
+  clone.choose_offset = make_scan(256 * kMiB, clone.size_bytes, 4 * kMiB - kBlockSize);
+  clone.load = make_queries(68 * kKiB, 1);
+  clone.load.requests_per_second = 5;
+  expect_at_most("max_latency_ms", measure_max_latency_ms(clone, 3s), 100);
+}
+
+TEST_F(TenantRateTest, CloneKeepsItsRateForReadsThatAlternateWithItsImage) {
+  start_cluster();
+  scenario->create_image("base", add_volume("host1", 500, 64 * kMiB, 64 * kMiB));
+  LoadedVolume& clone = add_volume("host0", 200, 64 * kMiB, 0, "base");
+  clone.choose_offset = make_scan(2 * kBlockSize, clone.size_bytes);
+  clone.load = {.write_fraction = 1, .queue_depth = 16};
+  ASSERT_TRUE(scenario->get_simulator().run_until(
+      [&] { return clone.completions.size() >= clone.size_bytes / (2 * kBlockSize); }));
+  clone.choose_offset = nullptr;
+  clone.load.queue_depth = 0;
+  scenario->destage_volume(clone);
+  saturate_backend(2000, 4500);
+  clone.load = make_reads(16 * kKiB, 32);
+  const double worst_window = measure_worst_window(clone);
+  expect_at_least("scattered_clone_reads_miss_rate", worst_window, kWindowTarget);
+  EXPECT_LE(worst_window, 1.5);
+}
+
+TEST_F(TenantRateTest, MisalignedZeroingKeepsItsRate) {
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 100);
+  saturate_backend(1000, 1500);
+  writer.choose_offset = make_misaligned_offsets();
+  writer.load = {.write_fraction = 1, .queue_depth = 32, .is_discard = true};
+  expect_at_least("misaligned_zeroes_miss_rate", measure_worst_window(writer), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {

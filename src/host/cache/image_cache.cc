@@ -91,11 +91,9 @@ class ImageCache::OpenImage {
     }
   }
 
-  // The queries of this shard's clones share one pacer, which has the latest caller's rate.
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range, VolumeRate rate) {
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range, ReadPayer payer) {
     co_await wait_until_open();
-    backend_->set_rate(rate);
-    co_return co_await backend_->find_allocated_ranges(range);
+    co_return co_await backend_->find_allocated_ranges_for_payer(range, payer);
   }
 
   // The caller keeps the image, and `request`, alive.
@@ -270,7 +268,8 @@ class ImageCache::View final : public ReadOnlyVolume {
   }
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    return image_->find_allocated_ranges(range, rate_);
+    return image_->find_allocated_ranges(
+        range, {VolumeId{request_.volume_id()}, rate_.paid_iops, rate_.weight});
   }
 
   // The stripes are small, so any pattern of reads divides evenly among the partitions.

@@ -1,0 +1,13 @@
+# A writer misses its rate after a burst (open)
+
+**Found by.** An independent tester (a model). The script is `burst_writer_misses_rate.py`.
+
+**Symptom.** Seconds after a burst on a saturated backend, a writer with 100 paid IOPS got windows of 0.3 to 0.6.
+
+**Probable cause.** The round size that an idle backend has allowed is kept for ever. A round of 1,024 I/Os at the floor then frees no space for 10 s.
+
+**Dropped fix.** That size was limited to two full rounds and decayed between rounds, with a time constant of 1 s. One run of the script then gave 1.02; it had failed in six of eight.
+But `StorageCpuOverloadTest` fell to 0.77, and no test showed the gain.
+
+**No test.** The simulator kept the rate and had short rounds without the fix: after a fill or light writes, with the neighbour on either host, and with requests of 16 or 256 KiB.
+The script does not fail every time.
