@@ -39,6 +39,28 @@ An earlier series of `full-host` with 816e01f had waits of 45 to 342 s, and a p9
 | After both hosts crash, dirty data in a group without devices makes the whole volume wait | [absent-group-hides-newer-data](bug-absent-group-hides-newer-data.md) |
 | Discards beyond half of the dirty budget take as long as their destage | [waiting-discard-stalls-writes](bug-waiting-discard-stalls-writes.md) |
 | Overwrites take 8% (4 KiB) to 33% (16 KiB and more) more storage device operations, by arithmetic | [torn-block-on-every-replica](bug-torn-block-on-every-replica.md) |
+| A failover within 2.5 s of a manager's start or an etcd outage takes another round trip, or 300 ms without a quorum of metadata replicas | [fenced-host-precedes-witness](bug-fenced-host-precedes-witness.md) |
+| A restore waits for nodes that joined in a discarded history, and for the upgrade of old storage nodes | [restore-skips-added-nodes](bug-restore-skips-added-nodes.md), [restore-during-upgrade-loses-writes](bug-restore-during-upgrade-loses-writes.md) |
+| After a restore with a lost storage node, reads of uncompared groups wait for any other silent node | [lost-plus-paused-node-serves-stale](bug-lost-plus-paused-node-serves-stale.md) |
+| While a group is lost, moved groups keep a fourth replica | [temporary-devices-leave-groups-unreadable](bug-temporary-devices-leave-groups-unreadable.md) |
+| A half-closed NBD client of a migration's source gets errors for writes that had not committed at the move | [closed-source-write-aborts-migration](bug-closed-source-write-aborts-migration.md) |
+| Checkpoints and the catch-up of scattered blocks take longer on a saturated device, the latter by 19% in its test | [checkpoint-takes-paid-rate](bug-checkpoint-takes-paid-rate.md) |
+
+## Promises with a new condition
+
+A second reader (a model) compared the documents with those of 200f777. Besides the waits above and the README's known issues:
+
+| At 200f777 | Now |
+|---|---|
+| Deleting an absent volume succeeds | Not an unlisted name while a restore's refusal is open |
+| `volume salvage` can be repeated | It fails if the earlier copy differs or was attached |
+| A drain returns when the node can be switched off | It also waits for a stopped node that may have a block's only intact copy |
+| A migration's source retakes a released lease after 2 s | After 3 s if the destination runs but reaches no manager |
+| A closed connection's writes have 2 s to be admitted | They have no fixed time, and can fail in a migration |
+| A frontend can map 8 TiB | Within the host's budgets |
+| A stream gets read-ahead | Not while it skips more than a block in 16 |
+| A host exits without its device; `--check` runs anywhere | It starts without it; `--check` needs the node's machine |
+| The target for a pause in a mass migration is 100 ms on one page and 106 ms on another | 100 ms and two round trips |
 
 ## Bugs in the fixes
 
@@ -54,3 +76,6 @@ Later batches repeated this. [lift-drops-new-placement-map](bug-lift-drops-new-p
 random model test covered the lift, and [unverified-seal-discards-log](bug-unverified-seal-discards-log.md) lost a write
 after a rollback had been detected. Fixes that make something wait for evidence most often added a stall elsewhere.
 [rebuilt-bad-block-fails-reads](bug-rebuilt-bad-block-fails-reads.md) turned one error into a wait, and caused three such bugs.
+
+In the last batch, testers found six regressions in about 25 fixes. Five were corrected, and the fix of
+[busy-slow-mirror-is-kept](bug-busy-slow-mirror-is-kept.md) was reverted. Three of the six showed only on a slow link or device.
