@@ -11,3 +11,4 @@ But `StorageCpuOverloadTest` fell to 0.77, and no test showed the gain.
 
 **No test.** The simulator kept the rate and had short rounds without the fix: after a fill or light writes, with the neighbour on either host, and with requests of 16 or 256 KiB.
 The script does not fail every time.
+A port to pytest with fio kept the rate in all 12 runs and was dropped. Two later runs of the script passed too, without a fix, so the one pass with the dropped fix proves little.

@@ -27,3 +27,4 @@ during the rebuild one device of 1,000 IOPS gets up to 86% of the writes of eigh
 
 **Still open.** The test of the mixed guests ends early in the checkpoint. Through all of it, 12 seeds gave 0.71 to 0.77 before and give 0.86 to 0.91 now.
 The paid rates take 84% of the devices, syncs about 8%, and the checkpoint 5% rising to 12%, which exceeds 100%. `PaidRateMissTest` now runs that long.
+After other changes of the timing, one of 24 seeds again missed the recovery's target, with 0.485. It is the expected failure `MoveUnderLoadMissTest`.

@@ -27,3 +27,6 @@ a quarter of that. Reads waited to leave the floor to the next round, which coul
 
 **Goodput on a saturated host CPU.** Counting a small read as 5 KiB of a window instead of 8 raised `OverloadTest`'s readers from 0.88 to
 0.91 of the peak. The mixed load stays at 0.89 to 0.91. Letting a writer report pressure only below 1.2 times its rate gave 0.89 to 0.93, and was dropped.
+
+**Large mixed requests with other seeds (open).** Four of 24 seeds give 0.67 to 0.90, and five do without the changes to checkpoints and admission. The cause was not traced.
+`StorageCpuOverloadTest.LargeMixedRequestsKeepTheirPaidRatesWithOtherSeeds` is the expected failure.

@@ -10,3 +10,8 @@ The rest is probably the slack of the less busy devices, which a writer cannot u
 of their rates without a report, so a load near that backlog would make the gauge drop at times. A shard now also reports a divisor if reads wait for 90% of the time
 and 90% of its work is for volumes below their floors, until either falls to 70%. Pacing does not use that value. Oversubscribed writers and mixed guests
 were already reported in every sample. The test is `StormTest.OversubscriptionByAReaderWithAShortQueueIsReportedUntilItsRateFits`.
+
+**Real processes.** On three devices of 1,700 IOPS, a reader that pays for 7,000 at depth 32 was never reported before, and is now from the third second on.
+
+**Still open.** There, an overwriter that gets its paid 1,500 IOPS is reported as oversubscribed in 9 of 70 samples, and in 3 before, with one run each. The median capacity fell only from 5,209
+to 5,084. A simulated test of this passed, so it has no expected failure.

@@ -94,6 +94,8 @@ double find_worst_window(const std::vector<Duration>& times, Duration start_time
 
 class MoveUnderLoadTest : public testing::Test {
  protected:
+  explicit MoveUnderLoadTest(std::uint64_t seed = get_test_seed()) : simulator_(seed) {}
+
   static void SetUpTestSuite() {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
@@ -136,7 +138,24 @@ class MoveUnderLoadTest : public testing::Test {
     simulator_.run_for(5s);
   }
 
-  Simulator simulator_{get_test_seed()};
+  double measure_recovery_from_stall() {
+    // The racks differ, so some groups cannot be written, but all can be read.
+    for (const bool is_paused : {true, false}) {
+      cluster_.set_paused(cluster_.get_node("storage0"), is_paused);
+      cluster_.set_paused(cluster_.get_node("storage1"), is_paused);
+      simulator_.run_for(is_paused ? 6s : 3s);
+    }
+    const Duration start_time = simulator_.get_elapsed_time();
+    simulator_.run_for(2s);
+    double worst_window = kPaidIops;
+    for (const auto& [name, completions] : completions_) {
+      worst_window = std::min(
+          worst_window, find_worst_window(completions.write_times, start_time, start_time + 2s));
+    }
+    return worst_window;
+  }
+
+  Simulator simulator_;
   SimulationLogScope log_scope_{simulator_};
   std::map<std::string, Completions> completions_;
   SimulatedCluster cluster_{simulator_,
@@ -181,21 +200,19 @@ TEST_F(MoveUnderLoadTest, WritesOfMovedVolumeAndItsNeighboursContinue) {
 }
 
 TEST_F(MoveUnderLoadTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
-  // The racks differ, so some groups cannot be written, but all can be read.
-  for (const bool is_paused : {true, false}) {
-    cluster_.set_paused(cluster_.get_node("storage0"), is_paused);
-    cluster_.set_paused(cluster_.get_node("storage1"), is_paused);
-    simulator_.run_for(is_paused ? 6s : 3s);
-  }
-  const Duration start_time = simulator_.get_elapsed_time();
-  simulator_.run_for(2s);
-  double worst_window = kPaidIops;
-  for (const auto& [name, completions] : completions_) {
-    worst_window = std::min(
-        worst_window, find_worst_window(completions.write_times, start_time, start_time + 2s));
-  }
   // Half of the guest's loops write.
-  expect_at_least("worst_write_window", worst_window, 0.5);
+  expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5);
+}
+
+// About one seed in 24 misses the previous test's target.
+class MoveUnderLoadMissTest : public MoveUnderLoadTest {
+ protected:
+  MoveUnderLoadMissTest() : MoveUnderLoadTest(/*seed=*/16) {}
+};
+
+TEST_F(MoveUnderLoadMissTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
+  expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5,
+                  ExpectedFailure{.regression_limit = 0.25, .is_deterministic = false});
 }
 
 }  // namespace

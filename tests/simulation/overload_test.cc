@@ -76,15 +76,26 @@ INSTANTIATE_TEST_SUITE_P(
                                  "backend_saturated"}),
     testing::PrintToStringParamName());
 
-TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
+double measure_large_mixed_requests(std::uint64_t seed) {
   spdlog::set_level(spdlog::level::off);
   OverloadScenario scenario(
-      get_test_seed(),
+      seed,
       {.bottleneck = Bottleneck::kStorageCpu,
        .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 256}});
   scenario.set_overloaded(true);
+  return find_worst_window(scenario.get_large_volumes(), scenario.run_for(5s));
+}
+
+TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
+  expect_at_least("worst_window", measure_large_mixed_requests(get_test_seed()), 0.9);
+}
+
+// About one seed in six misses the previous test's target.
+TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRatesWithOtherSeeds) {
   expect_at_least("worst_window",
-                  find_worst_window(scenario.get_large_volumes(), scenario.run_for(5s)), 0.9);
+                  std::min(measure_large_mixed_requests(/*seed=*/11),
+                           measure_large_mixed_requests(/*seed=*/21)),
+                  0.9, ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
 }
 
 TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {
