@@ -9,5 +9,5 @@ bounded by the length of the first, and grows about logarithmically.
 
 **Rejected.** Failing every record that overlaps a hung read. It could be readable, and the last copy.
 
-**Test.** `HungReadTest.ReuseOfHungSectorLeavesFewReadsPending` allows 10 pending reads in 30 reuses; there were 25.
+**Test.** `HungReadTest.ReuseOfHungSectorLeavesFewReadsPending` allows 10 pending reads in 30 reuses; there were 25. It is expected to miss the target of 4.
 The script still fails its own limit of 4 in 100 s: two runs had 6, against 9 before.

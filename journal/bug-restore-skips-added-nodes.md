@@ -25,3 +25,7 @@ with a later epoch than the restored record, or on an added host, now counts. So
 ## Costs
 
 Positions have a new field. A node that was added and removed on a branch without a source has to be named with `--lost-node`.
+
+## Still open
+
+`AddedNodeRestoreTest.LaterEpochOfTheRestoredBranchHidesNoLostLog` shows the unnoticed lost log as an expected failure. No fix was built.

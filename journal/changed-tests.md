@@ -209,8 +209,21 @@ Second readers (models) read the differences that they had not written. They ran
 | `ReadCacheRandomTest` | 80 seeds instead of 40, which no longer reached an injected error | A superset |
 | `test_format_versions.py` | The unsupported storage version is 4 | As strict |
 
-Nobody read `BackendFixture::find_stamp`, the ports of six reproducers, or the exemptions of the new `BranchesOf*` and
-`RepeatedRefusals*`. The first skips the requests of a volume that ends refused, which `FencedHostAcknowledgesNoWrite*` covers.
+Later changes had two more readers (models):
+
+| Test | Change | Verdict |
+|---|---|---|
+| `QuorumReturnsIf*`, the writers of `test_vhost_user.py` | [Setups that failed by chance](flaky-tests.md) | As strict, but no write of the latter lies within one block now |
+| Former expected failures of restore, migration and torn blocks | They became assertions | Stricter |
+| `EmptiedEtcdTest` | A directed test replaces a pinned seed | Accepted |
+| `TrimPointOfReturningCopy*`, `LossOfTheOtherCopyNeedsNoOperator` | One more fault reaches the drop; the old steps are `NextLeaseOfHolder*` | As strict |
+| `PaidRateMissTest` | It lasts through a checkpoint, with a higher limit | Stricter |
+| `BackendFixture::find_stamp` | It ignores the overwrite buffers | **Slightly weaker:** three checks would miss data that reached only those |
+| `BranchesOf*`, `RepeatedRefusals*` | Their exemptions | The second is sound. The first does not bound refusals, and a refused volume's fenced write hides its other violations |
+
+Nobody read the ports of ten reproducers, or the stricter target of `ReuseOfHungSector*`. `MoveUnderLoadTest.WritesRecover*` misses with
+about one seed in 24. One version of [a fix](bug-slow-link-livelocks-destage.md) moved that miss onto the default seed, and a shorter ping
+interval moved it off again without fixing it; `MoveUnderLoadMissTest` now shows it.
 
 The 487 directed simulations that take under a second also passed with `TWINBLK_TEST_SEED` from 2 to 25, at db99321.
 

@@ -77,5 +77,5 @@ random model test covered the lift, and [unverified-seal-discards-log](bug-unver
 after a rollback had been detected. Fixes that make something wait for evidence most often added a stall elsewhere.
 [rebuilt-bad-block-fails-reads](bug-rebuilt-bad-block-fails-reads.md) turned one error into a wait, and caused three such bugs.
 
-In the last batch, testers found six regressions in about 25 fixes. Five were corrected, and the fix of
-[busy-slow-mirror-is-kept](bug-busy-slow-mirror-is-kept.md) was reverted. Three of the six showed only on a slow link or device.
+In the last batch, testers found seven regressions in about 30 fixes. Six were corrected, and the fix of
+[busy-slow-mirror-is-kept](bug-busy-slow-mirror-is-kept.md) was reverted. Five of the seven showed only on a slow link or device.

@@ -1,4 +1,4 @@
-add_component(log LIBRARIES twinblk_io TEST_LIBRARIES twinblk_simulation)
+add_component(log LIBRARIES twinblk_io TEST_LIBRARIES twinblk_simulation twinblk_targets)
 
 add_executable(log_benchmark log_benchmark_main.cc)
 target_link_libraries(log_benchmark PRIVATE twinblk_log)

@@ -4,6 +4,7 @@
 
 #include "log/testing/assertions.h"
 #include "log/testing/log_harness.h"
+#include "targets/target_check.h"
 
 namespace twinblk::log_internal {
 namespace {
@@ -102,7 +103,8 @@ TEST_F(HungReadTest, ReuseOfHungSectorLeavesFewReadsPending) {
     hung_count += loop.get_time() - start_time >= 10s ? 1 : 0;
     ASSERT_TRUE(is_ok(trim_volume(2, sequence)));
   }
-  EXPECT_LE(hung_count, 10);
+  expect_at_most("hung_sector_reads_accumulate", hung_count, 4,
+                 ExpectedFailure{.regression_limit = 10});
 }
 
 TEST_F(HungReadTest, QueuedReadSucceeds) {

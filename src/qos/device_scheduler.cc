@@ -233,10 +233,19 @@ Future<Result<Buffer>> DeviceScheduler::read(std::uint64_t offset, std::uint64_t
   return read_by(loop_.get_time(), offset, size_bytes);
 }
 
+void DeviceScheduler::set_metadata_urgency(double urgency) {
+  if (std::exchange(metadata_urgency_, urgency) < 1 && urgency >= 1) {
+    metadata_clock_ = VirtualClock();
+    full_urgency_.notify_all();
+  }
+}
+
 Future<> DeviceScheduler::write_later(TimePoint start_time, std::uint64_t offset, BufferList data,
                                       Promise<Status> result) {
-  co_await loop_.sleep_until(start_time);
-  Future<Status> write = write_by(start_time + kWriteDelay, offset, std::move(data));
+  Future<> timer = loop_.sleep_until(start_time);
+  Future<> urgency = full_urgency_.wait();
+  co_await wait_for_any(timer, urgency);
+  Future<Status> write = write_by(std::min(start_time, loop_.get_time()) + kWriteDelay, offset, std::move(data));
   co_await wait_for_any(write);
   result.set_value(write.take_value());
 }

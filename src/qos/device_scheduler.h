@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/synchronization.h"
 #include "base/task_set.h"
 #include "base/virtual_clock.h"
 #include "io/device.h"
@@ -41,7 +42,8 @@ class DeviceScheduler final : public Device {
   void set_uncommitted_cost(std::uint64_t cost);
 
   // From 0 to 1. It raises the share of a busy device that unsynced metadata writes get.
-  void set_metadata_urgency(double urgency) { metadata_urgency_ = urgency; }
+  // Reaching 1 also starts the writes that were paced at a lower share.
+  void set_metadata_urgency(double urgency);
 
   // The price is current as of this call.
   const PriceController& update_price();
@@ -123,6 +125,7 @@ class DeviceScheduler final : public Device {
   double recent_overhead_ = 0;
   double metadata_urgency_ = 0;
   VirtualClock metadata_clock_;
+  Condition full_urgency_;
   Future<> next_poll_;
   TimePoint quota_timer_time_;
   Future<> quota_timer_;

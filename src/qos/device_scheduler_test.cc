@@ -49,6 +49,23 @@ TEST_F(DeviceSchedulerTest, CheckpointTakesOnlyItsShareOfASlowDeviceWithoutSpare
               15);
 }
 
+TEST_F(DeviceSchedulerTest, FullUrgencyStartsThePacedCheckpointWrites) {
+  device_.get_options().service_time = 1ms;
+  const Buffer page = Buffer::allocate_zeroed(kBlockSize);
+  std::vector<Future<Status>> writes(64);
+  {
+    TaskSet readers;
+    for (int index = 0; index < 64; ++index) {
+      readers.add_task(read_at_floor());
+    }
+    simulator_.run_for(1s);
+    std::ranges::generate(writes, [&] { return scheduler_.write(0, {page}, Durability::kVolatile); });
+  }
+  scheduler_.set_metadata_urgency(1);
+  simulator_.run_for(200ms);
+  EXPECT_EQ(std::ranges::count_if(writes, &Future<Status>::is_ready), 64);
+}
+
 TEST_F(DeviceSchedulerTest, PeriodicStallsOfTheThreadAreNoQuota) {
   loop_.get_process().set_cpu_model({});
   simulator_.run_until_ready(read_with_thread_stalls(20 * 200));

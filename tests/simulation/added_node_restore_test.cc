@@ -135,5 +135,30 @@ TEST_F(AddedNodeRestoreTest, FragmentFromBeforeTheBranchRefusesNoMovedVolume) {
   EXPECT_EQ(restore_backup(names)->refused_volumes_size(), 0);
 }
 
+TEST_F(AddedNodeRestoreTest, LaterEpochOfTheRestoredBranchHidesNoLostLog) {
+  ASSERT_OK(change_attachment(0, ""));
+  ASSERT_OK(change_attachment(1, ""));
+  simulator.run_for(30s);
+  stop_nodes({"host0", "host1", "storage1", "storage2", "storage3"});
+  take_backups();
+  ASSERT_OK(change_attachment(0, "host2"));
+  simulator.run_for(20s);
+  crash_nodes(NodeType::kHost);
+  crash_nodes(NodeType::kStorage);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  start_named_nodes({"host0", "host1", "storage1", "storage2", "storage3"});
+  cluster.permit_data_errors();
+  for (const char* host : {"host0", "", "host1", ""}) {
+    simulator.run_for(10s);
+    ASSERT_OK(change_attachment(0, host));
+  }
+  start_named_nodes({"storage0"});  // Its replica has the fragment on host2 and host3.
+  const auto response = restore_backup({"host2", "host3"});
+  ASSERT_OK(response.get_status());
+  expect_at_most("restore_misses_lost_log",
+                 std::ranges::count(response->refused_volumes(), "volume0") == 0 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 }  // namespace
 }  // namespace twinblk
