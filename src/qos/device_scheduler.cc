@@ -245,7 +245,8 @@ Future<> DeviceScheduler::write_later(TimePoint start_time, std::uint64_t offset
   Future<> timer = loop_.sleep_until(start_time);
   Future<> urgency = full_urgency_.wait();
   co_await wait_for_any(timer, urgency);
-  Future<Status> write = write_by(std::min(start_time, loop_.get_time()) + kWriteDelay, offset, std::move(data));
+  Future<Status> write =
+      write_by(std::min(start_time, loop_.get_time()) + kWriteDelay, offset, std::move(data));
   co_await wait_for_any(write);
   result.set_value(write.take_value());
 }

@@ -59,7 +59,8 @@ TEST_F(DeviceSchedulerTest, FullUrgencyStartsThePacedCheckpointWrites) {
       readers.add_task(read_at_floor());
     }
     simulator_.run_for(1s);
-    std::ranges::generate(writes, [&] { return scheduler_.write(0, {page}, Durability::kVolatile); });
+    std::ranges::generate(writes,
+                          [&] { return scheduler_.write(0, {page}, Durability::kVolatile); });
   }
   scheduler_.set_metadata_urgency(1);
   simulator_.run_for(200ms);

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -34,6 +35,17 @@ TEST_P(RandomScenarioTest, SeedRepeatsItsEventsExactly) {
     EXPECT_EQ(first.request_count, second.request_count) << "seed=" << seed;
     EXPECT_NE(first.trace_hash, other.trace_hash);
   }
+}
+
+// journal/bug-bad-sectors-fail-cache.md. Another schedule may not reach the bug.
+TEST(DamagedCacheTest, HealthRecoversWithoutARestart) {
+  spdlog::set_level(spdlog::level::off);
+  const Status status = run_random_scenario(/*seed=*/2165791).status;
+  if (!status.is_ok()) {
+    ASSERT_THAT(status.get_message(), testing::HasSubstr("the device completed no read"));
+  }
+  expect_at_most("bad_sectors_fail_cache", status.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
 }
 
 TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
