@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "io/event_loop.h"
+#include "proto/stripe_placement.pb.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "stripe/drive_store.h"
+#include "stripe/group_directory.h"
+
+namespace twinblk::stripe {
+
+// What the services of one server shard share. It outlives them.
+struct ServerContext {
+  EventLoop& loop;
+  RpcClient& rpc_client;
+  RpcServer& rpc_server;  // It is destroyed before the services.
+  GroupDirectory& groups;
+  std::map<DriveId, DriveStore*> drives;
+};
+
+// A part of a server shard. It registers its own methods and runs until it is destroyed.
+class ServerService {
+ public:
+  virtual ~ServerService() = default;
+
+  // Adds the groups that this service maintains on the drive `status.id()`.
+  virtual void describe_drive(proto::DriveStatus& status) const = 0;
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,1 @@
+add_component(stripe_volume LIBRARIES twinblk_backend twinblk_stripe TEST_LIBRARIES twinblk_simulation)
