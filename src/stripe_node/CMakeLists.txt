@@ -1,0 +1,2 @@
+add_component(stripe_node LIBRARIES twinblk_stripe twinblk_metadata twinblk_qos
+  TEST_LIBRARIES twinblk_simulation)
