@@ -87,12 +87,13 @@ Future<> CopyClient::query_host(std::string host, Query& query) const {
 }
 
 Future<Status> CopyClient::trim_copy(const std::string& host, Sequence sequence,
-                                     std::uint64_t incarnation) const {
+                                     std::uint64_t incarnation, RootVersion anchor) const {
   Message<proto::TrimLogRequest> request;
   request.body.set_volume_id(to_integer(volume_id_));
   request.body.set_lease_epoch(to_integer(lease_epoch_));
   request.body.set_sequence(to_integer(sequence));
   request.body.set_incarnation(incarnation);
+  encode_root_anchor(anchor, request.body);
   const auto response = co_await call<proto::EmptyResponse>(host, request, kControlCall);
   co_return response.get_status();
 }

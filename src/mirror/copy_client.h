@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "base/root_version.h"
 #include "mirror/copy_call_window.h"
 #include "mirror/copy_report.h"
 #include "mirror/copy_service.h"
@@ -79,9 +80,9 @@ class CopyClient {
   Future<CopyReports> probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
                                   Duration grace_period) const;
 
-  // `incarnation` is as in proto::TrimLogRequest.
+  // `incarnation` and `anchor` are as in proto::TrimLogRequest.
   Future<Status> trim_copy(const std::string& host, Sequence sequence,
-                           std::uint64_t incarnation = 0) const;
+                           std::uint64_t incarnation = 0, RootVersion anchor = {}) const;
 
  private:
   struct Query;

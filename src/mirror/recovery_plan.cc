@@ -270,6 +270,14 @@ Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const Cop
   return Sequence{trim_sequence};
 }
 
+RootVersion find_highest_anchor(const proto::VolumeRecord& record, const CopyReports& reports) {
+  RootVersion anchor = decode_root_anchor(record);
+  for (const auto& [host, report] : reports) {
+    anchor = merge_anchors(anchor, decode_root_anchor(report.body));
+  }
+  return anchor;
+}
+
 SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
                                   Sequence last_sequence) {
   return {std::max(trim_sequence + 1, Sequence{fragment.first_sequence()}),
@@ -290,6 +298,7 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
                                    Sequence known_committed) {
   RecoveryPlan plan;
   plan.trim_sequence = find_highest_trim_sequence(record, reports);
+  plan.anchor = find_highest_anchor(record, reports);
   plan.last_sequence = get_last_sealed_sequence(record);
   if (const proto::Fragment* open = find_open_fragment(record)) {
     const std::optional<Sequence> end =

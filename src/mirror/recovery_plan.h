@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/root_version.h"
 #include "base/status.h"
 #include "mirror/copy_report.h"
 #include "proto/control.pb.h"
@@ -13,6 +14,7 @@ namespace twinblk {
 // What a new lease holder may conclude from the copies that it has fenced.
 struct RecoveryPlan {
   Sequence trim_sequence{};
+  RootVersion anchor;        // See find_highest_anchor().
   Sequence last_sequence{};  // The end of the log; the open fragment is sealed here (I7).
   // The previous owner may serve reads until then, so the fragment is sealed no earlier (I6).
   TimePoint earliest_seal_time;
@@ -43,6 +45,9 @@ proto::UpdateLeaseRequest make_tail_resolution(const proto::VolumeRecord& record
 
 // I13: a volume's trim point is the maximum over its record and its copies.
 Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const CopyReports& reports);
+
+// B5: merges the anchors of the record and of all reports.
+RootVersion find_highest_anchor(const proto::VolumeRecord& record, const CopyReports& reports);
 
 // The fragment's kept records above `trim_sequence`. An open fragment ends at `last_sequence`.
 SequenceRange get_untrimmed_range(const proto::Fragment& fragment, Sequence trim_sequence,
