@@ -1,0 +1,1 @@
+add_component(stripe_client LIBRARIES twinblk_qos twinblk_stripe TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,1 @@
+add_component(stripe_repair LIBRARIES twinblk_stripe_client)
