@@ -1,6 +1,10 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/future.h"
@@ -12,6 +16,14 @@ namespace twinblk::stripe {
 
 inline ErasureCode get_code(const proto::StripeGroup& group) {
   return {group.data_count(), group.parity_count()};
+}
+
+// A member stores each of its groups, as a serialized proto::StripeGroup, in the DriveStore record
+// with this key. The managers rebuild the table from those records.
+inline constexpr std::string_view kGroupRecordPrefix = "group/";
+
+inline std::string make_group_record_key(GroupId group_id) {
+  return fmt::format("{}{:016x}", kGroupRecordPrefix, to_integer(group_id));
 }
 
 // The cluster's free space, as a manager last reported it (B8).
@@ -35,6 +47,9 @@ class GroupDirectory {
   // Starts an update from the server of a drive that is known to have a newer group.
   virtual void request_refresh_from(DriveId drive_id) = 0;
   virtual Future<> wait_for_change() = 0;
+  // States that an operation cannot proceed because the drive does not answer. Repeat it about
+  // every 250 ms while that lasts; the managers then suspend the drive.
+  virtual void report_slow_drive(DriveId /*drive_id*/) {}
 
   // These return null for an unknown id.
   virtual const proto::StripeGroup* find_group(GroupId group_id) const = 0;

@@ -1,0 +1,2 @@
+add_component(stripe_placement LIBRARIES twinblk_stripe twinblk_metadata
+  TEST_LIBRARIES twinblk_simulation)

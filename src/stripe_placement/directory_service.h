@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "stripe/server_context.h"
+#include "stripe_placement/group_cache.h"
+
+namespace twinblk::stripe {
+
+// A server shard's part in the placement: it passes its copy of the table on, refreshes it at a
+// manager's request, lists the groups that its drives store, and probes other servers. `cache` is
+// context.groups.
+std::unique_ptr<ServerService> start_directory_service(ServerContext& context, GroupCache& cache);
+
+}  // namespace twinblk::stripe
