@@ -59,6 +59,7 @@ class FileDevice final : public Device {
   }
 
   std::uint64_t get_size_bytes() const override { return size_bytes_; }
+  bool has_atomic_sectors() const override { return mapping_ == nullptr; }
 
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override {
     if (Status status = validate_range(offset, size_bytes); !status.is_ok()) {

@@ -72,6 +72,11 @@ void store_mapped_bytes(void* destination, const void* source, std::size_t size_
     return;
   }
 #endif
+  // memcpy() may store the start last.
+  if (size_bytes >= sizeof(std::uint64_t)) {
+    std::memcpy(destination, source, sizeof(std::uint64_t));
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
   std::memcpy(destination, source, size_bytes);
 }
 

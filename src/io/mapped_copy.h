@@ -39,7 +39,7 @@ class MappedAccess {
 
 // Copies to a shared file mapping while a MappedAccess exists. The destination bypasses the
 // processor's caches, as it would with a real device. Other threads and processes may not see it
-// before finish_mapped_stores().
+// before finish_mapped_stores(). The first 8 bytes are stored first.
 void store_mapped_bytes(void* destination, const void* source, std::size_t size_bytes);
 void finish_mapped_stores();
 

@@ -37,6 +37,7 @@ class ThrottledDevice final : public Device {
   std::optional<BackingSpace> get_backing_space() const override {
     return device_->get_backing_space();
   }
+  bool has_atomic_sectors() const override { return device_->has_atomic_sectors(); }
 
  private:
   TimePoint reserve_service_time(std::uint64_t size_bytes);
