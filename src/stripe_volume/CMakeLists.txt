@@ -1,1 +1,2 @@
-add_component(stripe_volume LIBRARIES twinblk_backend twinblk_stripe TEST_LIBRARIES twinblk_simulation)
+add_component(stripe_volume LIBRARIES twinblk_stripe
+  TEST_LIBRARIES twinblk_simulation twinblk_stripe_fakes)

@@ -22,6 +22,11 @@ struct VolumeOptions {
   std::shared_ptr<MapMemory> memory;
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
+  // Zeroes below this block index are stored, since they hide a parent's data. Other zeroes remove
+  // their blocks from the map, which then reports them as unwritten.
+  std::uint64_t parent_block_count = 0;
+  // The period over which a volume counts as idle, and the longest delay of a checkpoint.
+  Duration idle_interval = std::chrono::minutes(5);
 };
 
 // What a completed commit states.
@@ -31,8 +36,17 @@ struct CommitState {
   Sequence acknowledged_sequence{};
 };
 
+// A hash of every entry of a committed map: its address, location and checksum.
+struct MapDigest {
+  RootVersion version;
+  std::uint64_t value = 0;
+
+  bool operator==(const MapDigest&) const = default;
+};
+
 struct VolumeUsage {
-  std::uint64_t live_bytes = 0;    // Of guest blocks.
+  // Of guest blocks. A block that was overwritten or discarded counts until the next checkpoint.
+  std::uint64_t live_bytes = 0;
   std::uint64_t stored_bytes = 0;  // Of all pages of the live stripes.
   std::uint64_t raw_bytes = 0;     // The same with parity and padding.
   std::uint64_t stripe_count = 0;
@@ -72,6 +86,9 @@ class StripeVolume {
   virtual Future<Status> collect_before_release() = 0;
 
   virtual VolumeUsage get_usage() const = 0;
+
+  // For comparison with CheckReport::map_digest. It reads the whole map, and commits wait for it.
+  virtual Future<Result<MapDigest>> compute_map_digest() = 0;
 };
 
 // Completes once the root is acquired, with the errors of RootRegister::acquire_root(). The map

@@ -1,0 +1,1 @@
+add_component(stripe_fakes LIBRARIES twinblk_stripe)
