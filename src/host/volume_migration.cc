@@ -161,7 +161,6 @@ Future<> VolumeMigration::move_volume() {
     transition.set_expected_epoch(handover->released_epoch);
     transition.set_last_sequence(to_integer(handover->index.get_committed_sequence()));
     transition.mutable_tail()->set_first_sequence(transition.last_sequence() + 1);
-    transition.set_hides_pending_tails(true);
     transition.mutable_copies()->Add(handover->copies.begin(), handover->copies.end());
     request.set_trim_sequence(to_integer(handover->index.get_destaged_sequence()));
   }
@@ -265,7 +264,6 @@ Result<Message<proto::PullChangesResponse>> VolumeMigration::pull_changes(
     return make_error(ErrorCode::kFailedPrecondition, "{} has no open fragment of volume {}",
                       context_.identity.host(), metadata_.get_record().name());
   }
-  RETURN_IF_ERROR(validate_log_support(metadata_.get_record(), request.supports_dropped_records()));
   Message<proto::PullChangesResponse> response;
   response.body.set_guest_size_bytes(metadata_.get_guest_size_bytes());
   response.body.set_lease_epoch(to_integer(session->get_lease_epoch()));

@@ -50,7 +50,6 @@ class ActiveManager final : public Manager {
         services_{context_, placement_, *backend_, options.has_metadata_replicas} {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
-    context_.replicas.get_polled_replicas().register_method(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));

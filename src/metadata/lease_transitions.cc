@@ -176,13 +176,14 @@ Status reconfigure_log(proto::VolumeRecord& record, const Request& request,
   }
   RETURN_IF_ERROR(validate_copies(transition.copies(), find_rack));
   for (proto::Fragment& sealed : *record.mutable_fragments()) {
-    if (transition.hides_pending_tails() && has_pending_tail(record, sealed)) {
+    if (has_pending_tail(record, sealed)) {
       sealed.mutable_tail()->set_hidden_through_epoch(record.epoch());
     }
   }
   proto::Fragment& fragment = *record.add_fragments();
   fragment.set_epoch(record.epoch());
   record.set_last_fragment_epoch(record.epoch());
+  record.clear_last_fragment_revision();
   fragment.set_first_sequence(transition.last_sequence() + 1);
   *fragment.mutable_copies() = transition.copies();
   *fragment.mutable_owner() = request.caller();
@@ -360,12 +361,6 @@ Sequence get_last_kept_sequence(const proto::Fragment& fragment) {
   return Sequence{fragment.last_sequence() - fragment.dropped_record_count()};
 }
 
-bool has_dropped_records(const proto::VolumeRecord& record) {
-  return std::ranges::any_of(record.fragments(), [](const proto::Fragment& fragment) {
-    return fragment.dropped_record_count() > 0;
-  });
-}
-
 bool has_unresolved_tail(const proto::Fragment& fragment) {
   return fragment.has_tail() && fragment.tail().first_sequence() <= fragment.last_sequence();
 }
@@ -484,27 +479,8 @@ bool remove_outdated_copies(Request& request, const proto::VolumeView& view) {
   return true;
 }
 
-Status validate_log_support(const proto::VolumeRecord& record, bool supports_dropped_records) {
-  if (!supports_dropped_records && has_dropped_records(record)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume={} needs an upgraded host until its dropped records are destaged",
-                      record.name());
-  }
-  const proto::Fragment* open = find_open_fragment(record);
-  if (!supports_dropped_records && open != nullptr && open->has_observed_last_sequence() &&
-      !open->is_rollback_risk_accepted()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume={} needs an upgraded host until fragment_epoch={} is sealed",
-                      record.name(), open->epoch());
-  }
-  return {};
-}
-
 Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
                           const RackLookup& find_rack) {
-  if (request.has_acquire() || request.migration_step().phase() == proto::Migration::MOVED) {
-    RETURN_IF_ERROR(validate_log_support(record, request.supports_dropped_records()));
-  }
   if (request.has_migration_step()) {
     return advance_migration(record, request, find_rack);
   }

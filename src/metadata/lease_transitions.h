@@ -34,7 +34,6 @@ Sequence get_last_sealed_sequence(const proto::VolumeRecord& record);
 
 // The end of a sealed fragment without its dropped records.
 Sequence get_last_kept_sequence(const proto::Fragment& fragment);
-bool has_dropped_records(const proto::VolumeRecord& record);
 // True if the fragment ends in records that one of its copies may never have had.
 bool has_unresolved_tail(const proto::Fragment& fragment);
 // True if the fragment has an unresolved tail that no second host has taken.
@@ -74,11 +73,6 @@ bool requires_silent_holder(const proto::VolumeRecord& record,
 // opens a fragment on one, this removes its copies, so that it only seals. Returns true in that
 // case.
 bool remove_outdated_copies(proto::UpdateLeaseRequest& request, const proto::VolumeView& view);
-
-// I7: a host of an earlier release would miss dropped records, or serve them from a copy that has
-// returned. So it gets neither the lease nor the index before they are destaged. It also ignores
-// the observed end of an open fragment.
-Status validate_log_support(const proto::VolumeRecord& record, bool supports_dropped_records);
 
 // Fails with kConflict for an outdated expected_epoch and kFenced if the caller lost the lease.
 // After a failure `record` is unspecified.

@@ -104,20 +104,6 @@ TEST_F(LeaseTransitionsTest, ReplacementOfCopiesAppliesOnlyToExpectedRevision) {
   EXPECT_EQ(apply_request(request), ErrorCode::kConflict);
 }
 
-TEST_F(LeaseTransitionsTest, EarlierReleaseGetsNoLeaseWhileOpenFragmentNeedsItsObservedEnd) {
-  proto::UpdateLeaseRequest request = create_request();
-  request.mutable_set_observed_end()->set_fragment_epoch(record_.fragments(0).epoch());
-  request.mutable_set_observed_end()->set_last_sequence(7);
-  ASSERT_EQ(apply_request(request), ErrorCode::kOk);
-  ASSERT_EQ(acquire_lease("b1"), ErrorCode::kFailedPrecondition);
-  const proto::VolumeRecord unsealed = record_;
-  ASSERT_EQ(reconfigure_log(7, {}), ErrorCode::kOk);
-  EXPECT_EQ(acquire_lease("b1"), ErrorCode::kOk);
-  record_ = unsealed;
-  abandon_host(record_, "a1");
-  EXPECT_EQ(acquire_lease("b1"), ErrorCode::kOk);
-}
-
 TEST_F(LeaseTransitionsTest, PreviousHolderIsFenced) {
   const proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
   ASSERT_EQ(acquire_lease("b1"), ErrorCode::kOk);
@@ -205,21 +191,22 @@ TEST(FragmentTailTest, TailIsNotPendingAfterOwnerOfEarlierReleaseCouldReadIt) {
   sealed.set_is_sealed(true);
   sealed.mutable_tail()->set_first_sequence(8);
   sealed.mutable_tail()->set_is_copy_pending(true);
-  const auto open_fragment = [&](bool hides_pending_tails) {
+  const auto open_fragment = [&] {
     proto::UpdateLeaseRequest request;
     proto::UpdateLeaseRequest::Reconfigure& transition = *request.mutable_reconfigure();
     transition.set_expected_epoch(record.epoch());
     transition.set_last_sequence(9);
     transition.add_copies()->set_host("host0");
     transition.add_copies()->set_host("host1");
-    transition.set_hides_pending_tails(hides_pending_tails);
     EXPECT_TRUE(
         apply_lease_update(record, request, [](const std::string& host) { return host; }).is_ok());
     return has_pending_tail(record, record.fragments(0));
   };
-  EXPECT_TRUE(open_fragment(true));
-  EXPECT_FALSE(open_fragment(false));
-  EXPECT_FALSE(open_fragment(true));
+  EXPECT_TRUE(open_fragment());
+  // Commit 200f777 opened a fragment without raising hidden_through_epoch.
+  sealed.mutable_tail()->clear_hidden_through_epoch();
+  EXPECT_FALSE(has_pending_tail(record, sealed));
+  EXPECT_FALSE(open_fragment());
 }
 
 TEST(FragmentTailTest, RepeatedSealOfEmptyFragmentKeepsTailOfPredecessor) {

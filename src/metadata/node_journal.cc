@@ -184,7 +184,6 @@ void NodeJournal::record_update(proto::JournalUpdate update) {
   if (!update.has_position()) {
     *update.mutable_position() = position_;
   }
-  convert_legacy_refusal(update);
   apply_update(update);
   needs_replacement_ = needs_replacement_ || unwritten_frames_.size() > kMaxUnwrittenBytes;
   if (!needs_replacement_) {

@@ -50,7 +50,6 @@ Future<Status> NodeJournal::sync_with_manager(Endpoint manager) {
   if (options_.keeps_replica) {
     const Revision revision = needs_complete_replica_ ? 0 : replica_position_.revision();
     request.set_replica_revision(std::max(revision, replica_pages_.next_revision()));
-    request.set_accepts_pages(true);
   }
   const CallOptions options{.timeout = sync_timeout_};
   const auto response =
@@ -185,7 +184,6 @@ proto::RestoreReportRequest NodeJournal::make_report() const {
   proto::RestoreReportRequest report = describe_contents();
   report.set_shard_index(shard_index_);
   report.set_incarnation(is_registered_ ? incarnation_ : 0);
-  report.set_keeps_former_reports(true);
   for (const auto& [restore_id, contents] : former_contents_) {
     (*report.mutable_former_reports())[restore_id] = contents.report;
   }
@@ -208,7 +206,6 @@ Future<> NodeJournal::send_report(Endpoint manager) {
     has_lost_registration_ = true;
     registration_lost_.notify_all();
   }
-  const bool accepts_pages = response->body.accepts_pages();
   const std::uint64_t refusal_id = response->body.refusal_id();
   Revision revision = 0;
   for (bool has_page = response->body.needs_replica(); has_page;) {
@@ -219,8 +216,7 @@ Future<> NodeJournal::send_report(Endpoint manager) {
     const MetadataReplica& replica = refusal_id != 0 ? former->second.replica : replica_;
     const proto::MetadataPosition& position =
         refusal_id != 0 ? former->second.report.replica_position() : replica_position_;
-    const proto::MetadataSnapshot page =
-        accepts_pages ? replica.make_page(position, revision) : replica.make_snapshot(position, 0);
+    const proto::MetadataSnapshot page = replica.make_page(position, revision);
     response = co_await rpc_client_.call<proto::RestoreReportResponse>(
         manager, report, kTransferCall, encode_payload(page));
     revision = page.next_revision();

@@ -269,9 +269,15 @@ Future<> ClientConnection::monitor_stream() {
       co_await wait_for_any(receive_task_, timer, probe_needed);
     }
   }
-  const Status cause = receive_task_.take_value();
+  Status cause = receive_task_.take_value();
   if (reader_->get_received_bytes() == 0 || cause.get_code() == ErrorCode::kUnsupported) {
     declining_expiry_ = connect_time + kDecliningDuration;
+  }
+  if (reader_->get_received_bytes() == 0) {
+    cause = make_error(cause.get_code(),
+                       "{} before the first response. The peer is starting or stopping, or runs "
+                       "another release; {}",
+                       cause, kUpgradeAdvice);
   }
   if (is_protocol_error(cause)) {
     spdlog::error("closing the RPC connection to peer={} address={}: {}", endpoint_.name,

@@ -30,8 +30,9 @@ Status validate_header(const FrameHeader& header, FrameKind expected_kind) {
                       header.magic.value(), kFrameMagic);
   }
   if (header.version != kFrameVersion) {
-    return make_error(ErrorCode::kUnsupported, "RPC frame has version={}, expected {}",
-                      header.version.value(), kFrameVersion);
+    return make_error(ErrorCode::kUnsupported,
+                      "RPC frame has version={}, expected {}: the peer runs another release; {}",
+                      header.version.value(), kFrameVersion, kUpgradeAdvice);
   }
   if (header.header_checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::kCorruption,

@@ -22,7 +22,11 @@ inline constexpr std::uint64_t kMaxRpcPayloadBytes = 64 * kMiB;
 namespace rpc {
 
 inline constexpr std::uint32_t kFrameMagic = 0x50524254;  // "TBRP"
-inline constexpr std::uint16_t kFrameVersion = 2;
+inline constexpr std::uint16_t kFrameVersion = 3;
+// For the errors that a peer with another version causes.
+inline constexpr std::string_view kUpgradeAdvice =
+    "to upgrade, stop every manager, restart every storage node and host with the new release, and "
+    "then start the managers (see Upgrade in docs/operations.md)";
 
 enum class FrameKind : std::uint8_t { kRequest = 1, kResponse = 2 };
 

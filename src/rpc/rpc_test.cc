@@ -285,6 +285,28 @@ TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnection) {
   EXPECT_EQ(wait_for_code(std::move(held)), ErrorCode::kOk);
 }
 
+TEST_F(RpcTest, FrameOfVersion2IsRefusedWithTheUpgradeStep) {
+  const std::unique_ptr<Stream> stream =
+      *simulator_.run_until_ready(client_network_.connect(endpoint_));
+  Buffer bytes = rpc::encode_status_frame(1, 1, {}).header_and_body;
+  reinterpret_cast<rpc::FrameHeader*>(bytes.get_mutable_bytes().data())->version = 2;
+  rpc::FrameReader reader(*stream, rpc::FrameKind::kResponse);
+  reader.add_input(bytes);
+  EXPECT_THAT(std::string(reader.parse_frame().get_status().get_message()),
+              HasSubstr("version=2, expected 3: the peer runs another release; to upgrade, stop"));
+}
+
+TEST_F(RpcTest, PeerThatClosesWithoutAResponseIsReportedWithTheUpgradeStep) {
+  server_.reset();
+  const std::unique_ptr<Listener> listener = *server_network_.listen(endpoint_.address);
+  Future<TextResult> call = start_call("a");
+  std::unique_ptr<Stream> stream = simulator_.run_until_ready(listener->accept());
+  ASSERT_TRUE(simulator_.run_until_ready(stream->receive()).is_ok());
+  stream.reset();
+  EXPECT_THAT(std::string(simulator_.run_until_ready(call).get_status().get_message()),
+              HasSubstr("runs another release; to upgrade, stop every manager"));
+}
+
 TEST_F(RpcTest, UnparsableBodyGetsAnErrorResponse) {
   const Result<rpc::Frame> response = exchange_modified_frame([](auto& header, auto body) {
     std::ranges::fill(body, std::byte{0xff});

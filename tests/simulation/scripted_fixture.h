@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,6 +12,12 @@
 #include "simulation/scenario_fixture.h"
 
 namespace twinblk {
+
+inline bool has_dropped_records(const proto::VolumeRecord& record) {
+  return std::ranges::any_of(record.fragments(), [](const proto::Fragment& fragment) {
+    return fragment.dropped_record_count() > 0;
+  });
+}
 
 // Issues the requests that a test names, on its host's event loop. Every block is filled with one
 // byte value. A Future never completes if the export ends first.

@@ -206,30 +206,6 @@ TEST_F(PendingTailTest, VolumeServesAfterPlannedRestartOfSurvivor) {
   expect_contents(*new_owner, 1);
 }
 
-// A host of the previous release ignores Fragment.dropped_record_count.
-TEST_F(PendingTailTest, EarlierReleaseRecoversLogOnlyAfterDestageOfDroppedTail) {
-  cluster->get_fabric().set_isolated(mirror->name, false);
-  ASSERT_EQ(read_block(*new_owner, kTailBlock), 1);
-  ASSERT_OK(prepare_migration(*mirror));
-  const auto take_lease = [this](const SimulatedNode& host) {
-    proto::VolumeRecord record = read_record();
-    proto::UpdateLeaseRequest request;
-    request.mutable_caller()->set_host(host.name);
-    if (&host == new_owner) {
-      request.mutable_acquire()->set_expected_epoch(record.epoch());
-    } else {
-      request.mutable_migration_step()->set_migration_id(record.migration().id());
-      request.mutable_migration_step()->set_phase(proto::Migration::MOVED);
-    }
-    return apply_lease_update(record, request, {});
-  };
-  EXPECT_EQ(take_lease(*new_owner).get_code(), ErrorCode::kFailedPrecondition);
-  EXPECT_EQ(take_lease(*mirror).get_code(), ErrorCode::kFailedPrecondition);
-  expect_contents(*new_owner, 1);
-  ASSERT_OK(take_lease(*new_owner));
-  ASSERT_OK(take_lease(*mirror));
-}
-
 TEST_F(PendingTailTest, CrashedSurvivorDoesNotDropTail) {
   cluster->crash_node(*mirror, CrashMode::kProcessKill);
   cluster->get_fabric().set_isolated(mirror->name, false);

@@ -97,7 +97,6 @@ Future<Result<proto::PullChangesResponse>> MigrationReplica::pull_changes(bool s
   request.set_stream_id(stream_id_);
   request.set_applied_sequence(to_integer(index_.get_committed_sequence()));
   request.set_should_release(should_release);
-  request.set_supports_dropped_records(true);
   // An idle claim would narrow the windows of the shard's volumes.
   if (!is_hot_set_complete_ || context_.loop.get_time() < claim_end_time_) {
     request.set_window_bytes(context_.transport.local_service.claim_transfer_window(

@@ -47,7 +47,6 @@ Future<Result<proto::VolumeRecord>> reconfigure_log(LeaseScope& scope, const Dir
                                                     const std::vector<proto::Copy>& copies) {
   proto::UpdateLeaseRequest request;
   auto& reconfigure = *request.mutable_reconfigure();
-  reconfigure.set_hides_pending_tails(true);
   reconfigure.set_expected_epoch(scope.metadata.get_record().epoch());
   reconfigure.set_last_sequence(to_integer(index.get_committed_sequence()));
   reconfigure.mutable_copies()->Add(copies.begin(), copies.end());

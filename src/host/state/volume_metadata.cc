@@ -64,7 +64,6 @@ Future<Result<proto::VolumeRecord>> VolumeMetadata::update_lease(
     proto::UpdateLeaseRequest request) {
   request.set_volume_id(record_.id());
   *request.mutable_caller() = context_.identity;
-  request.set_supports_dropped_records(true);
   const auto view = co_await context_.manager.call<proto::VolumeView>(request, kUpdateTimeout);
   if (!view.is_ok()) {
     spdlog::debug("volume={}: lease update failed: {}", record_.name(), view.get_status());

@@ -8,7 +8,6 @@
 
 #include "base/probe.h"
 #include "manager/restore/plan_writer.h"
-#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {
@@ -68,45 +67,6 @@ std::set<std::string> list_required_nodes(const proto::MetadataSnapshot& backup,
   return names;
 }
 
-// A node of an earlier release discards its journal when it learns of a new generation.
-Status validate_evidence_is_kept(const RestorePlan& plan, const RestoreReports& reports,
-                                 const std::set<std::string>& lost_nodes) {
-  const Generation& generation = plan.history.generation;
-  for (const auto& [shard, report] : reports) {
-    if (generation.is_unproven() && !report.keeps_former_reports() &&
-        report.position().cluster_id() == generation.cluster_id() &&
-        !lost_nodes.contains(shard.first)) {
-      return make_error(ErrorCode::kTimeout,
-                        "the records are not proven to be current, and node {} runs an earlier "
-                        "release, which would discard what a later restore needs to prove them. "
-                        "Start any absent storage nodes, or upgrade every host and storage node",
-                        shard.first);
-    }
-  }
-  return {};
-}
-
-// A storage node of an earlier release would serve an unproven group, and erase the groups that the
-// map does not give it.
-Status validate_devices_are_merged(const RestorePlan& plan, const RestoreReports& reports,
-                                   const std::set<std::string>& lost_nodes) {
-  const proto::PlacementMap map = read_map(plan.values);
-  if (!placement::has_unproven_group(map)) {
-    return {};
-  }
-  for (const proto::PlacementShard& shard : map.shards()) {
-    const auto report = reports.find({shard.node_name(), shard.shard_index()});
-    if (report != reports.end() && !report->second.keeps_former_reports() &&
-        !lost_nodes.contains(shard.node_name())) {
-      return make_error(ErrorCode::kTimeout,
-                        "the placement map may be outdated, and node {} runs an earlier release, "
-                        "which would erase data that the map lacks. Upgrade every storage node",
-                        shard.node_name());
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 void MetadataRestorer::register_methods(RpcServer& server) {
@@ -154,9 +114,6 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   CO_RETURN_IF_ERROR(store_.check_state());
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   *response.body.mutable_position() = store_.sign_position(request.body.position());
-  if (request.body.has_replica_revision() && !request.body.accepts_pages()) {
-    context_.replicas.get_polled_replicas().record_poll(peer.name, request.body);
-  }
   if (request.body.has_replica_revision() &&
       context_.cache.get_replica_keepers().get_recipients().contains(peer.name) &&
       request.body.replica_revision() < store_.get_history().revision) {
@@ -167,9 +124,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
       revision = 0;
     }
     response.body.set_key_count(replica.get_key_count());
-    response.payload =
-        encode_payload(request.body.accepts_pages() ? replica.make_page(position, revision)
-                                                    : replica.make_snapshot(position, revision));
+    response.payload = encode_payload(replica.make_page(position, revision));
   }
   co_return response;
 }
@@ -228,7 +183,6 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
   } else if (session_->needed_replicas.contains(shard) && now >= session_->next_transfer_time) {
     session_->next_transfer_time = now + kTransferInterval;
     response.body.set_needs_replica(true);
-    response.body.set_accepts_pages(true);
     const std::uint64_t refusal_id = to_integer(session_->needed_replicas.at(shard));
     if (lists_refusal(session_->sources.get_reports(Evidence::kCurrent).at(shard).position(),
                       refusal_id)) {
@@ -377,9 +331,6 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
     plan = make_plan(command, *former_plans);
     CO_RETURN_IF_ERROR(plan);
   }
-  const RestoreReports& reports = session_->sources.get_reports(Evidence::kCurrent);
-  CO_RETURN_IF_ERROR(validate_evidence_is_kept(*plan, reports, command.lost_nodes));
-  CO_RETURN_IF_ERROR(validate_devices_are_merged(*plan, reports, command.lost_nodes));
   session_->unregistered_shards = plan->unregistered_shards;
   for (const auto& [node_name, shard_index] : plan->unregistered_shards) {
     if (!command.lost_nodes.contains(node_name)) {

@@ -68,12 +68,6 @@ class KeeperPoll {
       if (status.is_ok()) {
         count_response(endpoint.name, *response);
       }
-    } else if (response.get_status().get_code() == ErrorCode::kUnsupported) {
-      // During an upgrade, it reports its position and fetches changes only in its own requests.
-      const Revision revision = co_await context_.replicas.get_polled_replicas().find_revision(
-          endpoint.name, request_.revision());
-      durable_revisions_[endpoint.name] = std::min(revision, request_.revision());
-      witnessed_revisions_[endpoint.name] = durable_revisions_[endpoint.name];
     }
     ++ended_count_;
     call_ended_.notify_all();

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "manager/restore/polled_replicas.h"
 #include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
 
@@ -36,7 +35,6 @@ class ReplicaQuorum {
   Future<std::vector<std::string>> list_lagging_replicas();
   // Changes the KeeperConfiguration whenever other keepers are selected. It never completes.
   Future<> change_keepers_continuously();
-  PolledReplicas& get_polled_replicas() { return polled_replicas_; }
 
  private:
   // `entry` is that of kKeepersKey. Returns false, and updates it, if the keepers have changed.
@@ -46,7 +44,6 @@ class ReplicaQuorum {
   Future<Status> repeat_rounds(Revision revision, const Revision& reached_revision);
 
   ManagerContext& context_;
-  PolledReplicas polled_replicas_{context_};
   Revision durable_revision_ = 0;    // In a write quorum of the replicas.
   Revision confirmed_revision_ = 0;  // Seen before a write quorum had a valid position.
   std::map<std::string, Revision> stored_revisions_;  // By name. No entry is erased.

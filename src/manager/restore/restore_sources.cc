@@ -4,10 +4,8 @@
 #include <ranges>
 #include <tuple>
 
-#include "manager/restore/polled_replicas.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
-#include "metadata/legacy_refusal.h"
 #include "metadata/metadata_replica.h"
 
 namespace twinblk {
@@ -45,11 +43,11 @@ void record_diverged_terms(const MetadataHistory& other, MetadataHistory& histor
   }
 }
 
-// A node command and an accepted loss write other keys too.
+// A node command and an accepted loss write other keys too. Commit 1e356d5 stored polled-replicas/.
 bool changes_without_command(std::string_view key) {
   return key.starts_with(kHistoryKeyPrefix) || key.starts_with(kMarkKeyPrefix) ||
          key.starts_with(kNodeKeyPrefix) || key.starts_with("placement/") ||
-         key == "node-version" || key.starts_with(kPolledReplicaKeyPrefix);
+         key == "node-version" || key.starts_with("polled-replicas/");
 }
 
 // The replica may show a branch that the position, in a term after the source's end, does not.
@@ -201,7 +199,6 @@ Status RestoreSources::add_report(const ReportingShard& shard, proto::RestoreRep
                       shard.first);
   }
   report_times_[shard] = now;
-  add_legacy_refusal(*report.mutable_position());
   const auto accept_positions = [this](proto::RestoreReportRequest& accepted) {
     add_reported_history(accepted.position());
     if (accepted.replica_position().cluster_id() != cluster_id_) {

@@ -48,7 +48,7 @@ bool is_position_accepted(const MetadataHistory& history, const proto::MetadataP
       position.restore_id() == generation.restore_id()) {
     return true;  // The node reported to the restore.
   }
-  // It may run an earlier release, which would discard a journal that may lift the refusals.
+  // The node missed the refusal, and the restore that admits it needs its journal for the lift.
   if (generation.is_unproven() && position.generation() < generation.generation() &&
       position.cluster_id() != 0 && !position.is_unproven()) {
     return false;
