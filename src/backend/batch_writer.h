@@ -6,13 +6,15 @@
 
 #include "backend/backend.h"
 #include "backend/completed_writes.h"
-#include "backend/congestion_table.h"
 #include "backend/write_router.h"
 #include "base/synchronization.h"
 #include "placement/placement_cache.h"
+#include "qos/congestion_table.h"
 #include "qos/volume_pacer.h"
 
 namespace twinblk::backend {
+
+using qos::CongestionTable;
 
 // What the readers and writers of one Backend share. It outlives their Futures.
 struct ClientContext {

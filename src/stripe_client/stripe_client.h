@@ -10,7 +10,7 @@
 
 namespace twinblk::stripe {
 
-struct ClientContext;
+struct StripeClientContext;
 
 // A StripeStore whose requests are paced with its volume (B12).
 class PacedStripeStore : public StripeStore {
@@ -34,7 +34,7 @@ class StripeClient {
   std::unique_ptr<PacedStripeStore> open_store(VolumeId volume_id, Epoch epoch);
 
  private:
-  std::unique_ptr<ClientContext> context_;
+  std::unique_ptr<StripeClientContext> context_;
 };
 
 }  // namespace twinblk::stripe

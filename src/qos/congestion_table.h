@@ -7,7 +7,7 @@
 #include "qos/signals.h"
 #include "qos/volume_pacer.h"
 
-namespace twinblk::backend {
+namespace twinblk::qos {
 
 // A host's view of congestion: the latest signal of each storage shard, and its own price for
 // the queues between its volumes and all of them.
@@ -15,25 +15,26 @@ class CongestionTable {
  public:
   struct Response {
     std::uint32_t shard_id = 0;
-    qos::Congestion congestion;
-    qos::Traffic traffic = qos::Traffic::kRead;
-    double cost = 0;  // As for qos::VolumePacer::record_response().
+    Congestion congestion;
+    Traffic traffic = Traffic::kRead;
+    double cost = 0;  // As for VolumePacer::record_response().
     Duration latency{};
   };
 
-  void record_response(const Response& response, qos::VolumePacer& pacer, TimePoint now);
+  void record_response(const Response& response, VolumePacer& pacer, TimePoint now);
+  // For a response whose latency says nothing about the volumes' floors.
+  void record_signal(std::uint32_t shard_id, Congestion congestion, TimePoint now);
   // Accounts for a request to `shard_id`, and returns `tag` with this host's view of the latency.
-  qos::RequestTag complete_tag(std::uint32_t shard_id, double cost, qos::RequestTag tag,
-                               TimePoint now);
+  RequestTag complete_tag(std::uint32_t shard_id, double cost, RequestTag tag, TimePoint now);
 
-  qos::Congestion get_congestion(std::uint32_t shard_id, TimePoint now) const;
+  Congestion get_congestion(std::uint32_t shard_id, TimePoint now) const;
   // True if recent requests spent most of their time outside the shards: in this host's threads or
   // on the network. No price shows that, because a shard's also follows its hosts' latency.
   bool is_host_saturated() const { return transit_excess_ > Duration::zero(); }
 
  private:
   struct Entry {
-    qos::Congestion congestion;
+    Congestion congestion;
     TimePoint expiry;
     double delayed_fraction = 0;
   };
@@ -50,7 +51,7 @@ class CongestionTable {
   Duration transit_excess_{};  // The moving average of transit minus residence.
   double pressure_ = 0;
   TimePoint pressure_expiry_;
-  qos::LatencyPrice latency_price_;
+  LatencyPrice latency_price_;
 };
 
-}  // namespace twinblk::backend
+}  // namespace twinblk::qos

@@ -1,6 +1,6 @@
-#include "backend/congestion_table.h"
+#include "qos/congestion_table.h"
 
-namespace twinblk::backend {
+namespace twinblk::qos {
 namespace {
 
 using namespace std::chrono_literals;
@@ -17,9 +17,8 @@ constexpr int kTransitSampleCount = 256;
 
 }  // namespace
 
-void CongestionTable::record_response(const Response& response, qos::VolumePacer& pacer,
-                                      TimePoint now) {
-  const bool is_read = response.traffic == qos::Traffic::kRead;
+void CongestionTable::record_response(const Response& response, VolumePacer& pacer, TimePoint now) {
+  const bool is_read = response.traffic == Traffic::kRead;
   if (is_read) {
     const Duration residence = std::min(response.congestion.residence, response.latency);
     min_transit_ = std::min(min_transit_, response.latency - residence);
@@ -29,10 +28,8 @@ void CongestionTable::record_response(const Response& response, qos::VolumePacer
                      kTransitSampleCount;
   const Duration unloaded_latency = is_read ? min_transit_ + min_residence_ : kUnloadedWriteLatency;
   const bool is_delayed = response.latency > kDelayedLatencyFactor * unloaded_latency;
-  entries_.resize(std::max<std::size_t>(entries_.size(), response.shard_id + 1));
+  record_signal(response.shard_id, response.congestion, now);
   Entry& entry = entries_[response.shard_id];
-  entry.congestion = response.congestion;
-  entry.expiry = now + kSignalLifetime;
   entry.delayed_fraction += ((is_delayed ? 1 : 0) - entry.delayed_fraction) / 8;
 
   const double pressure = pacer.record_response(response.traffic, response.cost,
@@ -46,8 +43,14 @@ void CongestionTable::record_response(const Response& response, qos::VolumePacer
   }
 }
 
-qos::RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost,
-                                              qos::RequestTag tag, TimePoint now) {
+void CongestionTable::record_signal(std::uint32_t shard_id, Congestion congestion, TimePoint now) {
+  entries_.resize(std::max<std::size_t>(entries_.size(), shard_id + 1));
+  entries_[shard_id].congestion = congestion;
+  entries_[shard_id].expiry = now + kSignalLifetime;
+}
+
+RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, RequestTag tag,
+                                         TimePoint now) {
   const Entry entry = get_entry(shard_id, now);
   tag.floor_pressure = now < pressure_expiry_ ? pressure_ : 0;
   tag.delayed_fraction = entry.delayed_fraction;
@@ -55,10 +58,10 @@ qos::RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cos
   return tag;
 }
 
-qos::Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {
-  qos::Congestion congestion = get_entry(shard_id, now).congestion;
+Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {
+  Congestion congestion = get_entry(shard_id, now).congestion;
   congestion.price = std::max(congestion.price, latency_price_.get_price(now));
   return congestion;
 }
 
-}  // namespace twinblk::backend
+}  // namespace twinblk::qos
