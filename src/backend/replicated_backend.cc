@@ -225,7 +225,7 @@ class ReplicatedVolume final : public BackendVolume {
 class ReplicatedBackend final : public Backend {
  public:
   ReplicatedBackend(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client,
-                    BackendOptions options, CapabilityFetcher* capability_fetcher = nullptr)
+                    BackendOptions options, CapabilityFetcher* capability_fetcher)
       : capability_fetcher_(capability_fetcher),
         placement_(loop, rpc_client, manager_client),
         router_(loop, placement_, options),
@@ -254,36 +254,14 @@ class ReplicatedBackend final : public Backend {
   PacerTable pacers_;
 };
 
-struct Clients {
-  Clients(EventLoop& loop, std::shared_ptr<Network> shared_network, std::vector<Endpoint> managers,
-          BackendOptions options)
-      : network(std::move(shared_network)),
-        rpc_client(loop, *network),
-        manager_client(loop, rpc_client, std::move(managers)),
-        capability_fetcher(loop, rpc_client, manager_client),
-        backend(loop, rpc_client, manager_client, options, &capability_fetcher) {}
-
-  std::shared_ptr<Network> network;
-  RpcClient rpc_client;
-  ManagerClient manager_client;
-  CapabilityFetcher capability_fetcher;
-  ReplicatedBackend backend;
-};
-
 }  // namespace
 
 std::unique_ptr<Backend> create_replicated_backend(EventLoop& loop, RpcClient& rpc_client,
                                                    ManagerClient& manager_client,
-                                                   BackendOptions options) {
-  return std::make_unique<ReplicatedBackend>(loop, rpc_client, manager_client, options);
-}
-
-std::shared_ptr<Backend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
-                                            std::vector<Endpoint> managers,
-                                            BackendOptions options) {
-  const auto clients =
-      std::make_shared<Clients>(loop, std::move(network), std::move(managers), options);
-  return {clients, &clients->backend};
+                                                   BackendOptions options,
+                                                   CapabilityFetcher* capability_fetcher) {
+  return std::make_unique<ReplicatedBackend>(loop, rpc_client, manager_client, options,
+                                             capability_fetcher);
 }
 
 }  // namespace twinblk

@@ -8,6 +8,7 @@
 
 namespace twinblk {
 
+class CapabilityFetcher;
 class ManagerClient;
 class RpcClient;
 
@@ -19,14 +20,11 @@ struct BackendOptions {
 
 // Returns the client of the storage nodes. It needs a manager to open a volume and to learn of
 // placement changes, but not to read or write while the replicas are healthy. It sends nothing
-// before the first open_volume(). The arguments outlive the result.
+// before the first open_volume(). A host needs `capability_fetcher`. The arguments outlive the
+// result.
 std::unique_ptr<Backend> create_replicated_backend(EventLoop& loop, RpcClient& rpc_client,
                                                    ManagerClient& manager_client,
-                                                   BackendOptions options = {});
-
-// The same, with RPC and manager clients of its own.
-std::shared_ptr<Backend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
-                                            std::vector<Endpoint> managers,
-                                            BackendOptions options = {});
+                                                   BackendOptions options = {},
+                                                   CapabilityFetcher* capability_fetcher = nullptr);
 
 }  // namespace twinblk

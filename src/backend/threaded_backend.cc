@@ -11,15 +11,11 @@ Future<Status> open_into_slot(Backend& backend, VolumeId volume_id, Epoch epoch,
   co_return Status();
 }
 
-class ThreadedVolume final : public BackendVolume {
+// `Volume` is BackendVolume or an extension of it.
+template <typename Volume>
+class ThreadedVolume : public Volume {
  public:
   explicit ThreadedVolume(CallChannel& channel) : channel_(channel), volume_(channel) {}
-
-  Future<Status> open_volume(Backend* backend, VolumeId volume_id, Epoch epoch) {
-    return channel_.call<Status>([=, slot = volume_.get_slot()] {
-      return open_into_slot(*backend, volume_id, epoch, slot);
-    });
-  }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
     return channel_.call<Result<std::vector<Extent>>>(
@@ -89,33 +85,81 @@ class ThreadedVolume final : public BackendVolume {
         [slot = volume_.get_slot()] { return (*slot)->wait_for_throttling(); });
   }
 
+  CallChannel& get_channel() const { return channel_; }
+  std::unique_ptr<Volume>* get_slot() const { return volume_.get_slot(); }
+
  private:
   CallChannel& channel_;
-  WorkerObject<std::unique_ptr<BackendVolume>> volume_;
+  WorkerObject<std::unique_ptr<Volume>> volume_;
   VolumeRate rate_;
 };
 
-class ThreadedBackend final : public Backend {
+class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
  public:
-  ThreadedBackend(std::unique_ptr<CallChannel> channel, Backend& backend)
+  using ThreadedVolume::ThreadedVolume;
+
+  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
+    return get_channel().call<Result<RootState>>(
+        [=, slot = get_slot()] { return (*slot)->acquire_root(anchor, trim_sequence); });
+  }
+
+  void begin_commit(Sequence sequence) override {
+    get_channel().post([sequence, slot = get_slot()] { (*slot)->begin_commit(sequence); });
+  }
+
+  Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence) override {
+    return get_channel().call<Result<RootState>>(
+        [=, slot = get_slot()] { return (*slot)->commit_writes(acknowledged_sequence); });
+  }
+
+  Future<Result<RootState>> wait_for_change(RootState known) override {
+    return get_channel().call<Result<RootState>>(
+        [known, slot = get_slot()] { return (*slot)->wait_for_change(known); });
+  }
+
+  void record_anchor(RootVersion version) override {
+    get_channel().post([version, slot = get_slot()] { (*slot)->record_anchor(version); });
+  }
+
+  Future<Status> collect_before_release() override {
+    return get_channel().call<Status>(
+        [slot = get_slot()] { return (*slot)->collect_before_release(); });
+  }
+};
+
+class ThreadedBackend final : public HostBackend {
+ public:
+  ThreadedBackend(std::unique_ptr<CallChannel> channel, HostBackend& backend)
       : channel_(std::move(channel)), backend_(backend) {}
 
   Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
-    auto volume = std::make_unique<ThreadedVolume>(*channel_);
-    Future<Status> opened = volume->open_volume(&backend_, volume_id, epoch);
+    auto volume = std::make_unique<ThreadedVolume<BackendVolume>>(*channel_);
+    Future<Status> opened =
+        channel_->call<Status>([=, backend = &backend_, slot = volume->get_slot()] {
+          return open_into_slot(*backend, volume_id, epoch, slot);
+        });
     co_await wait_for_any(opened);
     co_return std::move(volume);
   }
 
+  std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
+                                                       std::uint64_t root_group_id) override {
+    auto volume = std::make_unique<ThreadedCommittingVolume>(*channel_);
+    channel_->post([=, backend = &backend_, slot = volume->get_slot()] {
+      *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id);
+    });
+    return volume;
+  }
+
  private:
   std::unique_ptr<CallChannel> channel_;
-  Backend& backend_;
+  HostBackend& backend_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> create_threaded_backend(std::unique_ptr<CallChannel> channel,
-                                                 Backend& backend) {
+std::unique_ptr<HostBackend> create_threaded_backend(std::unique_ptr<CallChannel> channel,
+                                                     HostBackend& backend) {
   return std::make_unique<ThreadedBackend>(std::move(channel), backend);
 }
 

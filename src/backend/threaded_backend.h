@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "backend/backend.h"
+#include "backend/committing_volume.h"
 #include "io/call_channel.h"
 
 namespace twinblk {
@@ -10,7 +10,7 @@ namespace twinblk {
 // Returns a Backend for the caller of `channel` that forwards to `backend`, which belongs to its
 // worker and outlives the result. Destage encrypts and sends every byte, which must not delay guest
 // requests (journal/host-threads.md).
-std::unique_ptr<Backend> create_threaded_backend(std::unique_ptr<CallChannel> channel,
-                                                 Backend& backend);
+std::unique_ptr<HostBackend> create_threaded_backend(std::unique_ptr<CallChannel> channel,
+                                                     HostBackend& backend);
 
 }  // namespace twinblk

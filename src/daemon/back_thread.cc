@@ -16,7 +16,7 @@ Result<std::unique_ptr<BackThread>> BackThread::start_thread(LoopThread::Options
   const auto created = std::make_shared<std::promise<Status>>();
   std::future<Status> creation = created->get_future();
   loop.post([&, created] {
-    Result<std::shared_ptr<Backend>> backend = factory(loop);
+    Result<std::shared_ptr<HostBackend>> backend = factory(loop);
     const Status status = backend.get_status();
     if (status.is_ok()) {
       back_thread->backend_ = *std::move(backend);
@@ -32,7 +32,7 @@ BackThread::~BackThread() {
   thread_->get_loop().post([this] { backend_.reset(); });
 }
 
-std::unique_ptr<Backend> BackThread::connect_shard(UringEventLoop& shard_loop) {
+std::unique_ptr<HostBackend> BackThread::connect_shard(UringEventLoop& shard_loop) {
   return create_threaded_backend(create_ring_channel(shard_loop, thread_->get_loop()), *backend_);
 }
 

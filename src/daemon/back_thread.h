@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "backend/backend.h"
+#include "backend/committing_volume.h"
 #include "daemon/worker_thread.h"
 
 namespace twinblk {
@@ -13,7 +13,7 @@ namespace twinblk {
 // connections to the storage nodes.
 class BackThread {
  public:
-  using BackendFactory = std::function<Result<std::shared_ptr<Backend>>(UringEventLoop& loop)>;
+  using BackendFactory = std::function<Result<std::shared_ptr<HostBackend>>(UringEventLoop& loop)>;
 
   // Blocks until `factory` has run on the new thread.
   static Result<std::unique_ptr<BackThread>> start_thread(LoopThread::Options options,
@@ -25,10 +25,10 @@ class BackThread {
   ~BackThread();
 
   // Call it on the thread of `shard_loop`. This object outlives the result.
-  std::unique_ptr<Backend> connect_shard(UringEventLoop& shard_loop);
+  std::unique_ptr<HostBackend> connect_shard(UringEventLoop& shard_loop);
 
  private:
-  std::shared_ptr<Backend> backend_;  // Belongs to the thread.
+  std::shared_ptr<HostBackend> backend_;  // Belongs to the thread.
   std::unique_ptr<LoopThread> thread_;
 };
 

@@ -186,6 +186,7 @@ HostConfig read_host(const ConfigTable& root) {
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   read_override(root, "max_paid_iops", config.max_paid_iops, make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);
+  read_override(root, "destage_delay", options.commit_delay, parse_duration);
   read_override(root, "slow_request_threshold", options.slow_request_threshold, parse_duration);
   if (options.slow_request_threshold < std::chrono::milliseconds(20)) {
     root.add_error("slow_request_threshold", "it must be at least 20ms");

@@ -9,7 +9,6 @@
 #include <random>
 
 #include "admin/admin_server.h"
-#include "backend/replicated_backend.h"
 #include "base/back_thread_count.h"
 #include "daemon/back_thread.h"
 #include "daemon/detached_thread.h"
@@ -30,6 +29,7 @@
 #include "manager/manager.h"
 #include "metadata/incarnation.h"
 #include "metrics/metrics_server.h"
+#include "stripe_backend/host_backend.h"
 
 namespace twinblk {
 namespace {
@@ -146,8 +146,8 @@ Future<Status> serve_until_rejected(std::string address, Future<Status> rejectio
   co_return make_error(ErrorCode::kInvalidArgument, "{}", status);
 }
 
-Result<std::shared_ptr<Backend>> connect_host_to_backend(const ShardedNodeConfig& config,
-                                                         UringEventLoop& loop) {
+Result<std::shared_ptr<HostBackend>> connect_host_to_backend(const ShardedNodeConfig& config,
+                                                             UringEventLoop& loop) {
   reserve_thread_heap(kBackThreadReserveBytes);
   auto network = create_tls_network(loop, config.tls);
   RETURN_IF_ERROR(network);
@@ -197,7 +197,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   options.shard.hardware_ids = read_hardware_ids();
   options.shard.max_paid_iops = config.max_paid_iops;
   options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
-  const std::unique_ptr<Backend> backend =
+  const std::unique_ptr<HostBackend> backend =
       back_threads[shard_index % back_threads.size()]->connect_shard(loop);
   auto streaming_network_creation = create_threaded_network(loop, config.node.tls);
   const auto streaming_network = co_await streaming_network_creation;

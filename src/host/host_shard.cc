@@ -18,7 +18,7 @@ namespace {
 class RunningHostShard final : public HostShard {
  public:
   RunningHostShard(EventLoop& loop, Network& network, std::unique_ptr<CacheDevice> device,
-                   Backend& backend, ExportFactory& export_factory, HostOptions options,
+                   HostBackend& backend, ExportFactory& export_factory, HostOptions options,
                    std::unique_ptr<Listener> listener)
       : loop_(loop),
         options_(std::move(options)),
@@ -204,18 +204,19 @@ class RunningHostShard final : public HostShard {
     identity.set_device_generation(device_generation);
     image_cache_.emplace(loop_, shard, rpc_client_, directory_, backend_,
                          device_->get_read_cache());
-    context_.emplace(
-        ShardContext{.loop = loop_,
-                     .options = options_,
-                     .identity = std::move(identity),
-                     .manager = manager_,
-                     .transport = {loop_, rpc_client_, directory_, *copy_service_, shard.node_name},
-                     .backend = backend_,
-                     .read_cache = device_->get_read_cache(),
-                     .image_cache = *image_cache_,
-                     .export_factory = export_factory,
-                     .monitor = monitor_,
-                     .machine_generation = registration_.get_machine_generation()});
+    context_.emplace(ShardContext{
+        .loop = loop_,
+        .options = options_,
+        .identity = std::move(identity),
+        .manager = manager_,
+        .transport = {loop_, rpc_client_, directory_, *copy_service_, shard.node_name},
+        .backend = backend_,
+        .read_cache = device_->get_read_cache(),
+        .image_cache = *image_cache_,
+        .export_factory = export_factory,
+        .monitor = monitor_,
+        .machine_generation = registration_.get_machine_generation(),
+        .dirty_limit_bytes = static_cast<std::uint64_t>(size_bytes * options_.dirty_fraction)});
     registry_.emplace(*context_, *device_, registration_);
     copy_service_->register_methods(*server_);
     image_cache_->register_methods(*server_);
@@ -231,7 +232,7 @@ class RunningHostShard final : public HostShard {
   ManagerClient manager_;
   ShardRegistration registration_;
   CapabilityFetcher capability_fetcher_;
-  Backend& backend_;
+  HostBackend& backend_;
   HostDirectory directory_;
   std::optional<CopyService> copy_service_;
   std::optional<ImageCache> image_cache_;
@@ -263,7 +264,7 @@ Future<> decline_connections(EventLoop& loop, Listener& listener) {
 }  // namespace
 
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
-                                                            Device& device, Backend& backend,
+                                                            Device& device, HostBackend& backend,
                                                             ExportFactory& export_factory,
                                                             HostOptions options) {
   Result<std::unique_ptr<Listener>> listener = network.listen(options.shard.listen_address);

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "backend/backend.h"
+#include "backend/committing_volume.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "host/export_factory.h"
@@ -38,7 +38,7 @@ class HostShard {
 // is this shard's part of the cache device, at least 4 MiB. If it is unreadable, the shard runs
 // without it. The arguments outlive the result.
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
-                                                            Device& device, Backend& backend,
+                                                            Device& device, HostBackend& backend,
                                                             ExportFactory& export_factory,
                                                             HostOptions options);
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "host/destage/commit_destager.h"
+#include "host/destage/round_destager.h"
 #include "host/recovery/log_recovery.h"
 #include "host/recovery/tail_append.h"
 #include "metadata/lease_transitions.h"
@@ -57,6 +59,9 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
                    committed - trimmed, destager_ && destager_->is_backend_full()};
   usage.is_backend_saturated = destager_ && destager_->is_backend_saturated();
   usage.discard_io_count = index.get_discard_io_count();
+  if (destager_) {
+    destager_->adjust_usage(usage);
+  }
   usage.record_allowance =
       record_allowance_.update_allowance(usage, scope_.metadata.get_rate().paid_iops);
   return usage;
@@ -67,7 +72,9 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   co_await scope_.context.loop.yield();
   const TimePoint start_time = scope_.context.loop.get_time();
   RecoveredLog recovered;
-  if (handover) {
+  if (handover && scope_.metadata.get_record().root_group_id() != 0) {
+    recovered = co_await acquire_root_for_log(scope_, refusal_tracker_, std::move(handover->index));
+  } else if (handover) {
     recovered.index = std::move(handover->index);
     recovered.backend = co_await handover->backend;
   } else {
@@ -77,6 +84,10 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
                recovered.index.get_committed_sequence());
+  stripe_volume_ = recovered.root.volume.get();
+  if (stripe_volume_ != nullptr) {
+    recovered.backend = std::move(recovered.root.volume);
+  }
   std::unique_ptr<BackendVolume> backend =
       layers_.wrap_backend(scope_.context, record, recovered.index.get_committed_sequence(),
                            std::move(recovered.backend),
@@ -84,6 +95,11 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index), record,
                     std::move(backend), statistics_.reads);
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
+  if (stripe_volume_ != nullptr) {
+    // I7: the adopted root has decided whether a dropped record took effect.
+    const std::vector<BlockRange> ranges = contents_->get_hidden_blocks().get_dropped_ranges();
+    contents_->get_hidden_blocks().mark_rewritten(ranges);
+  }
   if (commit_queue_ != nullptr) {
     std::function<void()> on_commit = [this] { handle_commit(); };
     supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
@@ -91,7 +107,8 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   const DirtyIndex& index = contents_->get_index();
   if (has_unsealed_recovered_fragment()) {
     co_await seal_recovered_fragment();
-  } else if (index.get_destaged_sequence() < index.get_committed_sequence()) {
+  } else if (stripe_volume_ == nullptr &&
+             index.get_destaged_sequence() < index.get_committed_sequence()) {
     co_await confirm_lease();
   }
   if (is_over()) {
@@ -99,7 +116,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
     co_return;
   }
   scope_.context.recovery_durations.record_duration(scope_.context.loop.get_time() - start_time);
-  start_background_work();
+  start_background_work(recovered.root.state);
   Future<> record_updates = follow_record();
   if (commit_queue_ == nullptr) {
     co_await release_when_empty();
@@ -157,26 +174,38 @@ Future<> LeaseSession::refresh_until_success() {
   }
 }
 
-void LeaseSession::start_background_work() {
+void LeaseSession::notify_progress() {
+  if (commit_queue_ != nullptr) {
+    commit_queue_->notify_progress();
+  }
+}
+
+void LeaseSession::start_background_work(const RootState& root) {
   repairer_.emplace(scope_, contents_->get_index(), refusal_tracker_, statistics_);
-  trimmer_.emplace(scope_, *contents_, [this] {
-    scope_.metadata.notify_changed();
-    if (commit_queue_ != nullptr) {
-      commit_queue_->notify_progress();
+  trimmer_.emplace(scope_, *contents_, [this](RootVersion anchor) {
+    if (stripe_volume_ != nullptr) {
+      stripe_volume_->record_anchor(anchor);
     }
+    scope_.metadata.notify_changed();
+    notify_progress();
   });
-  destager_.emplace(
-      scope_, *contents_, statistics_,
-      Destager::Callbacks{
-          .get_usage = [this] { return get_usage().value_or(DirtyUsage()); },
-          .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); },
-          .get_overhead_ratio =
-              [this] {
-                return commit_queue_ != nullptr
-                           ? commit_queue_->get_admission().get_overhead_ratio()
-                           : 0;
-              }});
-  image_builder_.emplace(scope_, *contents_, layers_.get_gate(), *destager_);
+  Destager::Callbacks callbacks{
+      .get_usage = [this] { return get_usage().value_or(DirtyUsage()); },
+      .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); },
+      .get_overhead_ratio =
+          [this] {
+            return commit_queue_ != nullptr ? commit_queue_->get_admission().get_overhead_ratio()
+                                            : 0;
+          },
+      .on_usage_change = [this] { notify_progress(); }};
+  if (stripe_volume_ != nullptr) {
+    destager_ = std::make_unique<CommitDestager>(scope_, *contents_, statistics_,
+                                                 std::move(callbacks), *stripe_volume_, root);
+  } else {
+    destager_ =
+        std::make_unique<RoundDestager>(scope_, *contents_, statistics_, std::move(callbacks));
+    image_builder_.emplace(scope_, *contents_, layers_.get_gate(), *destager_);
+  }
   scope_.metadata.notify_changed();
 }
 
@@ -195,6 +224,13 @@ Future<> LeaseSession::release_when_empty() {
   const DirtyIndex& index = contents_->get_index();
   while (index.get_destaged_sequence() < index.get_committed_sequence()) {
     co_await scope_.metadata.wait_for_change();
+  }
+  if (stripe_volume_ != nullptr) {
+    const Status status = co_await stripe_volume_->collect_before_release();
+    if (!status.is_ok()) {
+      spdlog::warn("volume={}: its garbage stays until the next lease: {}",
+                   scope_.metadata.get_record().name(), status);
+    }
   }
   proto::UpdateLeaseRequest request;
   request.mutable_release();

@@ -52,7 +52,7 @@ class LeaseSession {
   // true once they are on the backend, and trimmed in the log and in the volume's record.
   bool poll_destage(std::uint64_t operation_id);
   void fill_report(proto::VolumeReport& report) const;
-  // Null until the log is recovered.
+  // Null until the log is recovered, and on the stripe backend.
   ImageBuilder* get_image_builder() { return image_builder_ ? &*image_builder_ : nullptr; }
   // For a planned stop: ends the attachment's service and seals its fragment. It has no effect
   // while the log is being recovered.
@@ -86,7 +86,8 @@ class LeaseSession {
   // Completes when the lease is known to have been current after this call, or is_over() is true.
   Future<> confirm_lease();
   Future<> refresh_until_success();
-  void start_background_work();
+  void start_background_work(const RootState& root);
+  void notify_progress();
   Future<> follow_record();
   Future<> release_when_empty();
   void handle_commit();
@@ -103,10 +104,12 @@ class LeaseSession {
   std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
   DirtyAgeTracker dirty_age_{scope_.context.loop};
   BackendLayers layers_;
+  // The lowest layer of the backend of contents_, if the volume is on the stripe backend.
+  CommittingVolume* stripe_volume_ = nullptr;
   std::optional<VolumeContents> contents_;
   std::optional<FragmentRepairer> repairer_;
   std::optional<LogTrimmer> trimmer_;
-  std::optional<Destager> destager_;
+  std::unique_ptr<Destager> destager_;
   std::optional<ImageBuilder> image_builder_;
   std::optional<FragmentSupervisor> supervisor_;
   std::optional<MigrationFeed> feed_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/root_version.h"
 #include "metadata/incarnation.h"
 #include "metadata/migration_transitions.h"
 
@@ -429,12 +430,17 @@ void set_attachment(proto::VolumeRecord& record, const std::string& host) {
 }
 
 bool release_idle_lease(proto::VolumeRecord& record) {
-  return record.attachment().host().empty() && !record.lease().host().empty() &&
+  return record.root_group_id() == 0 && !record.lease().host().empty() &&
+         release_collection_lease(record, record.lease().host());
+}
+
+bool release_collection_lease(proto::VolumeRecord& record, const std::string& host) {
+  return record.attachment().host().empty() && record.lease().host() == host &&
          release_lease(record).is_ok();
 }
 
 bool abandon_host(proto::VolumeRecord& record, const std::string& host) {
-  bool has_changed = release_idle_lease(record);
+  bool has_changed = release_idle_lease(record) || release_collection_lease(record, host);
   for (proto::Fragment& fragment : *record.mutable_fragments()) {
     const auto abandon_copies = [&](Copies& copies) {
       for (proto::Copy& copy : copies) {
@@ -481,6 +487,9 @@ bool remove_outdated_copies(Request& request, const proto::VolumeView& view) {
 
 Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
                           const RackLookup& find_rack) {
+  // B5: the version of a completed commit is an anchor under any lease.
+  encode_root_anchor(merge_anchors(decode_root_anchor(record), decode_root_anchor(request)),
+                     record);
   if (request.has_migration_step()) {
     return advance_migration(record, request, find_rack);
   }

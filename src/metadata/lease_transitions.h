@@ -59,7 +59,11 @@ void set_attachment(proto::VolumeRecord& record, const std::string& host);
 
 // A detached volume without fragments needs no holder, and no other host could take the lease from
 // a stopped one. Returns true if the record changed.
+// On the stripe backend the holder keeps the lease to collect garbage, and then releases it.
 bool release_idle_lease(proto::VolumeRecord& record);
+// Ends such a collection, if `host` has the lease only for that. Returns true if the record
+// changed.
+bool release_collection_lease(proto::VolumeRecord& record, const std::string& host);
 
 // For `node remove --accept-rollback-risk`: lets the other copies decide where the fragments on
 // `host` end. Returns true if the record changed.

@@ -4,6 +4,7 @@
 
 #include <initializer_list>
 
+#include "base/root_version.h"
 #include "metadata/migration_transitions.h"
 
 namespace twinblk {
@@ -229,6 +230,27 @@ TEST(FragmentTailTest, RepeatedSealOfEmptyFragmentKeepsTailOfPredecessor) {
     ASSERT_EQ(record.fragments_size(), 1);
     EXPECT_EQ(record.fragments(0).tail().first_sequence(), 8U);
   }
+}
+
+TEST_F(LeaseTransitionsTest, AnchorNeverDecreases) {
+  proto::UpdateLeaseRequest request = create_request();
+  encode_root_anchor({Epoch{2}, 7}, request);
+  ASSERT_EQ(apply_request(request), ErrorCode::kOk);
+  encode_root_anchor({Epoch{3}, 5}, request);
+  ASSERT_EQ(apply_request(request), ErrorCode::kOk);
+  EXPECT_EQ(decode_root_anchor(record_), (RootVersion{Epoch{3}, 7}));
+}
+
+TEST_F(LeaseTransitionsTest, HolderOfDetachedStripeVolumeKeepsItsLeaseToCollect) {
+  record_.set_root_group_id(1);
+  EXPECT_FALSE(release_collection_lease(record_, "a1"));
+  set_attachment(record_, "");
+  EXPECT_FALSE(release_collection_lease(record_, "a1"));
+  ASSERT_EQ(reconfigure_log(0, {}), ErrorCode::kOk);
+  EXPECT_FALSE(release_idle_lease(record_));
+  EXPECT_FALSE(release_collection_lease(record_, "b1"));
+  EXPECT_TRUE(release_collection_lease(record_, "a1"));
+  EXPECT_EQ(record_.lease().host(), "");
 }
 
 }  // namespace

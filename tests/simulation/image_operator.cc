@@ -4,11 +4,11 @@
 
 #include <utility>
 
-#include "backend/replicated_backend.h"
 #include "base/probe.h"
 #include "image/clone_volume.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
+#include "stripe_backend/host_backend.h"
 
 namespace twinblk {
 namespace {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "backend/replicated_backend.h"
 #include "backend/threaded_backend.h"
 #include "base/back_thread_count.h"
 #include "base/checksum.h"
@@ -16,6 +15,7 @@
 #include "simulation/simulated_channel.h"
 #include "simulation/simulated_journal_file.h"
 #include "storage/storage_shard.h"
+#include "stripe_backend/host_backend.h"
 
 namespace twinblk {
 namespace {
@@ -117,8 +117,8 @@ struct NodeProcess final : ExportFactory {
   Condition stopped;
   std::vector<std::unique_ptr<SimulatedDevice>> foreign_devices;
   std::vector<std::unique_ptr<JournalFile>> journal_files;
-  std::map<std::uint32_t, std::shared_ptr<Backend>> shared_backends;  // By back thread.
-  std::vector<std::unique_ptr<Backend>> backends;
+  std::map<std::uint32_t, std::shared_ptr<HostBackend>> shared_backends;  // By back thread.
+  std::vector<std::unique_ptr<HostBackend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
   std::vector<std::unique_ptr<StorageShard>> storage_shards;
   std::unique_ptr<Manager> manager;
@@ -344,13 +344,13 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     if (node.type == NodeType::kHost) {
       // The process owns its network, so the pointer owns nothing.
       const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
-      std::shared_ptr<Backend>& shared_backend =
+      std::shared_ptr<HostBackend>& shared_backend =
           process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
       if (!shared_backend) {
         shared_backend =
             connect_to_backend(process.loop, network, manager_endpoints_, kBackendOptions);
       }
-      Backend& backend = *process.backends.emplace_back(create_threaded_backend(
+      HostBackend& backend = *process.backends.emplace_back(create_threaded_backend(
           std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
       HostOptions options{.shard = shard,
                           .destage_delay = options_.destage_delay,

@@ -15,7 +15,7 @@ constexpr Duration kMinStoreInterval = std::chrono::milliseconds(250);
 }  // namespace
 
 LogTrimmer::LogTrimmer(LeaseScope& scope, VolumeContents& contents,
-                       std::function<void()> on_trimmed)
+                       std::function<void(RootVersion)> on_trimmed)
     : scope_(scope),
       loop_(scope.context.loop),
       contents_(contents),
@@ -34,7 +34,8 @@ void LogTrimmer::request_stored_trim(Sequence sequence) {
 
 Future<> LogTrimmer::trim_continuously() {
   while (true) {
-    if (index_.get_trim_sequence() == index_.get_destaged_sequence()) {
+    if (index_.get_trim_sequence() == index_.get_destaged_sequence() &&
+        stored_anchor_ == scope_.metadata.get_root_anchor()) {
       co_await scope_.metadata.wait_for_change();
       continue;
     }
@@ -42,22 +43,24 @@ Future<> LogTrimmer::trim_continuously() {
     // An attempt that waits for a silent mirror is abandoned when that mirror is replaced.
     Future<> reconfigured =
         scope_.metadata.wait_for_new_epoch(scope_.metadata.get_record().epoch());
-    Future<> attempt = trim_through(index_.get_destaged_sequence());
+    Future<> attempt =
+        trim_through(index_.get_destaged_sequence(), scope_.metadata.get_root_anchor());
     co_await wait_for_any(attempt, reconfigured);
   }
 }
 
-Future<> LogTrimmer::trim_through(Sequence sequence) {
+Future<> LogTrimmer::trim_through(Sequence sequence, RootVersion anchor) {
   const proto::VolumeRecord& record = scope_.metadata.get_record();
   std::vector<std::string> trimmed_hosts;
   if (const proto::Fragment* open = find_open_fragment(record)) {
     trimmed_hosts = {open->copies(0).host(), open->copies(1).host()};
-    const Status status = co_await trim_open_fragment(*open, sequence);
+    const Status status = co_await trim_open_fragment(*open, sequence, anchor);
     if (!status.is_ok()) {
       trimmed_hosts.clear();
     }
   }
-  if (trimmed_hosts.empty() && Sequence{record.trim_sequence()} < sequence) {
+  if (trimmed_hosts.empty() && (Sequence{record.trim_sequence()} < sequence ||
+                                !decode_root_anchor(record).satisfies_anchor(anchor))) {
     COUNT_PROBE("host.trimmed_through_etcd");
     if (!fallback_store_.is_pending()) {
       fallback_store_ = store_trim_sequence();
@@ -65,7 +68,8 @@ Future<> LogTrimmer::trim_through(Sequence sequence) {
     Future<> timer = loop_.sleep_for(2 * kMinStoreInterval);
     co_await wait_for_any(fallback_store_, timer);
     sequence = std::min(sequence, Sequence{record.trim_sequence()});
-    if (sequence <= index_.get_trim_sequence()) {
+    anchor = decode_root_anchor(record);
+    if (sequence <= index_.get_trim_sequence() && stored_anchor_.satisfies_anchor(anchor)) {
       co_return;
     }
   }
@@ -74,11 +78,13 @@ Future<> LogTrimmer::trim_through(Sequence sequence) {
       tasks_.add_task(notify_copy(host, sequence));
     }
   }
-  contents_.trim_records(sequence);
-  on_trimmed_();
+  contents_.trim_records(std::max(sequence, index_.get_trim_sequence()));
+  stored_anchor_ = merge_anchors(stored_anchor_, anchor);
+  on_trimmed_(stored_anchor_);
 }
 
-Future<Status> LogTrimmer::trim_open_fragment(proto::Fragment fragment, Sequence sequence) {
+Future<Status> LogTrimmer::trim_open_fragment(proto::Fragment fragment, Sequence sequence,
+                                              RootVersion anchor) {
   // The local copy goes last: it may be the only copy of a sealed fragment, and must not free that
   // before another host knows that the records are no longer required.
   if (fragment.copies(0).host() == scope_.copies.get_local_host()) {
@@ -92,7 +98,7 @@ Future<Status> LogTrimmer::trim_open_fragment(proto::Fragment fragment, Sequence
   }
   for (const proto::Copy& copy : fragment.copies()) {
     const Status status =
-        co_await scope_.copies.trim_copy(copy.host(), sequence, copy.incarnation());
+        co_await scope_.copies.trim_copy(copy.host(), sequence, copy.incarnation(), anchor);
     CO_RETURN_IF_ERROR(status);
   }
   co_return Status();

@@ -52,6 +52,7 @@ bool MigrationFeed::fill_response(const proto::PullChangesRequest& request,
 
   proto::PullChangesResponse& body = response.body;
   body.set_trim_sequence(to_integer(index_.get_trim_sequence()));
+  encode_root_anchor(scope_.metadata.get_root_anchor(), body);
   body.set_destaged_sequence(to_integer(index_.get_destaged_sequence()));
   body.set_committed_sequence(to_integer(committed));
   body.set_first_sequence(to_integer(first));

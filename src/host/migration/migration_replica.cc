@@ -156,6 +156,7 @@ Future<Status> MigrationReplica::apply_headers(const proto::PullChangesResponse&
       co_await context_.loop.yield();
     }
   }
+  metadata_.raise_root_anchor(decode_root_anchor(response));
   const Sequence destaged =
       std::min(Sequence{response.destaged_sequence()}, index_.get_committed_sequence());
   for (int position = 1; index_.get_destaged_sequence() < destaged; ++position) {
@@ -280,10 +281,12 @@ Future<std::optional<Handover>> MigrationReplica::request_handover() {
       const std::uint64_t epoch = response->released_epoch();
       std::vector<proto::Copy> copies =
           choose_first_copies(reports_.value_or(CopyReports()), index_.get_destaged_sequence());
-      // I16: the source has stopped destaging, so the placement map may be read from now on.
-      Handover handover{std::move(index_), epoch, std::move(copies),
-                        context_.backend.open_volume(metadata_.get_id(), Epoch{epoch + 1}),
-                        std::move(cache_view_)};
+      Handover handover{std::move(index_), epoch, std::move(copies), {}, std::move(cache_view_)};
+      // I16: the source has stopped destaging, so the placement map may be read from now on. A root
+      // is fenced only under an epoch that etcd has granted.
+      if (metadata_.get_record().root_group_id() == 0) {
+        handover.backend = context_.backend.open_volume(metadata_.get_id(), Epoch{epoch + 1});
+      }
       co_return std::move(handover);
     }
   }

@@ -224,6 +224,12 @@ Future<Sequence> read_backend_evidence(LeaseScope& scope, const proto::Fragment&
                                             *index.get_value(), Epoch{open.lease_epoch()});
 }
 
+Future<Sequence> read_root_evidence(LeaseScope& scope, Future<Result<RootState>>& root) {
+  scope.is_reading_backend_versions = true;
+  co_await wait_for_any(root);
+  co_return root.get_value().is_ok() ? root.get_value()->acknowledged_sequence : Sequence{0};
+}
+
 // Returns the result of `evidence`, or nothing if a copy restarts during a long wait for it.
 Future<std::optional<Sequence>> wait_for_evidence(LeaseScope& scope, const proto::Fragment& open,
                                                   const RecoveryPlan& plan,
@@ -248,10 +254,17 @@ Future<std::optional<Sequence>> wait_for_evidence(LeaseScope& scope, const proto
 Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
                                                  const proto::VolumeRecord& record,
                                                  RecoveryPlan plan, const CopyReports& reports,
-                                                 Sequence& known_committed) {
-  // I16: the placement map is read after fencing.
-  Future<std::unique_ptr<BackendVolume>> backend =
-      scope.context.backend.open_volume(scope.metadata.get_id(), scope.copies.get_lease_epoch());
+                                                 Sequence& known_committed,
+                                                 RootAcquisition* acquisition) {
+  Future<std::unique_ptr<BackendVolume>> backend;
+  Future<Result<RootState>> root;
+  if (acquisition != nullptr) {
+    root = acquisition->acquire_root(plan.trim_sequence);
+  } else {
+    // I16: the placement map is read after fencing.
+    backend =
+        scope.context.backend.open_volume(scope.metadata.get_id(), scope.copies.get_lease_epoch());
+  }
   const proto::Fragment* open = find_open_fragment(record);
   if (open != nullptr) {
     COUNT_PROBE("host.open_fragment_recovered");
@@ -260,12 +273,14 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
   Future<Result<DirtyIndex>> index_load = load_index(scope, plan);
   // I7: a seal is final, so it waits for the backend too. An earlier release has no lease_epoch.
   if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0 &&
-      plan.trim_sequence < plan.last_sequence) {
-    Future<Sequence> evidence = read_backend_evidence(scope, *open, index_load, backend);
+      (acquisition != nullptr || plan.trim_sequence < plan.last_sequence)) {
+    Future<Sequence> evidence = acquisition != nullptr
+                                    ? read_root_evidence(scope, root)
+                                    : read_backend_evidence(scope, *open, index_load, backend);
     const std::optional<Sequence> committed =
         co_await wait_for_evidence(scope, *open, plan, reports, evidence);
     scope.is_reading_backend_versions = false;
-    if (!committed) {
+    if (!committed || (root.is_ready() && !root.get_value().is_ok())) {
       co_return std::nullopt;
     }
     known_committed = std::max(known_committed, *committed);
@@ -287,7 +302,19 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
     co_return std::nullopt;
   }
   RecoveredLog recovered{.index = std::move(*index)};
-  recovered.backend = co_await backend;
+  if (acquisition == nullptr) {
+    recovered.backend = co_await backend;
+    co_return std::move(recovered);
+  }
+  co_await wait_for_any(root);
+  if (!root.get_value().is_ok()) {
+    co_return std::nullopt;
+  }
+  const Status status = co_await acquisition->align_index(recovered.index);
+  if (!status.is_ok()) {
+    co_return std::nullopt;
+  }
+  recovered.root = acquisition->take_root();
   co_return std::move(recovered);
 }
 
@@ -296,11 +323,18 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker) {
   EventLoop& loop = scope.context.loop;
   Sequence known_committed{};
+  std::unique_ptr<RootAcquisition> acquisition;
+  if (scope.metadata.get_record().root_group_id() != 0) {
+    acquisition = std::make_unique<RootAcquisition>(scope);
+  }
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
     const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
-    co_await refusal_tracker.record_availability(plan.get_status(), reports);
+    scope.metadata.raise_root_anchor(find_highest_anchor(record, reports));
+    const Status availability =
+        plan.is_ok() && acquisition ? acquisition->get_refusal() : plan.get_status();
+    co_await refusal_tracker.record_availability(availability, reports);
     if (const auto request = find_tail_resolution(record, reports)) {
       COUNT_PROBE("host.tail_resolved_by_survivor");
       spdlog::warn("volume={}: ending fragment epoch={} at last_kept_sequence={}", record.name(),
@@ -310,12 +344,34 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
           co_await scope.update_lease(*request, find_highest_trim_sequence(record, reports));
     } else if (plan.is_ok()) {
       std::optional<RecoveredLog> recovered =
-          co_await execute_plan(scope, record, *plan, reports, known_committed);
+          co_await execute_plan(scope, record, *plan, reports, known_committed, acquisition.get());
       if (recovered) {
+        if (!availability.is_ok()) {
+          co_await refusal_tracker.record_availability(Status(), reports);
+        }
         co_return *std::move(recovered);
       }
     }
     co_await loop.sleep_for(kRetryInterval);
+  }
+}
+
+Future<RecoveredLog> acquire_root_for_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
+                                          DirtyIndex index) {
+  RootAcquisition acquisition(scope);
+  const CopyReports no_reports;
+  while (true) {
+    const Result<RootState> root = co_await acquisition.acquire_root(index.get_destaged_sequence());
+    Status status = root.get_status();
+    if (status.is_ok()) {
+      status = co_await acquisition.align_index(index);
+    }
+    co_await refusal_tracker.record_availability(acquisition.get_refusal(), no_reports);
+    if (status.is_ok()) {
+      RecoveredLog recovered{.index = std::move(index), .root = acquisition.take_root()};
+      co_return std::move(recovered);
+    }
+    co_await scope.context.loop.sleep_for(kRetryInterval);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "host/recovery/refusal_tracker.h"
+#include "host/recovery/root_acquisition.h"
 #include "host/state/dirty_index.h"
 #include "host/state/lease_scope.h"
 
@@ -12,7 +13,8 @@ struct RecoveredLog {
   // Its last record is where the open fragment must be sealed. Until that is committed, its records
   // may be neither read nor destaged.
   DirtyIndex index;
-  std::unique_ptr<BackendVolume> backend;
+  std::unique_ptr<BackendVolume> backend;  // Of a volume on the chunk backend.
+  AcquiredRoot root;  // Of one on the stripe backend. The index starts at its destaged sequence.
 };
 
 // Fences the previous holder, finds the end of the log, loads the index and waits until the
@@ -20,5 +22,10 @@ struct RecoveredLog {
 // as copies are missing, or as storage nodes that could show a rollback of both are silent. A
 // fragment that it leaves open has every record on both copies.
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker);
+
+// Completes a log that a migration has handed over with the volume's root. It retries for as long
+// as the root is refused.
+Future<RecoveredLog> acquire_root_for_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
+                                          DirtyIndex index);
 
 }  // namespace twinblk

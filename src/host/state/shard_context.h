@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "backend/backend.h"
+#include "backend/committing_volume.h"
 #include "cache/read_cache.h"
 #include "host/cache/image_cache.h"
 #include "host/export_factory.h"
@@ -36,12 +36,13 @@ struct ShardContext {
   proto::Copy identity;
   ManagerClient& manager;
   CopyTransport transport;
-  Backend& backend;
+  HostBackend& backend;
   ReadCache& read_cache;
   ImageCache& image_cache;
   ExportFactory& export_factory;
   RequestMonitor& monitor;
   std::uint64_t machine_generation = 0;
+  std::uint64_t dirty_limit_bytes = 0;  // Of the budgets of the volumes that it owns.
   std::uint64_t recent_data_bytes = 0;  // In use; see HostOptions.
   std::uint64_t extra_round_count = 0;  // Destage rounds beyond one for each volume.
   LatencyHistogram<std::uint64_t> recovery_durations;

@@ -64,6 +64,7 @@ Future<Result<proto::VolumeRecord>> VolumeMetadata::update_lease(
     proto::UpdateLeaseRequest request) {
   request.set_volume_id(record_.id());
   *request.mutable_caller() = context_.identity;
+  encode_root_anchor(get_root_anchor(), request);
   const auto view = co_await context_.manager.call<proto::VolumeView>(request, kUpdateTimeout);
   if (!view.is_ok()) {
     spdlog::debug("volume={}: lease update failed: {}", record_.name(), view.get_status());

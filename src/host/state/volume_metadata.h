@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/root_version.h"
 #include "base/synchronization.h"
 #include "host/state/shard_context.h"
 #include "proto/control.pb.h"
@@ -46,6 +47,13 @@ class VolumeMetadata {
   const CommittedEnd& get_committed_end() const { return committed_end_; }
   void set_committed_end(CommittedEnd end) { committed_end_ = end; }
 
+  // B5. Every later root descends from a completed commit, so its version is an anchor under any
+  // lease. update_lease() stores the highest that is known.
+  RootVersion get_root_anchor() const {
+    return merge_anchors(root_anchor_, decode_root_anchor(record_));
+  }
+  void raise_root_anchor(RootVersion anchor) { root_anchor_ = merge_anchors(root_anchor_, anchor); }
+
   // The size that the vhost-user guest was told, here or by a migration's source. Zero is unknown.
   std::uint64_t get_guest_size_bytes() const { return guest_size_bytes_; }
   void set_guest_size_bytes(std::uint64_t size_bytes) { guest_size_bytes_ = size_bytes; }
@@ -63,6 +71,7 @@ class VolumeMetadata {
   bool is_deleted_ = false;
   bool has_linearizable_read_ = false;
   CommittedEnd committed_end_;
+  RootVersion root_anchor_;
   std::uint64_t guest_size_bytes_ = 0;
   Semaphore size_refresh_{1};
   TimePoint size_query_time_ = TimePoint::min();  // The start of the latest successful one.

@@ -284,6 +284,10 @@ void WriteScheduler::admit_discards_early() {
       std::ranges::none_of(waiting_, is_discard)) {
     return;
   }
+  // Destage continues in that case, so the reserve is free again once the log is empty.
+  if (usage->admits_only_discards && usage->cost_bytes + commit_queue_.get_cost_bytes() == 0) {
+    early_discard_bytes_ = 0;
+  }
   const std::uint64_t reserve_bytes =
       std::max(usage->budget_bytes / kDiscardReserveDivisor, kMinDiscardReserveBytes);
   std::vector<BlockRange> earlier_ranges;

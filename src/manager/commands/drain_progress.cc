@@ -8,6 +8,7 @@
 
 #include "manager/commands/manager_visibility.h"
 #include "manager/commands/volume_health.h"
+#include "metadata/lease_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -104,10 +105,27 @@ Future<DrainProgress> measure_unproven_logs(ManagerContext& context, std::string
   co_return std::move(progress);
 }
 
+// No other host takes over such a lease, so a drain would otherwise wait for a stopped host.
+Future<Status> end_collections(ManagerContext& context, std::string host) {
+  const std::set<std::uint64_t> volume_ids = context.cache.get_host_volume_ids(host);
+  for (const std::uint64_t volume_id : volume_ids) {
+    const proto::VolumeRecord* cached = context.cache.find_volume(volume_id);
+    proto::VolumeRecord volume = cached != nullptr ? *cached : proto::VolumeRecord();
+    if (volume.root_group_id() != 0 && release_collection_lease(volume, host)) {
+      const Result<proto::VolumeRecord> stored =
+          co_await context.records.write_record(make_volume_key(volume_id), std::move(volume));
+      CO_RETURN_IF_ERROR(stored);
+    }
+  }
+  co_return Status();
+}
+
 Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::string host) {
   // A transaction that adds the host to a volume compares its record, so none follows this read.
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
+  const Status release_status = co_await end_collections(context, host);
+  CO_RETURN_IF_ERROR(release_status);
   const MetadataCache& cache = context.cache;
   if (cache.get_host_volume_ids(host).empty()) {
     co_return co_await measure_unproven_logs(context, std::move(host));

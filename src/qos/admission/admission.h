@@ -18,6 +18,7 @@ struct DirtyUsage {
   std::uint64_t record_allowance = 0;  // See RecordAllowance.
   bool is_backend_saturated = false;
   std::uint64_t discard_io_count = 0;  // What large discards will cost to destage, in paid I/Os.
+  bool admits_only_discards = false;   // The backend has no space for further dirty data (B8).
 
   std::uint64_t get_record_limit(std::uint64_t paid_iops) const;
   // Of the budget or of the record limit, whichever is fuller.

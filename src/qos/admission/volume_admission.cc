@@ -77,7 +77,9 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
   const WritePacer::Write paced_write{io_count / static_cast<double>(write.record_count),
                                       write.cost_bytes};
   const std::optional<TimePoint> time =
-      pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
+      usage.admits_only_discards && write.data_bytes > 0
+          ? std::nullopt
+          : pacer_.get_admission_time(usage, paid_iops_, paced_write, now);
   if (!time) {
     COUNT_PROBE("host.dirty_budget_full");
   }

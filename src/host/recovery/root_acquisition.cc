@@ -1,0 +1,74 @@
+#include "host/recovery/root_acquisition.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace twinblk {
+
+RootAcquisition::RootAcquisition(LeaseScope& scope)
+    : scope_(scope),
+      volume_(scope.context.backend.open_stripe_volume(
+          scope.metadata.get_id(), scope.copies.get_lease_epoch(),
+          scope.metadata.get_record().root_group_id())) {}
+
+Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) {
+  const RootVersion anchor = scope_.metadata.get_root_anchor();
+  const bool was_refused =
+      attempt_.is_ready() && attempt_.get_value().get_status().get_code() == ErrorCode::kRefused;
+  if (was_refused || (!attempt_.is_pending() && !attempt_.is_ready())) {
+    attempt_ = volume_->acquire_root(anchor, trim_sequence);
+  }
+  co_await wait_for_any(attempt_);
+  Result<RootState> root = attempt_.get_value();
+  // A copy that answered after the attempt began may know more.
+  if (root.is_ok() &&
+      (root->destaged_sequence < trim_sequence || !root->version.satisfies_anchor(anchor))) {
+    root = make_error(ErrorCode::kRefused,
+                      "commit_number={} with destaged_sequence={} is older than commit_number={} "
+                      "with trim_sequence={}",
+                      root->version.commit_number, root->destaged_sequence, anchor.commit_number,
+                      trim_sequence);
+  }
+  const std::string& name = scope_.metadata.get_record().name();
+  refusal_ = Status();
+  if (root.get_status().get_code() == ErrorCode::kRefused) {
+    COUNT_PROBE("host.root_refused");
+    refusal_ = make_error(ErrorCode::kRefused,
+                          "volume {} is refused because its root on the storage nodes is missing "
+                          "or rolled back: {}. It recovers by itself when a drive with the current "
+                          "root returns",
+                          name, root.get_status());
+    co_return refusal_;
+  }
+  if (!root.is_ok()) {
+    spdlog::warn("volume={}: cannot acquire the root: {}", name, root.get_status());
+    scope_.end_session();
+  }
+  co_return root;
+}
+
+Future<Status> RootAcquisition::align_index(DirtyIndex& index) {
+  constexpr std::uint64_t kRecordsPerSlice = 512;
+  const RootState root = *attempt_.get_value();
+  const Sequence required = std::max(root.acknowledged_sequence, root.destaged_sequence);
+  if (index.get_committed_sequence() < required) {
+    refusal_ =
+        make_error(ErrorCode::kRefused,
+                   "volume {} is refused because its log ends at sequence={}, before "
+                   "acknowledged_sequence={} of its root",
+                   scope_.metadata.get_record().name(), index.get_committed_sequence(), required);
+    co_return refusal_;
+  }
+  scope_.metadata.raise_root_anchor(root.version);
+  while (index.get_destaged_sequence() < root.destaged_sequence) {
+    COUNT_PROBE("host.record_found_in_root");
+    index.mark_next_destaged();
+    if (to_integer(index.get_destaged_sequence()) % kRecordsPerSlice == 0) {
+      co_await scope_.context.loop.yield();
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace twinblk

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "backend/committing_volume.h"
+#include "host/state/dirty_index.h"
+#include "host/state/lease_scope.h"
+
+namespace twinblk {
+
+// A volume on the stripe backend whose root this lease has fenced and adopted (B4).
+struct AcquiredRoot {
+  std::unique_ptr<CommittingVolume> volume;
+  RootState state;
+};
+
+// One lease's attempts to acquire the volume's root. They span the attempts to recover its log,
+// because an epoch gets only one writer.
+class RootAcquisition {
+ public:
+  explicit RootAcquisition(LeaseScope& scope);
+
+  // Requires of the root what the volume's anchor and `trim_sequence` show (B5), and returns its
+  // state, or kRefused. Any other error ends the session. Destroying the Future does not abandon
+  // the attempt.
+  Future<Result<RootState>> acquire_root(Sequence trim_sequence);
+  // Requires that acquire_root() has succeeded. Marks the records that the root contains as
+  // destaged, or fails with kRefused if the log ends before the root's acknowledged sequence.
+  Future<Status> align_index(DirtyIndex& index);
+  // The error of the last completed call, if that was refused.
+  const Status& get_refusal() const { return refusal_; }
+  // Requires that acquire_root() has succeeded.
+  AcquiredRoot take_root() { return {std::move(volume_), *attempt_.get_value()}; }
+
+ private:
+  LeaseScope& scope_;
+  std::unique_ptr<CommittingVolume> volume_;
+  Status refusal_;
+  Future<Result<RootState>> attempt_;
+};
+
+}  // namespace twinblk

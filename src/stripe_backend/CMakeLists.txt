@@ -1,0 +1,1 @@
+add_component(stripe_backend LIBRARIES twinblk_backend)
