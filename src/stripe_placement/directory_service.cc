@@ -1,6 +1,7 @@
 #include "stripe_placement/directory_service.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 
 #include "stripe_placement/group_table.h"
@@ -91,7 +92,27 @@ class DirectoryService final : public ServerService {
   GroupCache& cache_;
 };
 
+// It covers only the magnitude of stored_bytes, which changes with every write.
+std::uint64_t compute_groups_digest(const proto::DriveStatus& drive) {
+  std::uint64_t digest = drive.id() ^ drive.session_id();
+  for (proto::GroupStatus group : drive.groups()) {
+    group.set_stored_bytes(std::bit_width(group.stored_bytes()));
+    digest += compute_entry_hash(group);
+  }
+  return digest | 1;
+}
+
 }  // namespace
+
+void omit_known_groups(const proto::GetStripeServerStatusRequest& request,
+                       proto::StripeServerStatus& status) {
+  for (proto::DriveStatus& drive : *status.mutable_drives()) {
+    drive.set_groups_digest(compute_groups_digest(drive));
+    if (std::ranges::count(request.known_groups_digests(), drive.groups_digest()) > 0) {
+      drive.clear_groups();
+    }
+  }
+}
 
 std::unique_ptr<ServerService> start_directory_service(ServerContext& context, GroupCache& cache) {
   return std::make_unique<DirectoryService>(context, cache);

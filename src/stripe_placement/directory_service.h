@@ -12,4 +12,8 @@ namespace twinblk::stripe {
 // context.groups.
 std::unique_ptr<ServerService> start_directory_service(ServerContext& context, GroupCache& cache);
 
+// Call it on each response to `request`. It keeps the polls of an unchanged server small.
+void omit_known_groups(const proto::GetStripeServerStatusRequest& request,
+                       proto::StripeServerStatus& status);
+
 }  // namespace twinblk::stripe

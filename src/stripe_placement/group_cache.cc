@@ -24,6 +24,7 @@ constexpr Duration kRefreshDelayPerDrive = 200us;
 constexpr Duration kSpaceDelayPerDrive = 4ms;
 constexpr Duration kSlowReportInterval = 200ms;
 constexpr int kMaxPageCount = 1024;
+constexpr std::uint64_t kUnreportedShareBytes = std::uint64_t{1} << 50;
 
 class PolledGroupCache final : public GroupCache {
  public:
@@ -114,8 +115,7 @@ class PolledGroupCache final : public GroupCache {
   Future<> poll_managers() {
     while (true) {
       if (!is_refresh_requested_) {
-        // A writer waits for the first groups and the first share of the free space.
-        const bool is_starting = !has_space_ || table_.get_groups().empty();
+        const bool is_starting = table_.get_groups().empty();
         co_await wait_at_most(loop_, is_starting ? kPollInterval / 4 : kPollInterval,
                               refresh_requested_.wait());
       }
@@ -198,7 +198,6 @@ class PolledGroupCache final : public GroupCache {
       }
       next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * count_drives();
     }
-    has_space_ = true;
     if (space.garbage_allowance() >= 0 && space.garbage_allowance() <= 1) {
       space_.garbage_allowance = space.garbage_allowance();
     }
@@ -220,8 +219,7 @@ class PolledGroupCache final : public GroupCache {
   RpcClient& rpc_client_;
   ManagerClient& manager_client_;
   GroupTable table_;
-  ClusterSpace space_;
-  bool has_space_ = false;
+  ClusterSpace space_{.host_share_bytes = kUnreportedShareBytes};
   absl::flat_hash_map<DriveId, std::uint64_t> available_bytes_;
   TimePoint next_space_time_ = TimePoint::min();
   std::set<std::uint64_t> slow_drive_ids_;

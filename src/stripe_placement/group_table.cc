@@ -1,6 +1,7 @@
 #include "stripe_placement/group_table.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -47,6 +48,11 @@ Status validate_unit_indexes(const proto::StripeGroup& group) {
 const Member* find_member(const proto::StripeGroup& group, DriveId drive_id) {
   const auto member = std::ranges::find(group.members(), to_integer(drive_id), &Member::drive_id);
   return member == group.members().end() ? nullptr : &*member;
+}
+
+std::uint64_t compute_entry_hash(const google::protobuf::MessageLite& entry) {
+  const std::string bytes = entry.SerializeAsString();
+  return bytes.empty() ? 0 : XXH3_64bits(bytes.data(), bytes.size());
 }
 
 Status validate_group(const proto::StripeGroup& group) {
@@ -120,6 +126,7 @@ void GroupTable::store_drive(const proto::Drive& drive) {
   proto::Drive& stored = drives_[DriveId{drive.id()}];
   changes_.erase({stored.version(), false, drive.id()});
   changes_.insert({drive.version(), false, drive.id()});
+  digest_ += compute_entry_hash(drive) - compute_entry_hash(stored);
   stored = drive;
 }
 
@@ -143,6 +150,7 @@ void GroupTable::store_group(const proto::StripeGroup& group) {
   }
   changes_.erase({stored.version(), true, group.id()});
   changes_.insert({group.version(), true, group.id()});
+  digest_ += compute_entry_hash(group) - compute_entry_hash(stored);
   stored = group;
 }
 
@@ -155,6 +163,7 @@ void GroupTable::erase_unlisted_drives(const proto::GroupTableUpdate& update) {
       return false;
     }
     changes_.erase({drive.version(), false, drive.id()});
+    digest_ -= compute_entry_hash(drive);
     group_ids_by_drive_.erase(drive_id);
     return true;
   });

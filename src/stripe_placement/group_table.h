@@ -25,6 +25,8 @@ inline bool is_active_member(const proto::GroupMember& member) {
 // Returns null if the drive is no member.
 const proto::GroupMember* find_member(const proto::StripeGroup& group, DriveId drive_id);
 
+std::uint64_t compute_entry_hash(const google::protobuf::MessageLite& entry);
+
 Status validate_group(const proto::StripeGroup& group);
 
 // The drives and groups at one table version. It performs no I/O. Every member is a known drive.
@@ -39,6 +41,8 @@ class GroupTable {
   // Zero before the first update.
   std::uint64_t get_version() const { return header_.version(); }
   const proto::GroupTableHeader& get_header() const { return header_; }
+  // What the header's digest should be.
+  std::uint64_t get_digest() const { return digest_; }
   ErasureCode get_usual_code() const;
   const std::map<DriveId, proto::Drive>& get_drives() const { return drives_; }
   const std::map<GroupId, proto::StripeGroup>& get_groups() const { return groups_; }
@@ -64,6 +68,7 @@ class GroupTable {
   void erase_unlisted_drives(const proto::GroupTableUpdate& update);
 
   proto::GroupTableHeader header_;
+  std::uint64_t digest_ = 0;
   std::map<DriveId, proto::Drive> drives_;
   std::map<GroupId, proto::StripeGroup> groups_;
   std::set<Change> changes_;  // The latest one of each entry.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace twinblk::stripe {
+
+struct ControllerOptions {
+  // A server that is silent for this long is suspended. It is polled four times in this period.
+  Duration eviction_delay = std::chrono::seconds(1);
+  // A drive that is unreachable or failed for this long is replaced in its groups.
+  Duration replacement_delay = std::chrono::seconds(15);
+  // The unit groups of the usual code that a drive is in, and so the drives that its rebuild writes
+  // to. A small cluster has fewer.
+  std::uint32_t groups_per_drive = 48;
+};
+
+}  // namespace twinblk::stripe
