@@ -135,7 +135,7 @@ std::vector<Endpoint> ControlLoop::list_suspects() const {
     }
   }
   std::erase_if(suspects,
-                [&](const Endpoint& suspect) { return !trusted_nodes.contains(suspect.node_name); });
+                [&](const Endpoint& suspect) { return !trusted_nodes.contains(suspect.name); });
   return suspects;
 }
 

@@ -7,7 +7,7 @@
 
 #include "base/task_set.h"
 #include "stripe_placement/cluster_space.h"
-#include "stripe_placement/drive_monitor.h"
+#include "stripe_placement/suspension_monitor.h"
 #include "stripe_placement/group_controller.h"
 #include "stripe_placement/table_store.h"
 
@@ -21,7 +21,7 @@ class ControlLoop {
   ControlLoop(EventLoop& loop, TableStore& store, RpcClient& rpc_client,
               const std::function<ClusterInventory()>& get_inventory, ControllerOptions options);
 
-  DriveMonitor& get_monitor() { return monitor_; }
+  SuspensionMonitor& get_monitor() { return monitor_; }
   const std::optional<proto::ClusterSpace>& get_space() const { return space_.get_space(); }
   const std::vector<ServerPoll>& get_latest_polls() const { return polls_; }
 
@@ -45,7 +45,7 @@ class ControlLoop {
   const std::function<ClusterInventory()>& get_inventory_;
   ControllerOptions options_;
   Duration poll_period_;  // Of four polls.
-  DriveMonitor monitor_;
+  SuspensionMonitor monitor_;
   SpaceTracker space_;
   std::vector<ServerPoll> polls_;
   // The drives that wait to be added: their number, when that last changed, and since when any do.

@@ -35,7 +35,7 @@ FleetView::FleetView(const GroupTable& table, const std::vector<ServerPoll>& ser
     for (const ServerPoll& server : servers) {
       for (const DriveReport& report : server.drives) {
         const proto::Drive* listed = table.find_drive(DriveId{report.status.id()});
-        if ((listed != nullptr && listed->node_name() == server.endpoint.node_name) ==
+        if ((listed != nullptr && listed->node_name() == server.endpoint.name) ==
             is_at_listed_node) {
           add_report(server, report, includes_new_drives);
         }
@@ -49,7 +49,7 @@ FleetView::FleetView(const GroupTable& table, const std::vector<ServerPoll>& ser
 void FleetView::add_report(const ServerPoll& server, const DriveReport& report,
                            bool includes_new_drives) {
   const proto::DriveStatus& status = report.status;
-  const std::string& node_name = server.endpoint.node_name;
+  const std::string& node_name = server.endpoint.name;
   if (!contains_drive(status.id())) {
     if (status.id() == 0 || !status.error().empty()) {
       warnings_.push_back(
@@ -89,7 +89,7 @@ void FleetView::add_report(const ServerPoll& server, const DriveReport& report,
 void FleetView::explain_missing_reports(const std::vector<ServerPoll>& servers) {
   std::map<std::pair<std::string_view, std::uint32_t>, const ServerPoll*> servers_by_shard;
   for (const ServerPoll& server : servers) {
-    servers_by_shard[{server.endpoint.node_name, server.shard_index}] = &server;
+    servers_by_shard[{server.endpoint.name, server.shard_index}] = &server;
   }
   for (DriveView& drive : drives_) {
     if (drive.server != nullptr) {

@@ -47,7 +47,7 @@ class HealthAssessor {
     }
     for (const ServerPoll& server : servers) {
       if (server.error.get_code() == ErrorCode::kUnsupported && !server.is_removed) {
-        problems_.emplace(server.endpoint.node_name, fmt::format("is unavailable: {}", server.error));
+        problems_.emplace(server.endpoint.name, fmt::format("is unavailable: {}", server.error));
       }
     }
   }

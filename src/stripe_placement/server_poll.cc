@@ -97,7 +97,7 @@ Future<std::vector<bool>> probe_servers(RpcClient& rpc_client, std::vector<Endpo
   request.set_timeout_ms(static_cast<std::uint32_t>(timeout * 3 / 4 / std::chrono::milliseconds(1)));
   for (const Endpoint& suspect : suspects) {
     proto::ProbeServersRequest::Server& server = *request.add_servers();
-    server.set_node_name(suspect.node_name);
+    server.set_node_name(suspect.name);
     server.set_address(suspect.address);
   }
   std::vector<Future<Result<Message<proto::ProbeServersResponse>>>> calls;

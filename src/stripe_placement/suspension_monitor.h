@@ -17,9 +17,9 @@ namespace twinblk::stripe {
 // A server's own statement that a drive has failed or is missing suspends the drive at once. A
 // silent server's drives are suspended only if other servers cannot reach it either, so a manager
 // that is paused or partly cut off suspends nothing.
-class DriveMonitor {
+class SuspensionMonitor {
  public:
-  explicit DriveMonitor(const ControllerOptions& options) : options_(options) {}
+  explicit SuspensionMonitor(const ControllerOptions& options) : options_(options) {}
 
   // Ignores a drive that no poll has shown.
   void record_slow_report(DriveId drive_id, const std::string& reporter, TimePoint now);

@@ -1,4 +1,4 @@
-#include "stripe_placement/drive_monitor.h"
+#include "stripe_placement/suspension_monitor.h"
 
 #include <algorithm>
 #include <set>
@@ -17,7 +17,7 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 
 }  // namespace
 
-void DriveMonitor::record_slow_report(DriveId drive_id, const std::string& reporter,
+void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& reporter,
                                       TimePoint now) {
   const auto entry = histories_.find(drive_id);
   if (entry == histories_.end() || now < entry->second.min_report_time) {
@@ -33,7 +33,7 @@ void DriveMonitor::record_slow_report(DriveId drive_id, const std::string& repor
                            now - reports->first_time >= options_.eviction_delay / 2;
 }
 
-void DriveMonitor::update_drives(FleetView& view, TimePoint poll_time, TimePoint now) {
+void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, TimePoint now) {
   std::erase_if(histories_,
                 [&](const auto& entry) { return !view.contains_drive(to_integer(entry.first)); });
   for (DriveView& drive : view.get_drives()) {
@@ -49,7 +49,7 @@ void DriveMonitor::update_drives(FleetView& view, TimePoint poll_time, TimePoint
   }
 }
 
-void DriveMonitor::record_poll(DriveView& drive, History& history, TimePoint poll_time,
+void SuspensionMonitor::record_poll(DriveView& drive, History& history, TimePoint poll_time,
                                TimePoint now) const {
   const std::pair suspension(drive.record.is_suspended(), drive.record.suspension_count());
   if (std::exchange(history.suspension, suspension) != suspension) {
@@ -77,7 +77,7 @@ void DriveMonitor::record_poll(DriveView& drive, History& history, TimePoint pol
 }
 
 // Reports about many nodes in several racks have a common cause, such as the reporter's own link.
-bool DriveMonitor::are_slow_drives_outliers(const FleetView& view, TimePoint now) const {
+bool SuspensionMonitor::are_slow_drives_outliers(const FleetView& view, TimePoint now) const {
   std::set<std::uint32_t> nodes;
   std::set<std::uint32_t> racks;
   for (const DriveView& drive : view.get_drives()) {
@@ -90,7 +90,7 @@ bool DriveMonitor::are_slow_drives_outliers(const FleetView& view, TimePoint now
   return racks.size() <= 1 || nodes.size() <= view.get_node_count() / kSlowNodeDivisor;
 }
 
-bool DriveMonitor::is_down(const DriveView& drive, const History& history, TimePoint now) const {
+bool SuspensionMonitor::is_down(const DriveView& drive, const History& history, TimePoint now) const {
   if (drive.report != nullptr) {
     return false;
   }
@@ -116,7 +116,7 @@ bool DriveMonitor::is_down(const DriveView& drive, const History& history, TimeP
          (has_lasted || code == ErrorCode::kUnavailable);
 }
 
-void DriveMonitor::update_suspension(DriveView& drive, const History& history, bool is_slow,
+void SuspensionMonitor::update_suspension(DriveView& drive, const History& history, bool is_slow,
                                      TimePoint now) const {
   proto::Drive& record = drive.record;
   const Duration state_duration = now - history.transition_time;
