@@ -7,6 +7,7 @@
 #include "backend/batch_writer.h"
 #include "backend/extents.h"
 #include "backend/replica_reader.h"
+#include "backend/volume_rate.h"
 #include "backend/write_message.h"
 #include "metadata/capability_fetcher.h"
 
@@ -21,11 +22,6 @@ constexpr std::uint64_t kQueryRateDivisor = 8;
 
 // The pacers of the open volumes that have a rate. A volume's oldest comes first.
 using PacerTable = std::multimap<VolumeId, std::shared_ptr<qos::VolumePacer>>;
-
-qos::PacerOptions make_pacer_options(std::uint64_t paid_iops, std::uint64_t weight) {
-  return {.paid_iops = std::max(static_cast<double>(paid_iops), 1.0),
-          .weight = std::max(static_cast<double>(weight), 1.0)};
-}
 
 class ReplicatedVolume final : public BackendVolume {
  public:
@@ -117,16 +113,7 @@ class ReplicatedVolume final : public BackendVolume {
     sequencer_.set_committed_sequence(rate.committed_sequence);
     is_urgent_ = rate.is_destage_urgent;
     last_batch_id_.is_periodic = rate.is_destage_periodic;
-    if (rate.guest_write_count > guest_write_count_) {
-      pacer_.record_guest_writes(static_cast<double>(rate.guest_write_count - guest_write_count_),
-                                 context_.loop.get_time());
-    }
-    guest_write_count_ = rate.guest_write_count;
-    qos::PacerOptions options = make_pacer_options(rate.paid_iops, rate.weight);
-    options.min_write_share = rate.destage_share;
-    options.is_write_urgent = rate.is_destage_urgent;
-    options.overhead_ratio = rate.overhead_ratio;
-    pacer_.set_options(options);
+    apply_volume_rate(rate, guest_write_count_, pacer_, context_.loop.get_time());
     query_pacing_.pacer.set_options(
         make_pacer_options(rate.paid_iops / kQueryRateDivisor, rate.weight));
     if (!pacer_entry_) {
@@ -136,10 +123,7 @@ class ReplicatedVolume final : public BackendVolume {
 
   Future<BackendThrottling> wait_for_throttling() override {
     co_await pacer_.wait_for_delay();
-    co_return BackendThrottling{pacer_.get_target_iops(context_.loop.get_time()),
-                                pacer_.get_floor_divisor() > qos::kOversubscribedFloorDivisor,
-                                context_.congestion.is_host_saturated(),
-                                pacer_.get_batch_latency()};
+    co_return describe_throttling(pacer_, context_.congestion, context_.loop.get_time());
   }
 
  private:
