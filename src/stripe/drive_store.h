@@ -12,7 +12,31 @@
 #include "base/status.h"
 #include "stripe/types.h"
 
+namespace twinblk::qos {
+class BackgroundPacer;
+}
+
 namespace twinblk::stripe {
+
+// The same on every server and in every release, since servers compare sums of it.
+inline std::uint64_t hash_stripe_id(const StripeId& id) {
+  std::uint64_t hash = 0;
+  for (const std::uint64_t field :
+       {to_integer(id.volume_id), to_integer(id.epoch), to_integer(id.writer_id), id.counter}) {
+    hash = (hash ^ field) * 0x9E3779B97F4A7C15;
+    hash = (hash ^ hash >> 32) * 0xD6E8FEB86659FD93;
+    hash ^= hash >> 32;
+  }
+  return hash;
+}
+
+// Of one drive's durable units of one group.
+struct GroupSummary {
+  std::uint64_t digest = 0;  // The wrapping sum of hash_stripe_id() over the intact ones.
+  std::uint64_t unit_count = 0;
+  std::uint64_t damaged_unit_count = 0;
+  std::uint64_t stored_bytes = 0;
+};
 
 struct UnitDescriptor {
   StripeId stripe_id;
@@ -58,6 +82,15 @@ class DriveStore {
                                                  std::size_t max_count) const = 0;
   virtual std::vector<UnitDescriptor> list_group_units(GroupId group_id, const StripeId& after,
                                                        std::size_t max_count) const = 0;
+
+  // Of the groups that have units.
+  virtual const std::map<GroupId, GroupSummary>& get_group_summaries() const = 0;
+  // The version that the drive has persisted, or zero.
+  virtual std::uint64_t get_group_version(GroupId group_id) const = 0;
+  // True for the latest stripes that hosts have deleted since the start, stored here or not.
+  virtual bool was_recently_deleted(const StripeId& stripe_id) const = 0;
+  // Shared by repair and scrub.
+  virtual qos::BackgroundPacer& get_background_pacer() = 0;
 
   // Applies the updates atomically, in call order, and completes when they are durable. They use
   // reserved space (B8).

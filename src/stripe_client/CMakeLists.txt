@@ -1,1 +1,4 @@
 add_component(stripe_client LIBRARIES twinblk_qos twinblk_stripe TEST_LIBRARIES twinblk_simulation)
+
+add_executable(erasure_code_benchmark benchmark_main.cc)
+target_link_libraries(erasure_code_benchmark PRIVATE twinblk_stripe_client)

@@ -56,6 +56,9 @@ class VolumeStore final : public PacedStripeStore {
   }
 
  private:
+  using StripeTable = std::map<StripeId, ListedStripe>;
+
+  Future<Status> add_drive_units(DriveId drive_id, StripeTable& stripes);
   Future<> refresh_groups() {
     return wait_at_most(client_.loop, kGroupRefreshTimeout, client_.groups.read_current_groups());
   }
@@ -171,32 +174,40 @@ Future<Result<StripeHealth>> VolumeStore::verify_stripe(StripePointer stripe) {
   co_return std::move(health);
 }
 
-Future<Result<StripeListing>> VolumeStore::list_stripes() {
-  co_await refresh_groups();
-  StripeListing listing;
-  std::map<StripeId, ListedStripe> stripes;
-  std::vector<DriveId> drive_ids = client_.groups.list_drives();
-  std::deque<Future<Result<std::vector<proto::UnitEntry>>>> calls;
-  while (!drive_ids.empty() || !calls.empty()) {
-    for (; !drive_ids.empty() && calls.size() < kMaxConcurrentListingCount; drive_ids.pop_back()) {
-      proto::ListVolumeUnitsRequest request;
-      request.set_volume_id(to_integer(store_->volume_id));
-      request.set_drive_id(to_integer(drive_ids.back()));
-      calls.push_back(list_all_units(client_.loop, client_.rpc_client, client_.groups, request));
-    }
-    const Result<std::vector<proto::UnitEntry>> units = co_await calls.front();
-    calls.pop_front();
-    if (!units.is_ok()) {
-      ++listing.unreachable_drive_count;
-      continue;
-    }
-    for (const proto::UnitEntry& unit : *units) {
+Future<Status> VolumeStore::add_drive_units(DriveId drive_id, StripeTable& stripes) {
+  proto::ListVolumeUnitsRequest request;
+  request.set_volume_id(to_integer(store_->volume_id));
+  request.set_drive_id(to_integer(drive_id));
+  while (true) {
+    const Result<proto::UnitListing> page =
+        co_await list_next_units(client_.loop, client_.rpc_client, client_.groups, request);
+    CO_RETURN_IF_ERROR(page);
+    for (const proto::UnitEntry& unit : page->units()) {
       const StripeId id = decode_stripe_id(unit.stripe_id());
       ListedStripe& stripe =
           stripes.try_emplace(id, ListedStripe{id, GroupId{unit.group_id()}}).first->second;
       ++stripe.unit_count;
       stripe.raw_bytes += unit.unit_page_count() * kBlockSize;
     }
+    if (!page->has_more()) {
+      co_return Status();
+    }
+  }
+}
+
+Future<Result<StripeListing>> VolumeStore::list_stripes() {
+  co_await refresh_groups();
+  StripeListing listing;
+  StripeTable stripes;
+  std::vector<DriveId> drive_ids = client_.groups.list_drives();
+  std::deque<Future<Status>> calls;
+  while (!drive_ids.empty() || !calls.empty()) {
+    for (; !drive_ids.empty() && calls.size() < kMaxConcurrentListingCount; drive_ids.pop_back()) {
+      calls.push_back(add_drive_units(drive_ids.back(), stripes));
+    }
+    const Status status = co_await calls.front();
+    calls.pop_front();
+    listing.unreachable_drive_count += status.is_ok() ? 0 : 1;
   }
   for (const auto& [id, stripe] : stripes) {
     listing.stripes.push_back(stripe);

@@ -17,8 +17,9 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kEncodingSliceRowCount = 8;
 // Units up to this size use their own connection, so that a commit record passes queued stripes.
 constexpr std::uint64_t kMaxSmallUnitBytes = 32 * kKiB;
-// A write that meets B2 waits this long, or as long again as it has taken, for its other units.
+// A write that meets B2 waits for its other units as long again as it has taken, within these.
 constexpr Duration kMinStragglerDelay = 25ms;
+constexpr Duration kMaxStragglerDelay = 100ms;
 constexpr int kLateLatencyFactor = 4;
 constexpr Duration kProgressCheckInterval = 50ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -105,15 +106,17 @@ Future<Status> WriteAttempt::write_units(std::vector<EncodedUnit> units, qos::Re
          rule_.is_satisfied_by(synced_units_ | pending_units_) && !should_give_up()) {
     co_await wait_at_most(client_.loop, kProgressCheckInterval, progress_.wait());
   }
+  Future<> timer =
+      client_.loop.sleep_for(std::clamp(latest_latency_, kMinStragglerDelay, kMaxStragglerDelay));
+  while (!is_refused_ && rule_.is_satisfied_by(synced_units_) &&
+         (pending_units_ & expected_units_) != 0 && !timer.is_ready()) {
+    Future<> progress = progress_.wait();
+    co_await wait_for_any(progress, timer);
+  }
   if (is_refused_ || !rule_.is_satisfied_by(synced_units_)) {
     COUNT_PROBE("stripe.write_failed");
     co_return make_error(last_error_.get_code(), "stripe_id={} was not stored in group_id={:x}: {}",
                          id_, to_integer(group_.id), last_error_);
-  }
-  Future<> timer = client_.loop.sleep_for(std::max(kMinStragglerDelay, latest_latency_));
-  while ((pending_units_ & expected_units_) != 0 && !timer.is_ready()) {
-    Future<> progress = progress_.wait();
-    co_await wait_for_any(progress, timer);
   }
   client_.late_write_backoff.reset_delay();
   has_succeeded_ = true;

@@ -29,7 +29,7 @@ Result<UnitGroup> load_unit_group(const GroupDirectory& groups, GroupId group_id
                         member.drive_id(), to_integer(group_id));
     }
     if (holder.unit_index >= group.code.get_unit_count() ||
-        group.find_member(holder.drive_id) != nullptr) {
+        group.members.size() == kMaxMemberCount || group.find_member(holder.drive_id) != nullptr) {
       is_valid = false;
     } else if (holder.state == proto::GroupMember::OUTGOING) {
       group.members.push_back(holder);

@@ -12,6 +12,8 @@ namespace twinblk::stripe {
 // A set of unit indexes, one bit each.
 using UnitMask = std::uint32_t;
 
+inline constexpr std::size_t kMaxMemberCount = 64;
+
 struct UnitHolder {
   DriveId drive_id{};
   std::uint32_t unit_index = 0;

@@ -26,6 +26,19 @@ Result<Endpoint> find_endpoint(const GroupDirectory& groups, DriveId drive_id) {
   return groups.get_endpoint(drive_id);
 }
 
+Status validate_listing(const proto::UnitListing& listing, StripeId after) {
+  for (const proto::UnitEntry& unit : listing.units()) {
+    const StripeId id = decode_stripe_id(unit.stripe_id());
+    if (id <= std::exchange(after, id)) {
+      return make_error(ErrorCode::kCorruption, "a listing has stripe_id={} out of order", id);
+    }
+  }
+  if (listing.has_more() && listing.units().empty()) {
+    return make_error(ErrorCode::kCorruption, "a listing has has_more=true and no unit");
+  }
+  return {};
+}
+
 Future<> request_deletion(StoreContext& store, DriveId drive_id,
                           const std::vector<StripeId>& stripe_ids) {
   proto::DeleteUnitsRequest request;

@@ -40,34 +40,25 @@ Request make_unit_request(const StripeId& stripe_id, const UnitHolder& holder) {
   return request;
 }
 
-// Returns every entry of a listing, from as many responses as it takes.
+// Fails unless the entries are sorted and above `after`, so that a listing always ends.
+Status validate_listing(const proto::UnitListing& listing, StripeId after);
+
+// Returns the next page of a listing, and advances `after` in `request`, which outlives the Future.
 template <typename Request>
-Future<Result<std::vector<proto::UnitEntry>>> list_all_units(EventLoop& loop, RpcClient& rpc_client,
-                                                             const GroupDirectory& groups,
-                                                             Request request) {
+Future<Result<proto::UnitListing>> list_next_units(EventLoop& loop, RpcClient& rpc_client,
+                                                   const GroupDirectory& groups, Request& request) {
   constexpr Duration kTimeout = std::chrono::seconds(10);
-  std::vector<proto::UnitEntry> units;
-  while (true) {
-    auto call = limit_duration(
-        loop, kTimeout,
-        call_drive<proto::UnitListing>(rpc_client, groups, request,
-                                       make_queued_call_options(Channel::kStreaming)));
-    Result<Message<proto::UnitListing>> response = co_await call;
-    CO_RETURN_IF_ERROR(response);
-    bool is_sorted = !response->body.has_more() || !response->body.units().empty();
-    for (proto::UnitEntry& unit : *response->body.mutable_units()) {
-      is_sorted &= decode_stripe_id(unit.stripe_id()) > decode_stripe_id(request.after());
-      *request.mutable_after() = unit.stripe_id();
-      units.push_back(std::move(unit));
-    }
-    if (!is_sorted) {
-      co_return make_error(ErrorCode::kCorruption, "the listing of drive_id={:x} does not advance",
-                           request.drive_id());
-    }
-    if (!response->body.has_more()) {
-      co_return std::move(units);
-    }
+  auto call =
+      limit_duration(loop, kTimeout,
+                     call_drive<proto::UnitListing>(rpc_client, groups, request,
+                                                    make_queued_call_options(Channel::kStreaming)));
+  Result<Message<proto::UnitListing>> response = co_await call;
+  CO_RETURN_IF_ERROR(response);
+  CO_RETURN_IF_ERROR(validate_listing(response->body, decode_stripe_id(request.after())));
+  if (!response->body.units().empty()) {
+    *request.mutable_after() = response->body.units().rbegin()->stripe_id();
   }
+  co_return std::move(response->body);
 }
 
 // It uses `store` only until it first suspends.

@@ -1,1 +1,1 @@
-add_component(stripe_repair LIBRARIES twinblk_stripe_client)
+add_component(stripe_repair LIBRARIES twinblk_stripe_client TEST_LIBRARIES twinblk_simulation)
