@@ -1,0 +1,1 @@
+add_component(root_model LIBRARIES twinblk_base absl::flat_hash_set)
