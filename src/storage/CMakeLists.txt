@@ -1,1 +1,2 @@
-add_component(storage LIBRARIES twinblk_placement twinblk_qos TEST_LIBRARIES twinblk_simulation)
+add_component(storage LIBRARIES twinblk_placement twinblk_storage_common
+  TEST_LIBRARIES twinblk_simulation)

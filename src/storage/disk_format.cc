@@ -7,7 +7,6 @@ namespace {
 
 using placement::combine_hash;
 
-constexpr std::uint64_t kSuperblockMagic = 0x45524f5453424b54;  // "TKBSTORE"
 constexpr std::uint64_t kMinJournalHalfBytes = 256 * kKiB;
 constexpr std::uint64_t kMaxJournalHalfBytes = 32 * kMiB;
 // Tables outnumber slots because a chunk with only zeroed blocks has a table and no slot.
@@ -89,7 +88,7 @@ std::uint64_t hash_entry(const ChunkKey& key, std::uint32_t block_index, const B
 
 Buffer encode_superblocks(const Superblock& superblock) {
   EncodedSuperblock encoded{};
-  encoded.magic = kSuperblockMagic;
+  encoded.magic = kChunkSuperblockMagic;
   encoded.format_version = kDeviceFormatVersion;
   encoded.format_id = superblock.format_id;
   encoded.size_bytes = superblock.size_bytes;
@@ -115,7 +114,13 @@ Result<Superblock> decode_superblocks(const Buffer& area) {
   for (std::uint64_t offset = 0; offset < kSuperblockAreaBytes; offset += kBlockSize) {
     std::span<const std::byte> input = area.get_bytes().subspan(offset);
     EncodedSuperblock encoded{};
-    if (!read_object(input, encoded) || encoded.magic.value() != kSuperblockMagic ||
+    read_object(input, encoded);
+    if (encoded.magic.value() == kStripeSuperblockMagic) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the storage device holds the stripe backend's data; set backend = "
+                        "\"stripes\" in the node's configuration");
+    }
+    if (encoded.magic.value() != kChunkSuperblockMagic ||
         encoded.checksum.value() != encoded.compute_checksum()) {
       continue;
     }

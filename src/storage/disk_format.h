@@ -3,7 +3,6 @@
 // The structures on a storage shard's device. docs/formats/storage-device.md describes them.
 
 #include <array>
-#include <boost/endian/buffers.hpp>
 #include <compare>
 #include <cstdint>
 #include <cstring>
@@ -13,12 +12,10 @@
 #include "base/buffer.h"
 #include "base/status.h"
 #include "placement/placement_map.h"
+#include "storage_common/object_encoding.h"
 
 namespace twinblk::storage {
 
-using LittleUint16 = boost::endian::little_uint16_buf_t;
-using LittleUint32 = boost::endian::little_uint32_buf_t;
-using LittleUint64 = boost::endian::little_uint64_buf_t;
 using placement::Geometry;
 
 inline constexpr std::uint32_t kDeviceFormatVersion = 3;
@@ -194,21 +191,5 @@ struct DeviceLayout {
 
   static Result<DeviceLayout> compute(std::uint64_t size_bytes, const Geometry& geometry);
 };
-
-template <typename T>
-std::span<const std::byte> get_object_bytes(const T& object) {
-  return std::as_bytes(std::span(&object, 1));
-}
-
-// Copies an object from the start of `input` and advances it. Returns false if it is too short.
-template <typename T>
-bool read_object(std::span<const std::byte>& input, T& object) {
-  if (input.size() < sizeof(T)) {
-    return false;
-  }
-  std::memcpy(static_cast<void*>(&object), input.data(), sizeof(T));
-  input = input.subspan(sizeof(T));
-  return true;
-}
 
 }  // namespace twinblk::storage

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "storage/sector_errors.h"
+#include "storage_common/sector_errors.h"
 
 namespace twinblk::storage {
 namespace {

@@ -8,9 +8,7 @@
 
 #include "base/probe.h"
 #include "metadata/generation.h"
-#include "metadata/shard_registration.h"
-#include "rpc/rpc_server.h"
-#include "storage/access_version_poller.h"
+#include "storage_common/cluster_member.h"
 #include "storage/host_requests.h"
 #include "storage/host_writes.h"
 #include "storage/maintenance.h"
@@ -41,24 +39,16 @@ class RunningShard final : public StorageShard {
         device_(device),
         options_(std::move(options)),
         session_id_(loop.generate_random() | 1),
-        rpc_client_(loop, network),
-        journal_(loop, rpc_client_, options_.shard,
-                 {.keeps_replica = options_.shard.shard_index == 0,
-                  .describe_device = [this] { return describe_device(); }}),
-        manager_client_(loop, rpc_client_, options_.shard.managers, &journal_),
-        registration_(loop, manager_client_, options_.shard),
-        placement_(loop, rpc_client_, manager_client_, [this] { apply_map(); }),
-        rpc_server_(std::in_place, loop) {
-    if (options_.requires_capabilities) {
-      rpc_server_->require_capabilities(network);
-    }
-    rpc_server_->report_certificate_lifetime(network);
-  }
+        member_(loop, network, options_.shard, options_.requires_capabilities,
+                [this] { return describe_device(); }),
+        placement_(loop, member_.get_rpc_client(), member_.get_manager_client(),
+                   [this] { apply_map(); }) {}
+  ~RunningShard() override { stop_serving(); }
 
   Future<Status> load_device();
   void start_serving(std::unique_ptr<Listener> listener);
   proto::ShardStatus create_status() override;
-  Future<Status> wait_for_rejection() override { return registration_.wait_for_rejection(); }
+  Future<Status> wait_for_rejection() override { return member_.wait_for_rejection(); }
 
  private:
   template <typename Request, typename Response>
@@ -81,6 +71,7 @@ class RunningShard final : public StorageShard {
   const proto::PlacementShard* find_own_entry() const;
   Future<> join_cluster();
   Future<> stop_after_rejection();
+  void stop_serving();
   Future<Status> prepare_store(proto::PlacementShard entry);
   void apply_map();
   void record_loss(std::uint32_t group_index);
@@ -95,23 +86,16 @@ class RunningShard final : public StorageShard {
   std::uint64_t skipped_sequence_ = 0;  // An outdated device continues above it.
   storage::Superblock superblock_;
   std::uint32_t shard_id_ = storage::kNoIndex;
-  bool is_registered_ = false;
-  bool was_polled_ = false;
   TimePoint poll_time_ = loop_.get_time();
   std::map<std::string, std::pair<TimePoint, proto::PollSummary>>
       polls_;  // By manager, with its start.
   Status startup_error_;
-  RpcClient rpc_client_;
-  NodeJournal journal_;
-  ManagerClient manager_client_;
-  ShardRegistration registration_;
+  storage::ClusterMember member_;
   placement::PlacementCache placement_;
   std::unique_ptr<ChunkStore> store_;     // Null until the device has a geometry.
   std::unique_ptr<ReplicaSet> replicas_;  // Null until the shard has read a map that lists it.
   std::optional<storage::HostWrites> host_writes_;  // Exists with replicas_.
-  std::optional<storage::AccessVersionPoller> access_versions_;
   TaskSet tasks_;
-  std::optional<RpcServer> rpc_server_;
   Future<> rejection_;
 };
 
@@ -138,7 +122,7 @@ template <typename Request, typename Response>
 void RunningShard::register_host_method(ResponseFuture<Response> (*handler)(ChunkStore&,
                                                                             ReplicaSet&,
                                                                             Message<Request>)) {
-  rpc_server_->register_method<Request, Response>(
+  member_.get_rpc_server().register_method<Request, Response>(
       {"host", "manager"}, [this, handler](const PeerIdentity&, Message<Request> request) {
         observe_map_version(request.body.map_version());
         if constexpr (std::is_same_v<Request, proto::ReadBlocksRequest>) {
@@ -153,7 +137,7 @@ void RunningShard::register_host_method(ResponseFuture<Response> (*handler)(Chun
 template <typename Request, typename Response>
 void RunningShard::register_replica_method(
     ResponseFuture<Response> (ReplicaSet::*handler)(Request)) {
-  rpc_server_->register_method<Request, Response>(
+  member_.get_rpc_server().register_method<Request, Response>(
       {"storage"}, [this, handler](const PeerIdentity& peer, Message<Request> request) {
         Status status = check_serving();
         if (status.is_ok() && options_.requires_capabilities) {
@@ -165,7 +149,7 @@ void RunningShard::register_replica_method(
 }
 
 void RunningShard::register_write_methods() {
-  rpc_server_->register_method<proto::WriteBlocksRequest, proto::WriteBlocksResponse>(
+  member_.get_rpc_server().register_method<proto::WriteBlocksRequest, proto::WriteBlocksResponse>(
       {"host", "manager"}, [this](const PeerIdentity&, auto request) {
         observe_map_version(request.body.map_version());
         Status status = check_serving();
@@ -173,7 +157,7 @@ void RunningShard::register_write_methods() {
                    ? host_writes_->write_blocks(std::move(request))
                    : ResponseFuture<proto::WriteBlocksResponse>::make_ready(std::move(status));
       });
-  rpc_server_->register_method<proto::FetchBlocksRequest, proto::FetchBlocksResponse>(
+  member_.get_rpc_server().register_method<proto::FetchBlocksRequest, proto::FetchBlocksResponse>(
       {"storage"}, [this](const PeerIdentity& peer, auto request) {
         Status status = check_serving();
         for (const std::uint64_t first_block : request.body.first_blocks()) {
@@ -196,25 +180,27 @@ void RunningShard::start_serving(std::unique_ptr<Listener> listener) {
   register_host_method(storage::find_allocated_blocks);
   register_replica_method(&ReplicaSet::list_chunks);
   register_replica_method(&ReplicaSet::copy_chunk);
-  rpc_server_->register_method<proto::GetShardStatusRequest, proto::ShardStatus>(
+  member_.get_rpc_server().register_method<proto::GetShardStatusRequest, proto::ShardStatus>(
       {"manager"}, [this](const PeerIdentity& peer, const auto& request) {
         return report_status(peer.name, request.body);
       });
-  rpc_server_->register_method<proto::GetPlacementRequest, proto::PlacementMap>(
+  member_.get_rpc_server().register_method<proto::GetPlacementRequest, proto::PlacementMap>(
       {"host", "storage", "manager"}, [this](const PeerIdentity&, const auto& request) {
         return report_placement(request.body.known_version());
       });
-  registration_.register_methods(*rpc_server_);
-  rpc_server_->start(std::move(listener));
+  member_.start_serving(std::move(listener));
   tasks_.add_task(join_cluster());
   rejection_ = stop_after_rejection();
 }
 
 Future<> RunningShard::stop_after_rejection() {
-  std::ignore = co_await registration_.wait_for_rejection();
-  rpc_server_.reset();
+  std::ignore = co_await member_.wait_for_rejection();
+  stop_serving();
+}
+
+void RunningShard::stop_serving() {
   tasks_.cancel_all();
-  access_versions_.reset();
+  member_.stop_serving();
   host_writes_.reset();
   replicas_.reset();
 }
@@ -258,12 +244,9 @@ void RunningShard::observe_map_version(std::uint64_t map_version) {
 ResponseFuture<proto::ShardStatus> RunningShard::report_status(
     const std::string& manager, const proto::GetShardStatusRequest& request) {
   using std::chrono::milliseconds;
-  if (!is_registered_) {
-    return ResponseFuture<proto::ShardStatus>::make_ready(
-        make_error(ErrorCode::kUnavailable, "storage node={} has not registered; see its log",
-                   options_.shard.node_name));
+  if (Status status = member_.accept_poll(); !status.is_ok()) {
+    return ResponseFuture<proto::ShardStatus>::make_ready(std::move(status));
   }
-  was_polled_ = true;
   observe_map_version(request.map_version());
   const TimePoint now = loop_.get_time();
   poll_time_ = now;
@@ -330,18 +313,9 @@ const proto::PlacementShard* RunningShard::find_own_entry() const {
 
 // The linearizable read replaces a stored map version, which an old disk would have forgotten.
 Future<> RunningShard::join_cluster() {
-  const Result<std::uint64_t> device_generation =
-      co_await registration_.register_shard(proto::NODE_ROLE_STORAGE, superblock_.format_id, 0);
-  if (!device_generation.is_ok()) {
+  const Status joined = co_await member_.join_cluster(superblock_.format_id);
+  if (!joined.is_ok()) {
     co_return;
-  }
-  is_registered_ = true;
-  // The managers poll only the registered process.
-  tasks_.add_task(
-      registration_.poll_node_record([this] { return !std::exchange(was_polled_, false); }));
-  if (options_.requires_capabilities) {
-    access_versions_.emplace(loop_, manager_client_, rpc_server_->get_access_table());
-    co_await access_versions_->start_polling();
   }
   co_await placement_.read_current_map();
   while (find_own_entry() == nullptr) {
@@ -354,7 +328,7 @@ Future<> RunningShard::join_cluster() {
                   options_.shard.shard_index, startup_error_);
     co_return;
   }
-  const storage::ShardContext context{loop_,      rpc_client_, manager_client_,
+  const storage::ShardContext context{loop_,      member_.get_rpc_client(), member_.get_manager_client(),
                                       placement_, *store_,     shard_id_};
   replicas_ = std::make_unique<ReplicaSet>(
       context, placement::DeviceId::make(superblock_.format_id, get_sequence()), session_id_);

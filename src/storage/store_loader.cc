@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 #include "storage/commit_round.h"
-#include "storage/sector_errors.h"
+#include "storage_common/sector_errors.h"
 #include "storage/write_pipeline.h"
 
 namespace twinblk::storage {

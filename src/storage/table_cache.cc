@@ -1,6 +1,6 @@
 #include "storage/table_cache.h"
 
-#include "storage/sector_errors.h"
+#include "storage_common/sector_errors.h"
 
 namespace twinblk::storage {
 namespace {

@@ -9,6 +9,10 @@
 #include "stripe/drive_store.h"
 #include "stripe/group_directory.h"
 
+namespace twinblk {
+class ManagerClient;
+}
+
 namespace twinblk::stripe {
 
 // What the services of one server shard share. It outlives them.
@@ -18,6 +22,7 @@ struct ServerContext {
   RpcServer& rpc_server;  // It is destroyed before the services.
   GroupDirectory& groups;
   std::map<DriveId, DriveStore*> drives;
+  ManagerClient* manager_client = nullptr;  // Null only in tests of one service.
 };
 
 // A part of a server shard. It registers its own methods and runs until it is destroyed.

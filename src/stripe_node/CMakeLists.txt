@@ -1,2 +1,2 @@
-add_component(stripe_node LIBRARIES twinblk_stripe twinblk_metadata twinblk_qos
+add_component(stripe_node LIBRARIES twinblk_storage_common twinblk_stripe_placement
   TEST_LIBRARIES twinblk_simulation)

@@ -1,4 +1,4 @@
-#include "storage/space_reclaimer.h"
+#include "storage_common/space_reclaimer.h"
 
 #include <spdlog/spdlog.h>
 

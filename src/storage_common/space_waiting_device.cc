@@ -1,4 +1,4 @@
-#include "storage/space_waiting_device.h"
+#include "storage_common/space_waiting_device.h"
 
 #include <spdlog/spdlog.h>
 

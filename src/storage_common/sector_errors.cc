@@ -1,4 +1,4 @@
-#include "storage/sector_errors.h"
+#include "storage_common/sector_errors.h"
 
 #include <spdlog/spdlog.h>
 

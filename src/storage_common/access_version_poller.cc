@@ -1,4 +1,4 @@
-#include "storage/access_version_poller.h"
+#include "storage_common/access_version_poller.h"
 
 #include <algorithm>
 #include <chrono>

@@ -1,0 +1,2 @@
+add_component(storage_common LIBRARIES twinblk_metadata twinblk_qos
+  TEST_LIBRARIES twinblk_simulation)
