@@ -54,6 +54,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [host-isolation](host-isolation.md) | Windows and read pacing for volumes that share a shard |
 | [overload](overload.md) | Why small volumes starved, and one window rule for reads and writes |
 | [vhost-user](vhost-user.md) | Own code against DPDK, polled rings, and guest memory that changes in flight |
+| [connection-handover](connection-handover.md) | Keeping QEMU's connection across a host's end, and refusing a guest whose dirty log was lost |
 | [nbd-server](nbd-server.md) | Writes of closed connections, the server's cost, and the full host over NBD |
 | [closed-connections](closed-connections.md) | Dropping the writes of a closed connection |
 | [budget-after-moves](budget-after-moves.md) | Dirty budgets after a move |

@@ -31,3 +31,5 @@ ours can act: `test_migration_does_not_complete_after_its_dirty_log_is_lost` is 
 | Give the socket to systemd's descriptor store | Nothing would answer the ring stop, and a container's restart ends that process too |
 
 The fix belongs in QEMU, which must read the log before it frees it. NBD is not affected.
+
+**Later.** The holder now [hands every connection to the next host](connection-handover.md). That entry has what remains.

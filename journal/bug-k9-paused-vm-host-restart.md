@@ -43,3 +43,5 @@ QEMU has reconnected. QEMU's wrong repetition of requests during a migration is 
   resumed QEMU would block in its main loop.
 - Each host has one more process, and its unit has `KillMode=process`. That has not run under a real systemd.
 - A VM that was paused during a restart stalls for a second when it resumes, also with a later QEMU.
+
+**Later.** The holder now [hands every connection to the next host](connection-handover.md). That entry has what remains.

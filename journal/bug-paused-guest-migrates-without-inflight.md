@@ -21,3 +21,5 @@ each completion overwrites. Refusing `migrate --to` would not cover a host that 
 **Remaining.** With `--crash-first`, the VM is paused while its host is down. QEMU then starts the rings when it reconnects and does not stop
 them for the migration, so the destination's QEMU rejects the state and exits. The host cannot tell that VM from a running one. The
 volume stays on the source. `test_guest_that_is_paused_while_its_host_is_down_migrates` is an expected failure.
+
+**Later.** The holder now [hands every connection to the next host](connection-handover.md). That entry has what remains.

@@ -11,3 +11,5 @@ start uses it.
 already awaits a reply; holding that connection would block QEMU's main loop. No fix was tried.
 
 **Test.** The expected failure `test_guest_survives_a_host_that_ends_during_the_negotiation`.
+
+**Later.** The holder now [hands every connection to the next host](connection-handover.md). That entry has what remains.

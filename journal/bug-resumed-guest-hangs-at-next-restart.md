@@ -17,3 +17,5 @@ The [connection holder](bug-k9-paused-vm-host-restart.md) keeps QEMU out of that
 ## Test
 
 `test_resumed_guest_survives_later_restarts`, whose case without the holder is an expected failure.
+
+**Later.** The holder now [hands every connection to the next host](connection-handover.md). That entry has what remains.

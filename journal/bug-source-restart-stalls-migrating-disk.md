@@ -1,4 +1,4 @@
-# A restart of a migration's source stalls the vhost-user disk until the memory copy ends (open)
+# A restart of a migration's source stalls the vhost-user disk until the memory copy ends
 
 It is the cost of [keeping the dirty log](bug-host-end-loses-dirty-log.md), which a developer (a model) recorded with that fix. Before it, QEMU
 reconnected within a second. The stall now lasts until the migration completes or is cancelled, and `status` reports it after 10 s.
@@ -16,3 +16,5 @@ reconnected within a second. The stall now lasts until the migration completes o
 probably safe for QEMU, but needs a new protocol between processes of different releases.
 
 **Test.** `test_disk_continues_after_a_host_restart_during_the_memory_copy` is an expected failure.
+
+**Later.** The holder now [hands every connection to the next host](connection-handover.md). That entry has what remains.

@@ -76,6 +76,9 @@ class BlockVolume {
   // Called whenever a guest's vhost-user ring starts, before its first request. It moves a
   // migrating volume to this host; connecting and reading the configuration do not call it.
   virtual void notify_guest_start() {}
+  // While it is set, the writes may be those that a stopped guest left in its rings, so they wait
+  // for a volume that has migrated and do not take it back.
+  virtual void set_guest_possibly_stopped(bool /*is_possibly_stopped*/) {}
   // Completes after get_size_bytes() has grown, and possibly earlier. The size never decreases.
   virtual Future<> wait_for_growth() { return {}; }
   // Completes once get_size_bytes() is at least the size that the other host of a migration may

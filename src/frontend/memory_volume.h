@@ -102,6 +102,7 @@ class MemoryVolume final : public BlockVolume {
   }
 
   void notify_guest_start() override { ++guest_start_count_; }
+  void set_guest_possibly_stopped(bool is_stopped) override { is_guest_stopped_ = is_stopped; }
   void set_guest_size_bytes(std::uint64_t size_bytes) override { guest_size_bytes_ = size_bytes; }
   Future<> wait_for_growth() override { return grown_.wait(); }
   Future<> refresh_size() override {
@@ -136,6 +137,7 @@ class MemoryVolume final : public BlockVolume {
   std::size_t get_max_range_count() const { return max_range_count_; }
   std::uint64_t get_refresh_count() const { return refresh_count_; }
   std::uint64_t get_guest_size_bytes() const { return guest_size_bytes_; }
+  bool is_guest_possibly_stopped() const { return is_guest_stopped_; }
   std::uint64_t get_guest_start_count() const { return guest_start_count_; }
 
  private:
@@ -188,6 +190,7 @@ class MemoryVolume final : public BlockVolume {
   std::uint64_t refresh_count_ = 0;
   std::size_t max_range_count_ = 0;
   std::uint64_t guest_start_count_ = 0;
+  bool is_guest_stopped_ = false;
   Status error_;
   bool is_stalled_ = false;
   bool is_refresh_stalled_ = false;

@@ -32,7 +32,7 @@ class AttachedVolume final : public BlockVolume {
   }
   // True if a write needs a migration's attachment to come to this host.
   bool is_attachment_needed() const {
-    return commit_queue_.get_writer() == nullptr &&
+    return !is_guest_possibly_stopped_ && commit_queue_.get_writer() == nullptr &&
            (commit_queue_.get_record_count() > 0 || scheduler_.has_uncancelled_writes());
   }
   // I11: the other host of a migration serves later requests that this export never sees. So from
@@ -58,6 +58,11 @@ class AttachedVolume final : public BlockVolume {
   }
   Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) override;
   void notify_guest_start() override { on_guest_start_(); }
+  void set_guest_possibly_stopped(bool is_possibly_stopped) override {
+    if (std::exchange(is_guest_possibly_stopped_, is_possibly_stopped) != is_possibly_stopped) {
+      metadata_.notify_changed();
+    }
+  }
 
  private:
   // A query that uses the session, and the means to cancel it.
@@ -117,6 +122,7 @@ class AttachedVolume final : public BlockVolume {
   std::function<void()> on_guest_start_;
   std::function<void()> drop_closed_writes_;
   bool is_waiting_for_move_ = false;
+  bool is_guest_possibly_stopped_ = false;
   std::uint64_t export_id_;
   LeaseSession* session_ = nullptr;
   std::uint64_t session_generation_ = 0;  // The attachment's, when the latest session started.

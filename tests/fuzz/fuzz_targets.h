@@ -19,6 +19,7 @@ struct FuzzTarget {
 FuzzTarget create_nbd_server_target();
 FuzzTarget create_vhost_user_ring_target();
 FuzzTarget create_vhost_user_message_target();
+FuzzTarget create_vhost_user_handover_target();
 FuzzTarget create_rpc_server_target();
 FuzzTarget create_rpc_client_target();
 FuzzTarget create_mirror_target();
@@ -27,11 +28,16 @@ FuzzTarget create_placement_map_target();
 FuzzTarget create_storage_device_target();
 
 inline std::vector<FuzzTarget> create_fuzz_targets() {
-  return {create_nbd_server_target(),        create_rpc_server_target(),
-          create_rpc_client_target(),        create_mirror_target(),
-          create_storage_target(),           create_placement_map_target(),
-          create_storage_device_target(),    create_vhost_user_ring_target(),
-          create_vhost_user_message_target()};
+  return {create_nbd_server_target(),
+          create_rpc_server_target(),
+          create_rpc_client_target(),
+          create_mirror_target(),
+          create_storage_target(),
+          create_placement_map_target(),
+          create_storage_device_target(),
+          create_vhost_user_ring_target(),
+          create_vhost_user_message_target(),
+          create_vhost_user_handover_target()};
 }
 
 }  // namespace twinblk

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
+#include "frontend/vhost_user/inflight_tracker.h"
 #include "frontend/vhost_user/test_server.h"
+#include "frontend/vhost_user/unserved_connection.h"
 #include "fuzz_targets.h"
 
 namespace twinblk {
@@ -129,6 +132,41 @@ bool run_messages(std::string_view input) {
   return is_accepted;
 }
 
+// The input is as above. A holder gets the settings, answers the other messages, and hands the
+// connection over.
+bool run_handover(std::string_view input) {
+  StartedDevice device;
+  const std::array descriptors = {-1, device.client.get_memory_descriptor(),
+                                  device.client.get_ring(0).get_kick_descriptor().get(),
+                                  device.client.get_inflight_descriptor()};
+  std::array<int, 2> ends{};
+  CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
+  FileDescriptor frontend(ends[0]);
+  const auto connection =
+      FrontendConnection::create(FileDescriptor(ends[1]).get(), device.server.get_socket_path());
+  constexpr ConnectionId kId{1};
+  connection->get_state().held_id = kId;
+  Settings settings = connection->get_settings();
+  while (input.size() >= 3) {
+    const std::string_view header = take_bytes(input, 3);
+    const int descriptor = descriptors[static_cast<std::uint8_t>(header[1]) % descriptors.size()];
+    const std::string payload(take_bytes(input, static_cast<std::uint8_t>(header[2])));
+    Message message = *make_message(MessageType{static_cast<std::uint8_t>(header[0])},
+                                    *make_setting(payload, descriptor));
+    std::ignore = message.header.type == kSetSetting
+                      ? receive_setting(message, settings)
+                      : send_message(frontend.get(), message.header.type, 0, payload,
+                                     {&descriptor, descriptor < 0 ? 0U : 1U});
+  }
+  auto holder = UnservedConnection::take_over(kId, std::move(settings));
+  CHECK(!holder || device.server.run_until([&] { return !holder->make_progress(true); }));
+  const bool is_accepted = connection->get_state().held_id != kId;
+  device.server.run_iterations(4);
+  frontend = {};
+  device.verify_next_client();
+  return is_accepted;
+}
+
 template <typename... Parts>
 std::string encode_step(MessageType type, FileKind kind, const Parts&... parts) {
   const std::string payload = (std::string() + ... + encode_payload(parts));
@@ -187,6 +225,22 @@ FuzzTarget create_vhost_user_message_target() {
           .run_input = run_messages,
           .seed_inputs = {running + restart, running, restart},
           .mutation_count = 1500};
+}
+
+FuzzTarget create_vhost_user_handover_target() {
+  const std::string settings =
+      encode_step(kSetSetting, FileKind::kInflight, SettingHeader{.slot = {kSetInflightRegion}},
+                  InflightDescription{{InflightTracker::kQueueBytes}, 1, kRingSize}) +
+      encode_step(kSetSetting, FileKind::kEvent, SettingHeader{.slot = {kSetRingKick}},
+                  std::uint64_t{0});
+  std::vector<std::string> inputs = create_vhost_user_message_target().seed_inputs;
+  for (std::string& input : inputs) {
+    input.insert(0, settings);
+  }
+  return {.name = "vhost_user_handover",
+          .run_input = run_handover,
+          .seed_inputs = std::move(inputs),
+          .mutation_count = 500};
 }
 
 }  // namespace twinblk

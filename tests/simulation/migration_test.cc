@@ -272,6 +272,38 @@ TEST_F(MigrationTest, RingStartOnRestartedSourceLeavesVolumeWithDestination) {
   EXPECT_TRUE(wait_for_phase(Migration::COMPLETED));
 }
 
+// That QEMU repeats the write that its guest has left in a ring.
+class RepeatedWriteTest : public MigrationTest {
+ protected:
+  void repeat_write_after_move() {
+    start_prepared();
+    cluster->crash_node(*owner, CrashMode::kProcessKill);
+    get_guest(*destination).start_ring();
+    ASSERT_TRUE(wait_for_phase(Migration::MOVED));
+    cluster->start_node(*owner);
+    get_guest(*owner).get_volume().set_guest_possibly_stopped(true);
+    repeated_write = get_guest(*owner).write_blocks({0, 1}, 2);
+    simulator->run_for(30s);
+    ASSERT_EQ(read_record().migration().phase(), Migration::MOVED);
+  }
+
+  Future<Status> repeated_write;
+};
+
+TEST_F(RepeatedWriteTest, FailsOnceTheDestinationHasWritten) {
+  ASSERT_NO_FATAL_FAILURE(repeat_write_after_move());
+  ASSERT_OK(write_block(*destination, 1, 3));
+  EXPECT_EQ(run_operation(std::move(repeated_write)).get_code(), ErrorCode::kFenced);
+  EXPECT_EQ(read_block(*destination, 0), 1);
+}
+
+TEST_F(RepeatedWriteTest, TakesVolumeBackOnceItsGuestRuns) {
+  ASSERT_NO_FATAL_FAILURE(repeat_write_after_move());
+  get_guest(*owner).get_volume().set_guest_possibly_stopped(false);
+  ASSERT_OK(run_operation(std::move(repeated_write)));
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
 TEST_F(MigrationTest, RingStartOnSourceDuringHandoverDoesNotUndoMove) {
   start_prepared();
   set_managers_reachable(*destination, false);

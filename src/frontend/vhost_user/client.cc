@@ -116,7 +116,7 @@ Status Client::share_inflight_region() {
   return send_command(MessageType::kSetInflightRegion, inflight_description_, inflight_file_.get());
 }
 
-Status Client::start_ring(std::uint32_t index, bool should_enable) {
+Status Client::start_ring(std::uint32_t index) {
   const DriverRing& ring = rings_[index];
   const auto send_state = [&](MessageType type, std::uint32_t value) {
     return send_command(type, encode_payload(RingState{index, value}));
@@ -129,9 +129,7 @@ Status Client::start_ring(std::uint32_t index, bool should_enable) {
   RETURN_IF_ERROR(send_command(MessageType::kSetRingAddresses, encode_payload(addresses)));
   RETURN_IF_ERROR(
       send_command(MessageType::kSetRingKick, index_payload, ring.get_kick_descriptor().get()));
-  RETURN_IF_ERROR(
-      send_command(MessageType::kSetRingCall, index_payload, ring.get_call_descriptor().get()));
-  return send_state(MessageType::kSetRingEnable, should_enable ? 1 : 0);
+  return send_command(MessageType::kSetRingCall, index_payload, ring.get_call_descriptor().get());
 }
 
 Status Client::start_device(bool should_enable) {
@@ -142,7 +140,11 @@ Status Client::start_device(bool should_enable) {
       encode_payload(MemoryTableHeader{.region_count = 1}) + encode_payload(get_memory_region()),
       memory_file_.get()));
   for (std::uint32_t index = 0; index < rings_.size(); ++index) {
-    RETURN_IF_ERROR(start_ring(index, should_enable));
+    RETURN_IF_ERROR(start_ring(index));
+  }
+  for (std::uint32_t index = 0; index < rings_.size(); ++index) {
+    RETURN_IF_ERROR(send_command(MessageType::kSetRingEnable,
+                                 encode_payload(RingState{index, should_enable ? 1U : 0U})));
   }
   return {};
 }

@@ -54,7 +54,7 @@ class Client {
  private:
   Status require_features(MessageType type, std::uint64_t features);
   Status share_inflight_region();
-  Status start_ring(std::uint32_t index, bool should_enable);
+  Status start_ring(std::uint32_t index);
 
   ClientOptions options_;
   FileDescriptor memory_file_;

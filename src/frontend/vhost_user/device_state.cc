@@ -38,6 +38,18 @@ DeviceState::DeviceState(ExportState& export_state, const Socket& connection_soc
   shared.group->add_connection(*this, socket.get_descriptor());
 }
 
+DeviceState::~DeviceState() {
+  if (is_reported_as_stopped) {
+    shared.volume.set_guest_possibly_stopped(false);
+  }
+  shared.group->notify_progress();
+}
+
+void DeviceState::report_guest_state() {
+  is_reported_as_stopped = frontend.state->may_be_stopped;
+  shared.volume.set_guest_possibly_stopped(is_reported_as_stopped);
+}
+
 bool DeviceState::poll_hangup() {
   if (!socket.has_poll_event(POLLRDHUP)) {
     return false;

@@ -38,6 +38,7 @@ struct ExportState {
   UringEventLoop& loop;
   BlockVolume& volume;
   std::string volume_name;
+  std::filesystem::path socket_path;
   std::shared_ptr<ConnectionGroup> group;
   FrontendArbiter arbiter;
   Semaphore budget{kBudgetBytes};
@@ -54,11 +55,14 @@ struct ExportState {
 // What the queues of one connection share.
 struct DeviceState final : ConnectionGroup::Connection {
   DeviceState(ExportState& export_state, const Socket& connection_socket);
-  ~DeviceState() { shared.group->notify_progress(); }
+  ~DeviceState();
 
   bool poll_hangup() override;
   // The hangup has failed the device. The destruction of its queues abandons the modifications.
   bool abandon_modifications(ByteRange /*range*/) override { return true; }
+
+  // Tells the volume ConnectionState::may_be_stopped. Call it only for the served frontend.
+  void report_guest_state();
 
   // After this, nothing accesses guest memory, and the connection closes.
   void fail_device(Status error) {
@@ -88,6 +92,7 @@ struct DeviceState final : ConnectionGroup::Connection {
   const Socket& socket;
   Frontend frontend;
   std::uint64_t features = 0;
+  bool is_reported_as_stopped = false;
   std::shared_ptr<const GuestMemory> memory = std::make_shared<GuestMemory>();
   DirtyLog log;
   std::shared_ptr<SharedMapping> inflight_region;

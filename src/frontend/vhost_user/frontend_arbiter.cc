@@ -58,7 +58,7 @@ bool FrontendArbiter::acquire_ring(const Frontend& frontend) {
     const bool is_same_device =
         absent_->pid == record.pid && absent_->inflight_inode == record.inflight_inode;
     if (!is_same_device &&
-        !(frontend.has_new_inflight_region && absent_->has_same_process(record))) {
+        !(frontend.state->has_new_inflight_region && absent_->has_same_process(record))) {
       return false;
     }
   }
@@ -95,7 +95,7 @@ Future<> FrontendArbiter::expire_absent_frontend() {
     const TimePoint timeout_start = loop_.get_time() - kReconnectTimeout;
     // It has reconnected without its rings, so its guest was paused or reset meanwhile.
     const bool has_stopped_rings = std::ranges::any_of(frontends_, [&](const Frontend& frontend) {
-      return absent.has_same_process(frontend.record) && frontend.has_sent_message &&
+      return absent.has_same_process(frontend.record) && frontend.state->has_sent_message &&
              frontend.connection_time < timeout_start;
     });
     if (has_stopped_rings ||
@@ -111,17 +111,24 @@ Future<> FrontendArbiter::expire_absent_frontend() {
 std::string FrontendArbiter::describe_problem() const {
   const TimePoint timeout_start = loop_.get_time() - kReconnectTimeout;
   bool has_reconnected = false;
-  // A stopped device reconnects only when it starts; see connection_holder.h.
+  // QEMU before 9.1 negotiates for a stopped device only when it starts.
   bool is_expected = absent_ && absent_->has_started_rings;
   const Frontend* waiting = nullptr;
   for (const Frontend& frontend : frontends_) {
+    if (frontend.refused_ring_count > 0) {
+      return fmt::format(
+          "the vhost-user guest with pid={} is refused, because it migrated while its disk was "
+          "disconnected and its memory may be stale; run `volume migrate --abort` and resume the "
+          "VM on the source, or restart the VM",
+          frontend.record.pid);
+    }
     if (frontend.halted_ring_count > 0) {
       return fmt::format("the vhost-user guest with pid={} has a halted queue; reset its device",
                          frontend.record.pid);
     }
     if (absent_ && absent_->has_same_process(frontend.record)) {
       is_expected = true;
-      has_reconnected |= frontend.has_sent_message;
+      has_reconnected |= frontend.state->has_sent_message;
     }
     if (frontend.started_ring_count > 0 && &frontend != last_served_) {
       waiting = &frontend;
@@ -129,9 +136,8 @@ std::string FrontendArbiter::describe_problem() const {
   }
   if (absent_ && is_expected && !has_reconnected && start_time_ < timeout_start) {
     return fmt::format(
-        "the vhost-user guest with pid={} has not returned since the host restarted; finish or "
-        "cancel that VM's migration, resume it if it is paused, and otherwise plug its disk in "
-        "again or restart it",
+        "the vhost-user guest with pid={} has not returned since the host restarted; resume "
+        "that VM if it is paused, and otherwise plug its disk in again or restart it",
         absent_->pid);
   }
   if (waiting != nullptr) {
@@ -139,10 +145,10 @@ std::string FrontendArbiter::describe_problem() const {
         "the vhost-user guest with pid={} waits, because another one uses the volume",
         waiting->record.pid);
   }
-  if (last_served_ != nullptr && last_served_->has_skipped_negotiation) {
+  if (last_served_ != nullptr && last_served_->state->has_skipped_negotiation) {
     return fmt::format(
-        "the QEMU with pid={} no longer notices restarts of the host or growth of the volume; "
-        "migrate or restart that VM, or pause it during each restart",
+        "the QEMU with pid={} no longer notices growth of the volume or a closed connection; "
+        "migrate or restart that VM",
         last_served_->record.pid);
   }
   return store_status_.is_ok()

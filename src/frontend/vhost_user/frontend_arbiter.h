@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/synchronization.h"
+#include "frontend/vhost_user/frontend_connection.h"
 #include "frontend/vhost_user/frontend_record.h"
 #include "io/event_loop.h"
 
@@ -15,11 +16,10 @@ namespace twinblk::vhost_user {
 struct Frontend : internal::ListHook {
   FrontendRecord record;
   TimePoint connection_time;
-  bool has_sent_message = false;
-  bool has_skipped_negotiation = false;
-  bool has_new_inflight_region = false;  // This connection created it, as after a device reset.
-  std::size_t started_ring_count = 0;    // Served or waiting.
+  ConnectionState* state = nullptr;
+  std::size_t started_ring_count = 0;  // Served or waiting.
   std::size_t halted_ring_count = 0;
+  std::size_t refused_ring_count = 0;  // See SplitRing::start_ring(). One stops all rings.
 };
 
 // Serves one frontend of an export at a time: the first to start a ring, until it has stopped all

@@ -39,9 +39,8 @@ std::optional<std::uint64_t> read_start_ticks(int pid) {
 
 bool FrontendRecord::is_process_running() const { return read_start_ticks(pid) == start_ticks; }
 
-Result<GuestMemory> FrontendRecord::map_regions(
-    const std::shared_ptr<MappingBudget>& budget) const {
-  GuestMemory memory;
+Result<std::vector<Message>> FrontendRecord::open_regions() const {
+  std::vector<Message> messages;
   std::vector<FileRegion> remaining = regions;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end;
@@ -55,9 +54,10 @@ Result<GuestMemory> FrontendRecord::map_regions(
              region.device != makedev(file_status.stx_dev_major, file_status.stx_dev_minor);
     });
     for (const FileRegion& match : matches) {
-      const FileDescriptor file(
+      messages.emplace_back().header.type = MessageType::kAddMemoryRegion;
+      messages.back().payload = encode_payload(SingleRegion{.region = match.region});
+      messages.back().descriptors.emplace_back(
           open(fmt::format("/proc/self/fd/{}", path.get()).c_str(), O_RDWR | O_CLOEXEC));
-      RETURN_IF_ERROR(memory.add_region(match.region, file.get(), budget));
     }
     remaining.erase(matches.begin(), matches.end());
   }
@@ -65,7 +65,7 @@ Result<GuestMemory> FrontendRecord::map_regions(
     return make_error(ErrorCode::kPermissionDenied,
                       "/proc/{}/fd does not give this process the guest's memory", pid);
   }
-  return memory;
+  return messages;
 }
 
 FrontendRecord identify_frontend(int socket) {

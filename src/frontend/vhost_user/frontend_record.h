@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "frontend/vhost_user/guest_memory.h"
+#include "frontend/vhost_user/message.h"
 
 namespace twinblk::vhost_user {
 
@@ -21,8 +22,9 @@ struct FrontendRecord {
     return pid != 0 && pid == other.pid && start_ticks == other.start_ticks;
   }
   bool is_process_running() const;
-  // Maps `regions` through the process's own descriptors, which needs the permission to trace it.
-  Result<GuestMemory> map_regions(const std::shared_ptr<MappingBudget>& budget) const;
+  // Returns a kAddMemoryRegion message for each of `regions`. It opens the process's own
+  // descriptors, which needs the permission to trace it.
+  Result<std::vector<Message>> open_regions() const;
 
   int pid = 0;  // Zero if the host cannot see the process.
   std::uint64_t start_ticks = 0;

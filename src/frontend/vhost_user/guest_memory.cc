@@ -14,9 +14,11 @@ constexpr std::uint64_t kMaxMappedBytes = 8 * kTiB;
 
 }  // namespace
 
-Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes) {
-  FileDescriptor file(memfd_create(name, MFD_CLOEXEC));
-  if (!file.is_valid() || ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
+Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes,
+                                          bool is_size_fixed) {
+  FileDescriptor file(memfd_create(name, MFD_CLOEXEC | (is_size_fixed ? MFD_ALLOW_SEALING : 0U)));
+  if (!file.is_valid() || ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0 ||
+      (is_size_fixed && fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK) != 0)) {
     return make_system_error(ErrorCode::kInternal, "create the memfd", name);
   }
   return file;
@@ -56,16 +58,11 @@ Result<std::shared_ptr<SharedMapping>> SharedMapping::map_file(
   // A core dump of the host must not contain the memory of its guests.
   madvise(address, mapped_bytes, MADV_DONTDUMP);
   const std::span bytes(static_cast<std::byte*>(address), mapped_bytes);
-  auto mapping = std::make_shared<SharedMapping>(bytes, bytes.subspan(head_bytes, range.size_bytes),
-                                                 page_bytes, budget);
-  mapping->file_ = FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
-  mapping->location_ = {file_status.st_dev, file_status.st_ino, range.offset};
-  return mapping;
+  return std::make_shared<SharedMapping>(bytes, bytes.subspan(head_bytes, range.size_bytes),
+                                         page_bytes, budget);
 }
 
 SharedMapping::~SharedMapping() {
-  // If this were the last reference, the calling thread would free the memory.
-  file_ = {};
   if (budget_) {
     budget_->schedule_unmapping(mapped_bytes_, page_bytes_);
   } else {

@@ -27,14 +27,8 @@ void store_shared(std::byte* address, T value) {
 }
 
 // Returns a zero-filled memfd.
-Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes);
-
-// A byte of shared memory, as another process with the same file can find it.
-struct FileLocation {
-  std::uint64_t device = 0;
-  std::uint64_t inode = 0;
-  std::uint64_t offset = 0;
-};
+Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes,
+                                          bool is_size_fixed = false);
 
 class SharedMapping {
  public:
@@ -53,15 +47,8 @@ class SharedMapping {
   ~SharedMapping();
 
   std::span<std::byte> get_bytes() const { return bytes_; }
-  // It is -1 if the process had no free descriptor.
-  int get_descriptor() const { return file_.get(); }
-  FileLocation get_location(std::uint64_t offset) const {
-    return {location_.device, location_.inode, location_.offset + offset};
-  }
 
  private:
-  FileDescriptor file_;
-  FileLocation location_;
   std::span<std::byte> mapped_bytes_;  // Whole pages.
   std::span<std::byte> bytes_;
   std::uint64_t page_bytes_;

@@ -14,18 +14,18 @@
 #include <csignal>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <thread>
-
-#include "frontend/vhost_user/message.h"
 
 namespace twinblk::vhost_user {
 namespace {
 
 constexpr std::chrono::seconds kMinStartInterval(1);
-// After this, a socket that did not fit in the channel is sent again.
+// After this, the settings that did not fit in the channel are sent again.
 constexpr int kSendRetryIntervalMs = 100;
+// A message waits this long for a holder that does not read its channel.
+constexpr Duration kShareTimeout = std::chrono::seconds(1);
+constexpr Duration kShareRetryInterval = std::chrono::milliseconds(1);
 
 Result<pid_t> spawn_holder(int channel) {
   posix_spawn_file_actions_t actions;
@@ -60,29 +60,46 @@ class HolderSupervisor {
     Status error = start_and_await_holder();
     const std::scoped_lock lock(mutex_);
     channel_ = {};
-    for (const auto& [socket, descriptors] : descriptors_) {
-      unsent_sockets_.insert(socket);
+    for (auto& [id, entry] : entries_) {
+      entry.unsent = entry.settings;
+      // A holder that has the connection in a handover keeps it.
+      ConnectionId expected_id = id;
+      entry.state->held_id.compare_exchange_strong(expected_id, ConnectionId{0});
     }
     status_ = error;
     return error;
   }
 
-  void add_socket(int socket, std::vector<int> files) {
+  void add_connection(ConnectionId id, const FrontendConnection& connection) {
     const std::scoped_lock lock(mutex_);
-    files.insert(files.begin(), socket);
-    descriptors_[socket] = std::move(files);
-    if (!send_socket(kServedConnection, socket)) {
-      unsent_sockets_.insert(socket);
-    }
+    entries_[id] = {&connection.get_state(), connection.get_settings(), connection.get_settings()};
   }
 
-  void remove_socket(int socket, bool should_hold) {
+  // Returns false if `should_retry` is set and the channel is full. Otherwise `held_id` tells
+  // whether the holder has all settings.
+  bool change_settings(ConnectionId id, const Settings& changes, bool should_retry) {
     const std::scoped_lock lock(mutex_);
-    unsent_sockets_.erase(socket);
-    if (!should_hold || !send_socket(kUnservedConnection, socket)) {
-      shutdown(socket, SHUT_RDWR);
+    Entry& entry = entries_.at(id);
+    for (const auto& [slot, setting] : changes) {
+      store_setting(entry.settings, slot, setting);
+      entry.unsent[slot] = setting;
     }
-    descriptors_.erase(socket);
+    if (send_unsent_settings(id, entry)) {
+      return true;
+    }
+    if (should_retry && channel_.is_valid()) {
+      return false;
+    }
+    entry.state->held_id = ConnectionId{0};
+    return true;
+  }
+
+  // Returns true if the holder serves the connection from now on.
+  bool remove_connection(ConnectionId id) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = entries_.extract(id);
+    return send_unsent_settings(id, entry.mapped()) &&
+           send_message(channel_.get(), kServeConnection, 0, encode_payload(id)).is_ok();
   }
 
   Status get_status() {
@@ -91,19 +108,19 @@ class HolderSupervisor {
   }
 
  private:
+  struct Entry {
+    ConnectionState* state = nullptr;
+    Settings settings;
+    Settings unsent;
+  };
+
   // Requires mutex_.
-  bool send_socket(MessageType type, int socket) const {
-    const std::span<const int> descriptors = descriptors_.at(socket);
-    bool is_sent = channel_.is_valid();
-    for (std::size_t first = 0; is_sent && first < descriptors.size();
-         first += kMaxFileDescriptorCount) {
-      const std::size_t count = std::min(kMaxFileDescriptorCount, descriptors.size() - first);
-      const bool is_last = first + count == descriptors.size();
-      is_sent = send_message(channel_.get(), is_last ? type : kPartialUpdate, 0,
-                             encode_payload(first), descriptors.subspan(first, count))
-                    .is_ok();
+  bool send_unsent_settings(ConnectionId id, Entry& entry) const {
+    if (!channel_.is_valid() || !send_settings(channel_.get(), id, entry.unsent).is_ok()) {
+      return false;
     }
-    return is_sent;
+    entry.state->held_id = id;
+    return true;
   }
 
   Status start_and_await_holder() {
@@ -122,8 +139,8 @@ class HolderSupervisor {
     pollfd hangup{.fd = ends[0], .events = POLLRDHUP};
     do {
       const std::scoped_lock lock(mutex_);
-      while (!unsent_sockets_.empty() && send_socket(kServedConnection, *unsent_sockets_.begin())) {
-        unsent_sockets_.erase(unsent_sockets_.begin());
+      for (auto& [id, entry] : entries_) {
+        send_unsent_settings(id, entry);
       }
     } while (poll(&hangup, 1, kSendRetryIntervalMs) <= 0);
     int wait_status = 0;
@@ -134,8 +151,7 @@ class HolderSupervisor {
 
   std::mutex mutex_;  // No call that can block holds it.
   FileDescriptor channel_;
-  std::map<int, std::vector<int>> descriptors_;  // By socket, which is also the first of each.
-  std::set<int> unsent_sockets_;
+  std::map<ConnectionId, Entry> entries_;
   Status status_;
 };
 
@@ -160,14 +176,29 @@ void supervise_connection_holder() {
   }
 }
 
-void share_with_holder(int socket, std::vector<int> files) {
-  get_supervisor().add_socket(socket, std::move(files));
-}
-
-void release_to_holder(int socket, bool should_hold) {
-  get_supervisor().remove_socket(socket, should_hold);
-}
-
 Status get_holder_status() { return get_supervisor().get_status(); }
+
+HeldConnection::HeldConnection(EventLoop& loop, FrontendConnection connection)
+    : loop_(loop), id_{loop.generate_random() | 1}, connection_(std::move(connection)) {
+  get_supervisor().add_connection(id_, connection_);
+}
+
+HeldConnection::~HeldConnection() {
+  if (!get_supervisor().remove_connection(id_)) {
+    close_connection();
+  }
+}
+
+Future<> HeldConnection::share_settings() {
+  Settings changes = connection_.take_changes();
+  const TimePoint deadline = is_holder_late_ ? TimePoint::min() : loop_.get_time() + kShareTimeout;
+  while (!get_supervisor().change_settings(id_, std::exchange(changes, {}),
+                                           /*should_retry=*/loop_.get_time() < deadline)) {
+    co_await loop_.sleep_for(kShareRetryInterval);
+  }
+  is_holder_late_ = connection_.get_state().held_id != id_;
+}
+
+void HeldConnection::close_connection() { shutdown(connection_.get_socket(), SHUT_RDWR); }
 
 }  // namespace twinblk::vhost_user

@@ -1,32 +1,42 @@
 #pragma once
 
-// The host's side of the process that connection_holder.h describes. All functions are thread-safe.
+// The host's side of the process that connection_holder.h describes.
 
-#include <vector>
-
-#include "base/status.h"
-#include "frontend/vhost_user/protocol.h"
+#include "base/future.h"
+#include "frontend/vhost_user/frontend_connection.h"
+#include "io/event_loop.h"
 
 namespace twinblk::vhost_user {
 
 // The holder is this program with this name as argv[0], and its channel as standard input.
 inline constexpr const char* kHolderProgramName = "twinblk-holder";
-// Each update for the holder has one socket, which the host serves or has stopped serving, and then
-// the files for store_unfinished_heads(). Its messages before the last are kPartialUpdate. Each
-// payload is the std::size_t index of that message's first descriptor.
-inline constexpr MessageType kServedConnection{1};
-inline constexpr MessageType kUnservedConnection{2};
-inline constexpr MessageType kPartialUpdate{3};
 
 // Starts the holder, and replaces it whenever it exits. It needs a thread of its own.
 [[noreturn]] void supervise_connection_holder();
 
-// Every holder gets `socket` and its latest `files` until release_to_holder(). They must stay open.
-void share_with_holder(int socket, std::vector<int> files = {});
-// The connection ends unless `should_hold` is set and a holder runs.
-void release_to_holder(int socket, bool should_hold);
-
-// An error from a holder's exit or failed start until the next start.
+// An error from a holder's exit or failed start until the next start. It is thread-safe.
 Status get_holder_status();
+
+// A connection that this process shares with its holder, if there is one.
+class HeldConnection {
+ public:
+  HeldConnection(EventLoop& loop, FrontendConnection connection);
+  HeldConnection(const HeldConnection&) = delete;
+  HeldConnection& operator=(const HeldConnection&) = delete;
+  // Leaves the connection to the holder. It closes if no holder has its current settings.
+  ~HeldConnection();
+
+  FrontendConnection& get_connection() { return connection_; }
+  // Await it before the first access to the socket, and before each finish_message(). After it, no
+  // holder takes the connection over with outdated settings.
+  Future<> share_settings();
+  void close_connection();
+
+ private:
+  EventLoop& loop_;
+  const ConnectionId id_;
+  FrontendConnection connection_;
+  bool is_holder_late_ = false;
+};
 
 }  // namespace twinblk::vhost_user

@@ -24,6 +24,7 @@ class InflightTracker {
   // `region` is null or 8-byte aligned. Records nothing if it does not contain the queue.
   InflightTracker(std::shared_ptr<SharedMapping> region, std::uint32_t queue_index);
 
+  bool is_recording() const { return data_ != nullptr; }
   // True if a ring was started with this region before, so that it lists every unfinished request.
   bool is_initialized() const;
   // Returns the heads that were fetched and are not in the used ring, in the order of fetching.

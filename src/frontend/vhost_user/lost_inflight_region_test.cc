@@ -1,9 +1,8 @@
-// After a host has ended, QEMU migrates a ring's used index as its position, and no inflight
-// region.
+// A migration's destination has the guest's memory and the ring's base, but no inflight region.
 
 #include <set>
 
-#include "frontend/vhost_user/ring_table.h"
+#include "frontend/vhost_user/split_ring.h"
 #include "frontend/vhost_user/test_fixture.h"
 #include "simulation/random_source.h"
 
@@ -14,26 +13,35 @@ class LostInflightRegionTest : public VhostUserTest {
  protected:
   static constexpr std::uint16_t kRingSize = 8;
 
-  LostInflightRegionTest() { replace_client({.ring_size = kRingSize}); }
+  LostInflightRegionTest() { replace_client({.queue_count = 2, .ring_size = kRingSize}); }
 
-  void store_heads_as_holder() {
-    GuestMemory memory;
+  void stop_ring_as_holder(std::uint32_t index) {
+    const auto memory = std::make_shared<GuestMemory>();
     ASSERT_TRUE(
-        memory.add_region(client.get_memory_region(), client.get_memory_descriptor()).is_ok());
-    const RingOptions ring{.size = kRingSize, .addresses = get_ring().get_addresses()};
-    RingTable table;
-    table.add_queue(
-        &ring, memory,
-        *SharedMapping::map_file(client.get_inflight_descriptor(), {InflightTracker::kQueueBytes}),
-        nullptr);
-    std::vector<FileDescriptor> files;
-    files.push_back(*create_shared_file("table", 0));
-    ASSERT_EQ(write(files.front().get(), table.bytes.data(), table.bytes.size()),
-              std::ssize(table.bytes));
-    for (const std::shared_ptr<SharedMapping>& file : table.files) {
-      files.emplace_back(dup(file->get_descriptor()));
-    }
-    store_unfinished_heads(files);
+        memory->add_region(client.get_memory_region(), client.get_memory_descriptor()).is_ok());
+    const DirtyLog log;
+    const auto region = *SharedMapping::map_file(client.get_inflight_descriptor(),
+                                                 {2 * InflightTracker::kQueueBytes});
+    Result<SplitRing> ring = SplitRing::start_ring(
+        {.size = kRingSize, .addresses = client.get_ring(index).get_addresses()}, memory, log,
+        InflightTracker(region, index));
+    ASSERT_EQ(ring->stop_ring(/*is_log_complete=*/true), client.get_ring(index).get_used_index());
+  }
+
+  void start_as_destination() {
+    server.restart_server();
+    client.drop_inflight_region();
+    reconnect_client();
+  }
+
+  // Neither queue serves a request, the volume does not move, and the operator is told.
+  void expect_refusal() {
+    const std::uint64_t start_count = server.volume.get_guest_start_count();
+    start_as_destination();
+    EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, 0, {kFirstPage}, 0), -1);
+    EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, 0, {kFirstPage}, 1), -1);
+    EXPECT_EQ(server.volume.get_guest_start_count(), start_count);
+    EXPECT_THAT(server.get_export().describe_guest_problem(), testing::HasSubstr("is refused"));
   }
 };
 
@@ -62,13 +70,45 @@ TEST_F(LostInflightRegionTest, EachRequestCompletesExactlyOnce) {
       }
     }
     server.restart_server();
-    store_heads_as_holder();
+    stop_ring_as_holder(0);
+    stop_ring_as_holder(1);
     server.volume.set_full(false);
     client.drop_inflight_region();
     reconnect_client();
     take_completions();
     ASSERT_THAT(pending_heads, testing::IsEmpty()) << "round=" << round;
   }
+}
+
+TEST_F(LostInflightRegionTest, RingsThatTheSourceHasStoppedAreServed) {
+  stop_ring(0);
+  stop_ring(1);
+  start_as_destination();
+  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(LostInflightRegionTest, RingsWithoutAStopAreRefusedAlsoInALaterMigration) {
+  expect_refusal();
+  stop_ring(0);
+  stop_ring(1);
+  expect_refusal();
+}
+
+TEST_F(LostInflightRegionTest, OneRingWithoutAStopRefusesTheDevice) {
+  replace_client({.queue_count = 2,
+                  .ring_size = kRingSize,
+                  .features = kFeatureProtocolFeatures | kFeatureIndirect});
+  stop_ring(0);
+  expect_refusal();
+}
+
+TEST_F(LostInflightRegionTest, StopIsNotConfirmedWhileADiscardedLogIsUnrepaired) {
+  replace_client({.queue_count = 2, .ring_size = kRingSize, .features = kFeatures});
+  server.restart_server();
+  reconnect_client();
+  stop_ring(0);
+  stop_ring(1);
+  expect_refusal();
 }
 
 }  // namespace

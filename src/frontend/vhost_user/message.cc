@@ -1,5 +1,6 @@
 #include "frontend/vhost_user/message.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -41,6 +42,35 @@ Status Message::require_descriptor_count(std::size_t expected_count) const {
   return {};
 }
 
+Result<std::vector<MemoryRegion>> decode_memory_table(const Message& message) {
+  const auto header = message.decode_part<MemoryTableHeader>(0);
+  RETURN_IF_ERROR(header);
+  RETURN_IF_ERROR(message.require_descriptor_count(header->region_count));
+  std::vector<MemoryRegion> regions;
+  for (std::size_t index = 0; index < header->region_count; ++index) {
+    const auto region =
+        message.decode_part<MemoryRegion>(sizeof(MemoryTableHeader) + index * sizeof(MemoryRegion));
+    RETURN_IF_ERROR(region);
+    regions.push_back(*region);
+  }
+  return regions;
+}
+
+Result<FileDescriptor> duplicate_descriptor(int descriptor) {
+  FileDescriptor duplicate(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  if (!duplicate.is_valid()) {
+    return make_system_error(ErrorCode::kInternal, "duplicate", "a file descriptor");
+  }
+  return duplicate;
+}
+
+bool is_trusted_peer(int socket) {
+  ucred credentials{};
+  socklen_t size_bytes = sizeof(credentials);
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes) == 0 &&
+         (credentials.uid == 0 || credentials.uid == geteuid());
+}
+
 Result<std::size_t> MessageReader::receive_bytes(int socket, std::span<char> output) {
   ControlBuffer control;
   iovec vector{output.data(), output.size()};
@@ -48,7 +78,11 @@ Result<std::size_t> MessageReader::receive_bytes(int socket, std::span<char> out
                 .msg_iovlen = 1,
                 .msg_control = control.bytes.data(),
                 .msg_controllen = control.bytes.size()};
-  const ssize_t size_bytes = recvmsg(socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  // Descriptors accompany a message's first byte, and each peek of that segment would return them.
+  const bool should_take_descriptors = !should_peek_ || received_bytes_ == 0;
+  header.msg_controllen = should_take_descriptors ? header.msg_controllen : 0;
+  const ssize_t size_bytes =
+      recvmsg(socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC | (should_peek_ ? MSG_PEEK : 0));
   if (size_bytes < 0 && errno == EAGAIN) {
     return std::size_t{0};
   }
@@ -65,7 +99,7 @@ Result<std::size_t> MessageReader::receive_bytes(int socket, std::span<char> out
       message_.descriptors.emplace_back(descriptor);
     }
   }
-  if ((header.msg_flags & MSG_CTRUNC) != 0 ||
+  if ((should_take_descriptors && (header.msg_flags & MSG_CTRUNC) != 0) ||
       message_.descriptors.size() > kMaxFileDescriptorCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a message has more than {} file descriptors, or RLIMIT_NOFILE is reached",
@@ -102,13 +136,16 @@ Message MessageReader::take_message() {
 }
 
 Status send_message(int socket, MessageType type, std::uint32_t flags, std::string_view payload,
-                    std::span<const int> descriptors) {
+                    std::span<const int> descriptors, mmsghdr* result) {
   CHECK(descriptors.size() <= kMaxFileDescriptorCount);
   std::string bytes = encode_payload(
       MessageHeader{type, kVersion | flags, static_cast<std::uint32_t>(payload.size())});
   bytes += payload;
   iovec vector{bytes.data(), bytes.size()};
-  msghdr header{.msg_iov = &vector, .msg_iovlen = 1};
+  mmsghdr local_result{};
+  mmsghdr& call = result != nullptr ? *result : local_result;
+  msghdr& header = call.msg_hdr;
+  header = {.msg_iov = &vector, .msg_iovlen = 1};
   ControlBuffer control;
   if (!descriptors.empty()) {
     header.msg_control = control.bytes.data();
@@ -119,10 +156,10 @@ Status send_message(int socket, MessageType type, std::uint32_t flags, std::stri
     part->cmsg_type = SCM_RIGHTS;
     std::memcpy(CMSG_DATA(part), descriptors.data(), descriptors.size_bytes());
   }
-  const ssize_t sent_bytes = sendmsg(socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent_bytes != std::ssize(bytes)) {
+  const int message_count = sendmmsg(socket, &call, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (message_count != 1 || call.msg_len != bytes.size()) {
     return make_system_error(ErrorCode::kUnavailable, "send", "a vhost-user message",
-                             sent_bytes < 0 ? errno : EAGAIN);
+                             message_count < 0 ? errno : EAGAIN);
   }
   return {};
 }

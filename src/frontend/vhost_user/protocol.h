@@ -86,6 +86,9 @@ inline constexpr std::uint64_t kRingIndexMask = 0xff;
 inline constexpr std::uint64_t kRingHasNoDescriptor = 0x100;
 // In RingAddresses::flags.
 inline constexpr std::uint32_t kRingFlagLog = 1;
+// In the used ring's flags, from the start of a ring until a stop that leaves guest memory and the
+// dirty log complete. Drivers test only the lowest bit. See docs/formats/inflight-region.md.
+inline constexpr std::uint16_t kUsedFlagServed = 0x8000;
 // In ConfigHeader::flags.
 inline constexpr std::uint32_t kConfigFlagMigration = 1;
 

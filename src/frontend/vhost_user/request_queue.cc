@@ -104,7 +104,6 @@ Status RequestQueue::start_queue(FileDescriptor kick_descriptor) {
     start_polling();
     return {};
   }
-  shared_.volume.notify_guest_start();
   options_.features = device_.features;
   ++device_.frontend.started_ring_count;
   unblock_task_ = wait_until_unblocked();
@@ -124,6 +123,7 @@ Future<> RequestQueue::wait_until_unblocked() {
     co_await shared_.arbiter.wait_for_release();
   }
   is_served_ = true;
+  device_.report_guest_state();
   update_mapping();
 }
 
@@ -142,8 +142,8 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   }
   if (ring_) {
     publish_completions();
-    device_.access_memory([this] { ring_->set_notifications_enabled(true); });
-    options_.base = ring_->get_base();
+    const bool is_log_complete = !device_.frontend.state->has_lost_log;
+    device_.access_memory([&] { options_.base = ring_->stop_ring(is_log_complete); });
   }
   poller_.unlink();
   unblock_task_ = {};
@@ -154,17 +154,20 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   release_export();
   shared_.arbiter.record_stopped_frontend();
   is_stopping_ = false;
+  has_notified_volume_ = false;
   co_return options_.base;
 }
 
-void RequestQueue::set_halted(bool is_halted) {
+void RequestQueue::set_halted(bool is_halted, bool is_refused) {
+  device_.frontend.refused_ring_count -= std::exchange(is_refused_, is_refused) ? 1U : 0U;
+  device_.frontend.refused_ring_count += is_refused ? 1U : 0U;
   device_.frontend.halted_ring_count -= std::exchange(is_halted_, is_halted) ? 1U : 0U;
   device_.frontend.halted_ring_count += is_halted ? 1U : 0U;
 }
 
 void RequestQueue::halt_queue(const Status& error) {
   COUNT_PROBE("vhost_user.queue_halted");
-  set_halted(true);
+  set_halted(true, error.get_code() == ErrorCode::kRefused);
   shared_.log_error(fmt::format("queue_index={} is halted", index_), error);
   signal_event(error_);
   progress_.set_value();
@@ -172,7 +175,7 @@ void RequestQueue::halt_queue(const Status& error) {
 
 bool RequestQueue::may_fetch() const {
   return ring_ && (is_stopping_ ? ring_->has_resubmissions() : is_enabled_) && !is_halted_ &&
-         !is_waiting_for_budget_ && !is_paused_;
+         !is_waiting_for_budget_ && !is_paused_ && device_.frontend.refused_ring_count == 0;
 }
 
 Future<> RequestQueue::pause_fetching(Future<> event) {
@@ -205,6 +208,10 @@ void RequestQueue::start_polling() {
       device_.access_memory([this] { ring_->set_notifications_enabled(false); })) {
     poller_.remaining_idle_poll_count = 0;
     reactor_.get_pollers().add_poller(poller_);
+    // QEMU enables a ring after it has started all, so none can still be refused.
+    if (!std::exchange(has_notified_volume_, true)) [[unlikely]] {
+      shared_.volume.notify_guest_start();
+    }
   }
 }
 
@@ -257,6 +264,10 @@ bool RequestQueue::fetch_requests() {
     cost_bytes += fetch_request();
   } while (cost_bytes < kMaxFetchCostBytes && has_request());
   is_fetching_ = false;
+  if (device_.is_reported_as_stopped && ring_->has_new_request()) [[unlikely]] {
+    device_.frontend.state->may_be_stopped = false;
+    device_.report_guest_state();
+  }
   publish_completions();
   return true;
 }

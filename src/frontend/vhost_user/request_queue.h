@@ -78,7 +78,7 @@ class RequestQueue final {
 
   Future<> wait_until_unblocked();
   void release_export();
-  void set_halted(bool is_halted);
+  void set_halted(bool is_halted, bool is_refused = false);
   void halt_queue(const Status& error);
   bool may_fetch() const;
   // No request is fetched until `event` completes. Assign the result to `pause_`.
@@ -108,6 +108,8 @@ class RequestQueue final {
   FileDescriptor error_;
   bool is_enabled_ = false;
   bool is_halted_ = false;
+  bool is_refused_ = false;
+  bool has_notified_volume_ = false;
   bool is_stopping_ = false;
   bool is_served_ = false;  // It counts in ExportState::served_ring_count.
   bool is_waiting_for_budget_ = false;

@@ -6,9 +6,10 @@
 
 #include <filesystem>
 #include <map>
+#include <tuple>
 
-#include "frontend/vhost_user/connection_holder.h"
-#include "frontend/vhost_user/message.h"
+#include "base/probe.h"
+#include "frontend/vhost_user/holder_supervisor.h"
 #include "frontend/vhost_user/request_queue.h"
 
 namespace twinblk::vhost_user {
@@ -30,25 +31,17 @@ Status prepare_eventfd(const FileDescriptor& descriptor) {
   return {};
 }
 
-Result<std::uint64_t> decode_features(const Message& message, std::uint64_t offered_features) {
-  Result<std::uint64_t> features = message.decode_payload<std::uint64_t>();
-  if (features.is_ok() && (*features & ~offered_features) != 0) {
-    return make_error(ErrorCode::kInvalidArgument, "features={:#x} were not offered",
-                      *features & ~offered_features);
-  }
-  return features;
-}
-
-bool may_change_rings(MessageType type) {
-  using enum MessageType;
-  return type == kSetRingKick || type == kSetRingAddresses || type == kSetLogBase ||
-         type == kSetMemoryTable || type == kAddMemoryRegion || type == kRemoveMemoryRegion;
-}
-
+// Applies the frontend's settings to the device. FrontendConnection has validated each message's
+// size, indexes and number of descriptors, and provides the replies.
 class Session {
  public:
-  Session(ExportState& shared, std::unique_ptr<Socket> socket)
-      : socket_(std::move(socket)), device_(shared, *socket_) {
+  Session(ExportState& shared, std::unique_ptr<Socket> socket, std::unique_ptr<HeldConnection> held)
+      : socket_(std::move(socket)),
+        connection_(held->get_connection()),
+        state_(connection_.get_state()),
+        device_(shared, *socket_),
+        held_(std::move(held)) {
+    device_.frontend.state = &state_;
     device_.frontend.record = identify_frontend(socket_->get_descriptor());
     shared.arbiter.add_frontend(device_.frontend);
     socket_->set_event_callback([this](std::uint32_t epoll_events) {
@@ -60,7 +53,7 @@ class Session {
 
   ~Session() {
     if (device_.shared.has_ended || !device_.failure.is_ok()) {
-      held_connection_.disable_holding();
+      held_->close_connection();
     }
   }
 
@@ -73,122 +66,165 @@ class Session {
       device_.fail_device(receiver.take_value());
     }
     device_.shared.arbiter.remove_frontend(device_.frontend);
-    set_reported_size(0);
+    state_.reported_size_bytes = 0;
+    publish_guest_size();
     co_return device_.failure;
   }
 
- private:
-  bool is_logging() const { return (device_.features & kFeatureLogAll) != 0; }
-  bool should_outlive_host() const {
-    return device_.frontend.started_ring_count == 0 || is_logging();
-  }
+  // After serve_frontend(), the connection that the peer has handed over, if it was a holder.
+  std::unique_ptr<HeldConnection> take_adopted_connection() { return std::move(adopted_); }
 
+ private:
   Future<Status> receive_messages();
-  void update_ring_table();
+  Future<Result<std::optional<Reply>>> handle_message(Message& message);
+  Future<Status> receive_handover(Message& message);
+  Status restore_device();
   void resume_earlier_connection();
   Future<> announce_growth();
-  void set_reported_size(std::uint64_t size_bytes);
-  Status handle_message(Message& message);
-  Status send_reply(const Message& message, std::string_view payload,
-                    std::span<const int> descriptors = {});
-  Status answer_query(const Message& message, std::uint64_t value);
-  Status acknowledge_message(const Message& message, bool is_accepted);
-  Result<RequestQueue*> get_queue(std::uint32_t index);
-  Status set_features(const Message& message);
-  Status set_protocol_features(const Message& message);
+  void update_offered_size();
+  void publish_guest_size();
+  Status configure_device(Message& message);
+  RequestQueue& get_queue(std::uint32_t index);
   Status set_memory_table(const Message& message);
   Status change_region(const Message& message);
   void install_memory(GuestMemory memory);
   Future<> mark_all_memory(std::span<std::byte> bitmap);
-  Future<Status> set_log(const Message& message);
+  Status set_shared_file(const Message& message);
   Status set_ring_state(const Message& message);
-  Status set_ring_addresses(const Message& message);
   Status set_ring_eventfd(Message& message);
-  Future<Status> stop_ring(const Message& message);
-  Status send_config(const Message& message);
-  Status answer_config_write(const Message& message);
-  Status create_inflight_region(const Message& message);
-  Status set_inflight_region(const Message& message);
 
-  std::unique_ptr<Socket> socket_;  // Closes last, when nothing accesses guest memory.
-  HeldConnection held_connection_{socket_->get_descriptor()};
+  std::unique_ptr<Socket> socket_;
+  FrontendConnection& connection_;
+  ConnectionState& state_;
   FileDescriptor backend_channel_;
-  std::uint64_t protocol_features_ = 0;
-  bool has_replied_ = false;
-  // What the frontend has last read. After a reconnect that is unknown, which is zero.
-  std::uint64_t reported_size_bytes_ = 0;
-  bool has_started_ring_ = false;
-  // The frontend has reconnected while it was logging, and has discarded the earlier log.
-  bool has_lost_log_ = false;
+  bool has_resumed_ = false;
+  Settings handover_settings_;
+  std::unique_ptr<HeldConnection> adopted_;
   Condition ring_started_;
   DeviceState device_;
   std::map<std::uint32_t, RequestQueue> queues_;
+  // It is destroyed before the mappings. The last descriptor would free guest memory on this
+  // thread.
+  std::unique_ptr<HeldConnection> held_;
 };
 
 Future<Status> Session::receive_messages() {
-  MessageReader reader;
+  CO_RETURN_IF_ERROR(restore_device());
+  co_await held_->share_settings();
+  CO_RETURN_IF_ERROR(connection_.start_serving());
   while (true) {
-    held_connection_.set_idle(false);
-    const Result<bool> is_complete = reader.receive_available(socket_->get_descriptor());
-    CO_RETURN_IF_ERROR(is_complete);
-    if (!*is_complete) {
-      held_connection_.set_idle(should_outlive_host());
+    Result<std::optional<Message>> next = connection_.peek_message();
+    CO_RETURN_IF_ERROR(next);
+    if (!*next) {
       co_await socket_->wait_for_event();
       continue;
     }
-    Message message = reader.take_message();
-    has_replied_ = false;
-    if (!std::exchange(device_.frontend.has_sent_message, true) &&
-        message.header.type == MessageType::kSetFeatures) {
-      resume_earlier_connection();
+    Message& message = **next;
+    Result<std::optional<Reply>> reply = co_await handle_message(message);
+    Status status = reply.get_status();
+    if (status.is_ok()) {
+      co_await held_->share_settings();
+      status = connection_.finish_message(message.header, *std::move(reply));
+    } else if (!adopted_) {
+      std::ignore = connection_.finish_message(message.header, std::nullopt, /*is_accepted=*/false);
     }
-    Status status;
-    if (message.header.type == MessageType::kGetRingBase) {
-      status = co_await stop_ring(message);
-    } else if (message.header.type == MessageType::kSetLogBase) {
-      status = co_await set_log(message);
-    } else {
-      status = handle_message(message);
-    }
-    if (may_change_rings(message.header.type)) {
-      update_ring_table();
-    }
-    const Status sent = acknowledge_message(message, status.is_ok());
-    status = status.is_ok() ? sent : status;
     if (!status.is_ok()) {
       co_return make_error(status.get_code(), "message_type={}: {}",
                            to_integer(message.header.type), status);
     }
-    held_connection_.set_idle(should_outlive_host());
     co_await device_.shared.loop.yield();
   }
 }
 
-void Session::update_ring_table() {
-  RingTable table;
-  for (const auto& [index, queue] : queues_) {
-    table.add_queue(queue.is_started() ? &queue.get_options() : nullptr, *device_.memory,
-                    device_.inflight_region, device_.log.get_mapping());
+Future<Result<std::optional<Reply>>> Session::handle_message(Message& message) {
+  const MessageType type = message.header.type;
+  if (type == kSetSetting || type == kServeConnection) {
+    const Status status = co_await receive_handover(message);
+    CO_RETURN_IF_ERROR(status);
+    co_return std::optional<Reply>();
   }
-  held_connection_.set_ring_table(std::move(table));
+  if (type == MessageType::kGetRingBase) {
+    Result<RingState> position = decode_ring_payload<RingState>(message);
+    CO_RETURN_IF_ERROR(position);
+    position->value = co_await get_queue(position->index).stop_queue();
+    CO_RETURN_IF_ERROR(device_.failure);
+    co_return std::optional(connection_.record_ring_stop(*position));
+  }
+  resume_earlier_connection();
+  if (type == MessageType::kGetConfig) {
+    update_offered_size();
+  }
+  Result<std::optional<Reply>> reply = connection_.apply_message(message);
+  CO_RETURN_IF_ERROR(reply);
+  CO_RETURN_IF_ERROR(configure_device(message));
+  if (type == MessageType::kSetLogBase && state_.has_lost_log) {
+    co_await mark_all_memory(device_.log.get_mapping()->get_bytes());
+    CO_RETURN_IF_ERROR(device_.failure);
+    state_.has_lost_log = false;
+  }
+  co_return std::move(reply);
+}
+
+// The last message ends this session, whose close tells the peer to read `held_id`. It stays in the
+// socket, so that this process's holder would close the socket too.
+Future<Status> Session::receive_handover(Message& message) {
+  // The peer shares the ConnectionState, which has addresses for system calls.
+  if (!is_trusted_peer(socket_->get_descriptor())) {
+    co_return Status(ErrorCode::kPermissionDenied, "the peer runs as another user");
+  }
+  if (message.header.type == kSetSetting) {
+    co_return receive_setting(message, handover_settings_);
+  }
+  Result<FrontendConnection> connection =
+      FrontendConnection::restore(std::move(handover_settings_));
+  CO_RETURN_IF_ERROR(connection);
+  adopted_ = std::make_unique<HeldConnection>(device_.shared.loop, *std::move(connection));
+  co_await adopted_->share_settings();
+  co_return Status(ErrorCode::kUnavailable, "the handover is complete");
+}
+
+// It does not suspend, so no request is fetched before every ring has started.
+Status Session::restore_device() {
+  if (!state_.has_sent_message) {
+    update_offered_size();
+    state_.had_earlier_connection =
+        device_.shared.arbiter.find_earlier_record(device_.frontend) != nullptr;
+  }
+  const Settings settings = connection_.get_settings();
+  for (const auto& [slot, setting] : settings) {
+    if (slot.type != kSocketSetting && slot.type != kStateSetting) {
+      Result<Message> message = make_message(slot.type, setting);
+      RETURN_IF_ERROR(message);
+      RETURN_IF_ERROR(connection_.apply_message(*message));
+      RETURN_IF_ERROR(configure_device(*message));
+    }
+  }
+  resume_earlier_connection();
+  publish_guest_size();
+  return {};
 }
 
 // QEMU before 9.1 ignores a disconnect while the device is stopped. It later starts the device on
 // the new connection without negotiating, and sends only the changes of its memory table.
 void Session::resume_earlier_connection() {
-  // Such a QEMU does not repeat a start that has failed.
-  held_connection_.disable_holding();
-  protocol_features_ = kProtocolReplyAck;
   ExportState& shared = device_.shared;
+  if (!state_.has_skipped_negotiation || std::exchange(has_resumed_, true) ||
+      connection_.has_setting(MessageType::kAddMemoryRegion)) {
+    return;
+  }
   if (const FrontendRecord* record = shared.arbiter.find_earlier_record(device_.frontend)) {
-    device_.frontend.has_skipped_negotiation = true;
-    set_reported_size(record->guest_size_bytes);
-    Result<GuestMemory> memory = record->map_regions(shared.mapping_budget);
-    if (memory.is_ok()) {
-      install_memory(*std::move(memory));
-    } else {
-      shared.log_error("cannot resume a stopped device", memory.get_status());
+    state_.reported_size_bytes = record->guest_size_bytes;
+    Result<std::vector<Message>> messages = record->open_regions();
+    Status status = messages.get_status();
+    for (std::size_t index = 0; status.is_ok() && index < messages->size(); ++index) {
+      Message& message = (*messages)[index];
+      status = configure_device(message);
+      status = status.is_ok() ? connection_.apply_message(message).get_status() : status;
     }
+    if (!status.is_ok()) {
+      shared.log_error("cannot resume a stopped device", status);
+    }
+    publish_guest_size();
   }
 }
 
@@ -197,7 +233,7 @@ void Session::resume_earlier_connection() {
 Future<> Session::announce_growth() {
   BlockVolume& volume = device_.shared.volume;
   const auto needs_announcement = [&] {
-    return backend_channel_.is_valid() && reported_size_bytes_ != volume.get_size_bytes() &&
+    return backend_channel_.is_valid() && state_.reported_size_bytes != volume.get_size_bytes() &&
            std::ranges::any_of(queues_,
                                [](const auto& entry) { return entry.second.is_started(); });
   };
@@ -215,117 +251,72 @@ Future<> Session::announce_growth() {
   }
 }
 
-void Session::set_reported_size(std::uint64_t size_bytes) {
-  reported_size_bytes_ = size_bytes;
-  device_.shared.arbiter.record_guest_size(device_.frontend, size_bytes);
-  if (has_started_ring_ && backend_channel_.is_valid()) {
-    device_.shared.volume.set_guest_size_bytes(size_bytes);
+// QEMU interrupts the guest only if the size differs from what it read before. So a migration's
+// destination first gets the size that the guest knows, and then the announcement.
+void Session::update_offered_size() {
+  std::uint64_t size_bytes = device_.shared.volume.get_size_bytes();
+  if (const std::uint64_t guest_bytes = device_.shared.volume.get_incoming_guest_size_bytes();
+      guest_bytes != 0 && !state_.has_started_ring && backend_channel_.is_valid()) {
+    size_bytes = std::min(size_bytes, guest_bytes);
+  }
+  state_.offered_size_bytes = size_bytes;
+}
+
+void Session::publish_guest_size() {
+  device_.shared.arbiter.record_guest_size(device_.frontend, state_.reported_size_bytes);
+  if (state_.has_started_ring && backend_channel_.is_valid()) {
+    device_.shared.volume.set_guest_size_bytes(state_.reported_size_bytes);
   }
 }
 
-Status Session::handle_message(Message& message) {
+Status Session::configure_device(Message& message) {
+  using enum MessageType;
   switch (message.header.type) {
-    case MessageType::kGetFeatures:
-      return answer_query(message, kFeatures);
-    case MessageType::kGetProtocolFeatures:
-      return answer_query(message, kProtocolFeatures);
-    case MessageType::kGetQueueCount:
-      return answer_query(message, kMaxQueueCount);
-    case MessageType::kGetMaxRegionCount:
-      return answer_query(message, kMaxRegionCount);
-    case MessageType::kSetFeatures:
-      return set_features(message);
-    case MessageType::kSetProtocolFeatures:
-      return set_protocol_features(message);
-    case MessageType::kSetOwner:
-    case MessageType::kResetOwner:
-    case MessageType::kSetLogDescriptor:
+    case kSetFeatures:
+      device_.features = *message.decode_payload<std::uint64_t>();
+      device_.log.set_enabled((device_.features & kFeatureLogAll) != 0);
       return {};
-    case MessageType::kSetMemoryTable:
+    case kSetMemoryTable:
       return set_memory_table(message);
-    case MessageType::kAddMemoryRegion:
-    case MessageType::kRemoveMemoryRegion:
+    case kAddMemoryRegion:
+    case kRemoveMemoryRegion:
       return change_region(message);
-    case MessageType::kSetRingSize:
-    case MessageType::kSetRingBase:
-    case MessageType::kSetRingEnable:
+    case kSetRingSize:
+    case kSetRingBase:
+    case kSetRingEnable:
       return set_ring_state(message);
-    case MessageType::kSetRingAddresses:
-      return set_ring_addresses(message);
-    case MessageType::kSetRingKick:
-    case MessageType::kSetRingCall:
-    case MessageType::kSetRingError:
+    case kSetRingAddresses: {
+      const RingAddresses addresses = *message.decode_payload<RingAddresses>();
+      get_queue(addresses.index).set_addresses(addresses);
+      return {};
+    }
+    case kSetRingKick:
+    case kSetRingCall:
+    case kSetRingError:
       return set_ring_eventfd(message);
-    case MessageType::kSetBackendChannel:
-      RETURN_IF_ERROR(message.require_descriptor_count(1));
+    case kSetBackendChannel:
       backend_channel_ = std::move(message.descriptors.front());
       return {};
-    case MessageType::kGetConfig:
-      return send_config(message);
-    case MessageType::kSetConfig:
-      return answer_config_write(message);
-    case MessageType::kGetInflightRegion:
-      return create_inflight_region(message);
-    case MessageType::kSetInflightRegion:
-      return set_inflight_region(message);
+    case kGetConfig:
+      publish_guest_size();
+      return {};
+    case kSetInflightRegion:
+    case kSetLogBase:
+      return set_shared_file(message);
     default:
-      return {ErrorCode::kUnsupported, "it is not supported"};
+      return {};
   }
 }
 
-Status Session::send_reply(const Message& message, std::string_view payload,
-                           std::span<const int> descriptors) {
-  has_replied_ = true;
-  return send_message(socket_->get_descriptor(), message.header.type, kFlagReply, payload,
-                      descriptors);
-}
-
-Status Session::answer_query(const Message& message, std::uint64_t value) {
-  RETURN_IF_ERROR(message.require_payload_bytes(0));
-  return send_reply(message, encode_payload(value));
-}
-
-Status Session::acknowledge_message(const Message& message, bool is_accepted) {
-  if (has_replied_ || (message.header.flags & kFlagNeedsReply) == 0 ||
-      (protocol_features_ & kProtocolReplyAck) == 0) {
-    return {};
-  }
-  return send_reply(message, encode_payload<std::uint64_t>(is_accepted ? 0 : 1));
-}
-
-Result<RequestQueue*> Session::get_queue(std::uint32_t index) {
-  if (index >= kMaxQueueCount) {
-    return make_error(ErrorCode::kInvalidArgument, "queue_index={} is not below {}", index,
-                      kMaxQueueCount);
-  }
-  return &queues_.try_emplace(index, device_, index).first->second;
-}
-
-Status Session::set_features(const Message& message) {
-  const Result<std::uint64_t> features = decode_features(message, kFeatures);
-  RETURN_IF_ERROR(features);
-  device_.features = *features;
-  device_.log.set_enabled((*features & kFeatureLogAll) != 0);
-  return {};
-}
-
-Status Session::set_protocol_features(const Message& message) {
-  const Result<std::uint64_t> features = decode_features(message, kProtocolFeatures);
-  RETURN_IF_ERROR(features);
-  protocol_features_ = *features;
-  return {};
+RequestQueue& Session::get_queue(std::uint32_t index) {
+  return queues_.try_emplace(index, device_, index).first->second;
 }
 
 Status Session::set_memory_table(const Message& message) {
-  const auto header = message.decode_part<MemoryTableHeader>(0);
-  RETURN_IF_ERROR(header);
-  RETURN_IF_ERROR(message.require_descriptor_count(header->region_count));
+  const std::vector<MemoryRegion> regions = *decode_memory_table(message);
   GuestMemory memory;
-  for (std::size_t index = 0; index < header->region_count; ++index) {
-    const auto region =
-        message.decode_part<MemoryRegion>(sizeof(MemoryTableHeader) + index * sizeof(MemoryRegion));
-    RETURN_IF_ERROR(region);
-    RETURN_IF_ERROR(memory.add_region(*region, message.descriptors[index].get(),
+  for (std::size_t index = 0; index < regions.size(); ++index) {
+    RETURN_IF_ERROR(memory.add_region(regions[index], message.descriptors[index].get(),
                                       device_.shared.mapping_budget));
   }
   install_memory(std::move(memory));
@@ -334,10 +325,8 @@ Status Session::set_memory_table(const Message& message) {
 
 Status Session::change_region(const Message& message) {
   const auto payload = message.decode_payload<SingleRegion>();
-  RETURN_IF_ERROR(payload);
   GuestMemory memory = *device_.memory;
   if (message.header.type == MessageType::kAddMemoryRegion) {
-    RETURN_IF_ERROR(message.require_descriptor_count(1));
     RETURN_IF_ERROR(memory.add_region(payload->region, message.descriptors.front().get(),
                                       device_.shared.mapping_budget));
   } else {
@@ -372,62 +361,44 @@ Future<> Session::mark_all_memory(std::span<std::byte> bitmap) {
   }
 }
 
-Future<Status> Session::set_log(const Message& message) {
-  const auto range = message.decode_payload<FileRange>();
-  CO_RETURN_IF_ERROR(range);
-  CO_RETURN_IF_ERROR(message.require_descriptor_count(1));
-  const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), *range,
-                                               device_.shared.mapping_budget);
-  CO_RETURN_IF_ERROR(mapping);
-  device_.log.set_mapping(*mapping);
-  if (std::exchange(has_lost_log_, false)) {
-    co_await mark_all_memory((*mapping)->get_bytes());
-    CO_RETURN_IF_ERROR(device_.failure);
+Status Session::set_shared_file(const Message& message) {
+  const auto mapping = map_message_file(message, device_.shared.mapping_budget);
+  RETURN_IF_ERROR(mapping);
+  if (message.header.type == MessageType::kSetLogBase) {
+    device_.log.set_mapping(*mapping);
+    return {};
   }
-  co_return send_reply(message, encode_payload<std::uint64_t>(0));
-}
-
-Status Session::set_ring_state(const Message& message) {
-  const auto state = message.decode_payload<RingState>();
-  RETURN_IF_ERROR(state);
-  const Result<RequestQueue*> queue = get_queue(state->index);
-  RETURN_IF_ERROR(queue);
-  if (message.header.type == MessageType::kSetRingEnable) {
-    (*queue)->set_enabled(state->value != 0);
-  } else if ((*queue)->is_started() || state->value > UINT16_MAX) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "queue_index={} is started, or value={} exceeds {}", state->index,
-                      state->value, UINT16_MAX);
-  } else if (message.header.type == MessageType::kSetRingSize) {
-    (*queue)->set_size(state->value);
-  } else {
-    (*queue)->set_base(static_cast<std::uint16_t>(state->value));
-  }
+  device_.inflight_region = *mapping;
+  struct stat file_status{};
+  fstat(message.descriptors.front().get(), &file_status);
+  device_.frontend.record.inflight_inode = file_status.st_ino;
   return {};
 }
 
-Status Session::set_ring_addresses(const Message& message) {
-  const auto addresses = message.decode_payload<RingAddresses>();
-  RETURN_IF_ERROR(addresses);
-  const Result<RequestQueue*> queue = get_queue(addresses->index);
-  RETURN_IF_ERROR(queue);
-  (*queue)->set_addresses(*addresses);
+Status Session::set_ring_state(const Message& message) {
+  const RingState state = *message.decode_payload<RingState>();
+  RequestQueue& queue = get_queue(state.index);
+  if (message.header.type == MessageType::kSetRingEnable) {
+    queue.set_enabled(state.value != 0);
+  } else if (queue.is_started() || state.value > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "queue_index={} is started, or value={} exceeds {}", state.index, state.value,
+                      UINT16_MAX);
+  } else if (message.header.type == MessageType::kSetRingSize) {
+    queue.set_size(state.value);
+  } else {
+    queue.set_base(static_cast<std::uint16_t>(state.value));
+  }
   return {};
 }
 
 Status Session::set_ring_eventfd(Message& message) {
-  const auto value = message.decode_payload<std::uint64_t>();
-  RETURN_IF_ERROR(value);
-  const bool is_kick = message.header.type == MessageType::kSetRingKick;
-  // A ring without a kick eventfd would keep the shard from ever sleeping.
-  const bool has_descriptor = is_kick || (*value & kRingHasNoDescriptor) == 0;
-  RETURN_IF_ERROR(message.require_descriptor_count(has_descriptor ? 1 : 0));
   FileDescriptor descriptor;
-  if (has_descriptor) {
+  if (!message.descriptors.empty()) {
     descriptor = std::move(message.descriptors.front());
     RETURN_IF_ERROR(prepare_eventfd(descriptor));
   }
-  RequestQueue& queue = **get_queue(*value & kRingIndexMask);
+  RequestQueue& queue = get_queue(*message.decode_payload<std::uint64_t>() & kRingIndexMask);
   if (message.header.type == MessageType::kSetRingCall) {
     queue.set_call_descriptor(std::move(descriptor));
   } else if (message.header.type == MessageType::kSetRingError) {
@@ -436,108 +407,39 @@ Status Session::set_ring_eventfd(Message& message) {
     if ((device_.features & kFeatureProtocolFeatures) == 0) {
       queue.set_enabled(true);
     }
-    if (!std::exchange(has_started_ring_, true)) {
-      has_lost_log_ = is_logging() && !device_.frontend.has_new_inflight_region;
-    }
-    set_reported_size(reported_size_bytes_);
+    publish_guest_size();
     ring_started_.notify_all();
     return queue.start_queue(std::move(descriptor));
   }
   return {};
 }
 
-Future<Status> Session::stop_ring(const Message& message) {
-  Result<RingState> state = message.decode_payload<RingState>();
-  CO_RETURN_IF_ERROR(state);
-  const Result<RequestQueue*> queue = get_queue(state->index);
-  CO_RETURN_IF_ERROR(queue);
-  held_connection_.set_ring_stopping(true);
-  const std::uint16_t base = co_await (*queue)->stop_queue();
-  update_ring_table();
-  held_connection_.set_ring_stopping(false);
-  CO_RETURN_IF_ERROR(device_.failure);
-  state->value = base;
-  co_return send_reply(message, encode_payload(*state));
-}
-
-Status Session::send_config(const Message& message) {
-  const auto header = message.decode_part<ConfigHeader>(0);
-  RETURN_IF_ERROR(header);
-  RETURN_IF_ERROR(message.require_payload_bytes(sizeof(ConfigHeader) + header->size_bytes));
-  if (std::uint64_t{header->offset} + header->size_bytes > kMaxConfigBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "offset={} and size_bytes={} exceed {}",
-                      header->offset, header->size_bytes, kMaxConfigBytes);
-  }
-  // QEMU interrupts the guest only if the size differs from what it read before. So a migration's
-  // destination first gets the size that the guest knows, and then the announcement.
-  std::uint64_t size_bytes = device_.shared.volume.get_size_bytes();
-  if (const std::uint64_t guest_bytes = device_.shared.volume.get_incoming_guest_size_bytes();
-      guest_bytes != 0 && !has_started_ring_ && backend_channel_.is_valid()) {
-    size_bytes = std::min(size_bytes, guest_bytes);
-  }
-  if (header->offset == 0) {
-    set_reported_size(size_bytes);
-  }
-  std::string config = encode_payload(make_block_config(size_bytes));
-  config.resize(kMaxConfigBytes);
-  return send_reply(message,
-                    encode_payload(*header) + config.substr(header->offset, header->size_bytes));
-}
-
-// No field is writable. A guest can cause this message, so the refusal leaves the connection open.
-Status Session::answer_config_write(const Message& message) {
-  const auto header = message.decode_part<ConfigHeader>(0);
-  RETURN_IF_ERROR(header);
-  return acknowledge_message(message, header->flags == kConfigFlagMigration);
-}
-
-Result<InflightDescription> decode_inflight_description(const Message& message) {
-  auto description = message.decode_payload<InflightDescription>();
-  if (description.is_ok() &&
-      (description->queue_count == 0 || description->queue_count > kMaxQueueCount)) {
-    return make_error(ErrorCode::kInvalidArgument, "queue_count={} is not from 1 to {}",
-                      description->queue_count, kMaxQueueCount);
-  }
-  return description;
-}
-
-Status Session::create_inflight_region(const Message& message) {
-  Result<InflightDescription> description = decode_inflight_description(message);
-  RETURN_IF_ERROR(description);
-  description->range = {.size_bytes = description->queue_count * InflightTracker::kQueueBytes};
-  const auto file = create_shared_file("twinblk-inflight", description->range.size_bytes);
-  RETURN_IF_ERROR(file);
-  device_.frontend.has_new_inflight_region = true;
-  const int descriptor = file->get();
-  return send_reply(message, encode_payload(*description), {&descriptor, 1});
-}
-
-Status Session::set_inflight_region(const Message& message) {
-  const Result<InflightDescription> description = decode_inflight_description(message);
-  RETURN_IF_ERROR(description);
-  RETURN_IF_ERROR(message.require_descriptor_count(1));
-  const FileRange range = description->range;
-  if (range.size_bytes < description->queue_count * InflightTracker::kQueueBytes ||
-      range.offset % 8 != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "offset={} is misaligned, or size_bytes={} is too small for queue_count={}",
-                      range.offset, range.size_bytes, description->queue_count);
-  }
-  const auto mapping = SharedMapping::map_file(message.descriptors.front().get(), range,
-                                               device_.shared.mapping_budget);
-  RETURN_IF_ERROR(mapping);
-  device_.inflight_region = *mapping;
-  struct stat file_status{};
-  fstat(message.descriptors.front().get(), &file_status);
-  device_.frontend.record.inflight_inode = file_status.st_ino;
-  return {};
+Result<std::unique_ptr<Socket>> open_frontend_socket(ExportState& shared, HeldConnection& held) {
+  Result<FileDescriptor> descriptor = duplicate_descriptor(held.get_connection().get_socket());
+  RETURN_IF_ERROR(descriptor);
+  return Socket::create(shared.loop.get_reactor(), *std::move(descriptor));
 }
 
 }  // namespace
 
 Future<Status> serve_session(ExportState& shared, std::unique_ptr<Socket> socket) {
-  Session session(shared, std::move(socket));
-  co_return co_await session.serve_frontend();
+  auto connection = FrontendConnection::create(socket->get_descriptor(), shared.socket_path);
+  CO_RETURN_IF_ERROR(connection);
+  auto held = std::make_unique<HeldConnection>(shared.loop, *std::move(connection));
+  while (true) {
+    {
+      Session session(shared, std::move(socket), std::move(held));
+      const Status status = co_await session.serve_frontend();
+      held = session.take_adopted_connection();
+      if (!held) {
+        co_return status;
+      }
+    }
+    COUNT_PROBE("vhost_user.connection_adopted");
+    Result<std::unique_ptr<Socket>> adopted_socket = open_frontend_socket(shared, *held);
+    CO_RETURN_IF_ERROR(adopted_socket);
+    socket = *std::move(adopted_socket);
+  }
 }
 
 }  // namespace twinblk::vhost_user

@@ -7,8 +7,8 @@
 
 namespace twinblk::vhost_user {
 
-// Serves one frontend until it leaves (kUnavailable) or violates the protocol, and returns the
-// cause. `shared` outlives the result.
+// Serves the frontend of `socket`, or the one that a holder hands over on it, until it leaves
+// (kUnavailable) or violates the protocol, and returns the cause. `shared` outlives the result.
 Future<Status> serve_session(ExportState& shared, std::unique_ptr<Socket> socket);
 
 }  // namespace twinblk::vhost_user

@@ -290,6 +290,30 @@ TEST_F(VhostUserSessionTest, OnlyRingStartNotifiesTheVolume) {
   EXPECT_EQ(server.volume.get_guest_start_count(), 4U);
 }
 
+TEST_F(VhostUserSessionTest, ReconnectedGuestCountsAsStoppedUntilItsNextRequestOrStart) {
+  EXPECT_FALSE(server.volume.is_guest_possibly_stopped());
+  submit_unfinished_writes();
+  server.restart_server();
+  submit_request(9, VIRTIO_BLK_T_OUT);
+  server.volume.set_stalled(false);
+  reconnect_client();
+  ASSERT_EQ(collect_completions(3), (Heads{5, 2, 9}));
+  EXPECT_TRUE(server.volume.is_guest_possibly_stopped());
+  ASSERT_EQ(execute_request(VIRTIO_BLK_T_IN, 0, {kFirstPage}, 1), VIRTIO_BLK_S_OK);
+  EXPECT_FALSE(server.volume.is_guest_possibly_stopped());
+
+  reconnect_client();
+  EXPECT_TRUE(server.volume.is_guest_possibly_stopped());
+  stop_ring(0);
+  stop_ring(1);
+  ASSERT_TRUE(client.start_device().is_ok());
+  EXPECT_FALSE(server.volume.is_guest_possibly_stopped());
+
+  reconnect_client();
+  client.close_connection();
+  EXPECT_TRUE(server.run_until([&] { return !server.volume.is_guest_possibly_stopped(); }));
+}
+
 TEST_F(VhostUserSessionTest, RestartedServerRepeatsUnfinishedRequestsOnceAndInOrder) {
   submit_unfinished_writes();
   for (int count = 0; count < 2; ++count) {

@@ -113,6 +113,11 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
   RETURN_IF_ERROR(ring.set_addresses(options.addresses, std::move(memory)));
   ring.used_index_ = load_shared<std::uint16_t>(ring.used_ + kRingIndexOffset);
   const bool was_tracked = ring.tracker_.is_initialized();
+  if (ring.tracker_.is_recording() && !was_tracked &&
+      (load_shared<std::uint16_t>(ring.used_ + kRingFlagsOffset) & kUsedFlagServed) != 0) {
+    COUNT_PROBE("vhost_user.unconfirmed_ring_refused");
+    return Status(ErrorCode::kRefused, "the migration's source has not confirmed the ring's stop");
+  }
   const auto heads = ring.tracker_.recover_heads(ring.size_, ring.used_index_);
   RETURN_IF_ERROR(heads);
   if (!heads->empty()) {
@@ -125,13 +130,52 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
     ring.next_available_ = static_cast<std::uint16_t>(ring.used_index_ + heads->size());
   }
   ring.available_index_ = ring.next_available_;
+  ring.first_available_index_ = load_shared<std::uint16_t>(ring.available_ + kRingIndexOffset);
+  ring.store_flags(0);
   return ring;
+}
+
+std::uint16_t SplitRing::stop_ring(bool is_log_complete) {
+  store_resubmissions();
+  set_notifications_enabled(true);
+  if (is_log_complete) {
+    store_used<std::uint16_t>(kRingFlagsOffset, 0);
+  }
+  return static_cast<std::uint16_t>(next_available_ - resubmissions_.size());
+}
+
+// Requests complete out of order, so the entries before `next_available_` may have other heads.
+void SplitRing::store_resubmissions() {
+  const std::size_t count = resubmissions_.size();
+  const auto get_entry = [&](std::size_t index) {
+    return available_ + get_available_offset((next_available_ - 1U - index) & (size_ - 1U));
+  };
+  std::vector<std::uint16_t> present_heads(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    present_heads[index] = load_shared<std::uint16_t>(get_entry(index));
+  }
+  if (std::ranges::is_permutation(present_heads, resubmissions_)) {
+    return;
+  }
+  // The driver cannot reuse these entries before the used index has passed them.
+  for (std::size_t index = 0; index < count; ++index) {
+    store_shared(get_entry(index), resubmissions_[index]);
+  }
+  const MemoryRegion& region = memory_->find_frontend_region(addresses_.available_address)->region;
+  log_->mark_written(region.guest_address + addresses_.available_address - region.frontend_address,
+                     get_available_offset(size_));
+}
+
+void SplitRing::store_flags(std::uint16_t flags) {
+  store_used<std::uint16_t>(kRingFlagsOffset,
+                            tracker_.is_recording() ? flags | kUsedFlagServed : flags);
 }
 
 Status SplitRing::set_addresses(const RingAddresses& addresses,
                                 std::shared_ptr<const GuestMemory> memory) {
   // Logging must start even while the ring's region is being replaced.
-  addresses_ = addresses;
+  addresses_.flags = addresses.flags;
+  addresses_.log_address = addresses.log_address;
   const auto descriptors =
       find_ring_part(*memory, "descriptor_address", addresses.descriptor_address,
                      size_ * sizeof(vring_desc), VRING_DESC_ALIGN_SIZE);
@@ -142,6 +186,7 @@ Status SplitRing::set_addresses(const RingAddresses& addresses,
   RETURN_IF_ERROR(descriptors);
   RETURN_IF_ERROR(available);
   RETURN_IF_ERROR(used);
+  addresses_ = addresses;
   descriptors_ = *descriptors;
   available_ = *available;
   used_ = *used;
@@ -266,7 +311,7 @@ void SplitRing::set_notifications_enabled(bool is_enabled) {
     store_used(get_used_offset(size_),
                static_cast<std::uint16_t>(next_available_ - (is_enabled ? 0 : 1)));
   } else {
-    store_used<std::uint16_t>(kRingFlagsOffset, is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
+    store_flags(is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
   }
   if (is_enabled) {
     std::atomic_thread_fence(std::memory_order_seq_cst);

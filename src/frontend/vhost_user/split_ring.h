@@ -51,7 +51,8 @@ struct IdleRing {
 // calls. Call every function while a MappedAccess exists.
 class SplitRing {
  public:
-  // `log` outlives the ring. The requests that `tracker` lists are fetched again first.
+  // `log` outlives the ring. The requests that `tracker` lists are fetched again first. It fails
+  // with kRefused, and changes nothing, if the ring has migrated without a confirmed stop.
   static Result<SplitRing> start_ring(const RingOptions& options,
                                       std::shared_ptr<const GuestMemory> memory,
                                       const DirtyLog& log, InflightTracker tracker);
@@ -84,14 +85,18 @@ class SplitRing {
   // Check has_request() after enabling them.
   void set_notifications_enabled(bool is_enabled);
 
-  // The `base` for a later start, once every fetched request is published.
-  std::uint16_t get_base() const {
-    return static_cast<std::uint16_t>(next_available_ - resubmissions_.size());
-  }
+  // True once has_request() has seen a request that the guest submitted after the start.
+  bool has_new_request() const { return available_index_ != first_available_index_; }
+
+  // Requires that every fetched request is published. Returns the `base` for a later start, which
+  // needs no inflight region. `is_log_complete` confirms that the frontend can migrate the ring.
+  std::uint16_t stop_ring(bool is_log_complete);
 
  private:
   SplitRing(const RingOptions& options, const DirtyLog& log, InflightTracker tracker);
 
+  void store_resubmissions();
+  void store_flags(std::uint16_t flags);
   Status read_chain(DescriptorChain& chain) const;
   template <typename T>
   void store_used(std::size_t offset, T value);
@@ -106,8 +111,9 @@ class SplitRing {
   std::byte* used_ = nullptr;
   std::uint16_t next_available_;
   std::uint16_t available_index_ = 0;  // As last read.
-  std::uint16_t used_index_ = 0;       // As published.
-  std::vector<bool> is_inflight_;      // By head.
+  std::uint16_t first_available_index_ = 0;
+  std::uint16_t used_index_ = 0;   // As published.
+  std::vector<bool> is_inflight_;  // By head.
   std::vector<std::uint16_t> unpublished_heads_;
   std::vector<std::uint16_t> resubmissions_;  // The next one is last.
   InflightTracker tracker_;

@@ -17,6 +17,7 @@ class Server final : public Export {
       : shared_{.loop = loop,
                 .volume = volume,
                 .volume_name = std::move(volume_name),
+                .socket_path = std::filesystem::absolute(socket_path),
                 .group = std::move(group),
                 .arbiter{loop, socket_path}} {
     volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
@@ -31,8 +32,8 @@ class Server final : public Export {
     std::string problem = shared_.arbiter.describe_problem();
     if (const Status holder = get_holder_status();
         problem.empty() && connection_count_ > 0 && !holder.is_ok()) {
-      problem = fmt::format(
-          "a restart of the host can hang the vhost-user guest if it is paused: {}", holder);
+      problem =
+          fmt::format("a restart of the host would disconnect the vhost-user guest: {}", holder);
     }
     return problem;
   }

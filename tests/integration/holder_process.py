@@ -1,0 +1,47 @@
+"""Finds and kills the twinblk-holder of host0, and observes the connections that it keeps."""
+
+import os
+import re
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+from local_cluster import LocalCluster, run_program, wait_until
+from migrating_guest import MonitoredGuest
+from volume_state import pause_and_wait
+
+
+def find_holder_pid(cluster: LocalCluster) -> int | None:
+    pattern = re.compile(rf"\(twinblk-holder\) [^Z] {cluster.get_pids()['host0']} ")
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if pattern.search((path / "stat").read_text(errors="replace")):
+                return int(path.name)
+    return None
+
+
+def kill_holder(cluster: LocalCluster) -> None:
+    pid = find_holder_pid(cluster)
+    assert pid is not None
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: find_holder_pid(cluster) != pid, "the holder exits")
+
+
+def is_disconnected(guest: MonitoredGuest) -> bool:
+    return "disconnected:" in str(guest.execute_qmp("query-chardev"))
+
+
+def kill_host(cluster: LocalCluster, guest: MonitoredGuest, should_kill_holder: bool) -> None:
+    if should_kill_holder:
+        pause_and_wait(cluster, ["host0"])  # It would replace the holder.
+        kill_holder(cluster)
+    cluster.kill_nodes(["host0"])
+    if should_kill_holder:
+        wait_until(lambda: is_disconnected(guest), "QEMU has noticed the host's end")
+
+
+def list_unread_bytes(cluster: LocalCluster) -> dict[str, int]:
+    """Has an entry for the server's end of each vhost-user connection of host0, by inode."""
+    rows = [line.split() for line in run_program("ss", "--unix").stdout.splitlines()
+            if f"{cluster.directory}/host0/" in line and ".vhu" in line]
+    return {row[5]: int(row[2]) for row in rows}
