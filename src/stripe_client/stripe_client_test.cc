@@ -349,11 +349,12 @@ TEST_F(StripeClientTest, GuestReadDoesNotWaitForTheDebtOfAWholeStripe) {
   }
   const WrittenStripe stripe = write_stripe(64);
   Future<WrittenStripe> write = start_write(1024);
-  while (!write.is_ready()) {
+  for (int index = 0; index < 50; ++index) {
     Future<Status> read = start_read(stripe, 0, 1);
     ASSERT_TRUE(completes_within(read, 30ms));
     simulator_.run_for(20ms);
   }
+  EXPECT_TRUE(write.is_ready());
 }
 
 }  // namespace

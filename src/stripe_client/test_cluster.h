@@ -41,6 +41,7 @@ class ManualDirectory final : public GroupDirectory {
   }
   std::vector<DriveId> list_drives() const override {
     std::vector<DriveId> ids;
+    ids.reserve(drives.size());
     for (const auto& [id, drive] : drives) {
       ids.push_back(id);
     }
