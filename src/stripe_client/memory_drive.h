@@ -8,7 +8,7 @@
 
 namespace twinblk::stripe::testing {
 
-// A DriveStore without records, whose units and faults a test sets directly.
+// A DriveStore whose contents and faults a test sets directly.
 class MemoryDrive final : public DriveStore {
  public:
   struct Unit {
@@ -36,7 +36,7 @@ class MemoryDrive final : public DriveStore {
   }
 
   DriveId get_drive_id() const override { return id_; }
-  std::uint64_t get_session_id() const override { return 1; }
+  std::uint64_t get_session_id() const override { return session_id; }
   Status get_failure() const override { return {}; }
   Future<Status> write_unit(UnitDescriptor unit, BufferList pages, BlockChecksums checksums,
                             SpaceClass space_class, TimePoint /*deadline*/) override {
@@ -101,14 +101,30 @@ class MemoryDrive final : public DriveStore {
   }
   bool was_recently_deleted(const StripeId& id) const override { return deleted_ids.contains(id); }
   qos::BackgroundPacer& get_background_pacer() override { return pacer_; }
-  Future<Status> write_records(RecordUpdates /*updates*/) override {
-    return Future<Status>::make_ready(make_error(ErrorCode::kUnsupported, "it has no records"));
+  // The updates are lost if the process ends within `latency`.
+  Future<Status> write_records(RecordUpdates updates) override {
+    Promise<Status> promise;
+    Future<Status> result = promise.get_future();
+    loop_.get_simulator().schedule_event(
+        loop_.get_process(), latency,
+        [this, updates = std::move(updates), promise = std::move(promise)]() mutable {
+          for (const auto& [key, value] : updates) {
+            records.erase(key);
+            if (value) {
+              records.emplace(key, *value);
+            }
+          }
+          promise.set_value();
+        });
+    return result;
   }
   const std::map<std::string, std::string, std::less<>>& get_records() const override {
-    return records_;
+    return records;
   }
 
   std::map<StripeId, Unit> units;
+  std::map<std::string, std::string, std::less<>> records;
+  std::uint64_t session_id = 1;
   std::map<GroupId, std::uint64_t> group_versions;
   std::set<StripeId> deleted_ids;
   std::vector<std::pair<StripeId, SpaceClass>> stored_ids;  // In the order of the writes.
@@ -125,7 +141,6 @@ class MemoryDrive final : public DriveStore {
   qos::DeviceScheduler scheduler_{loop_, device_};
   qos::BackgroundPacer pacer_{loop_, scheduler_};
   mutable std::map<GroupId, GroupSummary> summaries_;
-  std::map<std::string, std::string, std::less<>> records_;
 };
 
 }  // namespace twinblk::stripe::testing

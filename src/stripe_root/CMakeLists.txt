@@ -1,1 +1,1 @@
-add_component(stripe_root LIBRARIES twinblk_stripe TEST_LIBRARIES twinblk_simulation)
+add_component(stripe_root LIBRARIES twinblk_stripe TEST_LIBRARIES twinblk_qos twinblk_simulation)

@@ -161,8 +161,8 @@ class ReplicatedRootRegister final : public RootRegister {
     if (!adopted_root_) {
       const Result<Responses> responses = co_await call_group(make_fence(epoch_, writer_id_));
       CO_RETURN_IF_ERROR(responses);
-      Result<proto::Root> root = decode_present_root(
-          std::ranges::max(*responses, {}, &get_response_version).slot());
+      Result<proto::Root> root =
+          decode_present_root(std::ranges::max(*responses, {}, &get_response_version).slot());
       CO_RETURN_IF_ERROR(root);
       CO_RETURN_IF_ERROR(check_requirement(*root, requirement));
       adopted_root_ = *std::move(root);

@@ -93,8 +93,8 @@ void retire_members(Members& members) {
   }
   int retained_count = 0;
   for (Member& member : members) {
-    const bool is_needed = member.is_kept() && member.is_authoritative() &&
-                           retained_count++ < kRootReplicaCount;
+    const bool is_needed =
+        member.is_kept() && member.is_authoritative() && retained_count++ < kRootReplicaCount;
     if (kept_count >= kRootReplicaCount && !is_needed) {
       member.state = proto::GroupMember::OUTGOING;
     }
@@ -116,8 +116,8 @@ void add_replacement(Members& members, const RootGroupEnvironment& environment) 
     return;
   }
   if (const std::optional<DriveId> drive_id = environment.choose_drive(kept_drive_ids)) {
-    members.push_back({*drive_id, proto::GroupMember::JOINING,
-                       environment.observe_drive(*drive_id).session_id});
+    members.push_back(
+        {*drive_id, proto::GroupMember::JOINING, environment.observe_drive(*drive_id).session_id});
   }
 }
 

@@ -40,8 +40,9 @@ struct RootGroupEnvironment {
 };
 
 // The first version of a group on kRootReplicaCount drives.
-proto::StripeGroup create_root_group(GroupId group_id, const std::vector<DriveId>& drive_ids,
-                                     absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive);
+proto::StripeGroup create_root_group(
+    GroupId group_id, const std::vector<DriveId>& drive_ids,
+    absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive);
 
 // Returns the group's next version, or nothing if it needs no change. The caller stores it only if
 // `group` is still the current version.

@@ -52,8 +52,8 @@ void RootReplica::apply_group(const proto::StripeGroup& group) {
   if (group.version() <= group_.version()) {
     return;
   }
-  const bool was_active = get_state() == proto::GroupMember::IN_SYNC ||
-                          get_state() == proto::GroupMember::JOINING;
+  const bool was_active =
+      get_state() == proto::GroupMember::IN_SYNC || get_state() == proto::GroupMember::JOINING;
   group_ = group;
   // In any other state it may have missed commits, even under versions that it never saw.
   if (!was_active || get_state() != proto::GroupMember::IN_SYNC) {

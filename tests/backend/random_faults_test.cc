@@ -1,22 +1,13 @@
 #include "random_faults.h"
 
-#include <absl/strings/numbers.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "base/probe.h"
+#include "simulation/environment.h"
 
 namespace twinblk::testing {
 namespace {
-
-std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  std::uint64_t value = default_value;
-  CHECK(text == nullptr || absl::SimpleAtoi(text, &value), "{} is not an integer", name);
-  return value;
-}
 
 constexpr std::uint64_t kDefaultSeedCount = 40;
 constexpr std::uint64_t kPartitionCount = 8;

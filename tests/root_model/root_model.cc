@@ -197,7 +197,8 @@ class Search {
         continue;
       }
       // Roots are visited in version order, unless two writers share an epoch.
-      if (get_writer(root) != get_writer(newest_root) && get_epoch(root) == get_epoch(newest_root)) {
+      if (get_writer(root) != get_writer(newest_root) &&
+          get_epoch(root) == get_epoch(newest_root)) {
         return "two writers have used one epoch";
       }
       if (!bounds_.allows_loss_of_all_replicas && !contains_commit(state, root, newest_root)) {
@@ -268,7 +269,8 @@ class Search {
     const Index first_step = index == 0 ? kFirstCommit : kFence;
     const bool has_delays = bounds_.delays_requests;
     for (Index step = has_delays ? first_step : holder.step; step < end_step; ++step) {
-      for (Index version = has_delays ? 0 : state.version; version <= std::min(holder.version, state.version); ++version) {
+      for (Index version = has_delays ? 0 : state.version;
+           version <= std::min(holder.version, state.version); ++version) {
         for (Index replica = 0; replica < kReplicaCount; ++replica) {
           if (has_bit(get_recipients(state, step, version), replica)) {
             deliver_request(state, make_root(index, step), version, replica);
@@ -365,10 +367,10 @@ class Search {
     }
     State next = state;
     for (Index stripe = 0; stripe < holder_count_ * kStepCount; ++stripe) {
-      const bool is_covered = get_writer(stripe) == index
-                                  ? stripe < root
-                                  : get_epoch(stripe) <= get_epoch(root) ||
-                                        !has_rule(Rule::kWatermarkEndsAtOwnEpoch);
+      const bool is_covered =
+          get_writer(stripe) == index
+              ? stripe < root
+              : get_epoch(stripe) <= get_epoch(root) || !has_rule(Rule::kWatermarkEndsAtOwnEpoch);
       if (is_covered) {
         set_bit(next.deleted_stripes, stripe);
       }
@@ -526,8 +528,8 @@ class Search {
     Replica& replica = state.replicas[transfer.target];
     merge_slot(state, replica.slot, transfer.slot);
     set_bit(replica.merged_mask, transfer.source);
-    const int unmerged_mask = state.groups[replica.version].in_sync_mask & ~replica.merged_mask &
-                              ~(1 << transfer.target);
+    const int unmerged_mask =
+        state.groups[replica.version].in_sync_mask & ~replica.merged_mask & ~(1 << transfer.target);
     if (transfer.is_authoritative || unmerged_mask == 0 ||
         !has_rule(Rule::kMergeEveryUnprovenReplica)) {
       replica = {.slot = replica.slot, .version = replica.version};

@@ -46,9 +46,9 @@ struct Fault {
 };
 
 struct Bounds {
-  std::vector<std::uint8_t> epochs{1, 2};  // Of two or three holders. Equal ones are reissued.
+  std::vector<std::uint8_t> epochs{1, 2};      // Of two or three holders. Equal ones are reissued.
   std::uint8_t first_holder_commit_count = 1;  // At most two. The others commit once.
-  std::vector<Fault> faults;  // In this order, each at any time.
+  std::vector<Fault> faults;                   // In this order, each at any time.
   bool has_deletions = false;
   // Otherwise only current requests arrive, and holders learn each group version at once.
   bool delays_requests = false;

@@ -35,7 +35,8 @@ std::vector<Scenario> list_scenarios() {
   return {
       {"Duplicates",
        {.first_holder_commit_count = 2, .has_deletions = true, .delays_requests = true},
-       {{Rule::kRefuseLowerRoots, "a volume is refused although a current replica exists"}, {Rule::kWatermarkEndsAtOwnEpoch, kDeletedStripe}}},
+       {{Rule::kRefuseLowerRoots, "a volume is refused although a current replica exists"},
+        {Rule::kWatermarkEndsAtOwnEpoch, kDeletedStripe}}},
       {"DelayedMessagesAroundOldDisk",
        {.faults = {roll_back_replicas(kAny)},
         .has_deletions = true,

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <absl/strings/numbers.h>
+
+#include <cstdint>
+#include <cstdlib>
+
+#include "base/check.h"
+
+namespace twinblk {
+
+// For the settings of a test run, such as TWINBLK_SEED_COUNT.
+inline std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  std::uint64_t value = default_value;
+  CHECK(text == nullptr || absl::SimpleAtoi(text, &value), "{} is not an integer", name);
+  return value;
+}
+
+}  // namespace twinblk
