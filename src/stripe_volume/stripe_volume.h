@@ -61,13 +61,15 @@ class StripeVolume {
   virtual ~StripeVolume() = default;
 
   // Both reflect every completed stage_extents(). They wait while the map is being loaded. An
-  // unreadable block or map page is an error, never zeroes (B5).
+  // unreadable block or map page is an error, never zeroes (B5). After a failed load they fail, and
+  // commits wait, until a later attempt succeeds.
   virtual Future<Result<std::vector<Extent>>> read(BlockRange range) = 0;
   virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) = 0;
 
   // Adds sorted, disjoint extents to the commit that will end at `sequence`. Calls take effect in
   // call order, and several may be outstanding. It completes when reads see the extents and the
-  // stripes in flight are within their limit. The checksums are XXH3 or CRC32C.
+  // stripes in flight are within their limit. The checksums are XXH3 or CRC32C. After a wrong
+  // checksum (kCorruption) or range (kInvalidArgument), the call has staged nothing.
   virtual Future<Status> stage_extents(Sequence sequence, std::vector<Extent> extents) = 0;
   // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
   // One call is outstanding at a time. Extents that are staged after the call belong to the next.
@@ -75,7 +77,10 @@ class StripeVolume {
                                                      Sequence acknowledged_sequence) = 0;
 
   virtual CommitState get_commit_state() const = 0;
-  // Completes when a commit above `version` has, including one of collection or a checkpoint.
+  // Returns the error that has ended all commits, such as kFenced, or success.
+  virtual Status get_failure() const = 0;
+  // Completes when a commit above `version` has, including one of collection or a checkpoint, or
+  // when get_failure() is an error.
   virtual Future<CommitState> wait_for_commit(RootVersion version) = 0;
   // States that `version` is stored outside the storage nodes, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace twinblk::stripe {
+
+using Bytes = std::vector<std::byte>;
+
+// Appends little-endian integers and LEB128 varints.
+class ByteWriter {
+ public:
+  static constexpr std::size_t kMaxVarintSize = 10;
+
+  template <typename Integer>
+  void write_fixed(Integer value) {
+    value = boost::endian::native_to_little(value);
+    write_bytes(std::as_bytes(std::span(&value, 1)));
+  }
+  void write_varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) {
+      bytes_.push_back(static_cast<std::byte>(value | 0x80));
+    }
+    bytes_.push_back(static_cast<std::byte>(value));
+  }
+  // Writes `value - base`, modulo 2^64, in zigzag encoding.
+  void write_delta(std::uint64_t value, std::uint64_t base) {
+    const std::uint64_t delta = value - base;
+    write_varint((delta << 1) ^ (0 - (delta >> 63)));
+  }
+  void write_bytes(std::span<const std::byte> bytes) {
+    const std::size_t offset = bytes_.size();
+    bytes_.resize(offset + bytes.size());
+    std::ranges::copy(bytes, bytes_.data() + offset);
+  }
+
+  std::size_t get_size() const { return bytes_.size(); }
+  Bytes take_bytes() { return std::move(bytes_); }
+
+ private:
+  Bytes bytes_;
+};
+
+// Reads what a ByteWriter wrote. After invalid input, is_valid() is false and every value is zero.
+class ByteReader {
+ public:
+  explicit ByteReader(std::span<const std::byte> bytes) : bytes_(bytes) {}
+
+  template <typename Integer>
+  Integer read_fixed() {
+    Integer value = 0;
+    if (const std::span<const std::byte> bytes = read_bytes(sizeof(value)); !bytes.empty()) {
+      std::memcpy(&value, bytes.data(), sizeof(value));
+    }
+    return boost::endian::little_to_native(value);
+  }
+  std::uint64_t read_varint(std::uint64_t max_value = UINT64_MAX) {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64 && !bytes_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint64_t>(bytes_.front());
+      bytes_ = bytes_.subspan(1);
+      value |= (byte & 0x7f) << shift;
+      if (byte < 0x80) {
+        return require_condition(value <= max_value) ? value : 0;
+      }
+    }
+    require_condition(false);
+    return 0;
+  }
+  std::uint32_t read_varint32(std::uint32_t max_value) {
+    return static_cast<std::uint32_t>(read_varint(max_value));
+  }
+  std::uint64_t read_delta(std::uint64_t base) {
+    const std::uint64_t value = read_varint();
+    return base + ((value >> 1) ^ (0 - (value & 1)));
+  }
+  // The length of a list, which cannot exceed the remaining input.
+  std::size_t read_count(std::size_t min_item_size) {
+    return read_varint(bytes_.size() / min_item_size);
+  }
+  std::span<const std::byte> read_bytes(std::size_t size) {
+    if (!require_condition(size <= bytes_.size())) {
+      return {};
+    }
+    const std::span<const std::byte> bytes = bytes_.first(size);
+    bytes_ = bytes_.subspan(size);
+    return bytes;
+  }
+
+  // Returns `condition`, and invalidates the input if it is false.
+  bool require_condition(bool condition) {
+    if (!condition) {
+      is_valid_ = false;
+      bytes_ = {};
+    }
+    return condition;
+  }
+  // The same for a field that only a later version of the program sets.
+  void require_support(bool is_supported) {
+    is_unsupported_ = is_unsupported_ || (is_valid_ && !is_supported);
+    require_condition(is_supported);
+  }
+
+  bool is_valid() const { return is_valid_; }
+  bool is_at_end() const { return bytes_.empty(); }
+  // Returns kUnsupported or kCorruption unless is_valid().
+  Status get_status(std::string_view structure_name) const {
+    if (is_unsupported_) {
+      return make_error(ErrorCode::kUnsupported,
+                        "a {} uses a feature that needs a later version of twinblk",
+                        structure_name);
+    }
+    return is_valid_ ? Status{}
+                     : make_error(ErrorCode::kCorruption, "a {} is malformed", structure_name);
+  }
+
+ private:
+  std::span<const std::byte> bytes_;
+  bool is_valid_ = true;
+  bool is_unsupported_ = false;
+};
+
+}  // namespace twinblk::stripe
