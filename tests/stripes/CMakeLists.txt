@@ -1,0 +1,2 @@
+add_component(stripe_simulation
+  LIBRARIES twinblk_simulation twinblk_stripe_client twinblk_stripe_node twinblk_stripe_placement)
