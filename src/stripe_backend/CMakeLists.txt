@@ -1,1 +1,2 @@
-add_component(stripe_backend LIBRARIES twinblk_backend)
+add_component(stripe_backend LIBRARIES twinblk_backend twinblk_stripe_client twinblk_stripe_placement
+  twinblk_stripe_root twinblk_stripe_volume)

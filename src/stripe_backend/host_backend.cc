@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "metadata/capability_fetcher.h"
+#include "stripe_backend/held_volume.h"
+#include "stripe_placement/group_cache.h"
 
 namespace twinblk {
 namespace {
@@ -28,9 +30,18 @@ class ConnectedBackend final : public HostBackend {
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id) override {
-    CHECK(false, "volume_id={} epoch={}: no manager assigns root_group_id={} yet", volume_id, epoch,
-          root_group_id);
-    return nullptr;
+    if (!groups_) {
+      groups_ = stripe::create_group_directory(loop_, rpc_client_, manager_client_);
+      stripe_client_.emplace(loop_, rpc_client_, *groups_);
+      map_memory_ = stripe::create_map_memory(stripe_options_.map_memory_bytes);
+    }
+    return stripe::create_held_volume(
+        {loop_, rpc_client_, capability_fetcher_, *groups_, *stripe_client_},
+        stripe::GroupId{root_group_id},
+        {.volume_id = volume_id,
+         .epoch = epoch,
+         .memory = map_memory_,
+         .stripe_data_page_count = stripe_options_.stripe_data_page_count});
   }
 
  private:
@@ -41,6 +52,10 @@ class ConnectedBackend final : public HostBackend {
   CapabilityFetcher capability_fetcher_;
   std::unique_ptr<Backend> chunk_backend_;
   StripeBackendOptions stripe_options_;
+  // These exist from the first stripe volume on.
+  std::unique_ptr<stripe::GroupDirectory> groups_;
+  std::optional<stripe::StripeClient> stripe_client_;
+  std::shared_ptr<stripe::MapMemory> map_memory_;
 };
 
 }  // namespace
