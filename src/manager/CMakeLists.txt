@@ -1,5 +1,5 @@
 add_component(manager
-  LIBRARIES twinblk_image twinblk_metadata twinblk_placement twinblk_rpc
+  LIBRARIES twinblk_image twinblk_metadata twinblk_placement twinblk_rpc twinblk_stripe_placement
   TEST_LIBRARIES twinblk_simulation twinblk_storage)
 
 # g++ 12 reports a false overflow in std::string's move constructor.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 #include <vector>
@@ -24,6 +25,7 @@
 #include "manager/restore/metadata_restorer.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
+#include "stripe_placement/group_controller.h"
 
 namespace twinblk {
 namespace {
@@ -32,6 +34,14 @@ namespace api = admin::v1;
 
 constexpr Duration kGenerationCheckInterval = std::chrono::seconds(1);
 constexpr Duration kMaxRegistrationDelay = std::chrono::milliseconds(200);
+
+stripe::ClusterInventory make_inventory(const MetadataCache& cache) {
+  const auto host_count = std::ranges::count_if(cache.get_nodes(), [](const auto& entry) {
+    return entry.second.role() == proto::NODE_ROLE_HOST && !entry.second.is_removed();
+  });
+  return {cache.list_storage_nodes(), static_cast<std::size_t>(host_count),
+          cache.get_volumes().size()};
+}
 
 class ActiveManager final : public Manager {
  public:
@@ -44,10 +54,8 @@ class ActiveManager final : public Manager {
         own_client_(loop, context_.rpc_client, {{options.node_name, options.advertised_address}}),
         backend_(create_replicated_backend(loop, context_.rpc_client, own_client_)),
         rpc_server_(std::in_place, loop),
-        placement_(
-            loop, context_.store, context_.rpc_client, *rpc_server_,
-            [this] { return context_.cache.list_storage_nodes(); }, options.placement),
-        services_{context_, placement_, *backend_, options.has_metadata_replicas} {
+        placement_(start_backend_controller(options)),
+        services_{context_, *placement_, *backend_, options.has_metadata_replicas} {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
@@ -161,6 +169,21 @@ class ActiveManager final : public Manager {
   }
 
  private:
+  std::unique_ptr<BackendController> start_backend_controller(const ManagerOptions& options) {
+    if (!options.uses_stripes) {
+      return std::make_unique<PlacementController>(
+          context_.loop, context_.store, context_.rpc_client, *rpc_server_,
+          [this] { return context_.cache.list_storage_nodes(); }, options.placement);
+    }
+    std::unique_ptr<stripe::GroupController> controller = stripe::start_group_controller(
+        context_.loop, context_.store, context_.rpc_client, *rpc_server_,
+        [this] { return make_inventory(context_.cache); },
+        {.eviction_delay = options.placement.eviction_delay,
+         .replacement_delay = options.placement.replacement_delay});
+    group_controller_ = controller.get();
+    return controller;
+  }
+
   // The record serves only the status report. A restore replaces it with an older one.
   Future<> register_in_each_generation(ManagerOptions options) {
     const auto get_generation = [this] {
@@ -209,7 +232,8 @@ class ActiveManager final : public Manager {
   ManagerClient own_client_;
   std::unique_ptr<Backend> backend_;
   std::optional<RpcServer> rpc_server_;
-  PlacementController placement_;
+  stripe::GroupController* group_controller_ = nullptr;  // On stripes, it is placement_.
+  std::unique_ptr<BackendController> placement_;
   AdminServices services_;
   Future<> registration_;
   Future<> connection_keeper_;

@@ -23,7 +23,9 @@ struct ManagerOptions {
   std::string listen_address;
   std::string advertised_address;
   std::string metrics_url;
+  // On stripes, only its two delays apply.
   PlacementOptions placement;
+  bool uses_stripes = false;
   // False only in tests of the manager alone, in which no node has a journal.
   bool has_metadata_replicas = true;
 };

@@ -163,7 +163,7 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
 
 Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std::string name,
                                                     bool is_removed) {
-  PlacementController& placement = services.placement;
+  BackendController& placement = services.placement;
   DrainProgress progress;
   if (!placement.is_ready()) {
     // The count is also zero while the controller has not loaded the map.

@@ -17,7 +17,7 @@
 #include "manager/commands/fleet_survey.h"
 #include "manager/context.h"
 #include "manager/store/volume_id_allocator.h"
-#include "placement/placement_controller.h"
+#include "metadata/backend_controller.h"
 #include "proto/admin.pb.h"
 
 namespace twinblk {
@@ -25,7 +25,7 @@ namespace twinblk {
 // What the commands of one manager share.
 struct AdminServices {
   ManagerContext& context;
-  PlacementController& placement;
+  BackendController& placement;
   Backend& backend;
   bool has_metadata_replicas = true;  // See ManagerOptions.
   VolumeIdAllocator id_allocator{context.loop, context.records};

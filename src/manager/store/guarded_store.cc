@@ -227,13 +227,14 @@ Future<Result<Revision>> GuardedStore::commit(Transaction transaction) {
 Future<Result<KeyValueList>> GuardedStore::wait_for_changes(std::string prefix, Revision revision) {
   Status status = co_await wait_until_usable();
   CO_RETURN_IF_ERROR(status);
-  if (revision >= history_.revision && !has_replaced_history_) {
+  // Only the watcher of all keys is told of a replaced history; the others verify their copies.
+  if (revision >= history_.revision && !(prefix.empty() && has_replaced_history_)) {
     co_await progress_.wait();
     CO_RETURN_IF_ERROR(watch_error_);
     status = co_await wait_until_usable();
     CO_RETURN_IF_ERROR(status);
   }
-  if (std::exchange(has_replaced_history_, false) ||
+  if ((prefix.empty() && std::exchange(has_replaced_history_, false)) ||
       revision < std::max(loaded_revision_, replica_.get_dropped_revision())) {
     co_return make_error(ErrorCode::kNotFound, "the changes after revision={} are gone", revision);
   }
