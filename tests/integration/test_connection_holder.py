@@ -18,6 +18,7 @@ from namespaces import LIBC
 GET_FEATURES, SET_FEATURES, SET_LOG_BASE, SET_RING_SIZE, SET_RING_ADDRESSES = 1, 2, 6, 8, 9
 SET_RING_BASE, GET_RING_BASE, SET_RING_KICK, SET_PROTOCOL_FEATURES = 10, 11, 12, 16
 SET_RING_ENABLE, GET_CONFIG, SET_CONFIG, SET_INFLIGHT_REGION = 18, 24, 25, 32
+GET_INFLIGHT_REGION = 31
 ADD_MEMORY_REGION, REMOVE_MEMORY_REGION = 37, 38
 FEATURE_LOG_ALL, FEATURE_PROTOCOL_FEATURES = 1 << 26, 1 << 30
 PROTOCOL_FEATURES = 1 << 3 | 1 << 12 | 1 << 15  # REPLY_ACK, INFLIGHT_SHMFD, CONFIGURE_MEM_SLOTS.
@@ -167,6 +168,26 @@ def test_next_host_serves_the_largest_device_that_started_without_a_host(
     cluster.start_node("host0")
 
     frontend.complete_requests()
+
+
+def test_waiting_frontend_does_not_get_the_volume_in_a_restart(cluster: LocalCluster) -> None:
+    """Both are devices of one process, so the second resembles the first after a reset."""
+    name = cluster.create_volume(MIB).name
+    path = cluster.run_json("volume", "attach", name, "--host", "host0")["vhost_user_socket"]
+    with ExitStack() as stack:
+        waiting = [Frontend(path, stack) for _ in range(3)]
+        first = Frontend(path, stack)
+        for device in (first, *waiting):
+            device.call_server(GET_INFLIGHT_REGION, struct.pack("<16xHH4x", 1, RING_SIZE))
+            device.start_rings(1)
+
+        for _ in range(2):
+            holder_pid = find_holder_pid(cluster)
+            cluster.kill_nodes(["host0"])
+            cluster.start_node("host0")
+            wait_until(lambda: not os.path.exists(f"/proc/{holder_pid}/exe"), "the holder exits")
+
+        first.complete_requests()
 
 
 def test_each_message_has_one_reply_and_one_effect_while_hosts_are_killed(

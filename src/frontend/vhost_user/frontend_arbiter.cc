@@ -51,18 +51,21 @@ void FrontendArbiter::store_record() {
 
 bool FrontendArbiter::acquire_ring(const Frontend& frontend) {
   if (served_ring_count_ > 0 && last_served_ != &frontend) {
+    frontend.state->is_waiting = true;
     return false;
   }
   if (absent_ && absent_->has_started_rings) {
     const FrontendRecord& record = frontend.record;
     const bool is_same_device =
         absent_->pid == record.pid && absent_->inflight_inode == record.inflight_inode;
-    if (!is_same_device &&
-        !(frontend.state->has_new_inflight_region && absent_->has_same_process(record))) {
+    const bool is_reset = frontend.state->has_new_inflight_region && !frontend.state->is_waiting &&
+                          absent_->has_same_process(record);
+    if (!is_same_device && !is_reset) {
       return false;
     }
   }
   absent_.reset();
+  frontend.state->is_waiting = false;
   last_served_ = &frontend;
   if (++served_ring_count_ == 1) {
     store_record();

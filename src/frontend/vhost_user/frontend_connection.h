@@ -30,6 +30,7 @@ struct ConnectionState {
   // The frontend has started its rings when it reconnected, which QEMU also does for a stopped
   // guest, and the guest has submitted no request since.
   std::atomic<bool> may_be_stopped;
+  std::atomic<bool> is_waiting;  // For another frontend of the export.
   // msg_len is not zero from the reply to a message until that message has left the socket. The
   // kernel stores it in the call that sends the reply.
   mmsghdr reply;

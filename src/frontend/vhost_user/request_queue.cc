@@ -56,7 +56,16 @@ void RequestQueue::set_addresses(const RingAddresses& addresses) {
 
 void RequestQueue::set_enabled(bool is_enabled) {
   is_enabled_ = is_enabled;
+  notify_volume_of_start();
   start_polling();
+}
+
+// QEMU enables a ring after it has started all, so none can be refused later.
+void RequestQueue::notify_volume_of_start() {
+  if (is_served_ && is_enabled_ && device_.frontend.refused_ring_count == 0 &&
+      !std::exchange(has_notified_volume_, true)) {
+    shared_.volume.notify_guest_start();
+  }
 }
 
 void RequestQueue::set_call_descriptor(FileDescriptor descriptor) {
@@ -93,6 +102,7 @@ void RequestQueue::update_mapping() {
   } else {
     halt_queue(status);
   }
+  notify_volume_of_start();
 }
 
 Status RequestQueue::start_queue(FileDescriptor kick_descriptor) {
@@ -208,10 +218,6 @@ void RequestQueue::start_polling() {
       device_.access_memory([this] { ring_->set_notifications_enabled(false); })) {
     poller_.remaining_idle_poll_count = 0;
     reactor_.get_pollers().add_poller(poller_);
-    // QEMU enables a ring after it has started all, so none can still be refused.
-    if (!std::exchange(has_notified_volume_, true)) [[unlikely]] {
-      shared_.volume.notify_guest_start();
-    }
   }
 }
 

@@ -77,6 +77,7 @@ class RequestQueue final {
   };
 
   Future<> wait_until_unblocked();
+  void notify_volume_of_start();
   void release_export();
   void set_halted(bool is_halted, bool is_refused = false);
   void halt_queue(const Status& error);
