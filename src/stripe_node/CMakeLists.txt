@@ -1,2 +1,3 @@
-add_component(stripe_node LIBRARIES twinblk_storage_common twinblk_stripe_placement
+add_component(stripe_node
+  LIBRARIES twinblk_storage_common twinblk_stripe_placement twinblk_stripe_repair twinblk_stripe_sweep
   TEST_LIBRARIES twinblk_simulation)

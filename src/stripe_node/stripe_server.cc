@@ -6,7 +6,9 @@
 #include "stripe_node/scrub.h"
 #include "stripe_node/unit_service.h"
 #include "stripe_placement/directory_service.h"
+#include "stripe_repair/repair_service.h"
 #include "stripe_root/root_service.h"
+#include "stripe_sweep/sweep_service.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -52,6 +54,7 @@ class RunningServer final : public StripeServer {
   std::unique_ptr<GroupCache> groups_;
   ServerContext context_;
   UnitService units_;
+  std::unique_ptr<ExclusionChecker> sweep_;
   std::vector<std::unique_ptr<ServerService>> services_;
   TaskSet tasks_;
   Future<> rejection_;
@@ -150,6 +153,8 @@ void RunningServer::start_services() {
   units_.start_serving();
   services_.push_back(start_directory_service(context_, *groups_));
   services_.push_back(start_root_service(context_));
+  sweep_ = start_sweep_service(context_);
+  services_.push_back(start_repair_service(context_, *sweep_));
 }
 
 Future<> RunningServer::follow_groups(ServedDrive& drive) {
@@ -171,6 +176,7 @@ void RunningServer::stop_serving() {
   while (!services_.empty()) {
     services_.pop_back();
   }
+  sweep_.reset();
 }
 
 }  // namespace

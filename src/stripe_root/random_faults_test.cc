@@ -165,10 +165,19 @@ class RandomRun : public RootCluster {
     }
   }
 
-  // The group catches up between two losses.
+  bool has_destroyed_active_member() const {
+    return std::ranges::any_of(table.group.members(), [this](const proto::GroupMember& member) {
+      return (member.state() == proto::GroupMember::IN_SYNC ||
+              member.state() == proto::GroupMember::JOINING) &&
+             std::ranges::count(servers, DriveId{member.drive_id()}, &Server::drive_id) == 0;
+    });
+  }
+
+  // The group recovers from one loss before the next.
   void lose_data(std::size_t index) {
     end_faults();
-    if (!wait_until_healthy()) {
+    const auto has_recovered = [this] { return is_healthy() && !has_destroyed_active_member(); };
+    if (!simulator.run_until(has_recovered, seconds(60))) {
       checker_.violations.push_back("unhealthy group " + table.group.ShortDebugString());
     }
     if (!loses_all_drives_ && choose_below(3) == 0) {

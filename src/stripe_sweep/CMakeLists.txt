@@ -1,2 +1,2 @@
 add_component(stripe_sweep LIBRARIES twinblk_stripe_client twinblk_stripe_root twinblk_stripe_volume
-  TEST_LIBRARIES twinblk_simulation twinblk_stripe_fakes)
+  TEST_LIBRARIES twinblk_simulation)

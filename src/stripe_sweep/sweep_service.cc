@@ -29,14 +29,18 @@ constexpr Duration kCheckpointDelay = milliseconds(20);
 constexpr Duration kLiveStripeDelay = microseconds(4);
 constexpr Duration kUnitDelay = microseconds(10);
 constexpr Duration kStepTimeout = seconds(5);
+constexpr Duration kCheckpointTimeout = seconds(60);
 constexpr std::size_t kUnitPageSize = 256;
 constexpr std::size_t kMaxCachedStripeCount = 1 << 19;
 
-using Evidence = std::shared_ptr<const DeletionEvidence>;
+struct RootEvidence : DeletionEvidence {
+  StripeId checkpoint_id;
+};
+using Evidence = std::shared_ptr<const RootEvidence>;
 
 Evidence make_tombstone_evidence(VolumeId volume_id) {
-  return std::make_shared<DeletionEvidence>(
-      DeletionEvidence{.volume_id = volume_id, .is_tombstone = true});
+  return std::make_shared<RootEvidence>(
+      RootEvidence{{.volume_id = volume_id, .is_tombstone = true}, {}});
 }
 
 class SweepService final : public ExclusionChecker {
@@ -60,7 +64,7 @@ class SweepService final : public ExclusionChecker {
         listing_requested_.notify_all();
         co_await context_.loop.sleep_for(kRootPageDelay);
       }
-      const Result<Evidence> evidence = co_await read_evidence(volume_id);
+      const Result<Evidence> evidence = co_await read_evidence(volume_id, kStepTimeout);
       for (const std::size_t index : indexes) {
         if (evidence.is_ok() && (*evidence)->excludes_stripe(stripe_ids[index])) {
           excluded_indexes.insert(index);
@@ -85,10 +89,6 @@ class SweepService final : public ExclusionChecker {
     Watermark swept_watermark;
     std::uint64_t swept_digest = 0;
   };
-  struct CachedEvidence {
-    StripeId checkpoint_id;
-    Evidence evidence;
-  };
 
   // The root groups themselves say where each volume's root is, so no manager is involved.
   Future<> list_roots_periodically() {
@@ -109,7 +109,8 @@ class SweepService final : public ExclusionChecker {
     }
   }
 
-  // Any replica will do: an outdated or uncommitted root has weaker evidence, but none that is false.
+  // Any replica will do: an outdated or uncommitted root has weaker evidence, but none that is
+  // false.
   Future<> list_group_roots(GroupId group_id) {
     const proto::StripeGroup* group = context_.groups.find_group(group_id);
     const std::vector<proto::RootReplicaAddress> replicas =
@@ -175,22 +176,21 @@ class SweepService final : public ExclusionChecker {
     if (digest == (is_swept ? volume.swept_digest : 0)) {
       co_return;
     }
-    const StripeId checkpoint_id = volume.checkpoint_id;
-    const Result<Evidence> evidence = co_await read_evidence(volume_id);
+    const Result<Evidence> evidence = co_await read_evidence(volume_id, kCheckpointTimeout);
     co_await context_.loop.sleep_for(kCheckpointDelay);
     if (!evidence.is_ok()) {
       co_return;
     }
     const Result<std::uint64_t> kept_digest = co_await sweep_units(**evidence);
     if (kept_digest.is_ok() && (*evidence)->watermark) {
-      volume.swept_checkpoint_id = checkpoint_id;
+      volume.swept_checkpoint_id = (*evidence)->checkpoint_id;
       volume.swept_watermark = *(*evidence)->watermark;
       volume.swept_digest = *kept_digest;
     }
     co_await context_.loop.sleep_for(kLiveStripeDelay * std::ssize((*evidence)->live_stripes));
   }
 
-  Future<Result<Evidence>> read_evidence(VolumeId volume_id) {
+  Future<Result<Evidence>> read_evidence(VolumeId volume_id, Duration load_timeout) {
     const auto volume = volumes_.find(volume_id);
     if (volume == volumes_.end()) {
       co_return make_error(ErrorCode::kNotFound, "no root group lists volume_id={}", volume_id);
@@ -210,21 +210,22 @@ class SweepService final : public ExclusionChecker {
     root->clear_is_tombstone();
     const StripeId checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
     if (const auto cached = cache_.find(volume_id);
-        cached != cache_.end() && cached->second.checkpoint_id == checkpoint_id) {
-      co_return cached->second.evidence;
+        cached != cache_.end() && cached->second->checkpoint_id == checkpoint_id) {
+      co_return cached->second;
     }
     Result<DeletionEvidence> loaded =
-        co_await limit_duration(context_.loop, kStepTimeout, load_evidence_(*root));
+        co_await limit_duration(context_.loop, load_timeout, load_evidence_(*root));
     CO_RETURN_IF_ERROR(loaded);
     COUNT_PROBE("stripe_sweep.evidence_loaded");
     loaded->volume_id = volume_id;
-    const Evidence evidence = std::make_shared<DeletionEvidence>(*std::move(loaded));
+    const Evidence evidence =
+        std::make_shared<RootEvidence>(RootEvidence{*std::move(loaded), checkpoint_id});
     cached_stripe_count_ += evidence->live_stripes.size() + 1;
     if (cached_stripe_count_ > kMaxCachedStripeCount) {
       cache_.clear();
       cached_stripe_count_ = evidence->live_stripes.size();
     }
-    cache_[volume_id] = {checkpoint_id, evidence};
+    cache_[volume_id] = evidence;
     co_return evidence;
   }
 
@@ -300,7 +301,7 @@ class SweepService final : public ExclusionChecker {
   ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups};
   EvidenceLoader load_evidence_;
   std::map<VolumeId, Volume> volumes_;  // No entry is ever erased.
-  absl::flat_hash_map<VolumeId, CachedEvidence> cache_;
+  absl::flat_hash_map<VolumeId, Evidence> cache_;
   std::size_t cached_stripe_count_ = 0;
   TimePoint urgent_end_time_;  // Until then, find_excluded_stripes() waits for the listing.
   Condition listing_requested_;
