@@ -66,15 +66,13 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
   const absl::Cleanup end_release = [this] { --release_count_; };
   // The step in progress may have begun before this call.
   co_await wait_for_step();
-  while (context_.failure.is_ok()) {
-    const std::uint64_t empty_step_count = empty_step_count_;
-    co_await wait_for_step();
-    if (empty_step_count_ > empty_step_count) {
-      if (is_deletion_complete(context_)) {
-        break;
-      }
+  for (bool is_complete = false; !is_complete && context_.failure.is_ok();) {
+    while (!is_deletion_complete(context_) && context_.failure.is_ok()) {
       co_await context_.changed.wait();
     }
+    const std::uint64_t empty_step_count = empty_step_count_;
+    co_await wait_for_step();
+    is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_);
   }
   co_return context_.failure;
 }
