@@ -1,10 +1,8 @@
 // Compares a volume with a model, under random operations and faults.
 
-#include <absl/strings/numbers.h>
-
-#include <cstdlib>
 #include <deque>
 
+#include "simulation/environment.h"
 #include "stripe_volume/tests/volume_fixture.h"
 
 namespace twinblk::stripe {
@@ -216,6 +214,12 @@ class ModelRun : public VolumeFixture {
             storage.root->anchored_checkpoint().SerializeAsString()) {
       COUNT_PROBE("stripe_volume.test_rolled_back_root");
       check_ = {};
+      // A late anchor of a dropped root would rightly make the next holder refuse the volume.
+      for (const std::unique_ptr<Holder>& fenced : fenced_holders_) {
+        if (fenced) {
+          fenced->anchoring = {};
+        }
+      }
       storage.root = roots_.front();
       roots_.clear();
       completed_sequence_ = Sequence{storage.root->destaged_sequence()};
