@@ -14,6 +14,8 @@
 
 namespace twinblk {
 
+class VolumeRoots;
+
 // What every part of a manager uses. It outlives them.
 struct ManagerContext {
   ManagerContext(EventLoop& event_loop, Network& node_network, MetadataStore& metadata_store,
@@ -66,6 +68,7 @@ struct ManagerContext {
   MetadataCache cache;
   RecordStore records;
   ReplicaQuorum replicas{*this};
+  VolumeRoots* volume_roots = nullptr;  // Null on the chunk backend.
   // When lease holders last missed a ping; see update_lease().
   std::map<Endpoint, TimePoint> holder_silence_times;
 };

@@ -20,6 +20,7 @@
 #include "manager/commands/salvage.h"
 #include "manager/commands/storage_loss.h"
 #include "manager/commands/volume_catalog.h"
+#include "manager/commands/volume_roots.h"
 #include "manager/control/connection_keeper.h"
 #include "manager/control/control_service.h"
 #include "manager/restore/metadata_restorer.h"
@@ -56,6 +57,10 @@ class ActiveManager final : public Manager {
         rpc_server_(std::in_place, loop),
         placement_(start_backend_controller(options)),
         services_{context_, *placement_, *backend_, options.has_metadata_replicas} {
+    if (group_controller_ != nullptr) {
+      volume_roots_.emplace(context_, *group_controller_, own_client_,
+                            options.has_metadata_replicas);
+    }
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
@@ -234,6 +239,7 @@ class ActiveManager final : public Manager {
   std::optional<RpcServer> rpc_server_;
   stripe::GroupController* group_controller_ = nullptr;  // On stripes, it is placement_.
   std::unique_ptr<BackendController> placement_;
+  std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
   Future<> registration_;
   Future<> connection_keeper_;

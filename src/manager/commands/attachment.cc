@@ -8,6 +8,7 @@
 #include "manager/commands/host_capacity.h"
 #include "manager/commands/volume_catalog.h"
 #include "manager/commands/volume_host_call.h"
+#include "manager/commands/volume_roots.h"
 #include "metadata/lease_transitions.h"
 #include "metadata/migration_transitions.h"
 
@@ -260,7 +261,9 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
       check_attachment(operation, volume->get_record(), request.host());
   CO_RETURN_IF_ERROR(needs_change);
   if (*needs_change) {
-    const Status status = co_await change_attached_host(operation, *volume, request);
+    Status status = co_await complete_root_creation(operation, volume->view);
+    CO_RETURN_IF_ERROR(status);
+    status = co_await change_attached_host(operation, *volume, request);
     CO_RETURN_IF_ERROR(status);
   } else if (request.force() && is_migration_open(volume->get_record().migration())) {
     const Status status = co_await end_migration(operation, volume->view);

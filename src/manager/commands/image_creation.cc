@@ -12,6 +12,7 @@
 #include "manager/commands/command_binding.h"
 #include "manager/commands/image_catalog.h"
 #include "manager/commands/volume_catalog.h"
+#include "manager/commands/volume_roots.h"
 #include "manager/store/image_table.h"
 
 namespace twinblk {
@@ -272,6 +273,7 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
 
 Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request) {
+  CO_RETURN_IF_ERROR(require_chunk_backend(operation.context, "images"));
   Result<proto::ImageRecord> record = co_await read_image(operation.context, request.name());
   CO_RETURN_IF_ERROR(record);
   const std::uint64_t request_id =

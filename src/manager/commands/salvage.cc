@@ -14,6 +14,7 @@
 #include "manager/commands/attachment.h"
 #include "manager/commands/unreadable_ranges.h"
 #include "manager/commands/volume_catalog.h"
+#include "manager/commands/volume_roots.h"
 
 namespace twinblk {
 namespace {
@@ -327,6 +328,7 @@ class SalvageCopier {
 
 Future<Result<admin::v1::Volume>> try_salvage_volume(
     Operation& operation, const admin::v1::SalvageVolumeRequest& request) {
+  CO_RETURN_IF_ERROR(require_chunk_backend(operation.context, "`twinblk volume salvage`"));
   const Result<NamedVolume> source = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(source);
   Operation target_lookup(operation.services);

@@ -13,6 +13,7 @@
 #include "manager/commands/image_catalog.h"
 #include "manager/commands/manager_visibility.h"
 #include "manager/commands/unreadable_ranges.h"
+#include "manager/commands/volume_roots.h"
 #include "metadata/lease_transitions.h"
 #include "metadata/migration_transitions.h"
 
@@ -279,6 +280,7 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   record.set_weight(request.weight() != 0 ? request.weight() : request.paid_iops());
   record.set_limit_iops(request.limit_iops());
   if (!request.image().empty()) {
+    CO_RETURN_IF_ERROR(require_chunk_backend(operation.context, "clones"));
     const Status status = co_await set_clone_image(operation.context, request.image(), record);
     CO_RETURN_IF_ERROR(status);
   }
@@ -290,6 +292,7 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
     if (operation.binding && operation.binding->volume_id() != 0) {
       co_return operation.make_superseded_error("deleted volume " + request.name());
     }
+    CO_RETURN_IF_ERROR(assign_root_group(operation, record));
     volume = co_await insert_volume(operation, requested);
   }
   CO_RETURN_IF_ERROR(volume);
@@ -303,6 +306,8 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
                          stored.limit_iops(), stored.has_image() ? " image=" : "",
                          stored.image().name());
   }
+  const Status status = co_await complete_root_creation(operation, volume->view);
+  CO_RETURN_IF_ERROR(status);
   co_return describe_volume(volume->name, stored);
 }
 
@@ -439,6 +444,7 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     transaction.comparisons.push_back({make_volume_key(record.id()), record.revision()});
     transaction.mutations.push_back({make_volume_key(record.id()), std::nullopt});
     transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
+    add_pending_tombstone(record, transaction);
     if (is_unproven(record)) {
       mark_deleted_name(operation.context, make_name_key(record.name()), transaction);
     }
