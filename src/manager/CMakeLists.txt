@@ -1,6 +1,6 @@
 add_component(manager
   LIBRARIES twinblk_image twinblk_metadata twinblk_placement twinblk_rpc twinblk_stripe_placement
-  TEST_LIBRARIES twinblk_simulation twinblk_storage)
+  TEST_LIBRARIES twinblk_simulation twinblk_storage twinblk_stripe_node)
 
 # g++ 12 reports a false overflow in std::string's move constructor.
 set_source_files_properties(commands/cluster_status.cc PROPERTIES
