@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <string>
@@ -96,7 +97,7 @@ class GroupSpread {
 
  private:
   std::uint32_t max_rack_unit_count_;
-  std::vector<const DriveView*> drives_;
+  absl::InlinedVector<const DriveView*, 11> drives_;
 };
 
 // The active members that share a server or exceed a rack's limit, as after a drive was moved.

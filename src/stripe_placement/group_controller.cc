@@ -39,6 +39,19 @@ std::string describe_drive_state(const DriveView& drive) {
   return drive.record.is_suspended() ? "suspended" : "up";
 }
 
+// A root group remembers a replaced member in case it returns, but does not wait for it.
+std::set<GroupId> list_dependent_groups(const GroupTable& table, DriveId drive_id) {
+  std::set<GroupId> group_ids;
+  for (const GroupId group_id : table.list_groups_of_drive(drive_id)) {
+    const proto::StripeGroup& group = *table.find_group(group_id);
+    if (group.kind() != proto::StripeGroup::ROOTS || !table.find_drive(drive_id)->is_suspended() ||
+        find_member(group, drive_id)->state() != Member::OUTGOING) {
+      group_ids.insert(group_id);
+    }
+  }
+  return group_ids;
+}
+
 class ActiveController final : public GroupController {
  public:
   ActiveController(EventLoop& loop, MetadataStore& store, RpcClient& rpc_client,
@@ -170,7 +183,7 @@ class ActiveController final : public GroupController {
       drives.push_back(
           {drive.record, describe_drive_state(drive), drive.error,
            drive.report != nullptr ? drive.report->status : proto::DriveStatus(),
-           static_cast<std::uint32_t>(get_table().list_groups_of_drive(drive.get_id()).size())});
+           static_cast<std::uint32_t>(list_dependent_groups(get_table(), drive.get_id()).size())});
     }
     co_return drives;
   }
@@ -230,8 +243,7 @@ class ActiveController final : public GroupController {
     std::set<GroupId> group_ids;
     for (const auto& [drive_id, drive] : get_table().get_drives()) {
       if (drive.node_name() == node_name) {
-        const std::vector<GroupId>& ids = get_table().list_groups_of_drive(drive_id);
-        group_ids.insert(ids.begin(), ids.end());
+        group_ids.merge(list_dependent_groups(get_table(), drive_id));
       }
     }
     return group_ids;

@@ -33,7 +33,7 @@ struct DriveDescription {
   std::string state;
   std::string error;
   proto::DriveStatus status;  // Empty unless it answered and works.
-  std::uint32_t group_count = 0;
+  std::uint32_t group_count = 0;  // Of the groups that need it.
 };
 
 // Maintains the drives and groups in etcd, and serves them to hosts and storage servers. Every

@@ -15,7 +15,7 @@ using Group = proto::StripeGroup;
 using Member = proto::GroupMember;
 
 // The commits of one plan delay the next poll.
-constexpr std::size_t kMaxChangeCount = 2000;
+constexpr std::size_t kMaxChangeCount = 4000;
 constexpr std::uint32_t kReplicatedGroupsPerDrive = 6;
 constexpr std::uint32_t kRootGroupsPerDrive = 3;
 // A drive is in one group more than this many for each drive beyond the width of the code.
@@ -134,6 +134,16 @@ class GroupPlanner {
     return balance > 0;
   }
 
+  // A restored group gets a new version in any case. A host may have a later one that no member has
+  // stored, and would otherwise keep it.
+  void add_next_version(const Group& group, std::optional<Group> next) {
+    if (next) {
+      add_change(*std::move(next));
+    } else if (group.version() < table_.get_header().rebuild_version() && !is_plan_full()) {
+      add_change(group);
+    }
+  }
+
   void update_root_group(const Group& group, GroupClass& roots) {
     if (!may_change_group(group)) {
       return;
@@ -159,9 +169,7 @@ class GroupPlanner {
       roots.selector.change_group_count(*chosen, 1);
       return chosen->get_id();
     };
-    if (std::optional<Group> next = plan_root_group(group, {observe_drive, choose_drive})) {
-      add_change(*std::move(next));
-    }
+    add_next_version(group, plan_root_group(group, {observe_drive, choose_drive}));
   }
 
   std::uint64_t estimate_member_bytes(const Group& group) const {
@@ -211,9 +219,7 @@ class GroupPlanner {
     if (holders != unlisted_holders_.end()) {
       environment.unlisted_holders = holders->second;
     }
-    if (std::optional<Group> next = plan_unit_group(group, environment)) {
-      add_change(*std::move(next));
-    }
+    add_next_version(group, plan_unit_group(group, environment));
   }
 
   // A group whose lost members have no replacement must not keep a working one from being created.
@@ -259,7 +265,7 @@ class GroupPlanner {
     const auto drive_count = static_cast<std::uint64_t>(
         std::ranges::count_if(view_.get_drives(), &DriveView::is_candidate));
     const std::uint64_t width = group_class.code.get_unit_count();
-    if (drive_count < width || is_plan_full()) {
+    if (drive_count < width) {
       return;
     }
     std::uint64_t group_count = 0;
@@ -279,7 +285,7 @@ class GroupPlanner {
     const std::uint64_t expected_count = divide_rounding_up(
         drive_count * std::min(groups_per_drive, kGroupsPerSpareDrive * (drive_count - width) + 1),
         width);
-    const std::uint64_t max_count = std::min(expected_count, group_count + kMaxChangeCount / 3);
+    const std::uint64_t max_count = std::min(expected_count, group_count + kMaxChangeCount / 2);
     while (group_count < max_count && create_group(group_class, [](const auto&) { return true; })) {
       count_group(changes_.back());
     }

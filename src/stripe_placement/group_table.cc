@@ -137,6 +137,7 @@ void GroupTable::store_group(const proto::StripeGroup& group) {
     return;
   }
   if (stored.version() == 0) {
+    groups_by_id_[group_id] = &stored;
     (group.kind() == proto::StripeGroup::ROOTS
          ? root_group_ids_
          : unit_group_ids_by_code_[{group.data_count(), group.parity_count()}])
@@ -208,8 +209,8 @@ const proto::Drive* GroupTable::find_drive(DriveId drive_id) const {
 }
 
 const proto::StripeGroup* GroupTable::find_group(GroupId group_id) const {
-  const auto entry = groups_.find(group_id);
-  return entry == groups_.end() ? nullptr : &entry->second;
+  const auto entry = groups_by_id_.find(group_id);
+  return entry == groups_by_id_.end() ? nullptr : entry->second;
 }
 
 const std::vector<GroupId>& GroupTable::list_groups_of_drive(DriveId drive_id) const {

@@ -32,6 +32,10 @@ Status validate_group(const proto::StripeGroup& group);
 // The drives and groups at one table version. It performs no I/O. Every member is a known drive.
 class GroupTable {
  public:
+  GroupTable() = default;
+  GroupTable(GroupTable&&) = default;
+  GroupTable& operator=(GroupTable&&) = default;
+
   // Applies all pages of an update, or fails with kCorruption and changes nothing. It ignores an
   // update that is not newer than the table, and never lowers or forgets a group.
   Status apply_update(const proto::GroupTableUpdate& update);
@@ -71,6 +75,7 @@ class GroupTable {
   std::uint64_t digest_ = 0;
   std::map<DriveId, proto::Drive> drives_;
   std::map<GroupId, proto::StripeGroup> groups_;
+  absl::flat_hash_map<GroupId, const proto::StripeGroup*> groups_by_id_;  // For find_group().
   std::set<Change> changes_;  // The latest one of each entry.
   absl::flat_hash_map<DriveId, std::vector<GroupId>> group_ids_by_drive_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<GroupId>> unit_group_ids_by_code_;

@@ -137,6 +137,9 @@ Status TableStore::check_revision(Revision revision) const {
 
 Future<Status> TableStore::commit_changes(TableChanges changes, Revision revision) {
   CO_RETURN_IF_ERROR(check_revision(revision));
+  if (min_version_ > table_.get_version() && changes.rebuild_version <= min_version_) {
+    co_return make_error(ErrorCode::kConflict, "the restored group table is not rebuilt yet");
+  }
   for (const proto::StripeGroup& group : changes.groups) {
     proto::StripeGroup versioned_group = group;
     versioned_group.set_version(1);

@@ -17,6 +17,7 @@
 #include "metadata/metadata_replica.h"
 #include "placement/group_holders.h"
 #include "placement/placement_map.h"
+#include "stripe_placement/table_store.h"
 #include "proto/image.pb.h"
 #include "proto/placement.pb.h"
 
@@ -659,6 +660,10 @@ class RestorePlanner {
   }
 
   Status advance_placement_map() {
+    // The stripe backend's controllers then rebuild their table from what the members store.
+    if (plan_.values.contains(stripe::kTableHeaderKey)) {
+      plan_.values[stripe::kTableVersionKey] = std::to_string(get_generation_base(generation_));
+    }
     if (!plan_.values.contains(kMapKey)) {
       return {};
     }
