@@ -18,14 +18,15 @@ from typing import Any
 import local_cluster
 from local_cluster import GIB, KIB, MIB, LocalCluster, Volume, run_program, wait_until
 from upgrade_fixture import (
-    BACKUP_NAME, MANIFEST_NAME, RELEASED_CONFIG_NAME, SOCKET_DIRECTORY_PLACEHOLDER, Operation,
-    VolumeModel, link_socket_directories, make_write_data, use_archived_machine,
+    BACKUP_NAME, MANIFEST_NAME, REFUSED_VOLUME_HOST, RELEASED_CONFIG_NAME,
+    SOCKET_DIRECTORY_PLACEHOLDER, Operation, VolumeModel, link_socket_directories, make_write_data,
+    use_archived_machine,
 )
-from volume_state import wait_for_report
+from volume_state import has_only_owner_and_mirror, wait_for_report
 
 CLUSTER_OPTIONS = [
-    "--hosts", 3, "--host-shards", 2, "--cache-size", "128MiB", "--storage-shards", 2,
-    "--storage-size", "256MiB", "--chunk-size", "1MiB", "--destage-delay", "1h",
+    "--hosts", 4, "--host-shards", 2, "--cache-size", "128MiB", "--storage-shards", 2,
+    "--storage-nodes", 3, "--storage-size", "256MiB", "--chunk-size", "1MiB", "--destage-delay", "1h",
 ]
 # The test's nodes connect to the recorded addresses until their peers have registered new ones.
 # No local cluster listens on this loopback address, so those connections are refused.
@@ -127,7 +128,11 @@ class FixtureGenerator:
                 path = Path(node["config_file"])
                 path.write_text(path.read_text().replace(
                     'listen_address = "127.0.0.1', f'listen_address = "{RECORDED_IP_ADDRESS}'))
-                self.start_process(name)
+                if name != REFUSED_VOLUME_HOST:
+                    self.start_process(name)
+        self.wait_for_processes()
+
+    def wait_for_processes(self) -> None:
         wait_until(lambda: len(self.cluster.run_json("status")["nodes"]) > len(self.processes),
                    "every node has registered")
         self.cluster.wait_until_healthy()
@@ -201,13 +206,33 @@ class FixtureGenerator:
             self.attach_volume(name, host)
             self.write_destaged(name, [["write", 0, MIB, f"{name[:9]}/base"]])
 
+    def refuse_volume(self) -> None:
+        """Both copies of a dirty log crash, and only the mirror restarts."""
+        self.start_process(REFUSED_VOLUME_HOST)
+        self.wait_for_processes()
+        self.create_volume("refused", 8 * MIB)
+        self.attach_volume("refused", REFUSED_VOLUME_HOST)
+        volume = self.volumes["refused"]
+        self.write_destaged("refused", list_base_operations("refused/base"))
+        self.models["refused"].execute_operations(
+            volume.nbd_uri, list_dirty_operations("refused/dirty", 8 * MIB))
+        mirror = wait_for_report(volume, has_only_owner_and_mirror)["mirror_host"]
+        self.stop_processes([REFUSED_VOLUME_HOST, mirror], signal.SIGKILL)
+        self.start_process(mirror)
+        wait_until(lambda: volume.get_report()["state"] == "refused", "the volume is refused")
+
+    def degrade_groups(self) -> None:
+        """One of the three storage nodes misses a destaged write, and every later one."""
+        self.stop_processes([max(self.cluster.get_nodes("storage"))], signal.SIGKILL)
+        self.write_destaged("dirty", [["write", 6 * MIB, 64 * KIB, "dirty/degraded"]])
+
     def save_read_cache(self) -> None:
         for _ in range(3):
             self.models["cached"].verify_contents(self.volumes["cached"].nbd_uri)
         self.stop_processes(["host2"], signal.SIGTERM)
 
     def write_logs(self) -> None:
-        names = [name for name in self.exports if name != "cached"]
+        names = [name for name in self.exports if name not in ("cached", "refused")]
         # A change of mirror destages, so every volume must leave host2 first.
         for name in names:
             self.write_destaged(name, [["write", 900 * KIB, BLOCK_BYTES, f"{name[:9]}/late"]])
@@ -277,6 +302,8 @@ def main() -> None:
         try:
             generator.start_cluster()
             generator.write_backend()
+            generator.refuse_volume()
+            generator.degrade_groups()
             generator.save_read_cache()
             generator.write_logs()
             generator.crash_cluster()

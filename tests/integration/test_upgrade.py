@@ -9,18 +9,19 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
+import nbd
 import pytest
 
 from guest import Guest
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import connect_nbd
 from upgrade_fixture import (
-    BACKUP_NAME, RELEASED_CONFIG_NAME, RELEASES_DIRECTORY, SOCKET_DIRECTORY_PLACEHOLDER,
-    VolumeModel, extract_fixture, use_archived_machine,
+    BACKUP_NAME, REFUSED_VOLUME_HOST, RELEASED_CONFIG_NAME, RELEASES_DIRECTORY,
+    SOCKET_DIRECTORY_PLACEHOLDER, VolumeModel, extract_fixture, use_archived_machine,
 )
 from volume_state import wait_for_report
 
-RELEASES = ["0.1.0", "200f777"]
+RELEASES = ["0.1.0", "200f777", "1e356d5"]
 
 
 class UpgradedCluster:
@@ -33,6 +34,9 @@ class UpgradedCluster:
         self.models = {name: VolumeModel(self.reports[name]["size_bytes"], entry["operations"])
                        for name, entry in self.manifest["volumes"].items()}
         self.uris: dict[str, str] = {}
+        if "refused" in self.reports:
+            # It recovers by itself when its host returns.
+            self.reports["refused"]["state"] = "attached"
 
     def get_released_export(self, name: str, host: str) -> dict[str, Any]:
         """Returns the settings that the release printed, in this cluster's socket directory."""
@@ -134,6 +138,25 @@ def test_crashed_cluster_of_a_release_opens_whole(upgraded: UpgradedCluster) -> 
     upgraded.verify_contents()
     upgraded.verify_new_clone()
     cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("upgraded", ["1e356d5"], indirect=True)
+def test_refused_volume_stays_refused_until_its_device_returns(upgraded: UpgradedCluster) -> None:
+    cluster = upgraded.cluster
+    (device_path,) = (cluster.directory / REFUSED_VOLUME_HOST / "data").glob("*.device")
+    absent_path = device_path.rename(cluster.directory / "absent.device")
+    cluster.run("cluster", "up", cluster.directory)
+    uri = upgraded.get_released_export("refused", REFUSED_VOLUME_HOST)["nbd_uri"]
+    with connect_nbd(uri) as handle, pytest.raises(nbd.Error):
+        handle.pread(4096, 0)
+    assert Volume(cluster, "refused").get_report()["state"] == "refused"
+
+    cluster.kill_nodes([REFUSED_VOLUME_HOST])
+    absent_path.replace(device_path)
+    cluster.start_node(REFUSED_VOLUME_HOST)
+    cluster.wait_until_healthy()
+    upgraded.open_volumes()
+    upgraded.verify_contents()
 
 
 def test_backup_of_a_release_restores_current_records(upgraded: UpgradedCluster) -> None:

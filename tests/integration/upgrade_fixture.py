@@ -24,6 +24,8 @@ MANIFEST_NAME = "manifest.json"
 BACKUP_NAME = "cluster.backup"
 RELEASED_CONFIG_NAME = "released.toml"
 SOCKET_DIRECTORY_PLACEHOLDER = "SOCKET_DIRECTORY"
+# It has been down since the volume "refused" was refused, in the archives that have one.
+REFUSED_VOLUME_HOST = "host3"
 SECTOR_BYTES = 512
 SEGMENT_BYTES = MIB
 # In a larger volume, block status verifies the segments that the model has no data for.
@@ -136,7 +138,7 @@ def use_archived_machine(directory: Path) -> Iterator[None]:
 
 def link_socket_directories(directory: Path) -> None:
     """`cluster down` removes the links."""
-    for host in ("host0", "host1", "host2"):
+    for host in ("host0", "host1", "host2", REFUSED_VOLUME_HOST):
         Path("/mnt", host).mkdir(exist_ok=True)
         (directory / host).mkdir(exist_ok=True)
         (directory / host / "nbd").symlink_to(Path("/mnt", host))
