@@ -124,8 +124,12 @@ void add_cluster_options(Command command, ClusterOptions& options) {
              make_integer_parser(1, 7));
   add_option({"--cache-size", "SIZE", "Each host's cache device, fully allocated (default: 1GiB)"},
              parse_device_size);
-  add_option({"--storage-size", "SIZE", "Each storage node's sparse device (default: 1TiB)"},
+  add_option({"--backend", "KIND", "replicated or stripes (default: replicated)"},
+             make_choice_parser({"replicated", "stripes"}));
+  add_option({"--storage-size", "SIZE", "Each storage node's sparse space (default: 1TiB)"},
              parse_device_size);
+  add_option({"--storage-drives", "N", "With stripes, the drives that share it (default: 1)"},
+             make_integer_parser(1, 64));
   add_option({"--chunk-size", "SIZE", "The unit of placement, a power of two (default: 4MiB)"},
              make_size_parser(placement::kMinChunkSizeBytes, placement::kMaxChunkSizeBytes));
   add_option({"--storage-directory", "DIR2", "Holds the storage nodes' data (default: DIR)"},
@@ -144,7 +148,8 @@ void add_cluster_options(Command command, ClusterOptions& options) {
               "The share of a cache for own dirty data, and again for mirrored (default: 0.2)"},
              make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   add_option({"--destage-delay", "DURATION",
-              "The longest time that a write waits to be merged with later ones (default: 200ms)"},
+              "The longest time that a write waits to be merged with later ones (default: 200ms; "
+"10s with stripes)"},
              parse_nanoseconds);
 }
 

@@ -45,6 +45,10 @@ void add_default_shard_counts(ClusterOptions& options, std::uint64_t core_count)
   const bool is_throttled =
       get_integer(options, "storage-iops") + get_integer(options, "storage-bandwidth") != 0;
   const std::uint64_t cores_per_node = core_count / get_integer(options, "storage-nodes");
+  if (uses_stripes(options)) {
+    options.try_emplace("storage-shards", clamp_count(std::min(get_integer(options, "storage-drives"),
+                                                               cores_per_node / 4)));
+  }
   options.try_emplace("storage-shards",
                       clamp_count(is_throttled ? 1 : std::min(limit, cores_per_node / 4)));
 }
@@ -65,8 +69,15 @@ Status validate_topology(const ClusterOptions& options) {
                         name);
     }
   }
+  if (uses_stripes(options) ? get_integer(options, "storage-drives") < get_integer(options, "storage-shards")
+                            : get_integer(options, "storage-drives") != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--storage-drives needs --backend stripes, and must be at least "
+                      "--storage-shards");
+  }
   for (const auto& [size_name, shards_name] :
-       {std::pair("cache-size", "host-shards"), std::pair("storage-size", "storage-shards")}) {
+       {std::pair("cache-size", "host-shards"), std::pair("storage-size", "storage-shards"),
+ std::pair("storage-size", "storage-drives")}) {
     if (get_integer(options, size_name) <
         get_integer(options, shards_name) * kMinDeviceBytesPerShard) {
       return make_error(ErrorCode::kInvalidArgument, "--{} must be at least {} for each of --{} {}",
@@ -75,6 +86,11 @@ Status validate_topology(const ClusterOptions& options) {
     }
   }
   return {};
+}
+
+// The files of earlier releases lack these options.
+void add_default_backend(ClusterOptions& options) {
+  options.insert({{"backend", std::string("replicated")}, {"storage-drives", std::uint64_t{1}}});
 }
 
 ClusterState decode_state(const nlohmann::json& document) {
@@ -88,10 +104,15 @@ ClusterState decode_state(const nlohmann::json& document) {
       state.options[name] = value.get<std::uint64_t>();
     }
   }
+  add_default_backend(state.options);
   return state;
 }
 
 }  // namespace
+
+bool uses_stripes(const ClusterOptions& options) {
+  return std::get<std::string>(options.at("backend")) == "stripes";
+}
 
 std::vector<std::uint16_t> ClusterNode::list_ports() const {
   std::vector<std::uint16_t> ports(port_count);
@@ -148,6 +169,9 @@ std::filesystem::path ClusterState::get_data_directory(const ClusterNode& node) 
 Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::uint64_t core_count) {
   const HostOptions host_defaults;
   ClusterOptions options = requested;
+  add_default_backend(options);
+  const Duration destage_delay =
+      uses_stripes(options) ? host_defaults.commit_delay : host_defaults.destage_delay;
   options.insert(
       {{"hosts", std::uint64_t{3}},
        {"storage-nodes", std::uint64_t{4}},
@@ -162,7 +186,7 @@ Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::ui
        {"storage-bandwidth", std::uint64_t{0}},
        {"chunk-size", PlacementOptions().chunk_size_bytes},
        {"dirty-fraction", host_defaults.dirty_fraction},
-       {"destage-delay", static_cast<std::uint64_t>(host_defaults.destage_delay.count())}});
+       {"destage-delay", static_cast<std::uint64_t>(destage_delay.count())}});
   add_default_shard_counts(options, core_count);
   RETURN_IF_ERROR(validate_topology(options));
   return options;

@@ -98,11 +98,25 @@ Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::t
   return {};
 }
 
-void add_storage_keys(const ClusterState& state, toml::table& config) {
+void add_storage_keys(const ClusterState& state, const ClusterNode& node, toml::table& config) {
   config.insert("poll_duration", "0us");
-  config.insert("device", toml::table{{"size", get_toml_integer(state, "storage-size")},
-                                      {"iops", get_toml_integer(state, "storage-iops")},
-                                      {"bandwidth", get_toml_integer(state, "storage-bandwidth")}});
+  const std::int64_t size_bytes = get_toml_integer(state, "storage-size");
+  toml::table device{{"iops", get_toml_integer(state, "storage-iops")},
+                     {"bandwidth", get_toml_integer(state, "storage-bandwidth")}};
+  if (uses_stripes(state.options)) {
+    const std::filesystem::path directory = format_path(state, node, state.get_data_directory(node));
+    const std::int64_t drive_count = get_toml_integer(state, "storage-drives");
+    toml::array drives;
+    for (std::int64_t index = 0; index < drive_count; ++index) {
+      drives.push_back(
+          toml::table{{"path", (directory / fmt::format("drive{}.device", index)).string()},
+                      {"size", size_bytes / drive_count}});
+    }
+    config.insert("drives", std::move(drives));
+  } else {
+    device.insert("size", size_bytes);
+  }
+  config.insert("device", std::move(device));
 }
 
 toml::array make_member_array(const ClusterState& state) {
@@ -125,6 +139,9 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
     return write_toml(state.get_config_path(node), config);
   }
   config.insert("rack", node.rack);
+  if (node.role != "host" && uses_stripes(state.options)) {
+    config.insert("backend", "stripes");
+  }
   config.insert("listen_address", node.format_address());
   config.insert("metrics_address",
                 node.format_address(static_cast<std::uint32_t>(node.port_count)));
@@ -142,7 +159,7 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
   if (node.role == "host") {
     RETURN_IF_ERROR(add_host_keys(state, node, config));
   } else {
-    add_storage_keys(state, config);
+    add_storage_keys(state, node, config);
   }
   return write_toml(state.get_config_path(node), config);
 }

@@ -128,6 +128,22 @@ DeviceFileOptions read_device(const ConfigTable& root, std::uint64_t shard_count
           .size_bytes = size_bytes / kBlockSize * kBlockSize};
 }
 
+std::vector<DeviceFileOptions> read_drives(const ConfigTable& root) {
+  std::vector<DeviceFileOptions> drives;
+  std::set<std::filesystem::path> paths;
+  for (const ConfigTable& table : root.read_table_array("drives")) {
+    const auto size_bytes =
+        table.read_optional("size", make_size_parser(kMinDeviceBytesPerShard, kMaxDeviceBytes));
+    drives.push_back({.path = table.read_required("path", table.make_path_parser()),
+                      .size_bytes = size_bytes.value_or(0) / kBlockSize * kBlockSize,
+                      .allocation = FileAllocation::kSparse});
+    if (!root.has_errors() && !paths.insert(drives.back().path.lexically_normal()).second) {
+      table.add_error("path", "another drive has the same path");
+    }
+  }
+  return drives;
+}
+
 ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& role,
                                     std::string_view default_file_name) {
   ShardedNodeConfig node{read_node(root, role), read_endpoints(root, "managers")};
@@ -136,7 +152,11 @@ ShardedNodeConfig read_sharded_node(const ConfigTable& root, const std::string& 
   if (std::max(node.listen_address.port, node.advertised_address.port) + node.shard_count > 65536) {
     root.add_error("shards", "each shard needs the next port, and the last would exceed 65535");
   }
-  node.device = read_device(root, node.shard_count, default_file_name);
+  if (role == "storage" && root.has_key("drives")) {
+    node.drives = read_drives(root);
+  } else {
+    node.device = read_device(root, node.shard_count, default_file_name);
+  }
   read_override(root, "cpus", node.threads.cpus, parse_cpu_list);
   const auto path_parser = root.make_path_parser();
   node.state_directory =
@@ -195,9 +215,25 @@ HostConfig read_host(const ConfigTable& root) {
   return config;
 }
 
+bool read_uses_stripes(const ConfigTable& root) {
+  return root.read_optional("backend", make_choice_parser({"replicated", "stripes"})) == "stripes";
+}
+
 StorageConfig read_storage(const ConfigTable& root) {
   StorageConfig config{.node = read_sharded_node(root, "storage", "storage.device")};
-  config.node.device.allocation = FileAllocation::kSparse;
+  ShardedNodeConfig& node = config.node;
+  node.device.allocation = FileAllocation::kSparse;
+  if (read_uses_stripes(root)) {
+    if (node.drives.empty()) {
+      node.drives.push_back(node.device);
+    }
+    if (node.shard_count > node.drives.size()) {
+      root.add_error("shards", fmt::format("each shard needs a whole drive, but drive_count={}",
+                                           node.drives.size()));
+    }
+  } else if (!node.drives.empty()) {
+    root.add_error("drives", "several drives need backend = \"stripes\"");
+  }
   config.throttle = read_throttle_limits(root);
   StorageOptions& options = config.options;
   options.table_cache_bytes *= config.node.shard_count;
@@ -213,7 +249,8 @@ ManagerConfig read_manager(const ConfigTable& root) {
   ManagerConfig config{.node = read_node(root, "manager"),
                        .admin_listen_address = root.read_required<NetworkAddress>(
                            "admin_listen_address", parse_address),
-                       .etcd_members = read_endpoints(root, "etcd")};
+                       .etcd_members = read_endpoints(root, "etcd"),
+ .uses_stripes = read_uses_stripes(root)};
   const ConfigTable table = root.read_table("placement");
   PlacementOptions& placement = config.placement;
   read_override(table, "chunk_size", placement.chunk_size_bytes,

@@ -97,8 +97,12 @@ std::optional<std::string> ConfigTable::read_text(std::string_view key, bool is_
   return std::nullopt;
 }
 
+bool ConfigTable::has_key(std::string_view key) const {
+  return file_->find_node(prefix_, key) != nullptr;
+}
+
 void ConfigTable::require_key(std::string_view key) const {
-  if (file_->find_node(prefix_, key) == nullptr) {
+  if (!has_key(key)) {
     add_error(key, "this key is required");
   }
 }

@@ -40,6 +40,7 @@ class ConfigTable {
 
   // Resolves a relative path against the directory of the file.
   Parser<std::filesystem::path> make_path_parser() const;
+  bool has_key(std::string_view key) const;
   // A missing table is treated as empty.
   ConfigTable read_table(std::string_view key) const;
   // Requires at least one element.

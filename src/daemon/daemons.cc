@@ -20,6 +20,7 @@
 #include "daemon/process_restart.h"
 #include "daemon/shard_threads.h"
 #include "daemon/socket_export_factory.h"
+#include "daemon/storage_drives.h"
 #include "daemon/threaded_network.h"
 #include "etcd/etcd_store.h"
 #include "frontend/export_socket.h"
@@ -30,6 +31,7 @@
 #include "metadata/incarnation.h"
 #include "metrics/metrics_server.h"
 #include "stripe_backend/host_backend.h"
+#include "stripe_node/stripe_server.h"
 
 namespace twinblk {
 namespace {
@@ -73,29 +75,41 @@ class ShardedNode {
     Result<StateDirectory> state = lock_state_directory(config.state_directory, config.name);
     RETURN_IF_ERROR(state);
     config.state_directory = state->path;
+    if (!config.drives.empty()) {
+      Result<std::vector<NodeDevice>> drives = open_storage_drives(config);
+      RETURN_IF_ERROR(drives);
+      return ShardedNode(config, *std::move(drives), std::move(state->lock));
+    }
     Result<NodeDevice> device = NodeDevice::open(config, role);
     RETURN_IF_ERROR(device);
-    return ShardedNode(config, *std::move(device), std::move(state->lock));
+    config.shard_count = device->get_shard_count();
+    std::vector<NodeDevice> devices;
+    devices.push_back(*std::move(device));
+    return ShardedNode(config, std::move(devices), std::move(state->lock));
   }
 
   const std::filesystem::path& get_state_directory() const { return config_.state_directory; }
-  std::uint32_t get_shard_count() const { return device_.get_shard_count(); }
+  std::uint32_t get_shard_count() const { return config_.shard_count; }
+  // The one device that the shards divide, or a stripe server's drives.
+  const std::vector<NodeDevice>& get_devices() const { return devices_; }
 
   std::uint64_t divide_among_shards(std::uint64_t total) const {
     return divide_rounding_up(total, get_shard_count());
   }
 
-  ThrottleLimits divide_among_shards(ThrottleLimits total) const {
-    return {divide_among_shards(total.operations_per_second),
-            divide_among_shards(total.bytes_per_second)};
+  // Returns the share of one shard's slice, or of one drive.
+  ThrottleLimits divide_limits(ThrottleLimits total) const {
+    const std::uint64_t count = std::max<std::uint64_t>(get_shard_count(), devices_.size());
+    return {divide_rounding_up(total.operations_per_second, count),
+            divide_rounding_up(total.bytes_per_second, count)};
   }
 
   std::unique_ptr<Device> create_device(UringEventLoop& loop, std::uint32_t shard_index) const {
-    return device_.create_shard_device(loop, shard_index);
+    return devices_.front().create_shard_device(loop, shard_index);
   }
 
   std::unique_ptr<ClusterBinding> create_cluster_binding(UringEventLoop& loop) const {
-    return device_.create_cluster_binding(loop);
+    return devices_.front().create_cluster_binding(loop);
   }
 
   Result<std::unique_ptr<JournalFile>> open_journal(UringEventLoop& loop,
@@ -118,16 +132,19 @@ class ShardedNode {
   }
 
  private:
-  ShardedNode(const ShardedNodeConfig& config, NodeDevice device, FileDescriptor state_lock)
-      : config_(config), device_(std::move(device)), state_lock_(std::move(state_lock)) {
+  ShardedNode(const ShardedNodeConfig& config, std::vector<NodeDevice> devices, FileDescriptor state_lock)
+      : config_(config), devices_(std::move(devices)), state_lock_(std::move(state_lock)) {
     std::random_device random_source;
     std::uniform_int_distribution<std::uint64_t> distribution;
-    incarnation_ = make_incarnation(device_.get_lock_id().value_or(distribution(random_source)),
-                                    distribution(random_source));
+    std::uint64_t lock_id = distribution(random_source);
+    for (const NodeDevice& device : devices_) {
+      lock_id = device.get_lock_id().value_or(lock_id);
+    }
+    incarnation_ = make_incarnation(lock_id, distribution(random_source));
   }
 
   ShardedNodeConfig config_;
-  NodeDevice device_;
+  std::vector<NodeDevice> devices_;
   FileDescriptor state_lock_;
   std::uint64_t incarnation_ = 0;
 };
@@ -180,7 +197,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   CO_RETURN_IF_ERROR(network);
   if (config.throttle.is_limited()) {
     device = std::make_unique<ThrottledDevice>(loop, std::move(device),
-                                               node.divide_among_shards(config.throttle));
+                                               node.divide_limits(config.throttle));
   }
   SocketExportFactory export_factory(loop, config.socket_directory, config.socket_group);
   HostOptions options = config.options;
@@ -228,7 +245,7 @@ Future<> follow_throttle_limits(StorageConfig config, const ShardedNode& node, E
   std::error_code error;
   auto write_time = std::filesystem::last_write_time(config.path, error);
   while (true) {
-    device.set_limits(node.divide_among_shards(config.throttle));
+    device.set_limits(node.divide_limits(config.throttle));
     co_await loop.sleep_for(std::chrono::milliseconds(100));
     const auto latest_time = std::filesystem::last_write_time(config.path, error);
     if (std::exchange(write_time, latest_time) != latest_time) {
@@ -241,18 +258,58 @@ Future<> follow_throttle_limits(StorageConfig config, const ShardedNode& node, E
   }
 }
 
+// The result follows the configured limits, if any. Destroy it before `device`.
+Future<> apply_throttle(const StorageConfig& config, const ShardedNode& node, EventLoop& loop,
+                        std::unique_ptr<Device>& device) {
+  if (!config.throttle.is_limited()) {
+    return {};
+  }
+  auto throttled = std::make_unique<ThrottledDevice>(loop, std::move(device), ThrottleLimits());
+  Future<> limit_updates = follow_throttle_limits(config, node, loop, *throttled);
+  device = std::move(throttled);
+  return limit_updates;
+}
+
+Future<Status> serve_stripe_shard(const StorageConfig& config, const ShardedNode& node,
+                                  MetricsServer& metrics, UringEventLoop& loop,
+                                  std::uint32_t shard_index) {
+  const auto network = create_tls_network(loop, config.node.tls);
+  CO_RETURN_IF_ERROR(network);
+  std::vector<std::unique_ptr<Device>> owned_devices;
+  std::vector<Device*> devices;
+  std::vector<Future<>> limit_updates;
+  std::vector<std::unique_ptr<ClusterBinding>> bindings;
+  for (std::size_t index = shard_index; index < node.get_devices().size();
+       index += node.get_shard_count()) {
+    const NodeDevice& drive = node.get_devices()[index];
+    owned_devices.push_back(drive.create_shard_device(loop, 0));
+    limit_updates.push_back(apply_throttle(config, node, loop, owned_devices.back()));
+    devices.push_back(owned_devices.back().get());
+    bindings.push_back(drive.create_cluster_binding(loop));
+  }
+  const auto cluster_binding = combine_cluster_bindings(std::move(bindings));
+  const auto journal_file = node.open_journal(loop, shard_index);
+  CO_RETURN_IF_ERROR(journal_file);
+  stripe::StripeServerOptions options{.shard = node.make_shard_options(shard_index, **journal_file),
+                                      .scrub_interval = config.options.scrub_interval};
+  options.shard.cluster_binding = cluster_binding.get();
+  const auto server = co_await stripe::start_stripe_server(loop, **network, devices, options);
+  CO_RETURN_IF_ERROR(server);
+  const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
+    return MetricsServer::make_snapshot((*server)->create_status());
+  });
+  Future<Status> service =
+      serve_until_rejected(options.shard.listen_address, (*server)->wait_for_rejection());
+  co_return co_await service;
+}
+
 Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
                                    MetricsServer& metrics, UringEventLoop& loop,
                                    std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   std::unique_ptr<Device> device = node.create_device(loop, shard_index);
-  Future<> limit_updates;
-  if (config.throttle.is_limited()) {
-    auto throttled = std::make_unique<ThrottledDevice>(loop, std::move(device), ThrottleLimits());
-    limit_updates = follow_throttle_limits(config, node, loop, *throttled);
-    device = std::move(throttled);
-  }
+  const Future<> limit_updates = apply_throttle(config, node, loop, device);
   StorageOptions options = config.options;
   const auto journal_file = node.open_journal(loop, shard_index);
   CO_RETURN_IF_ERROR(journal_file);
@@ -291,7 +348,8 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
                                .listen_address = node.listen_address.format_address(),
                                .advertised_address = node.advertised_address.format_address(),
                                .metrics_url = node.format_metrics_url(),
-                               .placement = config.placement};
+                               .placement = config.placement,
+                               .uses_stripes = config.uses_stripes};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(
@@ -331,7 +389,7 @@ Status run_storage_daemon(const StorageConfig& config) {
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   return run_shard_threads(
       node->get_shard_count(), config.node.threads, make_metrics_starter(metrics, config.node),
-      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node), std::ref(metrics)));
+      std::bind_front(config.node.drives.empty() ? serve_storage_shard : serve_stripe_shard, std::cref(config), std::cref(*node), std::ref(metrics)));
 }
 
 Status run_manager_daemon(const ManagerConfig& config) {

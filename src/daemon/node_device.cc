@@ -67,6 +67,12 @@ class LabelBinding final : public ClusterBinding {
 Result<DeviceFile> open_device_file(DeviceFileOptions options) {
   const std::filesystem::path directory = options.path.parent_path();
   std::error_code error;
+  if (is_device_node_path(options.path)) {
+    if (std::filesystem::status(options.path, error).type() == std::filesystem::file_type::not_found) {
+      return Status(ErrorCode::kNotFound, "it does not exist, and no file is created under /dev");
+    }
+    options.size_bytes = 0;
+  }
   std::filesystem::create_directories(directory, error);
   if (error) {
     return make_file_error("create", directory.native(), error.value());
@@ -150,6 +156,13 @@ void save_shard_count(const ShardedNodeConfig& config, std::size_t shard_count) 
 
 }  // namespace
 
+bool is_device_node_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error);
+  const std::string text = (error ? path.lexically_normal() : resolved).string();
+  return text.starts_with("/dev/") && !text.starts_with("/dev/shm/");
+}
+
 Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole role) {
   const std::string path = config.device.path.string();
   const auto loop = UringEventLoop::create();
@@ -167,6 +180,10 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
       const std::uint32_t shard_count = load_shard_count(config).value_or(config.shard_count);
       return NodeDevice(Status(ErrorCode::kIoError, message),
                         {std::vector<ShardExtent>(shard_count)}, std::nullopt);
+    }
+    if (!config.drives.empty() && is_device_failure(code)) {
+      return NodeDevice(Status(ErrorCode::kIoError, message), {std::vector<ShardExtent>(1)},
+                        std::nullopt);
     }
     return Status(ErrorCode::kFailedPrecondition, message);
   }

@@ -47,6 +47,19 @@ void add_volume_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
       static_cast<double>(activity.oldest_request_age_ms()) / 1000);
 }
 
+// Of a replicated shard or of a drive.
+template <typename Report>
+void add_storage_metrics(MetricSet& metrics, const Report& report) {
+  metrics.add_value({"storage_size_bytes", "Size of the device."}, report.size_bytes());
+  metrics.add_value({"storage_allocated_bytes", "Raw space that new data cannot use."}, report.allocated_bytes());
+  metrics.add_value({"storage_ios_total", "Completed paid I/Os of the device."},
+                    report.completed_io_count());
+  metrics.add_value({"storage_capacity_iops", "Measured capacity; too low until it was busy."},
+                    report.capacity_iops());
+  metrics.add_value({"storage_saturated_shards", "Shards that limit the volumes' spare shares."},
+                    report.is_saturated());
+}
+
 }  // namespace
 
 void add_metrics(MetricSet& metrics, const HostMetrics& shard) {
@@ -87,14 +100,7 @@ void add_metrics(MetricSet& metrics, const HostMetrics& shard) {
 
 void add_metrics(MetricSet& metrics, const proto::ShardStatus& shard) {
   metrics.add_value(kDeviceFailed, !shard.device_error().empty());
-  metrics.add_value({"storage_size_bytes", "Size of the device."}, shard.size_bytes());
-  metrics.add_value({"storage_allocated_bytes", "Allocated chunks."}, shard.allocated_bytes());
-  metrics.add_value({"storage_ios_total", "Completed paid I/Os of the device."},
-                    shard.completed_io_count());
-  metrics.add_value({"storage_capacity_iops", "Measured capacity; too low until it was busy."},
-                    shard.capacity_iops());
-  metrics.add_value({"storage_saturated_shards", "Shards that limit the volumes' spare shares."},
-                    shard.is_saturated());
+  add_storage_metrics(metrics, shard);
   metrics.add_value(
       {"storage_filling_shards", "Shards above 80% of their records, block tables or file system."},
       shard.other_fill_fraction() > 0.8);
@@ -103,6 +109,21 @@ void add_metrics(MetricSet& metrics, const proto::ShardStatus& shard) {
   metrics.add_value(
       {"storage_lagging_replicas", "Replicas of groups that are catching up."},
       std::ranges::count(shard.replicas(), false, &proto::ReplicaStatus::is_caught_up));
+}
+
+void add_metrics(MetricSet& metrics, const proto::StripeServerStatus& shard) {
+  for (const proto::DriveStatus& drive : shard.drives()) {
+    metrics.add_value(kDeviceFailed, !drive.error().empty());
+    add_storage_metrics(metrics, drive);
+    metrics.add_value({"storage_drives", "Configured drives, failed ones included."}, 1);
+    metrics.add_value({"storage_available_bytes", "Free space without the reserves."},
+                      drive.available_bytes());
+    std::uint64_t missing_count = 0;
+    for (const proto::GroupStatus& group : drive.groups()) {
+      missing_count += group.missing_unit_count();
+    }
+    metrics.add_value({"storage_missing_units", "Units that are absent or damaged."}, missing_count);
+  }
 }
 
 void add_metrics(MetricSet& metrics, const admin::v1::ClusterStatus& status) {
@@ -141,7 +162,8 @@ void add_process_metrics(MetricSet& metrics, std::size_t unresponsive_shard_coun
   // Unlike an event, these exist from the start, so increase() sees their first increment.
   metrics.add_value({"checksum_errors_total", "Stored data that failed verification."},
                     counts["log.record_damaged"] + counts["cache.unreadable_block_evicted"] +
-                        counts["storage.corruption_found"] + counts["storage.damaged_table"]);
+                        counts["storage.corruption_found"] + counts["storage.damaged_table"] +
+ counts["drive.unit_damage_changed"]);
   metrics.add_value({"fenced_requests_total", "Requests refused for an outdated epoch."},
                     counts["mirror.request_fenced"] + counts["storage.write_fenced"] +
                         counts["rpc.request_fenced"]);

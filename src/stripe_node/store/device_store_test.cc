@@ -218,6 +218,37 @@ TEST_F(DeviceStoreTest, DeviceOfTheReplicatedBackendIsRefused) {
   EXPECT_THAT(device.get_written_blocks(), testing::ElementsAre(0));
 }
 
+// Damage to several pages may fail the drive or cut its last frames, but invents nothing.
+TEST_F(DeviceStoreTest, MutatedMetadataPagesGiveAnErrorOrAnEarlierState) {
+  for (; next_counter < 8; ++next_counter) {
+    ASSERT_EQ(write_unit(next_counter, 1), kOk);
+  }
+  const SimulatedDevice::Snapshot snapshot = device.take_snapshot();
+  const std::vector<std::uint64_t> pages = device.get_written_blocks();
+  RandomSource& random = simulator.get_random();
+  int error_count = 0;
+  for (int count = 0; count < 500; ++count) {
+    SimulatedDevice::Snapshot mutated = snapshot;
+    for (int mutation = 0; mutation < 5; ++mutation) {
+      Buffer page = Buffer::copy_from(snapshot.at(random.choose_element(pages)).get_bytes());
+      page.get_mutable_bytes()[random.generate_below(80)] ^= std::byte(random.generate_below(2));
+      mutated[random.choose_element(pages)] = page;
+    }
+    store.reset();
+    device.restore_snapshot(mutated);
+    if (!restart_store().is_ok()) {
+      ++error_count;
+      continue;
+    }
+    ASSERT_GE(store->get_index().get_unit_count(), 5);
+    for (const UnitDescriptor& unit : store->list_units({}, 9)) {
+      ASSERT_EQ(unit, make_unit(unit.stripe_id.counter, 1));
+      ASSERT_THAT(verify_unit(unit.stripe_id.counter, 1), testing::AnyOf(kOk, kCorruption));
+    }
+  }
+  EXPECT_THAT(error_count, testing::AllOf(testing::Gt(10), testing::Lt(490)));
+}
+
 // A correctly checksummed frame may still hold anything.
 TEST(DriveStateTest, MutatedOperationsAreAppliedOrRejected) {
   std::string seed;

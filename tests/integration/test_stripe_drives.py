@@ -1,0 +1,66 @@
+"""A stripe server has several drives, and no node creates a file in place of a missing device."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BINARY, MIB, LocalCluster, run_program, run_twinblk, wait_until
+
+
+def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--backend", "stripes", "--storage-drives", 3, "--storage-size", "3GiB")
+    node = cluster.get_nodes()["storage0"]
+    log_path = Path(node["log_file"])
+
+    def list_loaded_drives() -> list[str]:
+        return re.findall(r"loaded drive_id=(\w+)", log_path.read_text())
+
+    wait_until(lambda: len(list_loaded_drives()) == 3, "three drives are loaded")
+    drive_ids = set(list_loaded_drives())
+    cluster.kill_nodes(["storage0"])
+    with (Path(node["data_directory"]) / "drive1.device").open("r+b") as drive:
+        drive.seek(MIB // 16)
+        drive.write(b"x" * 8192)
+    cluster.start_node("storage0")
+    wait_until(lambda: len(list_loaded_drives()) == 5, "two drives are loaded again")
+    assert set(list_loaded_drives()) == drive_ids
+    assert "no valid superblock" in log_path.read_text()
+
+    cluster.kill_nodes(["storage0"])
+    config_path = Path(node["config_file"])
+    config = re.sub(r"(?m)^ *backend = .*$", "", config_path.read_text())
+    config = re.sub(r"(?m)^ *(\[\[drives\]\]|path = .*|size = .*|data_directory = .*)$", "", config)
+    config = re.sub(r"(?m)^shards = .*$", "", config)
+    config_path.write_text(config.replace("[device]", "[device]\npath = 'data/drive0.device'"))
+    result = run_twinblk("storage", "--config", config_path, expected_exit_code=1)
+    assert 'set backend = "stripes"' in result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a private mount namespace needs root")
+def test_missing_device_node_is_not_created(cluster: LocalCluster) -> None:
+    missing_path = "/dev/disk/missing"
+    cluster.kill_nodes(["host0", "storage0"])
+
+    def make_command(role: str) -> list[str]:
+        """The node gets an empty /dev of its own, in which it could create the file."""
+        path = Path(cluster.get_nodes()[f"{role}0"]["config_file"])
+        config = path.read_text().replace("data_directory", "state_directory")
+        path.write_text(config.replace("[device]", f"[device]\npath = '{missing_path}'"))
+        script = 'mount -t tmpfs none /dev && exec "$0" "$@"'
+        return ["unshare", "--mount", "sh", "-c", script, str(BINARY), role, "--config", str(path)]
+
+    result = run_program(*make_command("storage"), expected_exit_code=1)
+    assert "no file is created under /dev" in result.stderr
+    with subprocess.Popen(make_command("host"), stderr=subprocess.DEVNULL) as host:
+        try:
+            wait_until(
+                lambda: f"cannot use device {missing_path}" in cluster.run("status").stdout,
+                "status reports the host's device",
+            )
+            assert not os.listdir(f"/proc/{host.pid}/root/dev")
+        finally:
+            host.terminate()
