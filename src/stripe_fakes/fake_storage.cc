@@ -72,6 +72,12 @@ void store_stripe(FakeStorage& storage, FakeStripe stripe) {
   storage.counters.device_write_count +=
       code.get_unit_count() *
       divide_rounding_up(code.get_unit_page_count(pointer.page_count), kMaxOperationPageCount);
+  for (std::size_t page = 0; storage.shares_equal_pages && page < stripe.pages.size(); ++page) {
+    Buffer& bytes = stripe.pages[page].bytes;
+    const bool is_equal =
+        page > 0 && stripe.pages[page].checksums == stripe.pages[page - 1].checksums;
+    bytes = is_equal ? stripe.pages[page - 1].bytes : Buffer::copy_from(bytes.get_bytes());
+  }
   stripe.units.assign(code.get_unit_count(), UnitState::kIntact);
   storage.stripes.emplace(pointer.id, std::move(stripe));
 }

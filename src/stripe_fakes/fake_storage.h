@@ -52,6 +52,8 @@ struct FakeStorage {
   Epoch fence_epoch{};
   WriterId fence_writer_id{};
   FakeCounters counters;
+  // Saves memory if most blocks are equal: such a page shares the buffer of its predecessor.
+  bool shares_equal_pages = false;
 
   StorePolicy policy{.usual_code = {8, 3}, .min_coded_page_count = 32};
   Duration max_delay = std::chrono::milliseconds(2);  // Each operation takes a random part.

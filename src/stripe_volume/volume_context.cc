@@ -39,7 +39,7 @@ Future<Status> VolumeContext::publish_root(proto::Root next_root) {
 
 void VolumeContext::retire_stripes(const std::vector<Ordinal>& live_ordinals,
                                    const std::vector<StoredStripe>& record_stripes) {
-  RetiredStripes entry{get_root_version(root), read_generation++};
+  RetiredStripes entry{get_root_version(root), ++read_generation};
   for (const Ordinal ordinal : live_ordinals) {
     entry.stripes.push_back(stripes.remove_stripe(ordinal));
   }

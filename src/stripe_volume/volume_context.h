@@ -31,7 +31,7 @@ struct ReplayedRecord {
 // Stripes that the root with `version` no longer needs.
 struct RetiredStripes {
   RootVersion version;
-  std::uint64_t read_generation = 0;  // Reads of this and earlier generations may use them.
+  std::uint64_t min_read_generation = 0;  // Earlier reads may use them.
   std::vector<StripeDescriptor> stripes;
 };
 
@@ -39,6 +39,7 @@ struct CommittedCheckpoint {
   RootVersion version;
   StripePointer pointer;
   std::vector<StoredStripe> stripes;  // Including the one at `pointer`.
+  std::uint64_t min_read_generation = 0;  // Earlier reads may use stripes that it excludes.
 };
 
 // The state that the parts of one open volume share.

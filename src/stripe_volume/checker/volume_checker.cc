@@ -78,9 +78,12 @@ class RootChecker {
 
   // Verifies that no evidence excludes a needed stripe (B7), and classifies the others.
   Future<Status> check_unneeded_stripes() {
-    const Result<DeletionEvidence> evidence =
-        co_await load_deletion_evidence(store_, catalog_.root);
-    CO_RETURN_IF_ERROR(evidence);
+    Result<DeletionEvidence> evidence = co_await load_deletion_evidence(store_, catalog_.root);
+    if (!evidence.is_ok()) {
+      store_.get_findings()[decode_stripe_id(catalog_.root.anchored_checkpoint().id())]
+          .record_error(evidence.get_status());
+      evidence = DeletionEvidence{};
+    }
     for (const StripeId& id : catalog_.needed_ids) {
       if (evidence->excludes_stripe(id)) {
         add_inconsistency(report_, fmt::format("the anchored checkpoint excludes stripe={}", id));

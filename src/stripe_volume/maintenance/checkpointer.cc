@@ -223,11 +223,12 @@ class Checkpointer {
                         std::back_inserter(record_stripes));
       context_.records.pop_front();
     }
-    const StripePointer pointer = stripes.back().pointer;
-    context_.checkpoints.push_back({get_root_version(context_.root), pointer, std::move(stripes)});
     context_.tree = std::move(tree_);
     context_.frozen = {};
     context_.retire_stripes(dead_stripes_, record_stripes);
+    const StripePointer pointer = stripes.back().pointer;
+    context_.checkpoints.push_back(
+        {get_root_version(context_.root), pointer, std::move(stripes), context_.read_generation});
     // The new bitmap pages already omit them.
     context_.stripes.take_removed_ordinals();
     context_.update_memory_usage();

@@ -5,10 +5,11 @@
 namespace twinblk::stripe {
 namespace {
 
-bool is_deletable(const VolumeContext& context, const RetiredStripes& retired) {
-  return context.anchor.satisfies_anchor(retired.version) &&
-         (context.read_counts.empty() ||
-          context.read_counts.begin()->first > retired.read_generation);
+// True if the commit is anchored, and the reads that began before it are complete.
+bool allows_deletion(const VolumeContext& context, RootVersion version,
+                     std::uint64_t min_read_generation) {
+  return context.anchor.satisfies_anchor(version) &&
+         (context.read_counts.empty() || context.read_counts.begin()->first >= min_read_generation);
 }
 
 bool is_named_by_root(const VolumeContext& context, const CommittedCheckpoint& checkpoint) {
@@ -18,7 +19,7 @@ bool is_named_by_root(const VolumeContext& context, const CommittedCheckpoint& c
 std::size_t count_anchored_checkpoints(const VolumeContext& context) {
   return static_cast<std::size_t>(
       std::ranges::count_if(context.checkpoints, [&context](const CommittedCheckpoint& checkpoint) {
-        return context.anchor.satisfies_anchor(checkpoint.version);
+        return allows_deletion(context, checkpoint.version, checkpoint.min_read_generation);
       }));
 }
 
@@ -27,7 +28,7 @@ std::size_t count_anchored_checkpoints(const VolumeContext& context) {
 Future<> delete_retired_stripes(VolumeContext& context) {
   while (context.failure.is_ok()) {
     if (!context.tree || context.retired.empty() ||
-        !is_deletable(context, context.retired.front())) {
+        !allows_deletion(context, context.retired.front().version, context.retired.front().min_read_generation)) {
       co_await context.changed.wait();
       continue;
     }

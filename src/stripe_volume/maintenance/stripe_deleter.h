@@ -9,7 +9,8 @@ namespace twinblk::stripe {
 // Deletes the retired stripes that no read uses.
 Future<> delete_retired_stripes(VolumeContext& context);
 
-// Names the newest anchored checkpoint in the root, and retires the older ones.
+// Names the newest anchored checkpoint in the root, and retires the older ones. The servers then
+// delete by it, so it first waits for the reads that began before that checkpoint.
 Future<> publish_anchored_checkpoints(VolumeContext& context);
 
 // True if neither has work left, even once every commit is anchored.
