@@ -127,6 +127,7 @@ const FakeStorage& get_initial_storage() {
 }
 
 // Opens, checks, reads, writes and collects a volume whose checkpoint or last record is `input`.
+// Returns true if the record passes its decoder, and so reaches the replay.
 bool use_volume_with_record(std::string_view input) {
   if (input.empty() || input.size() > kRecordBytesPerPage) {
     return false;
@@ -141,12 +142,11 @@ bool use_volume_with_record(std::string_view input) {
   } else {
     set_last_commit(*driver.storage.root, stripe);
   }
-  const bool is_checked =
-      simulator.run_until_ready(check_volume(driver.store, driver.root)).is_ok();
+  static_cast<void>(simulator.run_until_ready(check_volume(driver.store, driver.root)));
   driver.open_volume();
   static_cast<void>(simulator.run_until_ready(driver.volume->read({0, 2 * kBlockCount})));
   driver.write_blocks(1);
-  return is_checked;
+  return decode_structure(input);
 }
 
 std::vector<std::string> create_record_inputs() {
@@ -196,7 +196,7 @@ FuzzTarget create_stripe_format_target() {
 
 FuzzTarget create_stripe_replay_target() {
   static const std::vector<std::string> inputs = stripe::create_record_inputs();
-  return {"stripe_replay", stripe::use_volume_with_record, inputs, 3000};
+  return {"stripe_replay", stripe::use_volume_with_record, inputs, 10000};
 }
 
 }  // namespace twinblk

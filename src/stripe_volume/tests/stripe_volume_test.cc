@@ -220,6 +220,9 @@ TEST_F(StripeVolumeTest, UnreadableBlockStaysAnErrorAndItsStripeIsKept) {
 }
 
 TEST_F(StripeVolumeTest, UnreadableLeafFailsOnlyItsBlocksAndStopsNoCheckpoint) {
+  // Without padding, no stripe is collected, which would make its blocks readable again.
+  options.stripe_data_page_count = 63;
+  crash_and_reopen();
   write_blocks({0, 4000}, 10);
   release_volume();
   const auto [stripe, page] = find_first_leaf();
