@@ -245,6 +245,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(ListVolumes, ListVolumesResponse, list_volumes)
   TWINBLK_ADMIN_METHOD(ListBusiestVolumes, ListBusiestVolumesResponse, list_busiest_volumes)
   TWINBLK_ADMIN_METHOD(DestageVolume, Volume, destage_volume)
+  TWINBLK_ADMIN_METHOD(CheckVolume, VolumeCheck, check_volume)
   TWINBLK_ADMIN_METHOD(UpdateVolume, Volume, update_volume)
   TWINBLK_ADMIN_METHOD(DeleteVolume, DeleteVolumeResponse, delete_volume)
   TWINBLK_ADMIN_METHOD(SalvageVolume, Volume, salvage_volume)

@@ -37,6 +37,7 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<VolumeResult>, update_volume, (api::UpdateVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::DeleteVolumeResponse>>, delete_volume,
               (api::DeleteVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::VolumeCheck>>, check_volume, (api::CheckVolumeRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, salvage_volume, (api::SalvageVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, drain_node, (api::DrainNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, undrain_node, (api::UndrainNodeRequest, Duration));

@@ -12,8 +12,6 @@ namespace {
 
 using namespace admin::v1;
 
-constexpr Duration kCopyTimeout = std::chrono::hours(1);
-
 // Null if the response has only their total size.
 Json convert_unreadable_ranges(const Volume& volume) {
   Json ranges = volume.unreadable_bytes() == 0 ? Json::array() : Json();
@@ -291,6 +289,7 @@ void add_volume_commands(Command root) {
                       {"destage", "Wait until the writes so far are on the backend",
                        "volume destage vm1", kCopyTimeout},
                       destage_volume);
+  add_volume_check_command(group);
 
   const auto [update, update_request] = add_request_command(
       group, {"update", "Change a volume's rates, or grow it", "volume update vm1 --iops 5000"},

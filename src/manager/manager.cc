@@ -20,6 +20,7 @@
 #include "manager/commands/salvage.h"
 #include "manager/commands/storage_loss.h"
 #include "manager/commands/volume_catalog.h"
+#include "manager/commands/volume_check.h"
 #include "manager/commands/volume_roots.h"
 #include "manager/control/connection_keeper.h"
 #include "manager/control/control_service.h"
@@ -121,6 +122,10 @@ class ActiveManager final : public Manager {
   Future<Result<api::Volume>> destage_volume(api::DestageVolumeRequest request,
                                              Duration timeout) override {
     return run_operation(services_, try_destage_volume, std::move(request), timeout);
+  }
+  Future<Result<api::VolumeCheck>> check_volume(api::CheckVolumeRequest request,
+                                                Duration timeout) override {
+    return run_operation(services_, try_check_volume, std::move(request), timeout);
   }
   Future<Result<api::Volume>> update_volume(api::UpdateVolumeRequest request,
                                             Duration timeout) override {

@@ -63,6 +63,8 @@ class Manager {
       admin::v1::ListBusiestVolumesRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> destage_volume(admin::v1::DestageVolumeRequest request,
                                                            Duration timeout) = 0;
+  virtual Future<Result<admin::v1::VolumeCheck>> check_volume(admin::v1::CheckVolumeRequest request,
+                                                              Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> update_volume(admin::v1::UpdateVolumeRequest request,
                                                           Duration timeout) = 0;
   virtual Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(

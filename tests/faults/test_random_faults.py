@@ -57,16 +57,11 @@ def replace_one_disk(scenario: FaultScenario, generator: random.Random) -> None:
     scenario.replace_disk(name, disk)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int) -> None:
-    generator = random.Random(seed)
-    scenario.start(
-        "--hosts", 4, "--racks", 4, "--storage-nodes", 5, "--managers", 2, "--etcd-members", 3,
-        "--host-shards", generator.choice([1, 2]), "--storage-shards", generator.choice([1, 2]),
-        "--destage-delay", generator.choice(["200ms", "1h"]),
-        volume_hosts=["host0", "host0", "host1"],
-    )
-    deadline = time.monotonic() + DURATION_SECONDS
+def run_random_faults(
+    scenario: FaultScenario, generator: random.Random, duration_seconds: float
+) -> None:
+    """Ends with the check of the histories."""
+    deadline = time.monotonic() + duration_seconds
     check_options: list[str] = []
     while time.monotonic() < deadline:
         start_time_ns = time.monotonic_ns()
@@ -83,3 +78,15 @@ def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int
                               str(time.monotonic_ns())]
         scenario.cluster.wait_until_healthy()
     scenario.verify_recovery(*check_options)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int) -> None:
+    generator = random.Random(seed)
+    scenario.start(
+        "--hosts", 4, "--racks", 4, "--storage-nodes", 5, "--managers", 2, "--etcd-members", 3,
+        "--host-shards", generator.choice([1, 2]), "--storage-shards", generator.choice([1, 2]),
+        "--destage-delay", generator.choice(["200ms", "1h"]),
+        volume_hosts=["host0", "host0", "host1"],
+    )
+    run_random_faults(scenario, generator, DURATION_SECONDS)

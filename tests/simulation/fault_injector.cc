@@ -55,7 +55,9 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
   const double enabled_fraction = random_.generate_bool(0.5) ? 0.25 : 0.7;
   while (enabled_faults_.empty()) {
     for (const auto& [fault, max_weight] : max_weights) {
-      if (random_.generate_bool(enabled_fraction)) {
+      const bool is_supported =
+          fault != &FaultInjector::create_image || !cluster_.get_options().stripes;
+      if (is_supported && random_.generate_bool(enabled_fraction)) {
         enabled_faults_.insert(enabled_faults_.end(), random_.generate_between(1, max_weight),
                                fault);
       }
@@ -73,7 +75,11 @@ void FaultInjector::start_data_faults() {
         &FaultInjector::run_unbounded_wipes, &FaultInjector::run_unbounded_duplicates,
         &FaultInjector::run_unbounded_corruption, &FaultInjector::run_destructive_faults,
         &FaultInjector::run_storage_destruction};
-    const Fault fault = random_.choose_element(kFaults);
+    Fault fault = random_.choose_element(kFaults);
+    // The stripe backend has no `node abandon` yet.
+    if (fault == &FaultInjector::run_storage_destruction && cluster_.get_options().stripes) {
+      fault = &FaultInjector::run_unbounded_wipes;
+    }
     if (fault != &FaultInjector::run_storage_destruction) {
       error_checker_.permit_log_loss();
     }
@@ -81,7 +87,7 @@ void FaultInjector::start_data_faults() {
     tasks_.add_task((this->*fault)());
   } else if (random_.generate_bool(0.6)) {
     tasks_.add_task(run_destructive_faults());
-  } else if (random_.generate_bool(0.5)) {
+  } else if (random_.generate_bool(0.5) && !cluster_.get_options().stripes) {
     error_checker_.permit_group_loss();
     tasks_.add_task(exchange_storage_devices());
   }

@@ -17,7 +17,8 @@ ForeignState create_foreign_state(SimulatedCluster& cluster) {
                   .manager_count = 1,
                   .cache_size_bytes = get_device_size(NodeType::kHost),
                   .storage_size_bytes = get_device_size(NodeType::kStorage),
-                  .destage_delay = 60s},
+                  .destage_delay = 60s,
+                  .stripes = cluster.get_options().stripes},
       .volumes = {{.size_bytes = 64 * kKiB, .max_think_time = 400ms, .write_fraction = 1}}};
   Scenario scenario(cluster.get_operator_loop().generate_random(), options);
   const Status status = scenario.start_volumes();

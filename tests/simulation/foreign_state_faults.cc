@@ -34,7 +34,9 @@ Status check_state_refused(const SimulatedMetadataServer& server, const Simulate
   const auto record = parse_record<proto::NodeRecord>(server.read_key(make_node_key(node.name)));
   RETURN_IF_ERROR(record);
   const auto& shards = record->shards();
-  if (std::ranges::find(shards, state.format_id, &proto::ShardRecord::format_id) != shards.end()) {
+  // A stripe server registers no device.
+  if (state.format_id != 0 &&
+      std::ranges::find(shards, state.format_id, &proto::ShardRecord::format_id) != shards.end()) {
     return make_error(ErrorCode::kInternal, "{} has registered a foreign device", node.name);
   }
   return check_metadata_active(server);
@@ -60,7 +62,9 @@ Future<> FaultInjector::run_with_foreign_state(SimulatedNode& node) {
   }
   COUNT_PROBE("fault.foreign_state");
   const ShardState& state = foreign_state_.get_shard_state(node.type);
-  const std::uint64_t part_mask = random_.generate_between(1, 3);
+  // Only the device label, which simulated nodes lack, binds a stripe drive to its cluster.
+  const bool is_stripe_server = node.type == NodeType::kStorage && cluster_.get_options().stripes;
+  const std::uint64_t part_mask = is_stripe_server ? 1 : random_.generate_between(1, 3);
   node.foreign_journal = (part_mask & 1) != 0 ? std::optional(state.journal) : std::nullopt;
   node.foreign_device = (part_mask & 2) != 0 ? std::optional(state.device) : std::nullopt;
   spdlog::info("fault: {} has_foreign_journal={} has_foreign_device={}", node.name,

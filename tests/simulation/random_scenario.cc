@@ -84,6 +84,21 @@ ScenarioOptions generate_options(RandomSource& random) {
   return options;
 }
 
+void select_stripe_backend(RandomSource& random, ClusterOptions& cluster) {
+  cluster.stripes = {
+      .drives_per_shard = choose_value<std::uint32_t>(random, {1, 1, 2}),
+      .stripe_data_page_count = choose_value<std::uint32_t>(random, {16, 64, 1024}),
+      .map_memory_bytes = choose_value<std::uint64_t>(random, {256 * kKiB, 64 * kMiB})};
+  // The other clusters have replicas only.
+  if (random.generate_bool(0.3)) {
+    cluster.storage_count = random.generate_between(6, 7);
+    cluster.storage_rack_count = 3;
+  } else if (random.generate_bool(0.3)) {
+    cluster.storage_count = random.generate_between(11, 12);
+    cluster.storage_rack_count = 6;
+  }
+}
+
 Status run_phases(Scenario& scenario) {
   RETURN_IF_ERROR(scenario.start_volumes());
   RandomSource& random = scenario.get_simulator().get_random();
@@ -97,6 +112,9 @@ Status run_phases(Scenario& scenario) {
     return {};
   }
   RETURN_IF_ERROR(scenario.verify_recovery());
+  if (scenario.get_cluster().get_options().stripes) {
+    return scenario.check_volumes();
+  }
   if (!random.generate_bool(0.1)) {
     return {};
   }
@@ -104,11 +122,7 @@ Status run_phases(Scenario& scenario) {
   return inject_restore_faults(scenario);
 }
 
-}  // namespace
-
-SeedResult run_random_scenario(std::uint64_t seed) {
-  RandomSource random(~seed);
-  const ScenarioOptions options = generate_options(random);
+SeedResult run_scenario(std::uint64_t seed, const ScenarioOptions& options) {
   Scenario scenario(seed, options);
   spdlog::info(
       "seed={} cache_size_bytes={} destage_delay_ms={} recent_data_bytes={} chunk_size_bytes={} "
@@ -127,6 +141,20 @@ SeedResult run_random_scenario(std::uint64_t seed) {
     result.request_count += volume->get_history().get_request_count();
   }
   return result;
+}
+
+}  // namespace
+
+SeedResult run_random_scenario(std::uint64_t seed) {
+  RandomSource random(~seed);
+  return run_scenario(seed, generate_options(random));
+}
+
+SeedResult run_random_stripe_scenario(std::uint64_t seed) {
+  RandomSource random(~seed);
+  ScenarioOptions options = generate_options(random);
+  select_stripe_backend(random, options.cluster);
+  return run_scenario(seed, options);
 }
 
 }  // namespace twinblk

@@ -198,6 +198,37 @@ Status Scenario::verify_recovery() {
   return run_step("final health", cluster_.wait_for_health("ok", kProgressTimeout));
 }
 
+Future<Status> Scenario::wait_for_clean_check(VolumeWorkload& volume) {
+  EventLoop& loop = cluster_.get_operator_loop();
+  const TimePoint deadline = loop.get_time() + kProgressTimeout;
+  admin::v1::CheckVolumeRequest request;
+  request.set_name(volume.get_name());
+  while (true) {
+    auto call =
+        cluster_.call_manager_with_retries(&Manager::check_volume, request, kProgressTimeout);
+    const Result<admin::v1::VolumeCheck> check = co_await call;
+    CO_RETURN_IF_ERROR(check);
+    if (check->is_consistent() && check->is_fully_redundant() &&
+        check->deletable_bytes() + check->pending_bytes() == 0) {
+      co_return Status();
+    }
+    // Only redundancy and deletions may take time.
+    if (!check->is_consistent() || loop.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kCorruption, "{}", check->ShortDebugString());
+    }
+    co_await loop.sleep_for(1s);
+  }
+}
+
+Status Scenario::check_volumes() {
+  for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {
+    RETURN_IF_ERROR(
+        run_step("detach before the check", volume->change_attachment("", kProgressTimeout)));
+    RETURN_IF_ERROR(run_step("volume check", wait_for_clean_check(*volume)));
+  }
+  return {};
+}
+
 void Scenario::read_surviving_data() {
   constexpr Duration kAttemptTimeout = 3s;
   const std::vector<SimulatedNode*> hosts = cluster_.list_nodes(NodeType::kHost);

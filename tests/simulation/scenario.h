@@ -58,6 +58,9 @@ class Scenario {
   // Requires that I/O completes, health becomes "ok" and all data reads back, again after a destage
   // and an attach to another host. Call it when all faults have ended.
   Status verify_recovery();
+  // On the stripe backend: detaches each volume, and requires that its holder releases it with
+  // every needed unit intact, and that the servers then delete every other one.
+  Status check_volumes();
   // Tries the same reads and attachments, but requires no success.
   void read_surviving_data();
   // Returns a recorded violation, or else one in a volume's history.
@@ -66,6 +69,7 @@ class Scenario {
  private:
   void replace_unusable_devices();
   Status attach_elsewhere(VolumeWorkload& volume);
+  Future<Status> wait_for_clean_check(VolumeWorkload& volume);
   Status read_whole_volume(VolumeWorkload& volume);
 
   Simulator simulator_;

@@ -113,8 +113,10 @@ void ScriptedFixture::create_volume() {
   CHECK(volume.is_ok(), "{}", volume.get_status());
   const Status status = run_operation(attach_volume(*owner));
   CHECK(status.is_ok(), "{}", status);
-  backend_volume = simulator->run_until_ready(
-      observer->backend->open_volume(VolumeId{read_record().id()}, Epoch{0}));
+  if (!options.stripes) {
+    backend_volume = simulator->run_until_ready(
+        observer->backend->open_volume(VolumeId{read_record().id()}, Epoch{0}));
+  }
 }
 
 proto::VolumeRecord ScriptedFixture::read_record() {

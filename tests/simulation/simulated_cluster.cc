@@ -16,6 +16,7 @@
 #include "simulation/simulated_journal_file.h"
 #include "storage/storage_shard.h"
 #include "stripe_backend/host_backend.h"
+#include "stripe_node/stripe_server.h"
 
 namespace twinblk {
 namespace {
@@ -121,6 +122,7 @@ struct NodeProcess final : ExportFactory {
   std::vector<std::unique_ptr<HostBackend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
   std::vector<std::unique_ptr<StorageShard>> storage_shards;
+  std::vector<std::unique_ptr<stripe::StripeServer>> stripe_servers;
   std::unique_ptr<Manager> manager;
   std::vector<Future<>> rejections;
   Future<> startup;
@@ -205,6 +207,7 @@ SimulatedNode& SimulatedCluster::add_node(NodeType type, std::string rack) {
   } else if (type != NodeType::kManager) {
     node.devices.resize(simulator_.get_random().generate_between(1, options_.max_shard_count));
   }
+  node.devices.resize(node.devices.size() * count_devices_per_shard(type));
   create_devices(node);
   start_node(node);
   return node;
@@ -287,6 +290,7 @@ Future<> SimulatedCluster::run_process(SimulatedNode& node) {
     process.rejections.clear();
     process.host_shards.clear();
     process.storage_shards.clear();
+    process.stripe_servers.clear();
     // The operator replaces a device without either superblock, or with many bad sectors.
     const bool is_unusable =
         !has_device_errors && (status.get_message().ends_with("read error at offset=4096") ||
@@ -318,62 +322,98 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     const std::string address = make_address(node.name, 0);
     Result<std::unique_ptr<Manager>> manager =
         start_manager(process.loop, process.network, process.store,
-                      {node.name, node.rack, address, address, "", options_.placement});
+                      {node.name, node.rack, address, address, "", options_.placement,
+                       options_.stripes.has_value()});
     CO_RETURN_IF_ERROR(manager);
     process.manager = *std::move(manager);
   }
   ShardOptions shard{
       .node_name = node.configured_name,
       .rack = node.rack,
-      .shard_count = static_cast<std::uint32_t>(node.devices.size()),
+      .shard_count =
+          static_cast<std::uint32_t>(node.devices.size()) / count_devices_per_shard(node.type),
       .incarnation = make_incarnation(compute_lock_id(node), process.loop.generate_random()),
       .managers = manager_endpoints_};
   if (node.type == NodeType::kHost) {
     shard.machine_id = compute_crc32c(std::as_bytes(std::span(node.machine_id)));
     shard.boot_id = compute_lock_id(node);
+    shard.hardware_ids = {shard.machine_id};
   }
   for (; shard.shard_index < shard.shard_count; ++shard.shard_index) {
     shard.listen_address = shard.advertised_address = make_address(node.name, shard.shard_index);
-    Device& device = process.select_device(node, shard.shard_index);
     shard.journal_file =
         process.journal_files
             .emplace_back(std::make_unique<SimulatedJournalFile>(
                 process.loop,
                 node.foreign_journal ? *node.foreign_journal : node.journals[shard.shard_index]))
             .get();
-    if (node.type == NodeType::kHost) {
-      // The process owns its network, so the pointer owns nothing.
-      const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
-      std::shared_ptr<HostBackend>& shared_backend =
-          process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
-      if (!shared_backend) {
-        shared_backend =
-            connect_to_backend(process.loop, network, manager_endpoints_, kBackendOptions);
-      }
-      HostBackend& backend = *process.backends.emplace_back(create_threaded_backend(
-          std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
-      HostOptions options{.shard = shard,
-                          .destage_delay = options_.destage_delay,
-                          .recent_data_bytes = options_.recent_data_bytes};
-      if (options_.adjust_host_options) {
-        options_.adjust_host_options(options);
-      }
-      auto startup =
-          start_host_shard(process.loop, process.network, device, backend, process, options);
-      Result<std::unique_ptr<HostShard>> host = co_await startup;
-      CO_RETURN_IF_ERROR(host);
-      process.rejections.push_back(record_rejection(node, **host));
-      process.host_shards.push_back(*std::move(host));
-    } else {
-      StorageOptions options{.shard = shard, .scrub_interval = options_.scrub_interval};
-      options.table_cache_bytes = options_.table_cache_bytes.value_or(options.table_cache_bytes);
-      auto startup = start_storage_shard(process.loop, process.network, device, options);
-      Result<std::unique_ptr<StorageShard>> storage = co_await startup;
-      CO_RETURN_IF_ERROR(storage);
-      process.rejections.push_back(record_rejection(node, **storage));
-      process.storage_shards.push_back(*std::move(storage));
-    }
+    Future<Status> startup = node.type == NodeType::kHost ? start_host_shard(node, shard)
+                                                          : start_storage_shard(node, shard);
+    const Status status = co_await startup;
+    CO_RETURN_IF_ERROR(status);
   }
+  co_return Status{};
+}
+
+std::uint32_t SimulatedCluster::count_devices_per_shard(NodeType type) const {
+  return type == NodeType::kStorage && options_.stripes ? options_.stripes->drives_per_shard : 1;
+}
+
+Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOptions shard) {
+  NodeProcess& process = *node.process;
+  // The process owns its network, so the pointer owns nothing.
+  const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
+  std::shared_ptr<HostBackend>& shared_backend =
+      process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
+  if (!shared_backend) {
+    const StripeClusterOptions stripes = options_.stripes.value_or(StripeClusterOptions());
+    shared_backend = connect_to_backend(process.loop, network, manager_endpoints_, kBackendOptions,
+                                        {stripes.map_memory_bytes, stripes.stripe_data_page_count});
+  }
+  HostBackend& backend = *process.backends.emplace_back(
+      create_threaded_backend(std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
+  HostOptions options{.shard = shard,
+                      .destage_delay = options_.destage_delay,
+                      .commit_delay = options_.destage_delay,
+                      .recent_data_bytes = options_.recent_data_bytes};
+  if (options_.adjust_host_options) {
+    options_.adjust_host_options(options);
+  }
+  auto startup = twinblk::start_host_shard(process.loop, process.network,
+                                           process.select_device(node, shard.shard_index), backend,
+                                           process, options);
+  Result<std::unique_ptr<HostShard>> host = co_await startup;
+  CO_RETURN_IF_ERROR(host);
+  process.rejections.push_back(record_rejection(node, **host));
+  process.host_shards.push_back(*std::move(host));
+  co_return Status{};
+}
+
+Future<Status> SimulatedCluster::start_storage_shard(SimulatedNode& node, ShardOptions shard) {
+  NodeProcess& process = *node.process;
+  std::vector<Device*> devices;
+  for (std::uint32_t index = shard.shard_index; index < node.devices.size();
+       index += shard.shard_count) {
+    devices.push_back(&process.select_device(node, index));
+  }
+  if (options_.stripes) {
+    auto startup =
+        stripe::start_stripe_server(process.loop, process.network, devices,
+                                    {.shard = shard, .scrub_interval = options_.scrub_interval});
+    Result<std::unique_ptr<stripe::StripeServer>> server = co_await startup;
+    CO_RETURN_IF_ERROR(server);
+    process.rejections.push_back(record_rejection(node, **server));
+    process.stripe_servers.push_back(*std::move(server));
+    co_return Status{};
+  }
+  StorageOptions options{.shard = shard, .scrub_interval = options_.scrub_interval};
+  options.table_cache_bytes = options_.table_cache_bytes.value_or(options.table_cache_bytes);
+  auto startup =
+      twinblk::start_storage_shard(process.loop, process.network, *devices.front(), options);
+  Result<std::unique_ptr<StorageShard>> storage = co_await startup;
+  CO_RETURN_IF_ERROR(storage);
+  process.rejections.push_back(record_rejection(node, **storage));
+  process.storage_shards.push_back(*std::move(storage));
   co_return Status{};
 }
 

@@ -18,8 +18,16 @@
 namespace twinblk {
 
 struct HostOptions;
+struct ShardOptions;
 
 enum class NodeType : std::uint8_t { kHost, kStorage, kManager };
+
+struct StripeClusterOptions {
+  std::uint32_t drives_per_shard = 1;
+  // The simulated guests write little, and checkpoints and collection must still be common.
+  std::uint32_t stripe_data_page_count = 32;
+  std::uint64_t map_memory_bytes = 4 * kMiB;
+};
 
 struct ClusterOptions {
   std::size_t host_count = 4;
@@ -45,6 +53,7 @@ struct ClusterOptions {
   std::optional<CpuModel> host_cpu;
   std::optional<CpuModel> storage_cpu;
   std::optional<CpuModel> manager_cpu;
+  std::optional<StripeClusterOptions> stripes;  // Selects the stripe backend.
   // Receives each host's options before it starts.
   std::function<void(HostOptions&)> adjust_host_options;
 };
@@ -56,7 +65,7 @@ struct SimulatedNode {
   NodeType type;
   std::string name;
   std::string rack;
-  std::vector<std::unique_ptr<SimulatedDevice>> devices;  // One for each shard.
+  std::vector<std::unique_ptr<SimulatedDevice>> devices;  // One for each shard or drive.
   bool is_decommissioned = false;                         // It never starts again.
   // While set, a failed start is followed by a device replacement and is no violation.
   bool has_corrupt_device = false;
@@ -89,6 +98,7 @@ class SimulatedCluster {
   SimulatedCluster(const SimulatedCluster&) = delete;
   SimulatedCluster& operator=(const SimulatedCluster&) = delete;
 
+  const ClusterOptions& get_options() const { return options_; }
   Simulator& get_simulator() { return simulator_; }
   // The loop of the operator, which no fault affects.
   SimulatedEventLoop& get_operator_loop() { return operator_loop_; }
@@ -206,7 +216,10 @@ class SimulatedCluster {
   Manager* choose_manager(std::function<void()> cancel_operation, Future<>& stopped);
   void create_devices(SimulatedNode& node);
   Future<> run_process(SimulatedNode& node);
+  std::uint32_t count_devices_per_shard(NodeType type) const;
   Future<Status> start_shards(SimulatedNode& node);
+  Future<Status> start_host_shard(SimulatedNode& node, ShardOptions shard);
+  Future<Status> start_storage_shard(SimulatedNode& node, ShardOptions shard);
 
   Simulator& simulator_;
   ClusterOptions options_;

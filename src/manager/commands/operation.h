@@ -98,6 +98,7 @@ class Operation {
 template <typename Request>
 inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandRequest> ||
                                  std::is_same_v<Request, admin::v1::ShowVolumeRequest> ||
+                                 std::is_same_v<Request, admin::v1::CheckVolumeRequest> ||
                                  std::is_same_v<Request, admin::v1::ListVolumesRequest> ||
                                  std::is_same_v<Request, admin::v1::ListImagesRequest>;
 
