@@ -7,6 +7,7 @@
 #include <ctime>
 #include <random>
 
+#include "base/probe.h"
 #include "io/file_device.h"
 #include "stripe_node/store/device_store.h"
 
@@ -58,17 +59,32 @@ void fill_index(UringEventLoop& loop, Device& device, std::uint64_t unit_count) 
              (get_heap_bytes() - initial_bytes) / static_cast<double>(unit_count));
 }
 
-void measure_store(UringEventLoop& loop, Device& device, std::uint64_t unit_count) {
+std::unique_ptr<DeviceStore> measure_restart(UringEventLoop& loop, Device& device,
+ std::uint64_t unit_count, const char* description) {
   const double initial_bytes = get_heap_bytes();
-  double start_seconds = get_cpu_seconds();
-  const auto store = *loop.run_until_ready(DeviceStore::open_store(loop, device));
+  const double start_seconds = get_cpu_seconds();
+  auto store = *loop.run_until_ready(DeviceStore::open_store(loop, device));
   CHECK(store->get_index().get_unit_count() == unit_count);
-  fmt::print("restart: {:.2f} CPU seconds, {:.1f} bytes a unit\n", get_cpu_seconds() - start_seconds,
+  fmt::print("restart {}: {:.2f} CPU seconds, {:.1f} bytes a unit\n", description, get_cpu_seconds() - start_seconds,
              (get_heap_bytes() - initial_bytes) / static_cast<double>(unit_count));
+  return store;
+}
+
+void measure_store(UringEventLoop& loop, Device& device, std::uint64_t unit_count) {
+  auto store = measure_restart(loop, device, unit_count, "with 512 units in each frame");
+  const std::atomic<std::uint64_t>& checkpoint_count = get_probe_counter("drive.checkpoint_completed");
+  const std::uint64_t initial_count = checkpoint_count;
+  store->request_metadata_rewrite();
+  while (checkpoint_count == initial_count) {
+    loop.run_until_ready(loop.sleep_for(std::chrono::milliseconds(100)));
+  }
+  CHECK(loop.run_until_ready(store->write_records({})).is_ok());
+  store.reset();
+  store = measure_restart(loop, device, unit_count, "after a checkpoint");
   constexpr int kWriteCount = 512;
   const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(kUnitPageCount * kBlockSize));
   std::mt19937_64 random(unit_count);
-  start_seconds = get_cpu_seconds();
+  const double start_seconds = get_cpu_seconds();
   for (std::uint64_t counter = 1; counter <= kWriteCount; ++counter) {
     CHECK(loop.run_until_ready(store->write_unit(make_unit(unit_count + counter, random),
                                                  {data.bytes}, data.checksums, {}, loop.get_time()))

@@ -3,20 +3,51 @@
 namespace twinblk::stripe {
 namespace {
 
-// Not stored, so a random start keeps restarts from starving the last groups.
+// Visits a group's units. It skips those that a writer adds after the visit has reached it, since
+// a writer can be faster than the scrub for good.
+class GroupCursor {
+ public:
+  GroupCursor(const DeviceStore& store, GroupId group_id) : store_(store), group_id_(group_id) {}
+
+  std::optional<UnitDescriptor> take_next_unit() {
+    while (true) {
+      const std::vector<UnitDescriptor> units = store_.list_group_units(group_id_, position_, 1);
+      if (units.empty()) {
+        return std::nullopt;
+      }
+      position_ = units.front().stripe_id;
+      if (position_ <= writer_end_) {
+        return units.front();
+      }
+      writer_end_.counter = UINT64_MAX;
+      if (position_ > writer_end_) {
+        writer_end_ = store_.get_index().get_last_of_writer(position_);
+        return units.front();
+      }
+      position_ = writer_end_;
+    }
+  }
+
+ private:
+  const DeviceStore& store_;
+  GroupId group_id_;
+  StripeId position_;
+  StripeId writer_end_;
+};
+
 Future<> scrub_groups(EventLoop& loop, DeviceStore& store, Duration duration) {
   std::vector<GroupId> group_ids;
   for (const auto& [group_id, summary] : store.get_group_summaries()) {
     group_ids.push_back(group_id);
   }
+  // The position is not stored, so a random start keeps restarts from starving the last groups.
   const std::uint64_t first_index = loop.generate_random() >> 1;
-  const auto initial_page_count = store.get_index().get_page_count();
+  const std::uint64_t initial_page_count = store.get_index().get_page_count();
   TimePoint start_time = loop.get_time();
   for (std::size_t count = 0; count < group_ids.size(); ++count) {
-    const GroupId group_id = group_ids[(first_index + count) % group_ids.size()];
-    for (auto units = store.list_group_units(group_id, {}, 1); !units.empty();
-         units = store.list_group_units(group_id, units[0].stripe_id, 1)) {
-      const std::uint64_t page_count = units[0].unit_page_count;
+    GroupCursor cursor(store, group_ids[(first_index + count) % group_ids.size()]);
+    while (const std::optional<UnitDescriptor> unit = cursor.take_next_unit()) {
+      const std::uint64_t page_count = unit->unit_page_count;
       const std::uint64_t total_count =
           std::max(initial_page_count, store.get_index().get_page_count());
       start_time += qos::to_duration(qos::to_seconds(duration) * static_cast<double>(page_count) /
@@ -24,7 +55,7 @@ Future<> scrub_groups(EventLoop& loop, DeviceStore& store, Duration duration) {
       co_await loop.sleep_until(start_time);
       const qos::RequestTag tag = co_await store.get_background_pacer().admit_transfer();
       const TimePoint deadline = store.get_scheduler().admit_request(0, tag);
-      std::ignore = co_await store.read_unit(units[0].stripe_id, deadline);
+      std::ignore = co_await store.read_unit(unit->stripe_id, deadline);
       store.get_background_pacer().charge_transfer(count_paid_ios(page_count * kBlockSize), {});
     }
   }

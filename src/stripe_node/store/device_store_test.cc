@@ -84,6 +84,51 @@ TEST_F(DeviceStoreTest, ScrubMarksDamagedUnitsUntilTheyAreRewritten) {
   EXPECT_EQ(verify_unit(3, 128), kOk);
 }
 
+TEST_F(DeviceStoreTest, ScrubPassesWriterThatAddsUnitsFasterThanItReads) {
+  // Multiples of 12 share a volume and a group, and the counter 4 follows them in that group.
+  ASSERT_EQ(write_unit(4, 1), kOk);
+  ASSERT_EQ(write_unit(0, 64), kOk);
+  device.corrupt_bytes(get_first_page(4) * kBlockSize);
+  const Future<> scrub = scrub_drive(loop, *store, 60s);
+  for (std::uint64_t counter = 12; counter <= 12 * 60; counter += 12) {
+    ASSERT_EQ(write_unit(counter, 64), kOk);
+    ASSERT_TRUE(wait_for(store->delete_units({make_id(counter - 12)})).is_ok());
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(store->get_group_summaries().at(GroupId{1}).damaged_unit_count, 1);
+}
+
+TEST(FullLogTest, FullIndexAndRecordsLeaveSpaceForCheckpointsAndDeletions) {
+  StoreFixture drive(64 * kMiB);
+  ASSERT_TRUE(drive.restart_store().is_ok());
+  std::vector<StripeId> stripe_ids;
+  for (const SpaceClass space_class : {SpaceClass::kRepair, SpaceClass::kReserved}) {
+    while (drive.write_unit(stripe_ids.size(), 1, space_class) == kOk) {
+      stripe_ids.push_back(StoreFixture::make_id(stripe_ids.size()));
+    }
+  }
+  EXPECT_EQ(stripe_ids.size(),
+ divide_rounding_up(256 * kFramePageBodyBytes * 3 / 8, count_unit_bytes(1, 1)));
+  EXPECT_EQ(drive.store->get_available_bytes(), 0);
+  const auto write_record = [&drive](const char* key, std::size_t size_bytes) {
+    return drive.wait_for(drive.store->write_records({{key, std::string(size_bytes, 'x')}}))
+        .get_code();
+  };
+  EXPECT_EQ(write_record("a", 64'000), kOk);
+  EXPECT_EQ(write_record("b", 64'000), kNoSpace);
+  EXPECT_EQ(write_record("b", 1), kOk);
+  EXPECT_EQ(write_record("b", 70'000), kInvalidArgument);
+  for (std::size_t count = 0; count < 200; ++count) {
+    ASSERT_EQ(write_record("b", count % 3 == 0 ? 64'000 : 16'000), kOk);
+    if (count % 7 == 0) {
+      ASSERT_TRUE(drive.restart_store().is_ok());
+    }
+  }
+  EXPECT_EQ(drive.store->get_index().get_unit_count(), stripe_ids.size());
+  EXPECT_TRUE(drive.wait_for(drive.store->delete_units(stripe_ids)).is_ok());
+  EXPECT_GT(drive.store->get_available_bytes(), 48 * kMiB);
+}
+
 TEST_F(DeviceStoreTest, EachSpaceClassHasItsOwnReserveAndFullDriveCanBeEmptied) {
   const std::uint64_t initial_bytes = store->get_available_bytes();
   EXPECT_GT(fill_drive(4, SpaceClass::kDestage), initial_bytes / kBlockSize - 4);

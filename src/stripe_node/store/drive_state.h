@@ -48,6 +48,8 @@ class DriveState {
   std::uint64_t get_index_bytes() const;
   std::uint64_t get_record_bytes() const { return record_bytes_; }
 
+  // See UnitIndex.
+  void index_groups() { units_.index_groups(); }
   // After kCorruption the state is unusable.
   Status apply_operations(std::string_view operations, OperationEffects& effects);
   // Returns the pages that are neither in the state nor in `metadata_extents`. Fails with

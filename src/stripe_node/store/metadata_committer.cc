@@ -36,6 +36,7 @@ Duration MetadataCommitter::get_round_duration() const {
 Future<Result<PageAllocator>> MetadataCommitter::format_drive(std::string operations) {
   OperationEffects effects;
   CO_RETURN_IF_ERROR(state_.apply_operations(operations, effects));
+  state_.index_groups();
   Result<PageAllocator> allocator = state_.find_free_pages({{0, kSuperblockCount}});
   CO_RETURN_IF_ERROR(allocator);
   Status status = co_await log_.create_log(*allocator);
@@ -63,6 +64,7 @@ Future<Result<PageAllocator>> MetadataCommitter::load_drive(std::vector<StripeId
   if (log_.is_generation_published() && !state_.is_checkpoint_complete()) {
     co_return incomplete;
   }
+  state_.index_groups();
   last_new_units = std::move(effects.new_units);
   Result<PageAllocator> allocator = state_.find_free_pages(log_.list_extents());
   CO_RETURN_IF_ERROR(allocator);

@@ -52,15 +52,21 @@ void UnitIndex::update_totals(const StoredUnit& unit, GroupSummary& summary, boo
 }
 
 std::optional<StoredUnit> UnitIndex::find_unit(const StripeId& stripe_id) const {
-  const auto writer = writers_.find(get_writer_key(stripe_id));
-  if (writer == writers_.end()) {
+  const auto position = writer_positions_.find(get_writer_key(stripe_id));
+  if (position == writer_positions_.end()) {
     return std::nullopt;
   }
+  const auto writer = position->second;
   const auto entry = writer->second.find(stripe_id.counter);
   if (entry == writer->second.end()) {
     return std::nullopt;
   }
   return decode_entry(writer->first, entry->first, entry->second);
+}
+
+StripeId UnitIndex::get_last_of_writer(StripeId stripe_id) const {
+  stripe_id.counter = writer_positions_.at(get_writer_key(stripe_id))->second.rbegin()->first;
+  return stripe_id;
 }
 
 std::uint32_t UnitIndex::find_or_add_group(GroupId group_id) {
@@ -81,7 +87,7 @@ std::uint32_t UnitIndex::find_or_add_group(GroupId group_id) {
 void UnitIndex::remove_from_group(std::uint32_t slot, Member member) {
   Group& group = groups_[slot];
   group.members.erase(member);
-  if (group.members.empty()) {
+  if (group.summary->unit_count == 0) {
     group_slots_.erase(group.id);
     summaries_.erase(group.id);
     free_group_slots_.push_back(slot);
@@ -91,14 +97,15 @@ void UnitIndex::remove_from_group(std::uint32_t slot, Member member) {
 std::optional<StoredUnit> UnitIndex::insert_unit(const StoredUnit& unit) {
   const UnitDescriptor& descriptor = unit.descriptor;
   const StripeId& id = descriptor.stripe_id;
-  if (last_writer_ == writers_.end() || last_writer_->first != get_writer_key(id)) {
-    last_writer_ = writers_.try_emplace(get_writer_key(id)).first;
+  const auto [position, is_new_writer] = writer_positions_.try_emplace(get_writer_key(id));
+  if (is_new_writer) {
+    position->second = writers_.try_emplace(writers_.end(), get_writer_key(id));
   }
-  auto& entries = last_writer_->second;
+  auto& [writer, entries] = *position->second;
   if (!entries.empty() && entries.rbegin()->first >= id.counter) {
     if (const auto entry = entries.find(id.counter); entry != entries.end()) {
       std::optional<StoredUnit> replaced =
-          decode_entry(last_writer_->first, id.counter, entry->second);
+          decode_entry(writer, id.counter, entry->second);
       if (*replaced != unit) {
         erase_unit(id);
         insert_unit(unit);
@@ -121,7 +128,9 @@ std::optional<StoredUnit> UnitIndex::insert_unit(const StoredUnit& unit) {
     fragmented_units_[id] = unit.extents;
   }
   Group& group = groups_[slot];
-  group.members.insert(group.members.end(), {&last_writer_->first, id.counter});
+  if (are_groups_indexed_) {
+    group.members.insert({&writer, id.counter});
+  }
   update_totals(unit, *group.summary, /*is_added=*/true);
   return std::nullopt;
 }
@@ -131,16 +140,27 @@ std::optional<StoredUnit> UnitIndex::erase_unit(const StripeId& stripe_id) {
   if (!unit) {
     return unit;
   }
-  const auto writer = writers_.find(get_writer_key(stripe_id));
+  const auto writer = writer_positions_.at(get_writer_key(stripe_id));
   const std::uint32_t slot = group_slots_.at(unit->descriptor.group_id);
   update_totals(*unit, *groups_[slot].summary, /*is_added=*/false);
   remove_from_group(slot, {&writer->first, stripe_id.counter});
   fragmented_units_.erase(stripe_id);
   writer->second.erase(stripe_id.counter);
   if (writer->second.empty()) {
-    last_writer_ = writers_.erase(writer);
+    writer_positions_.erase(writer->first);
+    writers_.erase(writer);
   }
   return unit;
+}
+
+void UnitIndex::index_groups() {
+  are_groups_indexed_ = true;
+  for (const auto& [writer, entries] : writers_) {
+    for (const auto& [counter, entry] : entries) {
+      absl::btree_set<Member>& members = groups_[entry.group_slot].members;
+      members.insert(members.end(), {&writer, counter});
+    }
+  }
 }
 
 void UnitIndex::visit_units(const StripeId& after, Visitor visitor) const {
@@ -165,7 +185,7 @@ void UnitIndex::visit_group_units(GroupId group_id, const StripeId& after, Visit
   const absl::btree_set<Member>& members = groups_[slot->second].members;
   for (auto member = members.upper_bound({&first_key, after.counter}); member != members.end();
        ++member) {
-    const Entry entry = writers_.at(*member->writer).at(member->counter);
+    const Entry entry = writer_positions_.at(*member->writer)->second.at(member->counter);
     if (!visitor(decode_entry(*member->writer, member->counter, entry))) {
       return;
     }

@@ -48,11 +48,17 @@ class UnitIndex {
   const std::map<GroupId, GroupSummary>& get_group_summaries() const { return summaries_; }
 
   std::optional<StoredUnit> find_unit(const StripeId& stripe_id) const;
+  // Returns the last stripe of the writer of `stripe_id`, which must have a unit.
+  StripeId get_last_of_writer(StripeId stripe_id) const;
   // These return the unit that they remove, if any. `unit` must be valid.
   std::optional<StoredUnit> insert_unit(const StoredUnit& unit);
   std::optional<StoredUnit> erase_unit(const StripeId& stripe_id);
 
+  // Call it once, after loading. One sorted pass is much faster than the log's random insertions.
+  void index_groups();
+
   void visit_units(const StripeId& after, Visitor visitor) const;
+  // Requires index_groups().
   void visit_group_units(GroupId group_id, const StripeId& after, Visitor visitor) const;
 
  private:
@@ -97,7 +103,8 @@ class UnitIndex {
   void remove_from_group(std::uint32_t slot, Member member);
 
   Writers writers_;
-  Writers::iterator last_writer_ = writers_.end();  // A checkpoint is in key order.
+  absl::flat_hash_map<WriterKey, Writers::iterator> writer_positions_;  // Saves cache misses.
+  bool are_groups_indexed_ = false;
   absl::flat_hash_map<StripeId, Extents> fragmented_units_;
   std::deque<Group> groups_;  // By slot.
   absl::flat_hash_map<GroupId, std::uint32_t> group_slots_;
