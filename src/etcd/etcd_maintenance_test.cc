@@ -5,7 +5,6 @@
 #include "etcd/etcd_process.h"
 #include "etcd/raft_log.h"
 #include "etcd/test_cluster.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -118,8 +117,36 @@ TEST_F(EtcdMaintenanceTest, RemovalOfAMemberThatHungInItsShutdownStallsNoOther) 
     is_serving = create_client(0).list_members().is_ok() && create_client(1).list_members().is_ok();
     return is_serving || loop->get_time() > deadline;
   });
-  expect_at_most("etcd_rejoin_stalls_quorum", is_serving ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
+  EXPECT_TRUE(is_serving);
+}
+
+TEST_F(EtcdMaintenanceTest, StoppedLeaderMovesTheLeadershipAndSkipsTheShutdownOfEtcd) {
+  start_cluster(3);
+  int leader_index = 0;
+  ASSERT_TRUE(wait_until([&] {
+    leader_index = (leader_index + 1) % 3;
+    const auto status = create_client(leader_index).get_status();
+    return status.is_ok() && status->leader() == status->header().member_id();
+  }));
+  signal_member(leader_index, SIGTERM);
+  EXPECT_EQ(wait_for_exit(leader_index), 0);
+  // A busy machine can exceed the timeout of the transfer, or elect another leader first.
+  const std::string log = read_member_log(leader_index);
+  EXPECT_THAT(log, HasSubstr("the leadership"));
+  EXPECT_THAT(log, testing::Not(HasSubstr("stopped TCP streaming")));
+  write_key("key", "value");
+}
+
+TEST_F(EtcdMaintenanceTest, EtcdGetsNoProxyVariable) {
+  start_cluster(1);
+  kill_member(0);
+  precede_etcd(0, "", "echo \"proxies=[$https_proxy$HTTPS_PROXY]\"");
+  for (const char* name : {"https_proxy", "HTTPS_PROXY"}) {
+    ::setenv(name, "http://127.0.0.1:9", 1);  // NOLINT(concurrency-mt-unsafe)
+  }
+  start_member(0);
+  ASSERT_TRUE(wait_until_logged(0, "proxies="));
+  EXPECT_THAT(read_member_log(0), HasSubstr("proxies=[]"));
 }
 
 TEST_F(EtcdMaintenanceTest, SilentLearnerDoesNotKeepARestartedMemberOut) {

@@ -7,10 +7,12 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
 #include <set>
 
 #include "etcd/etcd_process.h"
 #include "etcd/member_startup.h"
+#include "etcd/member_supervisor.h"
 #include "io/file_descriptor.h"
 
 namespace twinblk {
@@ -67,6 +69,20 @@ Result<FileDescriptor> fork_promoter(const EtcdMemberOptions& options) {
   ::_exit(0);
 }
 
+// Replaces this process by etcd, and returns only on failure.
+Status start_member(const EtcdMemberOptions& options) {
+  // etcd would send its peer traffic to the proxy.
+  for (const char* name : {"http_proxy", "https_proxy", "HTTP_PROXY", "HTTPS_PROXY"}) {
+    ::unsetenv(name);  // NOLINT(concurrency-mt-unsafe)
+  }
+  const Result<FileDescriptor> promoter_trigger =
+      options.members.size() > 1 ? fork_promoter(options) : FileDescriptor();
+  RETURN_IF_ERROR(promoter_trigger);
+  const Result<InitialCluster> cluster = prepare_member_start(options);
+  RETURN_IF_ERROR(cluster);
+  return execute_etcd(options, *cluster);
+}
+
 }  // namespace
 
 Status run_etcd_member(const EtcdMemberOptions& options) {
@@ -77,12 +93,7 @@ Status run_etcd_member(const EtcdMemberOptions& options) {
   if (error) {
     return make_file_error("create", options.data_directory.string(), error.value());
   }
-  const Result<FileDescriptor> promoter_trigger =
-      options.members.size() > 1 ? fork_promoter(*completed) : FileDescriptor();
-  RETURN_IF_ERROR(promoter_trigger);
-  const Result<InitialCluster> cluster = prepare_member_start(*completed);
-  RETURN_IF_ERROR(cluster);
-  return execute_etcd(*completed, *cluster);
+  return supervise_member(*completed, [&completed] { return start_member(*completed); });
 }
 
 }  // namespace twinblk

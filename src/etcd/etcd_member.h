@@ -35,10 +35,10 @@ struct EtcdMemberOptions {
   std::chrono::seconds transfer_stall_timeout{30};
 };
 
-// Replaces this process by etcd, and returns only on failure. If the other members have a quorum,
-// this one first rejoins as a learner, so that it cannot vote from an empty or old disk. It may
-// wait for other members, so start all of them before waiting for any. The process must still be
-// single-threaded.
+// Runs etcd in a child process until SIGTERM or SIGINT, or fails. If the other members have a
+// quorum, this one first rejoins as a learner, so that it cannot vote from an empty or old disk. It
+// may wait for other members, so start all of them before waiting for any. The process must still
+// be single-threaded.
 Status run_etcd_member(const EtcdMemberOptions& options);
 
 }  // namespace twinblk

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "base/synchronization.h"
 #include "etcd/etcd_maintenance.h"
 #include "etcd/unary_call.h"
 
@@ -19,6 +20,7 @@ constexpr Duration kCommitTimeout = std::chrono::milliseconds(1500);
 // An idle watch tests its member this often, which also steers other calls away from a bad one.
 constexpr Duration kWatchProbeInterval = std::chrono::milliseconds(500);
 constexpr std::int64_t kPageKeyCount = 2000;
+constexpr std::string_view kCompactedMessage = "required revision has been compacted";
 
 template <typename Request>
 void set_prefix_range(Request& request, const std::string& prefix) {
@@ -76,6 +78,7 @@ struct Watch {
   std::shared_ptr<WatchCall> call;
   CallGuard guard;
   Future<bool> read;
+  bool has_delivered_events = false;
 };
 
 class EtcdStore final : public MetadataStore {
@@ -210,6 +213,8 @@ class EtcdStore final : public MetadataStore {
     if (error.get_code() == ErrorCode::kTimeout &&
         channels_[connection.member_index] == connection.channel) {
       channels_[connection.member_index].reset();
+      failed_index_ = connection.member_index;
+      member_failed_.notify_all();
     }
     if (connection.member_index == current_index_) {
       COUNT_PROBE("etcd.failover");
@@ -296,6 +301,27 @@ class EtcdStore final : public MetadataStore {
     co_return error;
   }
 
+  // A compaction drops the deletions of its own revision, yet etcd 3.4 serves a watch from that
+  // revision. A read of the preceding one fails in exactly that case.
+  Future<Status> check_history_retained(const Watch& watch) {
+    api::RangeRequest request = make_quorum_probe();
+    request.set_revision(watch.revision);
+    const Result<api::RangeResponse> response = co_await call_unary_method(
+        dispatcher_, members_[watch.connection.member_index], watch.connection.channel,
+        &api::KV::Stub::AsyncRange, request, kReadTimeout);
+    if (!response.is_ok() && response.get_status().get_message().ends_with(kCompactedMessage)) {
+      co_return make_error(ErrorCode::kNotFound, "etcd has compacted revision={}", watch.revision);
+    }
+    co_return response.get_status();
+  }
+
+  // Another call's timeout ends the wait, since failovers depend on the watch (I1).
+  Future<> wait_for_member_failure(std::size_t member_index) {
+    do {
+      co_await member_failed_.wait();
+    } while (failed_index_ != member_index);
+  }
+
   Future<Result<KeyValueList>> receive_changes(Watch& watch) {
     if (!watch.read.is_pending() && !watch.read.is_ready()) {
       watch.call->stream->Read(&watch.call->response,
@@ -303,12 +329,17 @@ class EtcdStore final : public MetadataStore {
     }
     KeyValueList changes{.revision = watch.revision};
     Future<> timer = loop_.sleep_for(kWatchProbeInterval);
-    co_await wait_for_any(watch.read, timer);
+    Future<> failure = wait_for_member_failure(watch.connection.member_index);
+    co_await wait_for_any(watch.read, timer, failure);
     if (!watch.read.is_ready()) {
       const api::RangeRequest request = make_quorum_probe();
       Future<Result<api::RangeResponse>> probe =
           call_member(watch.connection, &api::KV::Stub::AsyncRange, request, kReadTimeout);
-      co_await wait_for_any(watch.read, probe);
+      co_await wait_for_any(watch.read, probe, failure);
+      if (!watch.read.is_ready() && !probe.is_ready()) {
+        co_return make_error(ErrorCode::kUnavailable, "the watch ended, since {} does not answer",
+                             members_[watch.connection.member_index].name);
+      }
       if (!watch.read.is_ready()) {
         CO_RETURN_IF_ERROR(check_watch_position(watch, probe.get_value()));
         co_return std::move(changes);
@@ -322,6 +353,13 @@ class EtcdStore final : public MetadataStore {
           response.compact_revision() != 0 ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
           "etcd ended the watch at revision={}: compact_revision={} {}", watch.revision,
           response.compact_revision(), response.cancel_reason());
+    }
+    // A watch reads from the history until it has caught up.
+    if (!response.events().empty() &&
+        (!std::exchange(watch.has_delivered_events, true) ||
+         response.header().revision() > response.events(0).kv().mod_revision())) {
+      const Status history_status = co_await check_history_retained(watch);
+      CO_RETURN_IF_ERROR(history_status);
     }
     // etcd never divides the events of one revision between responses.
     for (api::WatchResponse::Event& event : *response.mutable_events()) {
@@ -340,6 +378,8 @@ class EtcdStore final : public MetadataStore {
   std::vector<std::shared_ptr<grpc::Channel>> channels_;  // Null until needed.
   std::size_t current_index_;
   bool is_current_member_verified_ = false;  // It has answered since it became the current one.
+  std::size_t failed_index_ = 0;             // Of the member whose call timed out last.
+  Condition member_failed_;
   CompletionDispatcher dispatcher_;
   EtcdMaintenance maintenance_;
   std::map<std::string, std::unique_ptr<Watch>> idle_watches_;  // By prefix.

@@ -8,6 +8,17 @@ namespace {
 
 class EtcdStoreTest : public EtcdClusterTest {
  protected:
+  void compact_history(Revision revision) {
+    const auto channel =
+        create_grpc_channel(*load_grpc_credentials(get_tls_options("manager0")), get_endpoint(0));
+    grpc::ClientContext context;
+    etcdserverpb::CompactionRequest request;
+    request.set_revision(revision);
+    request.set_physical(true);
+    etcdserverpb::HeaderResponse response;
+    ASSERT_TRUE(etcdserverpb::KV::Stub(channel).Compact(&context, request, &response).ok());
+  }
+
   // Follows the watch until it has passed `last_revision`.
   std::vector<KeyValue> collect_changes(const std::string& prefix, Revision revision,
                                         Revision last_revision) {
@@ -87,17 +98,25 @@ TEST_F(EtcdStoreTest, WatchReturnsChangesInOrderAndReportsLostHistory) {
   EXPECT_EQ(wait_for(store->wait_for_changes("p/", last_revision + 5)).get_status().get_code(),
             ErrorCode::kNotFound);
 
-  const auto channel =
-      create_grpc_channel(*load_grpc_credentials(get_tls_options("manager0")), get_endpoint(0));
-  grpc::ClientContext context;
-  etcdserverpb::CompactionRequest request;
-  request.set_revision(last_revision);
-  etcdserverpb::HeaderResponse response;
-  ASSERT_TRUE(etcdserverpb::KV::Stub(channel).Compact(&context, request, &response).ok());
+  compact_history(last_revision);
   EXPECT_TRUE(wait_until([&] {
     return wait_for(store->wait_for_changes("p/", first_revision)).get_status().get_code() ==
            ErrorCode::kNotFound;
   }));
+}
+
+TEST_F(EtcdStoreTest, WatchFromTheCompactionRevisionOmitsNoDeletion) {
+  start_cluster(1);
+  const Revision revision = write_key("deleted", "value");
+  Transaction transaction{.mutations = {{"deleted", std::nullopt}, {"tombstone", "value"}}};
+  compact_history(*wait_for(store->commit(std::move(transaction))));
+  Result<KeyValueList> changes = KeyValueList();
+  ASSERT_TRUE(wait_until([&] {
+    changes = wait_for(store->wait_for_changes("", revision));
+    return changes.is_ok() ? !changes->entries.empty()
+                           : changes.get_status().get_code() == ErrorCode::kNotFound;
+  }));
+  EXPECT_TRUE(!changes.is_ok() || changes->entries.size() == 2);
 }
 
 TEST_F(EtcdStoreTest, DestructionCancelsOutstandingCalls) {

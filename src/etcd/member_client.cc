@@ -1,7 +1,6 @@
 #include "etcd/member_client.h"
 
 #include <algorithm>
-#include <chrono>
 
 #include "etcd/etcd_requests.h"
 #include "proto/etcd.grpc.pb.h"
@@ -11,8 +10,6 @@ namespace twinblk {
 namespace {
 
 namespace api = etcdserverpb;
-
-constexpr Duration kCallTimeout = std::chrono::seconds(2);
 
 api::MemberIdRequest make_id_request(std::uint64_t member_id) {
   api::MemberIdRequest request;
@@ -29,8 +26,10 @@ const api::Member* find_member(const MemberList& members, const std::string& pee
   return member == members.end() ? nullptr : &*member;
 }
 
-MemberClient::MemberClient(const GrpcCredentials& credentials, Endpoint endpoint)
-    : endpoint_(std::move(endpoint)), channel_(create_grpc_channel(credentials, endpoint_)) {}
+MemberClient::MemberClient(const GrpcCredentials& credentials, Endpoint endpoint, Duration timeout)
+    : endpoint_(std::move(endpoint)),
+      timeout_(timeout),
+      channel_(create_grpc_channel(credentials, endpoint_)) {}
 
 template <typename Stub, typename Request, typename Response>
 Result<Response> MemberClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
@@ -38,7 +37,7 @@ Result<Response> MemberClient::call(grpc::Status (Stub::*method)(grpc::ClientCon
                                     const Request& request) {
   grpc::ClientContext context;
   require_leader(context);
-  set_grpc_timeout(context, kCallTimeout);
+  set_grpc_timeout(context, timeout_);
   Stub stub(channel_);
   Response response;
   RETURN_IF_ERROR(
@@ -78,6 +77,14 @@ Status MemberClient::remove_member(std::uint64_t member_id) {
 
 Status MemberClient::promote_member(std::uint64_t member_id) {
   return call(&api::Cluster::Stub::MemberPromote, make_id_request(member_id)).get_status();
+}
+
+Result<api::StatusResponse> MemberClient::get_status() {
+  return call(&api::Maintenance::Stub::Status, api::MaintenanceRequest());
+}
+
+Status MemberClient::move_leader(std::uint64_t member_id) {
+  return call(&api::Maintenance::Stub::MoveLeader, make_id_request(member_id)).get_status();
 }
 
 }  // namespace twinblk

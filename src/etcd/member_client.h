@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -19,7 +20,8 @@ const etcdserverpb::Member* find_member(const MemberList& members, const std::st
 // Blocking calls to the client address of another member, each with a short timeout.
 class MemberClient {
  public:
-  MemberClient(const GrpcCredentials& credentials, Endpoint endpoint);
+  MemberClient(const GrpcCredentials& credentials, Endpoint endpoint,
+               Duration timeout = std::chrono::seconds(2));
 
   // Fails with kUnsupported if etcd, not its wrapper, answers.
   Result<RaftLogPosition> exchange_log_position(RaftLogPosition own_position);
@@ -31,6 +33,10 @@ class MemberClient {
   Status remove_member(std::uint64_t member_id);
   // Fails while the learner lags behind the leader.
   Status promote_member(std::uint64_t member_id);
+  // Fails if the member knows no leader.
+  Result<etcdserverpb::StatusResponse> get_status();
+  // Only the leader accepts it. It returns once `member_id` is the leader.
+  Status move_leader(std::uint64_t member_id);
 
  private:
   template <typename Stub, typename Request, typename Response>
@@ -39,6 +45,7 @@ class MemberClient {
                         const Request& request);
 
   Endpoint endpoint_;
+  Duration timeout_;
   std::shared_ptr<grpc::Channel> channel_;
 };
 

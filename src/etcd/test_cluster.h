@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -15,6 +16,7 @@
 #include "etcd/member_client.h"
 #include "etcd/test_member_options.h"
 #include "io/certificates.h"
+#include "io/file_descriptor.h"
 #include "io/test_fixture.h"
 
 namespace twinblk {
@@ -103,13 +105,35 @@ class EtcdClusterTest : public LoopTest {
     std::filesystem::permissions(program, std::filesystem::perms::owner_all);
   }
 
-  void signal_member(int index, int signal_number) {
-    ::kill(process_ids_.at(index), signal_number);
+  // The supervisor's child, which becomes etcd. Zero if there is none.
+  pid_t find_child_process(int index) const {
+    pid_t child_id = 0;
+    std::ifstream(fmt::format("/proc/{0}/task/{0}/children", process_ids_.at(index))) >> child_id;
+    return child_id;
   }
 
+  // A pause applies to the child, and any other signal to the supervisor.
+  void signal_member(int index, int signal_number) {
+    const bool is_pause = signal_number == SIGSTOP || signal_number == SIGCONT;
+    if (const pid_t process_id = is_pause ? find_child_process(index) : process_ids_.at(index)) {
+      ::kill(process_id, signal_number);
+    }
+  }
+
+  // Returns the status of waitpid().
+  int wait_for_exit(int index) {
+    int status = 0;
+    ::waitpid(process_ids_.extract(index).mapped(), &status, 0);
+    return status;
+  }
+
+  // Afterwards no process of the member uses its directory.
   void kill_member(int index) {
     signal_member(index, SIGKILL);
-    ::waitpid(process_ids_.extract(index).mapped(), nullptr, 0);
+    wait_for_exit(index);
+    const FileDescriptor lock(
+        ::open(get_options(index).data_directory.c_str(), O_RDONLY | O_CLOEXEC));
+    ::flock(lock.get(), LOCK_EX);
   }
 
   void kill_all_members() {
@@ -139,8 +163,11 @@ class EtcdClusterTest : public LoopTest {
   }
 
   bool wait_until_paused(int index) {
-    return wait_until(
-        [&] { return ::waitpid(process_ids_.at(index), nullptr, WUNTRACED | WNOHANG) > 0; });
+    return wait_until([&] {
+      std::string status;
+      std::getline(std::ifstream(fmt::format("/proc/{}/stat", find_child_process(index))), status);
+      return status.find(") T ") != std::string::npos;
+    });
   }
 
   bool wait_until_logged(int index, const std::string& text) {

@@ -19,6 +19,9 @@ int main(int argument_count, char** arguments) {
     options.etcd_program = program;
     options.transfer_stall_timeout = std::chrono::seconds(10);
   }
-  spdlog::error("{}", twinblk::run_etcd_member(options));
-  return 1;
+  const twinblk::Status status = twinblk::run_etcd_member(options);
+  if (!status.is_ok()) {
+    spdlog::error("{}", status);
+  }
+  return status.is_ok() ? 0 : 1;
 }
