@@ -29,4 +29,4 @@ other copy first would not be safe: a copy that is not fenced yet could learn of
 ## Tests
 
 `DroppedTailTrimTest`, `MissedDropTest.NextLeaseOfHolderStoresItsUnreportedTrimPoint` and `RecoveryPlanTest.TrimPointOfSealedFragmentCountsIfItOpenedAfterLastDrop`.
-`MissedDropTest.LossOfTheOtherCopyNeedsNoOperator` has the last row as an expected failure, and checks the command.
+`MissedDropTest.LossOfTheOtherCopyIsRefusedUntilTheRiskIsAccepted` asserts the refusal of the last row, and checks the command.

@@ -1,7 +1,7 @@
 # Writes wait if only a drained host could mirror
 
 The documents already had this limit. The script is `k13_drained_last_mirror.py`. With three hosts, one
-drained and one dead, writes wait for `node undrain`. It is still open, because its fix breaks a promise
+drained and one dead, writes wait for `node undrain`. It is in the failure model, because its fix breaks a promise
 that protects data.
 
 ## The fix that was undone
@@ -31,5 +31,4 @@ Waiting loses nothing. The volume's `problem` now names `node undrain`, which en
 
 ## Tests
 
-`DrainedLastMirrorTest.HostStaysUnusedUntilUndrain` checks the promise, and `WriteCompletesWithoutUndrain` is
-an expected failure. `tests/simulation/drain_faults.cc` has no exemption again.
+`DrainedLastMirrorTest.HostStaysUnusedUntilUndrain` checks the promise and the wait. `tests/simulation/drain_faults.cc` has no exemption again.

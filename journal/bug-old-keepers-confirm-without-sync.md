@@ -23,7 +23,6 @@ quorum's state directories fail or stall, those nodes stop, and etcd is lost. No
 `ManagerThatIsCutOffFromTheOthersConfirmsACommand` failed without the exchange through etcd. `CommandIsNotConfirmedWithoutASync` is an expected
 failure. No manager can pass it together with the test of progress, since the keepers of both send the same messages.
 
-## Costs
+## Removal
 
-Commands take up to about 3 s until a write quorum of the keepers is upgraded. If a manager is unreachable meanwhile, a waiting command adds about two writes to etcd
-per second and old keeper.
+That fix and its tests were deleted with version 3 of the node protocol, which refuses such keepers, so the remaining case is gone too.

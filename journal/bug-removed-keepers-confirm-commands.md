@@ -3,12 +3,15 @@
 Found by a model while it designed [the joint consensus](bug-returning-keepers-hide-added-ones.md). An operator removes silent keepers, and the others
 confirm commands. etcd is then rolled back past the removal, and only the removed nodes run. They confirm commands too, and a restore keeps one branch.
 
-## Status
+## Fix
 
-Open; no fix is possible while a removal may replace a quorum. The returning nodes and etcd are in exactly the state that they would have
-without the removal, in which they must confirm commands, because only one rack is down. Without such a removal, the loss of a quorum would stop commands for good.
-A trial in which a removal did not replace a keeper's answer failed `AddedKeeperTest.TheyCountOnceALostKeeperIsRemoved`, and was dropped.
+A removal no longer stands in for a keeper's answer. Only `--accept-metadata-loss` does, and the failure model assumes that such a node
+does not return to a rolled-back etcd. Dropping the replacement altogether was tried: a lost quorum then stops commands for good.
+
+With the flag no rule can help. In one run storage1 and storage2 are stopped, etcd is copied, storage1 is removed, the others confirm a
+command and are destroyed with the hosts, and etcd returns to the copy. In the other, the same machines are destroyed right after the copy.
+etcd, storage1 and storage2 have identical bytes. The second run has lost one rack of keepers and must confirm commands; the first must not.
 
 ## Test
 
-`AddedKeeperTest.RemovedKeeperThatReturnsToARolledBackEtcdConfirmsNothing` is an expected failure.
+`AddedKeeperTest.RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum` replaces the expected failure.

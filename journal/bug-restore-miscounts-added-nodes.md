@@ -7,11 +7,15 @@ Two hosts joined on each branch, and no replica or backup listed those of the di
 
 [The count of a discarded branch's nodes](bug-restore-skips-added-nodes.md) is compared with all known nodes, including those that the branch never had.
 
-## Status
+## Fix
 
-Open; no fix was built. A node's record does not show when it joined, since a restart or a planned stop also changes its revision. Ignoring
-every changed record would make ordinary restores wait for nodes that do not exist. A fix needs the revision of the first registration in the record.
+A node's record has the revision of its first registration. For each discarded term, the restore counts only the nodes that joined
+before the branch, that a source shows in that term's history, that report from it, or that the operator names as lost.
+Ignoring every changed record instead would have made ordinary restores wait for nodes that do not exist.
+
+A transaction does not know its revision, and the manager's latest one is only a lower bound, which a branch could follow. So the
+field is zero in the first write, and each read replaces zero by the key's revision. Older records thus get an upper bound.
 
 ## Test
 
-`AddedNodeRestoreTest.NodeOfTheRestoredBranchHidesNoMissingNode` is an expected failure.
+`AddedNodeRestoreTest.NodeOfTheRestoredBranchHidesNoMissingNode` was an expected failure.

@@ -26,6 +26,8 @@ with a later epoch than the restored record, or on an added host, now counts. So
 
 Positions have a new field. A node that was added and removed on a branch without a source has to be named with `--lost-node`.
 
-## Still open
+## Epochs of two branches
 
-`AddedNodeRestoreTest.LaterEpochOfTheRestoredBranchHidesNoLostLog` shows the unnoticed lost log as an expected failure. No fix was built.
+That comparison of epochs was wrong, since each branch counts by itself. The record now has the revision that opened its last fragment,
+as [a node's](bug-restore-miscounts-added-nodes.md) has that of its registration. A fragment that opened after the branch refuses the
+volume unless all its hosts have their journals. `LaterEpochOfTheRestoredBranchHidesNoLostLog` was an expected failure.

@@ -194,6 +194,11 @@ void add_fleet_commands(Command root) {
       "Remove a lost node although data depends on it. If the other copy's disk was rolled back, "
       "acknowledged writes are lost",
       std::bind_front(&RemoveNodeRequest::set_accept_rollback_risk, request, true));
+  remove.add_flag_callback(
+      "--accept-metadata-loss",
+      "Form a quorum of the metadata replicas without this lost storage node. If it returns after "
+      "a rollback of etcd, confirmed commands and fences can be undone",
+      std::bind_front(&RemoveNodeRequest::set_accept_metadata_loss, request, true));
   add_abandon_command(group);
 }
 

@@ -19,6 +19,7 @@ constexpr std::uint64_t kMaxBackupBytes = kGiB;
 struct MetadataArguments {
   std::string path;
   std::vector<std::string> lost_nodes;
+  bool accept_metadata_loss = false;
 };
 
 // Only an earlier backup or an empty file, as from mktemp, may be replaced.
@@ -75,6 +76,7 @@ Result<RestoreMetadataResponse> call_bound_restore(const Invocation& invocation,
 
 Status restore_metadata(const Invocation& invocation, const MetadataArguments& arguments) {
   RestoreMetadataRequest request;
+  request.set_accept_metadata_loss(arguments.accept_metadata_loss);
   for (const std::string& name : arguments.lost_nodes) {
     RETURN_IF_ERROR(parse_api_name(name));
     request.add_lost_nodes(name);
@@ -124,6 +126,10 @@ void add_metadata_commands(Command root) {
   restore.add_text_list(
       {"--lost-node", "NODE", "Do not wait for this node, which is lost for good"},
       arguments->lost_nodes);
+  restore.add_flag("--accept-metadata-loss",
+                   "Required by --lost-node. What only those nodes know is discarded, which can "
+                   "undo confirmed commands and serve old data",
+                   arguments->accept_metadata_loss);
 }
 
 }  // namespace twinblk

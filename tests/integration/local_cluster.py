@@ -131,7 +131,9 @@ class LocalCluster:
         for name in names:
             pid = pids[name]
             assert pid is not None, f"{name} is not running"
-            os.kill(pid, signal_number)
+            # etcd is a child of its node's process, which leads the process group.
+            is_group = name.startswith("etcd") and signal_number != signal.SIGTERM
+            os.kill(-pid if is_group else pid, signal_number)
 
     def kill_nodes(self, names: Iterable[str]) -> None:
         """Sends SIGKILL and waits until the nodes have exited."""

@@ -104,7 +104,8 @@ def test_restore_keeps_volumes_if_an_unproven_restore_preceded_the_first_one(
     cluster.erase_data_directory("etcd0")
     cluster.start_node("etcd0")
     wait_until_rollback_is_reported(cluster)
-    cluster.run("metadata", "restore", *(f"--lost-node={name}" for name in absent_names))
+    cluster.run("metadata", "restore", "--accept-metadata-loss",
+                *(f"--lost-node={name}" for name in absent_names))
     volume = cluster.create_volume(MIB)
     # The restore waits for the returning nodes, which register only after it.
     with ThreadPoolExecutor() as executor:

@@ -33,10 +33,10 @@ def test_removal_of_lost_nodes_lets_restarted_last_replica_serve(
         cluster.run("node", "undrain", name)
 
     # The first removal cannot finish before the second has been accepted.
-    cluster.run("node", "remove", lost_nodes[0], "--accept-rollback-risk", "--timeout", "5s",
-                expected_exit_code=1)
+    flags = ["--accept-rollback-risk", "--accept-metadata-loss"]
+    cluster.run("node", "remove", lost_nodes[0], *flags, "--timeout", "5s", expected_exit_code=1)
     for name in reversed(lost_nodes):
-        cluster.run("node", "remove", name, "--accept-rollback-risk", "--timeout", "90s")
+        cluster.run("node", "remove", name, *flags, "--timeout", "90s")
 
     verify_bytes(volume.attach("host1").nbd_uri, data)
     cluster.wait_until_healthy()

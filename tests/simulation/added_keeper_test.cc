@@ -2,7 +2,6 @@
 
 #include "manager/store/records.h"
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -24,6 +23,7 @@ class AddedKeeperTest : public RestoreTest {
     admin::v1::RemoveNodeRequest request;
     request.set_name(name);
     request.set_accept_rollback_risk(true);
+    request.set_accept_metadata_loss(true);
     ASSERT_OK(get_status(call_manager(&Manager::remove_node, request)));
   }
 
@@ -192,13 +192,30 @@ TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
   ASSERT_OK(get_status(create_detached_volume("created", 5s)));
 }
 
-TEST_F(AddedKeeperTest, RemovedKeeperThatReturnsToARolledBackEtcdConfirmsNothing) {
+TEST_F(AddedKeeperTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum) {
   replace_keepers({"storage1", "storage2"});
-  remove_node("storage1");
+  admin::v1::RemoveNodeRequest removal;
+  removal.set_name("storage1");
+  removal.set_accept_rollback_risk(true);
+  EXPECT_THAT(std::string(call_manager(&Manager::remove_node, removal).get_status().get_message()),
+              testing::HasSubstr("--accept-metadata-loss"));
+  try_creation("first");
   run_only({"storage1", "storage2"}, etcd_snapshot);
-  expect_at_most("removed_keepers_confirm_commands",
-                 create_detached_volume("second", 5s).is_ok() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  try_creation("second");
+  EXPECT_THAT(confirmed_names, testing::ElementsAre("second"));
+  start_nodes(NodeType::kStorage);
+  start_nodes(NodeType::kHost);
+  ASSERT_OK(get_status(restore_backup()));
+  expect_confirmed_volumes();
+}
+
+TEST_F(AddedKeeperTest, LostNodeNeedsAcceptedMetadataLoss) {
+  admin::v1::RestoreMetadataRequest request;
+  request.add_lost_nodes("storage1");
+  const Status status = call_manager(&Manager::restore_metadata, request).get_status();
+  EXPECT_EQ(status.get_code(), ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(std::string(status.get_message()), testing::HasSubstr("--accept-metadata-loss"));
+  ASSERT_OK(get_status(show_volume("volume0")));
 }
 
 TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {

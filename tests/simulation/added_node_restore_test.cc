@@ -1,7 +1,6 @@
 // I22 when only nodes that joined on a discarded branch have the latest writes.
 
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -115,8 +114,7 @@ TEST_F(AddedNodeRestoreTest, NodeOfTheRestoredBranchHidesNoMissingNode) {
   simulator.run_for(3s);
   create_spare_volume("created");
   start_named_nodes({"host0", "host1", "host2", "host3"});
-  expect_at_most("restore_miscounts_added_nodes", restore_backup({"storage0"}).is_ok() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  expect_restore_to_wait("1 node(s) that joined", {"storage0"});
 }
 
 TEST_F(AddedNodeRestoreTest, FragmentFromBeforeTheBranchRefusesNoMovedVolume) {
@@ -155,9 +153,7 @@ TEST_F(AddedNodeRestoreTest, LaterEpochOfTheRestoredBranchHidesNoLostLog) {
   start_named_nodes({"storage0"});  // Its replica has the fragment on host2 and host3.
   const auto response = restore_backup({"host2", "host3"});
   ASSERT_OK(response.get_status());
-  expect_at_most("restore_misses_lost_log",
-                 std::ranges::count(response->refused_volumes(), "volume0") == 0 ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_THAT(response->refused_volumes(), testing::Contains("volume0"));
 }
 
 }  // namespace

@@ -108,6 +108,7 @@ TEST_F(ForeignStateTest, RestoreTakesNothingFromAForeignNode) {
   empty_etcd();
   api::RestoreMetadataRequest request;
   request.add_lost_nodes(node.name);
+  request.set_accept_metadata_loss(true);
   const Result<api::RestoreMetadataResponse> response = restore_metadata(request);
   ASSERT_OK(response.get_status());
   EXPECT_THAT(response->refused_volumes(), testing::IsEmpty());

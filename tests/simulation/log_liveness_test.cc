@@ -107,16 +107,11 @@ class DrainedLastMirrorTest : public ScriptedFixture {
 
 TEST_F(DrainedLastMirrorTest, HostStaysUnusedUntilUndrain) {
   ASSERT_FALSE(list_volume_hosts(read_record()).contains(drained_host));
+  ASSERT_FALSE(write.is_ready());
   admin::v1::UndrainNodeRequest request;
   request.set_name(drained_host);
   ASSERT_OK(get_status(run_operation(cluster->call_manager(&Manager::undrain_node, request, 20s))));
   ASSERT_OK(run_operation(std::move(write), 3s));
-}
-
-// It contradicts the previous test (journal/bug-k13-drained-last-mirror.md).
-TEST_F(DrainedLastMirrorTest, WriteCompletesWithoutUndrain) {
-  expect_at_most("k13_drained_last_mirror", write.is_ready() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LogLivenessTest, BacklogOnHungMirrorDeviceIsCopied) {

@@ -422,6 +422,7 @@ class LiftScenario : ModelCluster {
       for (std::size_t index = nodes.size() / 2; index < nodes.size(); ++index) {
         cluster.crash_node(*nodes[index], CrashMode::kProcessKill);
         restore_.add_lost_nodes(nodes[index]->name);
+        restore_.set_accept_metadata_loss(true);
       }
     });
     return {};

@@ -19,6 +19,7 @@ Result<api::RestoreMetadataResponse> RestoreOperator::restore_backup(
   api::RestoreMetadataRequest request;
   request.set_contents(backup);
   request.mutable_lost_nodes()->Add(lost_nodes.begin(), lost_nodes.end());
+  request.set_accept_metadata_loss(!lost_nodes.empty());
   return call_manager(&Manager::restore_metadata, request);
 }
 

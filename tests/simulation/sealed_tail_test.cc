@@ -382,16 +382,13 @@ TEST_F(MissedDropTest, NextLeaseOfHolderStoresItsUnreportedTrimPoint) {
   EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
 }
 
-TEST_F(MissedDropTest, LossOfTheOtherCopyNeedsNoOperator) {
+TEST_F(MissedDropTest, LossOfTheOtherCopyIsRefusedUntilTheRiskIsAccepted) {
   options.destage_delay = 1s;
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
   ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
-  const Status status = lose_holder_after_seal_and_attach();
-  ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kRefused) << status.get_message();
-  expect_at_most("refusal_count", status.is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_EQ(lose_holder_after_seal_and_attach().get_code(), ErrorCode::kRefused);
   remove_lost_host(*holder);
   simulator->run_for(5s);
   EXPECT_EQ(read_block(*mirror, 0), 1);

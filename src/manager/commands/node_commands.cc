@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "manager/commands/drain_progress.h"
+#include "manager/commands/storage_loss.h"
 #include "metadata/lease_transitions.h"
 
 namespace twinblk {
@@ -20,7 +21,7 @@ constexpr std::size_t kMaxListedVolumeCount = 5;
 
 constexpr const char* kKeeperWaitReason =
     "commands depend on its replica of the metadata until most other storage nodes have one; start "
-    "those that are down, or run `twinblk node remove` for the lost ones";
+    "those that are down, or run `twinblk node remove --accept-metadata-loss` for the lost ones";
 
 bool is_outgoing_keeper(MetadataCache& cache, const std::string& name) {
   return cache.get_replica_keepers().list_members().contains(name) &&
@@ -236,6 +237,11 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
     // A group whose last replica has restarted leaves a silent node only once that is removed.
     if (request.accept_rollback_risk()) {
       status = co_await write_node_flags(operation, *node, true, true);
+      CO_RETURN_IF_ERROR(status);
+    }
+    if (request.accept_metadata_loss()) {
+      CO_RETURN_IF_ERROR(check_bound_node(operation, *node));
+      status = co_await mark_absent_if_silent(context, node->name());
       CO_RETURN_IF_ERROR(status);
     }
     const auto progress = co_await measure_drain(operation.services, *node);

@@ -23,7 +23,8 @@ Future<Status> increment_abandon_count(RecordStore& records) {
   }
 }
 
-// Otherwise commands, this one included, could wait for its replica of the metadata.
+}  // namespace
+
 Future<Status> mark_absent_if_silent(ManagerContext& context, std::string name) {
   constexpr Duration kPingTimeout = std::chrono::seconds(1);
   Result<proto::NodeRecord> node =
@@ -39,8 +40,6 @@ Future<Status> mark_absent_if_silent(ManagerContext& context, std::string name) 
   }
   co_return node.get_status();
 }
-
-}  // namespace
 
 Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
     Operation& operation, const admin::v1::AbandonStorageRequest& request) {

@@ -420,6 +420,12 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
 
 Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_metadata(
     admin::v1::RestoreMetadataRequest request, Duration timeout) {
+  if (!request.lost_nodes().empty() && !request.accept_metadata_loss()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "--lost-node discards what only that node knows, which can undo confirmed "
+                         "commands and serve old data. Start the node, or add "
+                         "--accept-metadata-loss if it is lost for good");
+  }
   EventLoop& loop = context_.loop;
   Result<proto::MetadataSnapshot> backup = parse_backup(request.contents());
   CO_RETURN_IF_ERROR(backup);

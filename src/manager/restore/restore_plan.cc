@@ -84,6 +84,13 @@ class RestorePlanner {
     Revision branch_revision = 0;  // Where a discarded branch left the source, if that is known.
   };
 
+  // The nodes whose positions are in one term of a discarded branch.
+  struct DiscardedTerm {
+    const proto::MetadataPosition* position = nullptr;  // The one with the highest node_count.
+    Revision shared_end = 0;
+    std::set<std::string> node_names;
+  };
+
   KeeperConfiguration read_keepers() const {
     const auto entry = plan_.values.find(kKeepersKey);
     return {entry == plan_.values.end() ? std::nullopt : std::optional(entry->second),
@@ -111,7 +118,7 @@ class RestorePlanner {
         }
       }
       if (const std::optional<Revision> branch_revision = find_reported_branch(position)) {
-        record_discarded_branch(position, *branch_revision);
+        record_discarded_branch(shard.first, report, *branch_revision);
       }
       latest_revision_ = std::max(latest_revision_, position.latest_revision());
       if (position.term_revision() > history.revision) {
@@ -189,9 +196,33 @@ class RestorePlanner {
     return true;
   }
 
-  void record_discarded_branch(const proto::MetadataPosition& position, Revision branch_revision) {
-    has_discarded_branch_ = true;
-    min_node_count_ = std::max<std::size_t>(min_node_count_, position.node_count());
+  // The histories share every earlier revision. If the report's terms do not reach back to the
+  // branch, `branch_revision` is only a lower bound, which its entries can raise.
+  Revision find_shared_end(const proto::RestoreReportRequest& report,
+                           Revision branch_revision) const {
+    const auto& terms = report.position().terms().terms();
+    if (!terms.empty() &&
+        find_term_id(input_.source.history.terms, terms[0].first_revision()) == terms[0].id()) {
+      return branch_revision;
+    }
+    for (const proto::MetadataEntry& entry : report.recent_entries()) {
+      if (input_.source.contains_entry(entry)) {
+        branch_revision = std::max(branch_revision, entry.revision() + 1);
+      }
+    }
+    return branch_revision;
+  }
+
+  void record_discarded_branch(const std::string& node_name,
+                               const proto::RestoreReportRequest& report,
+                               Revision branch_revision) {
+    const proto::MetadataPosition& position = report.position();
+    DiscardedTerm& term = discarded_terms_[position.term_id()];
+    if (term.position == nullptr || position.node_count() > term.position->node_count()) {
+      term.position = &position;
+    }
+    term.shared_end = std::max(term.shared_end, find_shared_end(report, branch_revision));
+    term.node_names.insert(node_name);
     has_discarded_map_ |= position.map_revision() >= branch_revision;
   }
 
@@ -246,6 +277,7 @@ class RestorePlanner {
       record.clear_limit_iops();
       record.clear_update_command_id();
       record.clear_revision();
+      record.clear_last_fragment_revision();
       return record.SerializeAsString();
     };
     proto::VolumeRecord updated;
@@ -275,7 +307,7 @@ class RestorePlanner {
     const std::optional<Revision> reported_branch = find_reported_branch(report.position());
     const Revision branch_revision =
         reported_branch.value_or(plan_.history.find_branch_revision(report.position()));
-    record_discarded_branch(report.position(), branch_revision);
+    record_discarded_branch(node_name, report, branch_revision);
     // Otherwise the histories may have diverged before the position's term.
     const bool is_branch_known =
         reported_branch || branch_revision > report.position().term_revision();
@@ -406,7 +438,7 @@ class RestorePlanner {
   // Those of the plan, and those that joined on a discarded branch.
   std::vector<proto::NodeRecord> list_known_nodes() const {
     std::map<std::string, proto::NodeRecord> added_nodes;
-    for (const proto::NodeRecord& node : input_.discarded.nodes) {
+    for (const auto& [node, first_term_id] : input_.discarded.nodes) {
       if (!plan_.values.contains(make_node_key(node.name())) &&
           !added_nodes[node.name()].is_removed()) {
         added_nodes[node.name()] = node;
@@ -423,47 +455,58 @@ class RestorePlanner {
            report->second.position().cluster_id() == plan_.history.generation.cluster_id();
   }
 
-  // A discarded branch may have had nodes that no source lists.
-  Status check_node_count() const {
+  // The known hosts and storage nodes that had registered in the history of `term`. A lost node
+  // that no source lists is taken for one of them.
+  std::set<std::string> list_nodes_of_term(const DiscardedTerm& term) const {
+    const proto::MetadataPosition& position = *term.position;
     std::set<std::string> names = input_.lost_nodes;
-    for (const proto::NodeRecord& node : list_known_nodes()) {
-      if (node.role() != proto::NODE_ROLE_MANAGER) {
+    for (const proto::NodeRecord& node : list_snapshot_nodes(input_.source.snapshot)) {
+      if (node.role() != proto::NODE_ROLE_MANAGER && node.first_revision() < term.shared_end) {
+        names.insert(node.name());
+      } else {
+        names.erase(node.name());
+      }
+    }
+    for (const auto& [node, first_term_id] : input_.discarded.nodes) {
+      const std::uint64_t term_id = find_term_id(position.terms(), node.first_revision());
+      if (node.role() != proto::NODE_ROLE_MANAGER && node.first_revision() <= position.revision() &&
+          (term_id == first_term_id || term_id == 0)) {
         names.insert(node.name());
       }
     }
-    for (const auto& [shard, report] : input_.reports) {
-      names.insert(shard.first);
+    for (const DiscardedTerm& other : std::views::values(discarded_terms_)) {
+      if (!are_diverged_at(position, *other.position, position.revision())) {
+        names.insert(other.node_names.begin(), other.node_names.end());
+      }
     }
-    if (names.size() < min_node_count_) {
-      return make_error(ErrorCode::kTimeout,
-                        "{} node(s) that joined in a discarded history have not reported. Start "
-                        "them, or pass --lost-node for each one that is lost for good",
-                        min_node_count_ - names.size());
+    return names;
+  }
+
+  // A discarded branch may have had nodes that no source lists.
+  Status check_node_count() const {
+    for (const DiscardedTerm& term : std::views::values(discarded_terms_)) {
+      const std::size_t known_count = list_nodes_of_term(term).size();
+      if (known_count < term.position->node_count()) {
+        return make_error(ErrorCode::kTimeout,
+                          "{} node(s) that joined in a discarded history have not reported. Start "
+                          "them, or pass --lost-node for each one that is lost for good",
+                          term.position->node_count() - known_count);
+      }
     }
     return {};
   }
 
-  // True if the selected history cannot have had one of the discarded record's fragments. Any other
-  // fragment may precede the branch, and have been destaged since.
-  bool has_unknown_fragment(const proto::VolumeRecord& volume) const {
-    const auto own = find_record<proto::VolumeRecord>(plan_.values, make_volume_key(volume.id()));
-    const auto is_on_added_host = [this](const proto::Copy& copy) {
-      return !plan_.values.contains(make_node_key(copy.host()));
-    };
-    return own && std::ranges::any_of(volume.fragments(), [&](const proto::Fragment& fragment) {
-             return fragment.epoch() > own->epoch() ||
-                    std::ranges::any_of(fragment.copies(), is_on_added_host);
-           });
-  }
-
-  // A host that has its journal reports such a record itself.
+  // The selected history cannot have a fragment that opened on another branch, whatever their
+  // epochs are. Only the journals of all its hosts show whether it was used.
   void refuse_lost_logs() {
     for (const proto::VolumeRecord& volume : input_.discarded.volumes) {
-      if (has_unknown_fragment(volume) &&
-          std::ranges::none_of(list_volume_hosts(volume),
-                               std::bind_front(&RestorePlanner::has_journal, this))) {
+      std::set<std::string> hosts = list_volume_hosts(volume);
+      std::erase_if(hosts, std::bind_front(&RestorePlanner::has_journal, this));
+      if (!hosts.empty()) {
         causes_.emplace(make_volume_key(volume.id()),
-                        "a discarded history has its log on hosts that are lost");
+                        fmt::format("a discarded history has its log on hosts that are lost or "
+                                    "lack their state directories: {}",
+                                    fmt::join(hosts, ", ")));
       }
     }
   }
@@ -536,7 +579,7 @@ class RestorePlanner {
           *names.begin());
     }
     // A discarded branch may have moved data too.
-    is_map_outdated_ |= has_every_write && has_discarded_branch_;
+    is_map_outdated_ |= has_every_write && !discarded_terms_.empty();
   }
 
   void compare_log_epochs() {
@@ -672,7 +715,7 @@ class RestorePlanner {
       return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
     }
     if (!general_cause_.empty() || is_map_outdated_) {
-      if (general_cause_.empty() && has_discarded_branch_) {
+      if (general_cause_.empty() && !discarded_terms_.empty()) {
         add_unlisted_shards(map);
       }
       placement::mark_map_unproven(map);
@@ -818,8 +861,7 @@ class RestorePlanner {
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
   bool is_map_outdated_ = false;
-  bool has_discarded_branch_ = false;
-  std::size_t min_node_count_ = 0;            // The highest node_count of a discarded branch.
+  std::map<std::uint64_t, DiscardedTerm> discarded_terms_;  // By id.
   bool has_discarded_map_ = false;            // A discarded branch has changed the placement map.
   std::set<std::string> lost_storage_names_;  // Of the nodes that are lost or lack their journals.
 };

@@ -68,16 +68,6 @@ RestoreSource make_source(proto::MetadataSnapshot snapshot, MetadataHistory hist
   return {std::move(snapshot), std::move(history), std::move(keepers), is_etcd, command_revision};
 }
 
-// Zero if `terms` does not reach back to `revision`.
-std::uint64_t find_term_id(const proto::TermList& terms, Revision revision) {
-  for (const proto::TermList::Term& term : std::views::reverse(terms.terms())) {
-    if (term.first_revision() <= revision) {
-      return term.id();
-    }
-  }
-  return 0;
-}
-
 Revision find_branch_revision(const MetadataHistory& first, const MetadataHistory& second) {
   return std::min(find_end_of_common_terms(first, second), find_end_of_common_terms(second, first));
 }
@@ -119,10 +109,20 @@ std::vector<proto::NodeRecord> list_snapshot_nodes(const proto::MetadataSnapshot
   for (const proto::MetadataEntry& entry : snapshot.entries()) {
     if (proto::NodeRecord node;
         entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value())) {
+      resolve_own_revision(node, entry.revision());
       nodes.push_back(std::move(node));
     }
   }
   return nodes;
+}
+
+std::uint64_t find_term_id(const proto::TermList& terms, Revision revision) {
+  for (const proto::TermList::Term& term : std::views::reverse(terms.terms())) {
+    if (term.first_revision() <= revision) {
+      return term.id();
+    }
+  }
+  return 0;
 }
 
 bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
@@ -410,10 +410,15 @@ DiscardedRecords RestoreSources::list_discarded_records(const RestoreSource& sou
       }
       if (proto::NodeRecord node;
           entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value())) {
-        records.nodes.push_back(std::move(node));
+        resolve_own_revision(node, entry.revision());
+        const std::uint64_t term_id = find_term_id(other.history.terms, node.first_revision());
+        records.nodes.push_back({std::move(node), term_id});
       } else if (proto::VolumeRecord volume; entry.key().starts_with(kVolumeKeyPrefix) &&
                                              volume.ParseFromString(entry.value())) {
-        records.volumes.push_back(std::move(volume));
+        resolve_own_revision(volume, entry.revision());
+        if (!volume.fragments().empty() && volume.last_fragment_revision() >= branch_revision) {
+          records.volumes.push_back(std::move(volume));
+        }
       }
     }
   }

@@ -44,8 +44,13 @@ struct RestoreSource {
 
 // What other sources have stored since they left the selected one. A key may occur repeatedly.
 struct DiscardedRecords {
-  std::vector<proto::NodeRecord> nodes;
-  std::vector<proto::VolumeRecord> volumes;
+  struct Node {
+    proto::NodeRecord record;
+    std::uint64_t first_term_id = 0;  // The source's term at record.first_revision().
+  };
+
+  std::vector<Node> nodes;
+  std::vector<proto::VolumeRecord> volumes;  // Only those with a fragment that opened since.
 };
 
 // What the nodes know now or, as the restore_id of a refusal, what they knew before it.
@@ -57,6 +62,8 @@ inline bool is_reporting_node(const proto::NodeRecord& node) {
   return !node.is_removed() && node.role() != proto::NODE_ROLE_MANAGER;
 }
 
+// Zero if `terms` does not reach back to `revision`.
+std::uint64_t find_term_id(const proto::TermList& terms, Revision revision);
 // True if the positions' terms show that their histories differ at `revision`.
 bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
                      Revision revision);

@@ -51,6 +51,19 @@ Endpoint get_volume_endpoint(const proto::NodeRecord& host, const proto::VolumeR
 // True once every shard has registered.
 bool is_fully_registered(const proto::NodeRecord& node);
 
+// A transaction does not know its own revision, so it stores zero in the fields that name it. This
+// replaces those zeroes in a record that etcd stored at `revision`; its next write keeps the
+// values.
+template <typename Record>
+void resolve_own_revision(Record& record, Revision revision) {
+  if constexpr (std::is_same_v<Record, proto::NodeRecord>) {
+    record.set_first_revision(record.first_revision() != 0 ? record.first_revision() : revision);
+  } else if constexpr (std::is_same_v<Record, proto::VolumeRecord>) {
+    record.set_last_fragment_revision(
+        record.last_fragment_revision() != 0 ? record.last_fragment_revision() : revision);
+  }
+}
+
 // A missing key gives an empty record with revision zero.
 template <typename Record>
 Result<Record> parse_record(const KeyValue& entry) {
@@ -75,6 +88,7 @@ Result<Record> parse_record(const KeyValue& entry) {
                       kRecordFormatVersion);
   }
   record.set_revision(entry.revision);
+  resolve_own_revision(record, entry.revision);
   return record;
 }
 

@@ -109,7 +109,7 @@ KeeperConfiguration::KeeperConfiguration(const std::optional<std::string>& store
   for (const proto::NodeRecord& node : nodes) {
     if (recipients_.contains(node.name())) {
       selected_[node.name()] = node.rack();
-    } else if (node.is_removed() || node.is_absent()) {
+    } else if (node.is_absent()) {
       lost_names_.insert(node.name());
     }
   }

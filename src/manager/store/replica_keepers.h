@@ -74,7 +74,7 @@ class KeeperConfiguration {
   std::vector<KeeperSet> sets_;
   KeeperSet selected_;
   std::set<std::string> recipients_;
-  std::set<std::string> lost_names_;  // Removed or absent.
+  std::set<std::string> lost_names_;  // Those that are is_absent.
   bool is_stored_ = false;
 };
 
