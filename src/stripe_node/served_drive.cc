@@ -116,6 +116,7 @@ void ServedDrive::fill_status(proto::DriveStatus& status) const {
     for (const UnitDescriptor& unit : store_->list_group_units(group_id, {}, 1)) {
       report.set_stored_bytes(store_->get_group_summaries().at(group_id).stored_bytes);
       report.set_unit_index(unit.unit_index);
+      report.set_unit_digest(store_->get_group_summaries().at(group_id).digest);
     }
   }
 }

@@ -23,7 +23,6 @@ class ControlLoop {
 
   SuspensionMonitor& get_monitor() { return monitor_; }
   const std::optional<proto::ClusterSpace>& get_space() const { return space_.get_space(); }
-  const std::vector<ServerPoll>& get_latest_polls() const { return polls_; }
 
  private:
   Future<> run_rounds();

@@ -97,6 +97,7 @@ std::uint64_t compute_groups_digest(const proto::DriveStatus& drive) {
   std::uint64_t digest = drive.id() ^ drive.session_id();
   for (proto::GroupStatus group : drive.groups()) {
     group.set_stored_bytes(std::bit_width(group.stored_bytes()));
+    group.clear_unit_digest();
     digest += compute_entry_hash(group);
   }
   return digest | 1;

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/probe.h"
 #include "proto/control.pb.h"
 #include "rpc/rpc_server.h"
 #include "stripe_placement/control_loop.h"
@@ -20,7 +21,8 @@ using Member = proto::GroupMember;
 constexpr Duration kReportTimeout = 500ms;
 // A server that misses it counts as destroyed, if the operator says so too.
 constexpr Duration kLossPollTimeout = 2s;
-constexpr int kMaxReportAttemptCount = 2;
+// Two rounds of the repair service: one lists the unit, and the next reports it.
+constexpr Duration kComparisonDelay = 1200ms;
 
 std::string describe_drive_state(const DriveView& drive) {
   if (drive.is_removed()) {
@@ -83,31 +85,15 @@ class ActiveController final : public GroupController {
            !get_table().list_unit_groups(kReplicatedCode).empty();
   }
 
+  // A member that a writer has skipped reports its missing unit only after its next comparison.
   Future<RedundancyReport> check_redundancy() override {
-    Status status;
-    std::vector<ServerPoll> servers;
-    // A table that changes during the poll makes some members look behind.
-    for (int attempt = 0; attempt < kMaxReportAttemptCount; ++attempt) {
-      const TimePoint start_time = loop_.get_time();
-      status = co_await limit_duration(loop_, kReportTimeout, store_.read_current_table());
-      const Revision revision = store_.get_revision();
-      servers = co_await poll_all_servers(kReportTimeout);
-      if (store_.get_revision() == revision || loop_.get_time() >= start_time + kReportTimeout) {
-        break;
-      }
+    Assessment assessment = co_await assess_fleet();
+    if (assessment.is_provisional) {
+      COUNT_PROBE("stripe_placement.health_confirmed");
+      co_await loop_.sleep_for(kComparisonDelay);
+      assessment = co_await assess_fleet();
     }
-    if (status.get_code() == ErrorCode::kFailedPrecondition) {
-      RedundancyReport refusal;
-      refusal.problems.emplace_back(status.get_message());
-      co_return refusal;
-    }
-    RedundancyReport report = assess_groups(
-        get_table(), FleetView(get_table(), servers, /*includes_new_drives=*/true), servers);
-    if (!status.is_ok()) {
-      report.level = std::max(report.level, RedundancyLevel::kDegraded);
-      report.problems.push_back(fmt::format("cannot read the group table: {}", status));
-    }
-    co_return report;
+    co_return std::move(assessment.report);
   }
 
   Future<Result<std::uint32_t>> reset_destroyed_groups(GroupLoss loss) override {
@@ -209,23 +195,49 @@ class ActiveController final : public GroupController {
   }
 
  private:
+  struct Assessment {
+    RedundancyReport report;
+    bool is_provisional = false;  // The level is kOk, but some members store different stripes.
+  };
+
+  Future<Assessment> assess_fleet() {
+    const Status status =
+        co_await limit_duration(loop_, kReportTimeout, store_.read_current_table());
+    Assessment assessment;
+    RedundancyReport& report = assessment.report;
+    if (status.get_code() == ErrorCode::kFailedPrecondition) {
+      report.problems.emplace_back(status.get_message());
+      co_return assessment;
+    }
+    const std::vector<ServerPoll> servers = co_await poll_all_servers(kReportTimeout);
+    const FleetView view(get_table(), servers, /*includes_new_drives=*/true);
+    report = assess_groups(get_table(), view, servers);
+    if (!status.is_ok()) {
+      report.level = std::max(report.level, RedundancyLevel::kDegraded);
+      report.problems.push_back(fmt::format("cannot read the group table: {}", status));
+    }
+    assessment.is_provisional =
+        report.level == RedundancyLevel::kOk && has_differing_members(get_table(), view);
+    co_return assessment;
+  }
+
   // Changes that change nothing yet.
   TableChanges make_changes() const { return {.usual_code = get_table().get_usual_code()}; }
 
   Future<std::vector<ServerPoll>> poll_all_servers(Duration timeout) {
     return poll_servers(rpc_client_, list_servers(get_inventory_().storage_nodes, get_table()),
-                        control_loop_.get_latest_polls(), timeout);
+                        /*previous_polls=*/{}, timeout);
   }
 
   Future<Result<Message<proto::GroupTableUpdate>>> serve_table(proto::GetGroupTableRequest request) {
+    Status status;
     // The control loop keeps the table current for the other requests.
     if (request.is_linearizable() || request.known_version() > get_table().get_version() ||
         request.page_version() > get_table().get_version()) {
-      const Status status = co_await store_.read_current_table();
-      if (!status.is_ok()) {
-        co_return make_error(ErrorCode::kUnavailable, "cannot read the group table: {}", status);
-      }
-    } else if (const Status& status = store_.get_read_status(); !status.is_ok()) {
+      status = co_await store_.read_current_table();
+    }
+    status = status.is_ok() ? store_.check_completeness() : status;
+    if (!status.is_ok()) {
       co_return make_error(ErrorCode::kUnavailable, "cannot read the group table: {}", status);
     }
     Message<proto::GroupTableUpdate> response{get_table().make_update(request)};

@@ -182,6 +182,18 @@ void add_load(const FleetView& view, RedundancyReport& report) {
 
 }  // namespace
 
+bool has_differing_members(const GroupTable& table, const FleetView& view) {
+  return std::ranges::any_of(table.get_groups(), [&](const auto& entry) {
+    std::set<std::uint64_t> digests;
+    for (const Member& member : entry.second.members()) {
+      if (is_active_member(member)) {
+        digests.insert(view.get_drive(member.drive_id()).get_group_status(entry.second).unit_digest());
+      }
+    }
+    return digests.size() > 1;
+  });
+}
+
 bool is_unreadable_group(const Group& group, const FleetView& view) {
   return group.kind() == Group::ROOTS ? count_serving_root_replicas(group, view) == 0
                                       : count_reachable_units(group, view) < group.data_count();

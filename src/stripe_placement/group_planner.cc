@@ -148,6 +148,15 @@ class GroupPlanner {
     if (!may_change_group(group)) {
       return;
     }
+    if (std::ranges::all_of(group.members(), [&](const Member& member) {
+          return member.state() != Member::IN_SYNC ||
+                 view_.get_drive(member.drive_id()).record.is_abandoned();
+        })) {
+      // The new members have no roots, and a volume without a root is refused (B5).
+      COUNT_PROBE("stripe_placement.root_group_emptied");
+      create_group(roots, [&](const DriveView& drive) { return find_member(group, drive.get_id()) == nullptr; }, group.id());
+      return;
+    }
     const std::vector<std::uint64_t> misplaced_ids = list_misplaced_drives(group, view_);
     const auto observe_drive = [&](DriveId drive_id) {
       RootMemberObservation observation =
@@ -231,15 +240,16 @@ class GroupPlanner {
                                                   : get_code(group).get_unit_count());
   }
 
-  // Returns false if the candidates that pass the filter cannot hold a group.
-  bool create_group(GroupClass& group_class, DriveFilter is_acceptable) {
+  // Returns false if the candidates that pass the filter cannot hold a group. A `group_id` of zero
+  // gives a random one.
+  bool create_group(GroupClass& group_class, DriveFilter is_acceptable, std::uint64_t group_id = 0) {
     const std::vector<const DriveView*> drives =
         group_class.selector.find_group_drives(group_class.code, is_acceptable);
     if (drives.empty()) {
       return false;
     }
     Group group;
-    group.set_id(generate_random_() | 1);
+    group.set_id(group_id != 0 ? group_id : generate_random_() | 1);
     group.set_kind(Group::UNITS);
     group.set_data_count(group_class.code.data_count);
     group.set_parity_count(group_class.code.parity_count);

@@ -127,6 +127,11 @@ std::vector<Transaction> build_transactions(const GroupTable& table, TableChange
 
 }  // namespace
 
+Status TableStore::check_completeness() const {
+  RETURN_IF_ERROR(read_status_);
+  return needs_snapshot_ ? Status(ErrorCode::kUnavailable, "it is being loaded") : Status();
+}
+
 Status TableStore::check_revision(Revision revision) const {
   if (revision != revision_ || needs_snapshot_) {
     return make_error(ErrorCode::kConflict, "the group table has changed since revision={}",
@@ -190,7 +195,10 @@ Future<Status> TableStore::follow_changes(Revision revision) {
       break;
     }
     needs_snapshot_ = false;
-    watch_revision_ = std::max(watch_revision_, changes->revision);
+    if (changes->revision <= watch_revision_) {
+      break;
+    }
+    watch_revision_ = changes->revision;
   }
   if (needs_snapshot_ || revision_ < revision) {
     COUNT_PROBE("stripe_placement.table_reloaded");

@@ -57,8 +57,9 @@ class TableStore {
 
   // References into it are valid until the next suspension.
   const GroupTable& get_table() const { return table_; }
-  // The result of the latest read.
-  const Status& get_read_status() const { return read_status_; }
+  // Fails if the latest read did, or if the table may lack a change below its version. A copy that
+  // was updated from such a table would never receive that change.
+  Status check_completeness() const;
   // Of the version key.
   Revision get_revision() const { return revision_; }
   // Fails with kConflict unless the table is that of `revision`.

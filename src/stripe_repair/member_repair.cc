@@ -260,7 +260,10 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   for (const auto& [id, entry] : entries_) {
     const Duration age = now - entry.discovery_time;
     if (entry.stage == Stage::kFound) {
-      has_unchecked_entry |= entry.is_overdue;
+      // The check for an exclusion can take long, and the stripe may be committed meanwhile.
+      has_unchecked_entry |= entry.is_overdue ||
+                             (age >= kArrivalTimeout && compute_margin(entry.unit) >= 0 &&
+                              !context_.drive.find_unit(id) && !context_.drive.was_recently_deleted(id));
     } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
       ++missing_count;
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
