@@ -66,6 +66,8 @@ class GroupDirectory {
   // DriveStatus.available_bytes, as a manager last reported it.
   virtual std::uint64_t get_available_bytes(DriveId drive_id) const = 0;
   virtual ClusterSpace get_space() const = 0;
+  // Takes what a drive has just stated, so that the share falls without waiting for a manager (B8).
+  virtual void record_available_bytes(DriveId /*drive_id*/, std::uint64_t /*available_bytes*/) {}
 };
 
 }  // namespace twinblk::stripe

@@ -260,6 +260,7 @@ void WriteAttempt::record_acknowledgement(const UnitHolder& member,
   history.acknowledgement_time = now;
   history.write_latency = latest_latency_;
   history.available_bytes = response.available_bytes();
+  client_.groups.record_available_bytes(member.drive_id, response.available_bytes());
   client_.drives.record_success(member.drive_id);
   if (!has_ended_) {
     client_.congestion.record_response({history.congestion_index, qos::Congestion::decode(response),

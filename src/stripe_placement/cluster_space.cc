@@ -101,8 +101,9 @@ void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
   }
   const double capacity_bytes = std::max(capacity.compute_guest_bytes(usual_code), 1.0);
   const double fill = 1 - available.compute_guest_bytes(usual_code) / capacity_bytes;
-  space.set_garbage_allowance(std::lerp(kMaxGarbageAllowance, kMinGarbageAllowance,
-                                        std::clamp((fill - kLowFill) / (kHighFill - kLowFill), 0.0, 1.0)));
+  space.set_garbage_allowance(
+      std::lerp(kMaxGarbageAllowance, kMinGarbageAllowance,
+                std::clamp((fill - kLowFill) / (kHighFill - kLowFill), 0.0, 1.0)));
   // What is admitted now may have to be replicated, in small stripes or during an outage.
   const double replicated_capacity_bytes = capacity.compute_guest_bytes(kReplicatedCode);
   const double margin_bytes = kMarginFraction * replicated_capacity_bytes +
@@ -110,9 +111,11 @@ void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
                                        kMaxVolumeMarginFraction * replicated_capacity_bytes);
   const double free_bytes = std::min(available.compute_guest_bytes(kReplicatedCode),
                                      available.compute_guest_bytes(usual_code));
+  const double host_fraction =
+      kShareFraction / static_cast<double>(std::max<std::size_t>(host_count, 1));
   space.set_host_share_bytes(
-      static_cast<std::uint64_t>(kShareFraction * std::max(free_bytes - margin_bytes, 0.0) /
-                                 static_cast<double>(std::max<std::size_t>(host_count, 1))));
+      static_cast<std::uint64_t>(host_fraction * std::max(free_bytes - margin_bytes, 0.0)));
+  space.set_share_per_available_byte(host_fraction / kReplicatedCode.get_unit_count());
   space_ = std::move(space);
 }
 

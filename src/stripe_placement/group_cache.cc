@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "stripe_placement/group_table.h"
+#include "stripe_placement/space_estimate.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -24,7 +25,6 @@ constexpr Duration kRefreshDelayPerDrive = 200us;
 constexpr Duration kSpaceDelayPerDrive = 4ms;
 constexpr Duration kSlowReportInterval = 200ms;
 constexpr int kMaxPageCount = 1024;
-constexpr std::uint64_t kUnreportedShareBytes = std::uint64_t{1} << 50;
 
 class PolledGroupCache final : public GroupCache {
  public:
@@ -94,13 +94,16 @@ class PolledGroupCache final : public GroupCache {
   }
   // An unreported drive counts as empty. If it is not, it refuses the write.
   std::uint64_t get_available_bytes(DriveId drive_id) const override {
-    if (const auto entry = available_bytes_.find(drive_id); entry != available_bytes_.end()) {
-      return entry->second;
-    }
     const proto::Drive* drive = find_drive(drive_id);
-    return drive != nullptr ? drive->size_bytes() : 0;
+    return space_.find_reported_bytes(drive_id).value_or(drive != nullptr ? drive->size_bytes()
+                                                                          : 0);
   }
-  ClusterSpace get_space() const override { return space_; }
+  ClusterSpace get_space() const override { return space_.get_space(); }
+  void record_available_bytes(DriveId drive_id, std::uint64_t available_bytes) override {
+    if (space_.record_observation(drive_id, available_bytes, loop_.get_time())) {
+      changed_.notify_all();
+    }
+  }
   const GroupTable& get_table() const override { return table_; }
 
  private:
@@ -160,8 +163,9 @@ class PolledGroupCache final : public GroupCache {
       const Result<Update> page = co_await call;
       CO_RETURN_IF_ERROR(page);
       // Another manager answered, or the table was rebuilt.
-      if (page_count > 0 && (page->header().version() < update.header().version() ||
-                             page->header().rebuild_version() != update.header().rebuild_version())) {
+      if (page_count > 0 &&
+          (page->header().version() < update.header().version() ||
+           page->header().rebuild_version() != update.header().rebuild_version())) {
         break;
       }
       update.clear_header();
@@ -191,18 +195,10 @@ class PolledGroupCache final : public GroupCache {
 
   // Returns true if the share changed.
   bool install_space(const proto::ClusterSpace& space) {
-    if (space.drive_ids_size() > 0 && space.drive_ids_size() == space.available_bytes_size()) {
-      available_bytes_.clear();
-      for (int index = 0; index < space.drive_ids_size(); ++index) {
-        available_bytes_[DriveId{space.drive_ids(index)}] = space.available_bytes(index);
-      }
+    if (space.drive_ids_size() > 0) {
       next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * count_drives();
     }
-    if (space.garbage_allowance() >= 0 && space.garbage_allowance() <= 1) {
-      space_.garbage_allowance = space.garbage_allowance();
-    }
-    return std::exchange(space_.host_share_bytes, space.host_share_bytes()) !=
-           space.host_share_bytes();
+    return space_.apply_report(space, loop_.get_time());
   }
 
   Future<> send_slow_reports() {
@@ -210,7 +206,8 @@ class PolledGroupCache final : public GroupCache {
       proto::ReportSlowDrivesRequest request;
       request.mutable_drive_ids()->Add(slow_drive_ids_.begin(), slow_drive_ids_.end());
       slow_drive_ids_.clear();
-      static_cast<void>(co_await manager_client_.call<proto::EmptyResponse>(request, kFetchTimeout));
+      static_cast<void>(
+          co_await manager_client_.call<proto::EmptyResponse>(request, kFetchTimeout));
       co_await loop_.sleep_for(kSlowReportInterval);
     }
   }
@@ -219,8 +216,7 @@ class PolledGroupCache final : public GroupCache {
   RpcClient& rpc_client_;
   ManagerClient& manager_client_;
   GroupTable table_;
-  ClusterSpace space_{.host_share_bytes = kUnreportedShareBytes};
-  absl::flat_hash_map<DriveId, std::uint64_t> available_bytes_;
+  SpaceEstimate space_;
   TimePoint next_space_time_ = TimePoint::min();
   std::set<std::uint64_t> slow_drive_ids_;
   bool is_refresh_requested_ = false;

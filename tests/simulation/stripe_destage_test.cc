@@ -212,12 +212,18 @@ TEST_F(StripeDestageTest, DetachCollectsTheGarbage) {
   EXPECT_EQ(check.pending_bytes(), 0);
 }
 
+// The parameter is true if the managers are down while the cluster fills.
+class FullStripeClusterTest : public StripeDestageTest, public testing::WithParamInterface<bool> {};
+
 // B8, with a write that waits in front of the discard.
-TEST_F(StripeDestageTest, FullClusterStopsAdmissionAndIsEmptiedByDiscards) {
+TEST_P(FullStripeClusterTest, StopsAdmissionAndIsEmptiedByDiscards) {
   options.storage_count = 3;
   options.destage_delay = 1s;
   volume_size_bytes = 256 * kMiB;
   start_cluster();
+  for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->set_paused(*manager, GetParam());
+  }
   std::uint64_t end_block = 0;
   Future<Status> write;
   for (; end_block * kBlockSize < volume_size_bytes; end_block += 64) {
@@ -229,6 +235,9 @@ TEST_F(StripeDestageTest, FullClusterStopsAdmissionAndIsEmptiedByDiscards) {
   }
   ASSERT_FALSE(write.is_ready());
   EXPECT_GT(end_block * kBlockSize, options.storage_size_bytes / 3);
+  for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->set_paused(*manager, false);
+  }
   // Everything that was admitted still fits.
   ASSERT_OK(run_operation(destage_volume()));
 
@@ -243,6 +252,8 @@ TEST_F(StripeDestageTest, FullClusterStopsAdmissionAndIsEmptiedByDiscards) {
   EXPECT_EQ(read_block(*owner, end_block), 1);
   EXPECT_TRUE(check_volume().is_consistent());
 }
+
+INSTANTIATE_TEST_SUITE_P(Managers, FullStripeClusterTest, testing::Bool());
 
 }  // namespace
 }  // namespace twinblk
