@@ -65,12 +65,22 @@ class ExportListener final : public Listener {
   }
 
  private:
+  // systemd resets the owner of a RuntimeDirectory and its files when any unit that has it starts.
+  Status restore_group() const {
+    struct stat file_status{};
+    if (!group_ || ::stat(path_.c_str(), &file_status) != 0 || file_status.st_gid == *group_) {
+      return {};
+    }
+    RETURN_IF_ERROR(create_socket_directory(path_.parent_path(), group_));
+    return share_with_group(path_, group_, 0660);
+  }
+
   Future<> restore_removed_path() {
     for (std::uint64_t failure_count = 0;;) {
       co_await loop_.sleep_for(kPathCheckInterval);
-      const Status status = !listener_ || is_missing(path_) ? bind_path() : Status();
+      const Status status = !listener_ || is_missing(path_) ? bind_path() : restore_group();
       if (!status.is_ok() && std::has_single_bit(++failure_count)) {
-        spdlog::error("an export's socket was removed: {}", status);
+        spdlog::error("an export's socket is unreachable: {}", status);
       }
     }
   }

@@ -15,6 +15,7 @@ Status create_socket_directory(const std::filesystem::path& directory, std::opti
 
 // Like listen_on_unix_socket(), but the members of `group` may connect. If the socket or its
 // directory is removed, it creates them again within a second, and open connections stay open.
+// It restores a changed group in the same way.
 Result<std::unique_ptr<Listener>> listen_on_export_socket(UringEventLoop& loop,
                                                           const std::filesystem::path& path,
                                                           std::optional<gid_t> group,

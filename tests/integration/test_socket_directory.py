@@ -33,3 +33,10 @@ def test_group_reaches_the_socket_also_after_its_directories_are_removed(
         wait_until(can_group_connect, "the socket is created again")
         guest.pwrite(b"data", 0)
     verify_bytes(volume.nbd_uri, b"data")
+
+    if os.geteuid() == 0:
+        # As systemd does for a RuntimeDirectory when another role starts.
+        for entry in (path.parent, path):
+            os.chown(entry, -1, os.getgid() + 1)
+        wait_until(lambda: path.parent.stat().st_gid == path.stat().st_gid == os.getgid(),
+                   "the group is restored")
