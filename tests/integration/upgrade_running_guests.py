@@ -96,6 +96,9 @@ def upgrade_cluster(cluster: LocalCluster, new_binary: Path, arguments: argparse
                 guests[-1].boot(host)
                 guests[-1].source.run_command(START_COLD_READER)
 
+        paused_guests = guests if arguments.pause_guests else []
+        for guest in paused_guests:
+            guest.source.execute_qmp("stop")
         start_time = time.monotonic()
         for step in arguments.steps:
             print(f"{time.monotonic() - start_time:5.1f} s: {step}", flush=True)
@@ -104,6 +107,8 @@ def upgrade_cluster(cluster: LocalCluster, new_binary: Path, arguments: argparse
         local_cluster.BINARY = new_binary
         cluster.wait_until_healthy()
         print(f"{time.monotonic() - start_time:5.1f} s: health is ok", flush=True)
+        for guest in paused_guests:
+            guest.source.execute_qmp("cont")
         verify_guests(guests, arguments.allow_pause)
         for guest in guests:
             guest.volume.destage()
@@ -121,6 +126,8 @@ def main() -> None:
                         help="the time after each node's step (default: %(default)s)")
     parser.add_argument("--allow-pause", action="store_true",
                         help="resume NBD guests, which QEMU pauses after an outage of 60 s")
+    parser.add_argument("--pause-guests", action="store_true",
+                        help="pause the guests, so that the old holders outlive the upgrade")
     arguments = parser.parse_args()
     new_binary = local_cluster.BINARY
     local_cluster.BINARY = arguments.old_binary.resolve()
