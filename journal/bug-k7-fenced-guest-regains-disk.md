@@ -26,7 +26,7 @@ the two boots saw no adapter. A tester found that such a boot erased the recorde
 
 Replacing all adapters at once changes the socket paths. The DMI product UUID would survive that, but only root can read it.
 
-## Exports of 0.1.0 have no fix
+## Exports of 0.1.0
 
 Take two histories under 0.1.0 that end with volume V attached to host H.
 
@@ -38,3 +38,7 @@ the bytes that the surviving guest sends are equal in both. The upgrade must ser
 disks and paths, so it serves A in the second. The process's start time does not help: 0.1.0 stored no time of attachment, and A
 may have been saved and resumed. `test_upgrade.py` requires the very path whose absence the expected failure
 `test_guest_fenced_by_first_release_reaches_no_export` asks for. A detach or a migration ends that path for good.
+
+The two histories need different answers only while B must keep its disk. That requirement was dropped: such an export now has the paths of a later one,
+which neither guest knows, and the operator starts B with those that `volume attach` prints. For the same reason a new boot without a network adapter counts as another
+machine. Its VMs have ended with the reboot, so the cost is an update of their definitions.

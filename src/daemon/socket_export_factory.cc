@@ -36,30 +36,25 @@ struct CombinedExport final : Export {
 }  // namespace
 
 std::string make_socket_path(const std::filesystem::path& directory, const ExportName& name,
-                             SocketSuffixes suffixes) {
+                             std::string_view suffix) {
   constexpr std::size_t kMaxPathBytes = 107;
   constexpr std::size_t kHashBytes = 12;
   static_assert(kMaxSocketDirectoryBytes + 2 * kHashBytes + std::string_view("/.nbd").size() <=
                 kMaxPathBytes);
-  const bool has_instance = !name.instance.empty();
-  std::string path =
-      directory / (has_instance
-                       ? fmt::format("{}.{}{}", name.volume_name, name.instance, suffixes.standard)
-                       : fmt::format("{}{}", name.volume_name, suffixes.without_instance));
+  std::string path = directory / fmt::format("{}.{}{}", name.volume_name, name.instance, suffix);
   if (path.size() <= kMaxPathBytes && parse_name(name.volume_name).is_ok()) {
     return path;
   }
   // The managers accept no volume name with a slash.
-  const std::string key = has_instance ? name.volume_name + "/" + name.instance : name.volume_name;
+  const std::string key = name.volume_name + "/" + name.instance;
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   ::SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(), hash.data());
-  return directory / fmt::format("{:02x}{}", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""),
-                                 suffixes.standard);
+  return directory /
+         fmt::format("{:02x}{}", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""), suffix);
 }
 
 void remove_stale_export_sockets(const std::filesystem::path& directory) {
-  constexpr std::array kSuffixes{kNbdSuffixes.standard, kNbdSuffixes.without_instance,
-                                 kVhostUserSuffixes.standard, kVhostUserSuffixes.without_instance};
+  constexpr std::array kSuffixes{kNbdSuffix, kVhostUserSuffix};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
@@ -91,7 +86,7 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
 }
 
 std::string SocketExportFactory::get_vhost_user_socket_path(const ExportName& name) const {
-  return make_socket_path(directory_, name, kVhostUserSuffixes);
+  return make_socket_path(directory_, name, kVhostUserSuffix);
 }
 
 std::string SocketExportFactory::get_nbd_socket_path(const ExportName& name) const {

@@ -15,18 +15,13 @@ namespace twinblk {
 // Leaves space for a hashed file name within the 107 bytes of a Unix socket path.
 inline constexpr std::size_t kMaxSocketDirectoryBytes = 78;
 
-struct SocketSuffixes {
-  std::string_view standard;
-  std::string_view without_instance;
-};
-inline constexpr SocketSuffixes kNbdSuffixes{".nbd", ".sock"};
-inline constexpr SocketSuffixes kVhostUserSuffixes{".vhu", ".vhost"};
+inline constexpr std::string_view kNbdSuffix = ".nbd";
+inline constexpr std::string_view kVhostUserSuffix = ".vhu";
 
-// Returns DIRECTORY/VOLUME.INSTANCE with the standard suffix, or DIRECTORY/VOLUME with the other
-// one if there is no instance. If that is too long or VOLUME is not a plain file name, it returns
-// DIRECTORY/HASH with the standard suffix. Distinct names give distinct paths.
+// Returns DIRECTORY/VOLUME.INSTANCE with `suffix`. If that is too long or VOLUME is not a plain
+// file name, it returns DIRECTORY/HASH with `suffix`. Distinct names give distinct paths.
 std::string make_socket_path(const std::filesystem::path& directory, const ExportName& name,
-                             SocketSuffixes suffixes = kNbdSuffixes);
+                             std::string_view suffix = kNbdSuffix);
 
 // Removes the export sockets in `directory` that have no listener. A killed process leaves them,
 // and if their exports end meanwhile, nothing binds those paths again. Call it before the first

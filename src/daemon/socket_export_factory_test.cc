@@ -30,17 +30,15 @@ FileDescriptor bind_listener(const std::filesystem::path& path) {
 TEST(SocketPathTest, PathNamesTheVolumeAndTheExport) {
   const ExportName name{"vm1", format_export_instance(0xab01, make_export_id(26))};
   EXPECT_EQ(make_socket_path("/run/nbd", name), "/run/nbd/vm1.ab01-1a.nbd");
-  EXPECT_EQ(make_socket_path("/run/nbd", name, kVhostUserSuffixes), "/run/nbd/vm1.ab01-1a.vhu");
+  EXPECT_EQ(make_socket_path("/run/nbd", name, kVhostUserSuffix), "/run/nbd/vm1.ab01-1a.vhu");
   EXPECT_EQ(make_socket_path(make_longest_directory(), {std::string(63, 'v'), name.instance}),
             make_longest_directory() / "4e458c1e0d351fb245efedea.nbd");
 }
 
-TEST(SocketPathTest, ExportOfEarlierReleaseKeepsItsPaths) {
-  const ExportName name{"vm1", format_export_instance(0xab01, 26)};
-  EXPECT_EQ(make_socket_path("/run/nbd", name), "/run/nbd/vm1.sock");
-  EXPECT_EQ(make_socket_path("/run/nbd", name, kVhostUserSuffixes), "/run/nbd/vm1.vhost");
-  EXPECT_EQ(make_socket_path(make_longest_directory(), {std::string(63, 'v'), name.instance}),
-            make_longest_directory() / "56682d96e2f96570450cd6b1.nbd");
+// That release gave "vm1.sock" to every guest of the volume, including fenced ones.
+TEST(SocketPathTest, ExportOfFirstReleaseGetsPathsThatNoGuestHas) {
+  EXPECT_EQ(make_socket_path("/run/nbd", {"vm1", format_export_instance(0xab01, 26)}),
+            "/run/nbd/vm1.ab01-1a.nbd");
 }
 
 TEST(SocketPathTest, EveryExportOfReplacedMachineHasItsGenerationInThePath) {
@@ -57,10 +55,10 @@ TEST(SocketPathTest, EveryNameGivesADistinctPathInTheDirectoryWithinTheLimit) {
   }
   std::set<std::string> paths;
   for (const std::string& volume_name : volume_names) {
-    for (const char* instance : {"", "1-1", "1-11", "11-1", "7fffffffffffffff-3ffffffffffff"}) {
-      for (const SocketSuffixes& suffixes : {kNbdSuffixes, kVhostUserSuffixes}) {
+    for (const char* instance : {"1-1", "1-11", "11-1", "7fffffffffffffff-3ffffffffffff"}) {
+      for (const std::string_view suffix : {kNbdSuffix, kVhostUserSuffix}) {
         const std::string path =
-            make_socket_path(make_longest_directory(), {volume_name, instance}, suffixes);
+            make_socket_path(make_longest_directory(), {volume_name, instance}, suffix);
         EXPECT_LE(path.size(), 107U);
         EXPECT_EQ(std::filesystem::path(path).parent_path(), make_longest_directory());
         EXPECT_TRUE(paths.insert(path).second) << volume_name << " " << instance;
@@ -72,7 +70,7 @@ TEST(SocketPathTest, EveryNameGivesADistinctPathInTheDirectoryWithinTheLimit) {
 TEST(StaleSocketTest, OnlyExportSocketsWithoutAListenerAreRemoved) {
   const std::filesystem::path directory = fmt::format("{}stale-{}", testing::TempDir(), getpid());
   std::filesystem::create_directory(directory);
-  for (const char* name : {"a.1-1.nbd", "a.1-1.vhu", "b.sock", "b.vhost", "other.socket"}) {
+  for (const char* name : {"a.1-1.nbd", "a.1-1.vhu", "other.socket"}) {
     bind_listener(directory / name);
   }
   const FileDescriptor listener = bind_listener(directory / "c.1-1.nbd");

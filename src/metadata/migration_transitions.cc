@@ -42,9 +42,6 @@ std::string format_export_instance(std::uint64_t volume_id, std::uint64_t export
     return fmt::format("{:x}-{:x}-{:x}", volume_id, export_id & ~kUniqueExportFlag,
                        machine_generation);
   }
-  if ((export_id & kUniqueExportFlag) == 0) {
-    return {};
-  }
   return fmt::format("{:x}-{:x}", volume_id, export_id & ~kUniqueExportFlag);
 }
 

@@ -17,16 +17,14 @@
 
 namespace twinblk {
 
-// Set in the id of every export that has socket paths of its own (I24). Exports without it were
-// created by a release that named sockets after the volume alone, and they keep those paths.
+// Set in the id of every export, except those that release 0.1.0 created.
 inline constexpr std::uint64_t kUniqueExportFlag = std::uint64_t{1} << 63;
 
 // The id of an export that is created at `epoch`. A volume never repeats an epoch.
 constexpr std::uint64_t make_export_id(std::uint64_t epoch) { return epoch | kUniqueExportFlag; }
 
-// Returns "VOLUME_ID-EPOCH", both in hexadecimal, which no other export has. It is empty for an
-// export without kUniqueExportFlag. On a host whose machine was replaced, every export has
-// "VOLUME_ID-EPOCH-MACHINE_GENERATION".
+// Returns "VOLUME_ID-EPOCH", both in hexadecimal, which no other export has. On a host whose
+// machine was replaced, every export has "VOLUME_ID-EPOCH-MACHINE_GENERATION".
 std::string format_export_instance(std::uint64_t volume_id, std::uint64_t export_id,
                                    std::uint64_t machine_generation = 0);
 

@@ -5,6 +5,7 @@ import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -25,3 +26,11 @@ def enter_namespace(namespace_type: str) -> Iterator[None]:
         finally:
             assert LIBC.setns(outer_namespace.fileno(), 0) == 0, f"errno={ctypes.get_errno()}"
             os.chdir(working_directory)
+
+
+def create_adapter(directory: Path, address: str) -> None:
+    """Creates the entry in /sys/class/net of a physical network adapter."""
+    (directory / "device").mkdir(parents=True)
+    (directory / "device/subsystem").symlink_to("bus/pci")
+    (directory / "addr_assign_type").write_text("0\n")
+    (directory / "address").write_text(address + "\n")

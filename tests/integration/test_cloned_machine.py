@@ -7,7 +7,7 @@ import nbd
 import pytest
 
 from local_cluster import MIB, LocalCluster, run_program
-from namespaces import enter_namespace
+from namespaces import create_adapter, enter_namespace
 from nbd_client import verify_bytes, write_bytes
 
 
@@ -15,11 +15,7 @@ def boot_host(cluster: LocalCluster, parent_directory: Path, *adapter_addresses:
     """Restarts host0 with a new boot id, on a machine with these network adapters."""
     directory = parent_directory / str(uuid.uuid4())
     for index, address in enumerate(adapter_addresses):
-        adapter = directory / f"net/eth{index}"
-        (adapter / "device").mkdir(parents=True)
-        (adapter / "device/subsystem").symlink_to("bus/pci")
-        (adapter / "addr_assign_type").write_text("0\n")
-        (adapter / "address").write_text(address + "\n")
+        create_adapter(directory / f"net/eth{index}", address)
     (directory / "boot_id").write_text(directory.name)
     cluster.kill_nodes(["host0"])
     with enter_namespace("mnt"):

@@ -29,6 +29,7 @@ class UpgradedCluster:
 
     def __init__(self, cluster: LocalCluster, release: str) -> None:
         self.cluster = cluster
+        self.release = release
         self.manifest = extract_fixture(RELEASES_DIRECTORY / f"{release}.tar.xz", cluster.directory)
         self.reports = {name: entry["report"] for name, entry in self.manifest["volumes"].items()}
         self.models = {name: VolumeModel(self.reports[name]["size_bytes"], entry["operations"])
@@ -39,19 +40,29 @@ class UpgradedCluster:
             self.reports["refused"]["state"] = "attached"
 
     def get_released_export(self, name: str, host: str) -> dict[str, Any]:
-        """Returns the settings that the release printed, in this cluster's socket directory."""
+        """Returns the settings that the release printed, in this cluster's socket directory.
+
+        Fenced guests know the paths of 0.1.0 too, so those exports need the documented command.
+        """
         config = tomllib.loads((self.cluster.directory / host / "node.toml").read_text())
         directory = self.cluster.directory / host / config["socket_directory"]
         export = self.manifest["volumes"][name]["exports"][host]
         text = json.dumps(export).replace(SOCKET_DIRECTORY_PLACEHOLDER, str(directory))
         settings: dict[str, Any] = json.loads(text)
         prefix, socket_path = settings["nbd_uri"].split("?socket=")
+        if self.release == "0.1.0":
+            is_attached = host == self.reports[name]["attached_host"]
+            command = ["attach", name, "--host"] if is_attached else ["migrate", name, "--to"]
+            new_settings: dict[str, Any] = self.cluster.run_json("volume", *command, host)
+            assert not Path(socket_path).exists()
+            assert not Path(settings["vhost_user_socket"]).exists()
+            return new_settings
         for path in (socket_path, settings["vhost_user_socket"]):
             wait_until(Path(path).exists, f"{host} exports {name} at the released path={path}")
         return settings | {"nbd_uri": f"{prefix}?socket={urllib.parse.quote(socket_path)}"}
 
     def open_volumes(self) -> None:
-        """Attached volumes must serve at their old paths, without any command."""
+        """After 0.1.0, attached volumes must serve at their old paths, without any command."""
         for name, report in self.reports.items():
             if host := report["attached_host"]:
                 self.uris[name] = self.get_released_export(name, host)["nbd_uri"]

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import MIB, run_program
-from namespaces import enter_namespace
+from namespaces import create_adapter, enter_namespace
 from nbd_client import connect_nbd, find_data_extents
 
 RELEASES_DIRECTORY = Path(__file__).parent / "releases"
@@ -124,12 +124,15 @@ class VolumeModel:
 def use_archived_machine(directory: Path) -> Iterator[None]:
     """Gives the hosts of the cluster in `directory` the machine identity that archives record.
 
-    That is an empty /etc/machine-id, no network adapter, and socket directories that resolve to
-    /mnt/HOST.
+    That is an empty /etc/machine-id, and socket directories that resolve to /mnt/HOST. The
+    machine has rebooted, and has a network adapter, without which that would change the paths.
     """
     with enter_namespace("mnt"):
         run_program("mount", "--types", "tmpfs", "sockets", "/mnt")
         run_program("mount", "--types", "tmpfs", "none", "/sys/class/net")
+        create_adapter(Path("/sys/class/net/eth0"), "00:00:5e:00:53:01")
+        Path("/mnt/boot_id").write_text(str(uuid.uuid4()))
+        run_program("mount", "--bind", "/mnt/boot_id", "/proc/sys/kernel/random/boot_id")
         if Path("/etc/machine-id").exists():
             run_program("mount", "--bind", "/dev/null", "/etc/machine-id")
         link_socket_directories(directory)

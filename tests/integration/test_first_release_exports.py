@@ -1,8 +1,7 @@
-"""The expected failure of the exports that release 0.1.0 created."""
+"""I24 for the exports that release 0.1.0 created."""
 
 from pathlib import Path
 
-from known_bugs import expect_known_bug
 from local_cluster import LocalCluster, Volume
 from nbd_client import get_socket_path
 from upgrade_fixture import RELEASES_DIRECTORY, extract_fixture
@@ -16,5 +15,4 @@ def test_guest_fenced_by_first_release_reaches_no_export(unstarted_cluster: Loca
 
     # That release gave this path to every guest of the volume on the host.
     fenced_path = Path(get_socket_path(volume.nbd_uri)).with_name("dirty.sock")
-    with expect_known_bug("fenced_guest_regains_disk"):
-        assert not fenced_path.exists()
+    assert not fenced_path.exists()
