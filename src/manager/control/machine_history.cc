@@ -6,9 +6,10 @@ namespace twinblk {
 namespace {
 
 // A clone of the system disk has the same machine_id. Unlike a reboot, it keeps no network adapter,
-// and it may not know the previous boot.
+// and it may not know the previous boot. Without an adapter, its first boot would look like a
+// reboot.
 bool is_clone(const proto::MachineIdentity& previous, const proto::MachineIdentity& machine) {
-  if (!previous.hardware_ids().empty() && !machine.hardware_ids().empty()) {
+  if (!previous.hardware_ids().empty() || machine.hardware_ids().empty()) {
     return std::ranges::find_first_of(machine.hardware_ids(), previous.hardware_ids()) ==
            machine.hardware_ids().end();
   }
@@ -39,7 +40,7 @@ void apply_machine(proto::NodeRecord& node, const proto::MachineIdentity& machin
     }
     former_boot_ids.Add(previous.boot_id());
   }
-  // A boot that sees no adapter is no evidence that the machine has lost them.
+  // A restart that sees no adapter is no evidence that the machine has lost them.
   auto hardware_ids =
       (machine.hardware_ids().empty() && !is_replaced ? previous : machine).hardware_ids();
   *node.mutable_machine() = machine;

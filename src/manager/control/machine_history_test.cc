@@ -23,30 +23,33 @@ TEST(MachineHistoryTest, OriginalThatReturnsAfterItsCloneGetsNewPathsDespiteRebo
       reboot_machine(clone, boot_id);
       apply_machine(node, clone);
     }
-    EXPECT_EQ(node.machine_generation(), 0U);
+    const std::uint64_t clone_generation = node.machine_generation();
+    EXPECT_GT(clone_generation, 0U);
     if (has_original_rebooted) {
       reboot_machine(original, 3);
     }
     apply_machine(node, original);
-    EXPECT_EQ(node.machine_generation(), 1U);
+    EXPECT_EQ(node.machine_generation(), clone_generation + 1);
   }
 }
 
-TEST(MachineHistoryTest, BootWithoutAdaptersDoesNotHideALaterClone) {
+TEST(MachineHistoryTest, NewBootWithoutAdaptersIsAnotherMachineButARestartIsNot) {
   proto::NodeRecord node;
   proto::MachineIdentity machine;
   machine.set_machine_id(1);
   machine.set_boot_id(1);
   machine.add_hardware_ids(7);
   apply_machine(node, machine);
-  reboot_machine(machine, 2);
   machine.clear_hardware_ids();
   apply_machine(node, machine);
   EXPECT_EQ(node.machine_generation(), 0U);
-  reboot_machine(machine, 3);
-  machine.add_hardware_ids(9);
-  apply_machine(node, machine);
-  EXPECT_EQ(node.machine_generation(), 1U);
+  EXPECT_EQ(node.machine().hardware_ids_size(), 1);
+  for (const std::uint64_t generation : {1U, 2U}) {
+    reboot_machine(machine, 1 + generation);
+    apply_machine(node, machine);
+    apply_machine(node, machine);
+    EXPECT_EQ(node.machine_generation(), generation);
+  }
 }
 
 }  // namespace
