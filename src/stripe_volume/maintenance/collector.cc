@@ -172,13 +172,12 @@ class CollectionRound {
       update_staging_credit();
       co_await relocate_blocks(group);
     }
-    context_.staging_credit.reset();
-    context_.changed.notify_all();
     if (relocations_.is_empty() && emptied_stripes_.empty()) {
       co_return context_.failure.is_ok();
     }
     const Status status =
         co_await commit_relocations(context_, batch_, relocations_, emptied_stripes_);
+    update_staging_credit();
     std::uint64_t written_bytes = 0;
     for (const StripeDescriptor& stripe : batch_.get_written_stripes()) {
       written_bytes += stripe.get_raw_bytes();

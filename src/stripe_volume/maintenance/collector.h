@@ -20,7 +20,9 @@ struct CollectionOptions {
 Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options);
 
 // Copies the live blocks of `victims`, and commits the copies. It keeps the victims that have
-// unreadable blocks. Returns false if that freed no space, or the volume has failed.
+// unreadable blocks. Returns false if that freed no space, or the volume has failed. While the
+// garbage far exceeds its allowance, it sets `context.staging_credit`, which the caller resets when
+// collection cannot continue.
 Future<bool> collect_stripes(VolumeContext& context, std::vector<Ordinal> victims);
 
 }  // namespace twinblk::stripe

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "stripe_volume/maintenance/checkpointer.h"
@@ -94,15 +95,10 @@ Future<> MaintenanceScheduler::run_maintenance() {
 }
 
 Future<bool> MaintenanceScheduler::run_step() {
-  if (!is_checkpoint_urgent() && !is_collection_paused_) {
-    // Small rounds need little of a full cluster's reserve.
-    const CollectionOptions options{
-        is_idle(), std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
-                            is_cluster_full() ? 0 : get_checkpoint_threshold() / 4)};
-    std::vector<Ordinal> victims = co_await choose_victims(context_, options);
-    if (!victims.empty()) {
-      const bool has_freed_space = co_await collect_stripes(context_, std::move(victims));
-      is_collection_paused_ = !has_freed_space;
+  // A fast writer makes the next checkpoint urgent during each one, so the two take turns.
+  if (std::exchange(was_last_step_checkpoint_, false) || !is_checkpoint_urgent()) {
+    const bool has_collected = co_await collect_garbage();
+    if (has_collected) {
       co_return true;
     }
   }
@@ -112,6 +108,27 @@ Future<bool> MaintenanceScheduler::run_step() {
   checkpoint_time_ = context_.loop.get_time();
   const Status status = co_await write_checkpoint(context_);
   has_own_checkpoint_ = status.is_ok();
+  was_last_step_checkpoint_ = true;
+  co_return true;
+}
+
+Future<bool> MaintenanceScheduler::collect_garbage() {
+  std::vector<Ordinal> victims;
+  if (!is_collection_paused_) {
+    // Small rounds need little of a full cluster's reserve.
+    const CollectionOptions options{
+        is_idle(), std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
+                            is_cluster_full() ? 0 : get_checkpoint_threshold() / 4)};
+    victims = co_await choose_victims(context_, options);
+  }
+  if (victims.empty()) {
+    if (std::exchange(context_.staging_credit, std::nullopt)) {
+      context_.changed.notify_all();
+    }
+    co_return false;
+  }
+  const bool has_freed_space = co_await collect_stripes(context_, std::move(victims));
+  is_collection_paused_ = !has_freed_space;
   co_return true;
 }
 

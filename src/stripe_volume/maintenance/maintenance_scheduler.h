@@ -20,8 +20,9 @@ class MaintenanceScheduler {
  private:
   Future<> run_maintenance();
   Future<> wait_for_step();
-  // Returns false if there is nothing to do.
+  // These return false if there is nothing to do.
   Future<bool> run_step();
+  Future<bool> collect_garbage();
   void update_idle_state();
   bool is_idle() const;
   bool is_cluster_full() const;
@@ -31,6 +32,7 @@ class MaintenanceScheduler {
 
   VolumeContext& context_;
   bool has_own_checkpoint_ = false;
+  bool was_last_step_checkpoint_ = false;
   TimePoint checkpoint_time_;
   TimePoint interval_end_time_;
   std::uint64_t interval_start_block_count_ = 0;

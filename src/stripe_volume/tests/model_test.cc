@@ -47,6 +47,10 @@ class ModelRun : public VolumeFixture {
     release_volume();
     holder->anchoring = {};
     EXPECT_EQ(read_values(get_all_blocks()), current_);
+    // A fenced holder could write another stripe after the sweep.
+    fenced_commits_.clear();
+    fenced_stages_.clear();
+    fenced_holders_.clear();
     sweep_stripes();
     const CheckReport report = verify_volume({.is_released = true});
     EXPECT_EQ(report.usage.raw_bytes, storage.raw_bytes);

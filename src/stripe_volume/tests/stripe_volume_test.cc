@@ -428,6 +428,22 @@ TEST_F(StripeVolumeTest, GuestWaitsForCollectionThatIsFarBehind) {
   EXPECT_TRUE(run_operation(std::move(stage)).is_ok());
 }
 
+TEST_F(StripeVolumeTest, GarbageStaysBoundedUnderAWriterThatOutrunsTheCheckpoints) {
+  constexpr std::uint64_t kBlockCount = 8192;
+  write_blocks({0, kBlockCount}, 10);
+  RandomSource& random = simulator.get_random();
+  storage.is_write_blocked = [&random](const StripeWriteOptions& write) {
+    return write.traffic == Traffic::kBackground && random.generate_bool(0.5);
+  };
+  for (int commit = 0; commit < 120; ++commit) {
+    for (std::uint64_t block = 0; block < kBlockCount; block += 20) {
+      stage_blocks({block + random.generate_below(12), 1}, 11);
+    }
+    commit_extents();
+    ASSERT_LT(storage.raw_bytes, 4 * kBlockCount * kBlockSize) << "commit=" << commit;
+  }
+}
+
 TEST_F(StripeVolumeTest, RootWithUnknownFeaturesIsRefused) {
   holder.reset();
   storage.root->set_required_features(1);
