@@ -26,8 +26,8 @@ struct CheckReport {
   CommitState state;  // Of the root that was checked.
   bool is_tombstone = false;
   MapDigest map_digest;
-  VolumeUsage usage;  // live_bytes is exact.
-  std::uint64_t commit_record_count = 0;  // To replay.
+  VolumeUsage usage;                          // live_bytes is exact.
+  std::uint64_t commit_record_count = 0;      // To replay.
   std::uint64_t undersized_stripe_count = 0;  // With fewer than 256 pages.
 
   // Units of the stripes that the root needs. Repair restores them unless the stripe is lost.

@@ -23,7 +23,7 @@ class StripeBuffer;
 // What the next holder would replay for one commit record.
 struct ReplayedRecord {
   std::uint64_t number = 0;
-  std::uint64_t entry_count = 0;            // Data pages and zero ranges.
+  std::uint64_t entry_count = 0;  // Data pages and zero ranges.
   std::uint64_t zeroed_block_count = 0;
   std::vector<StoredStripe> record_stripes;  // They hold no data.
 };
@@ -38,7 +38,7 @@ struct RetiredStripes {
 struct CommittedCheckpoint {
   RootVersion version;
   StripePointer pointer;
-  std::vector<StoredStripe> stripes;  // Including the one at `pointer`.
+  std::vector<StoredStripe> stripes;      // Including the one at `pointer`.
   std::uint64_t min_read_generation = 0;  // Earlier reads may use stripes that it excludes.
 };
 

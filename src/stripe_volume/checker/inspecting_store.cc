@@ -16,7 +16,8 @@ Status evaluate_health(const StripeId& id, const StripeHealth& health, StripeFin
   finding.unreachable_unit_count = count_units(UnitState::kUnreachable);
   const std::uint32_t intact_count = count_units(UnitState::kIntact);
   const bool is_lost = health.units.size() - finding.missing_unit_count < health.code.data_count;
-  const bool may_block = intact_count < health.code.data_count && finding.unreachable_unit_count > 0;
+  const bool may_block =
+      intact_count < health.code.data_count && finding.unreachable_unit_count > 0;
   if (is_lost || may_block) {
     finding.record_error(make_error(is_lost ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
                                     "stripe={} has intact_unit_count={} and needs {}", id,

@@ -274,7 +274,8 @@ class CollectionRound {
 Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options) {
   const StorePolicy policy = context.store.get_policy();
   const double excess_bytes = get_excess_bytes(
-      context, policy, std::max(kIdleGarbageAllowance, options.is_idle ? 0 : policy.garbage_allowance));
+      context, policy,
+      std::max(kIdleGarbageAllowance, options.is_idle ? 0 : policy.garbage_allowance));
   std::vector<std::pair<double, Ordinal>> ranking;
   if (excess_bytes > 0) {
     ranking = co_await rank_stripes(context, policy);

@@ -17,9 +17,9 @@ struct MergedLeaves {
   Overlay deferred;
 };
 
-// Merges `context.frozen` into the leaves of `context.tree`, and removes the replaced entries' pages
-// from the live bitmaps. It appends the new leaves to `batch`, together with copies of those in
-// `sparse_stripes`. A leaf that is unreadable stays, and its changes are deferred.
+// Merges `context.frozen` into the leaves of `context.tree`, and removes the replaced entries'
+// pages from the live bitmaps. It appends the new leaves to `batch`, together with copies of those
+// in `sparse_stripes`. A leaf that is unreadable stays, and its changes are deferred.
 Future<MergedLeaves> merge_leaves(VolumeContext& context, StripeBatch& batch,
                                   const absl::flat_hash_set<Ordinal>& sparse_stripes);
 

@@ -25,6 +25,8 @@ constexpr std::uint64_t kMaxEntryCount = 3'000'000;
 // Under random writes a checkpoint rewrites the whole map, so their number follows its size.
 constexpr std::uint64_t kCheckpointLiveDivisor = 64;
 constexpr std::uint64_t kMinCheckpointStripeCount = 4;
+// Until a checkpoint, overwritten blocks count as live, so this also limits the garbage.
+constexpr std::uint64_t kMaxThresholdMultiple = 4;
 constexpr std::size_t kMinUndersizedRecordCount = 8;
 constexpr std::uint64_t kMinRoundStripeCount = 8;
 // A volume is idle if an interval overwrites at most this part of it.
@@ -52,11 +54,11 @@ Future<> MaintenanceScheduler::wait_for_step() {
 Future<> MaintenanceScheduler::wait_for_commit_capacity() {
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
-  while (context_.failure.is_ok() &&
-         (context_.records.size() >= kMaxRecordCount ||
-          context_.count_replayed_entries() >= kMaxEntryCount ||
-          (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
-           step_count_ < max_step_count))) {
+  while (context_.failure.is_ok() && (context_.records.size() >= kMaxRecordCount ||
+                                      context_.count_replayed_entries() >=
+              std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold()) ||
+                                      (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
+                                       step_count_ < max_step_count))) {
     COUNT_PROBE("stripe_volume.delayed_commit");
     co_await wait_for_step();
   }

@@ -28,7 +28,8 @@ std::size_t count_anchored_checkpoints(const VolumeContext& context) {
 Future<> delete_retired_stripes(VolumeContext& context) {
   while (context.failure.is_ok()) {
     if (!context.tree || context.retired.empty() ||
-        !allows_deletion(context, context.retired.front().version, context.retired.front().min_read_generation)) {
+        !allows_deletion(context, context.retired.front().version,
+                         context.retired.front().min_read_generation)) {
       co_await context.changed.wait();
       continue;
     }

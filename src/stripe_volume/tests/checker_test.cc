@@ -22,9 +22,10 @@ class VolumeCheckerTest : public VolumeTest {
     release_volume();
     digest_ = verify_volume({.is_released = true}).map_digest;
     holder.reset();
-    checkpoint_ = run_operation(read_checkpoint(observer.store, get_checkpoint(*storage.root)->pointer,
-                                                Traffic::kBackground))
-                      ->checkpoint;
+    checkpoint_ =
+        run_operation(read_checkpoint(observer.store, get_checkpoint(*storage.root)->pointer,
+                                      Traffic::kBackground))
+            ->checkpoint;
   }
 
   StoredStripe write_tail(const StripeTail& tail) {

@@ -27,14 +27,13 @@ class StripeCostTest : public VolumeTest {
     open_volume();
   }
 
-  // Stages single blocks with equal contents, in one commit. Their indexes are `stride_` apart.
-  void write_indexes(const absl::btree_set<std::uint64_t>& indexes) {
+  // Stages single blocks with equal contents. Their indexes are `stride_` apart.
+  void stage_indexes(const absl::btree_set<std::uint64_t>& indexes) {
     std::vector<Extent> extents;
     for (const std::uint64_t index : indexes) {
       extents.push_back({{index * stride_, 1}, block_});
     }
     stage_extents(std::move(extents));
-    commit_extents();
   }
 
   void fill_volume() {
@@ -43,7 +42,8 @@ class StripeCostTest : public VolumeTest {
       for (std::uint64_t index = 0; index < kMaxDataPageCount; ++index) {
         indexes.insert(first + index);
       }
-      write_indexes(indexes);
+      stage_indexes(indexes);
+      commit_extents();
     }
   }
 
@@ -65,7 +65,8 @@ class StripeCostTest : public VolumeTest {
         indexes.insert(is_hot ? random.generate_below(block_count_ / 10) * 10
                               : random.generate_below(block_count_));
       }
-      write_indexes(indexes);
+      stage_indexes(indexes);
+      commit_extents();
       simulator.run_for(std::chrono::seconds(1));
       costs.mean_raw_ratio += get_raw_ratio() / kCommitCount;
       costs.max_raw_ratio = std::max(costs.max_raw_ratio, get_raw_ratio());
@@ -88,8 +89,8 @@ class StripeCostTest : public VolumeTest {
     const Costs costs = overwrite_volume(is_skewed);
     simulator.run_for(4 * options.idle_interval);
     fmt::print("operations={:.3f} bytes={:.0f} busy_mean={:.3f} busy_max={:.3f} idle={:.3f}\n",
-               costs.operation_count, costs.device_bytes, costs.mean_raw_ratio,
-               costs.max_raw_ratio, get_raw_ratio());
+               costs.operation_count, costs.device_bytes, costs.mean_raw_ratio, costs.max_raw_ratio,
+               get_raw_ratio());
     EXPECT_LE(costs.operation_count, 0.5);
     EXPECT_LE(costs.device_bytes, 18000);
     EXPECT_LE(costs.max_raw_ratio, 2.1);
@@ -109,19 +110,20 @@ TEST_F(StripeCostTest, SkewedWritesToScatteredBlocksMeetTheTargets) {
   expect_targets(/*is_skewed=*/true);
 }
 
-// The most entries that a volume leaves to replay. It needs about 2 GB of memory.
+// Replays about the most entries that a volume leaves. journal/stripe-map.md has the result.
 TEST_F(StripeCostTest, DISABLED_MeasureReplay) {
   finish_background_work();
   storage.is_write_blocked = [](const StripeWriteOptions& write) {
     return write.traffic == Traffic::kBackground;
   };
-  for (int commit = 0; commit < 15; ++commit) {
+  for (int batch = 0; batch < 15; ++batch) {
     absl::btree_set<std::uint64_t> indexes;
     while (indexes.size() < 200'000) {
       indexes.insert(simulator.get_random().generate_below(122'000'000));
     }
-    write_indexes(indexes);
+    stage_indexes(indexes);
   }
+  commit_extents();
   holder.reset();
   storage.counters = {};
   const std::clock_t start = std::clock();

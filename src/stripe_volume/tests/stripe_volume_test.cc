@@ -69,9 +69,9 @@ TEST_F(StripeVolumeTest, WrongChecksumOrRangeStagesNothing) {
   EXPECT_EQ(run_operation(get_volume().stage_extents({}, {create_extent({0, 1}, 10), damaged}))
                 .get_code(),
             ErrorCode::kCorruption);
-  EXPECT_EQ(run_operation(get_volume().stage_extents({}, {Extent{{kAllBlocks.count, 1}}}))
-                .get_code(),
-            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(
+      run_operation(get_volume().stage_extents({}, {Extent{{kAllBlocks.count, 1}}})).get_code(),
+      ErrorCode::kInvalidArgument);
   EXPECT_THAT(read_values({0, 8}), Each(kUnwrittenValue));
 }
 
@@ -483,17 +483,22 @@ TEST_P(SlowVolumeTest, RecordsAndUndersizedStripesStayBounded) {
 INSTANTIATE_TEST_SUITE_P(Intervals, SlowVolumeTest, testing::Values(0, 10));
 
 TEST_F(StripeVolumeTest, CommitsWaitForABlockedCheckpointAtTheRecordLimit) {
+  // The commits' stripes are neither undersized nor numerous enough for the other limits.
+  options.stripe_data_page_count = 8;
+  crash_and_reopen();
+  write_blocks({0, 8192}, 10);
+  finish_background_work();
   storage.is_write_blocked = [](const StripeWriteOptions& write) {
     return write.traffic == Traffic::kBackground;
   };
   Future<Result<CommitState>> commit;
   std::uint64_t record_count = 0;
   for (; record_count < 100 && !commit.is_pending(); ++record_count) {
-    stage_blocks({record_count, 32}, 10);
+    stage_blocks({record_count, 2}, 10);
     commit = start_commit();
     finish_background_work();
   }
-  EXPECT_LE(record_count, 64U);
+  EXPECT_THAT(record_count, testing::AllOf(testing::Ge(60U), testing::Le(64U)));
   storage.is_write_blocked = {};
   EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
 }

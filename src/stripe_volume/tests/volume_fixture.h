@@ -99,7 +99,8 @@ class VolumeFixture {
   StripeVolume& get_volume() const { return *holder->volume; }
 
   void stage_extents(std::vector<Extent> extents) {
-    const Status status = run_operation(get_volume().stage_extents(sequence + 1, std::move(extents)));
+    const Status status =
+        run_operation(get_volume().stage_extents(sequence + 1, std::move(extents)));
     CHECK(status.is_ok(), "{}", status);
   }
   void stage_blocks(BlockRange range, std::uint64_t value) {
