@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/probe.h"
@@ -81,7 +80,7 @@ Future<std::vector<std::pair<double, Ordinal>>> rank_stripes(VolumeContext& cont
         get_gain_bytes(stripe, policy) / static_cast<double>(descriptor.get_raw_bytes());
     if (gain > kMinGainFraction && is_collectable(context, stripe, now)) {
       const auto age = static_cast<double>(context.next_ordinal - to_integer(descriptor.origin));
-      ranking.emplace_back(gain * std::sqrt(age) / (1 - gain + kMinGainFraction),
+      ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction),
                            descriptor.ordinal);
       std::ranges::push_heap(ranking);
     }

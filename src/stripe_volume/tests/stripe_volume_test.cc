@@ -42,9 +42,12 @@ class StripeVolumeTest : public VolumeTest {
     commit_extents();
     ASSERT_TRUE(simulator.run_until([&] { return *is_reached; }));
   }
+  // The checkpoint that follows stays blocked, so that the next holder has to replay the record.
   void resume_collection() {
     const std::uint64_t count = get_probe_count("collection");
-    storage.is_write_blocked = {};
+    storage.is_write_blocked = [count](const StripeWriteOptions& write) {
+      return write.traffic == Traffic::kBackground && get_probe_count("collection") > count;
+    };
     ASSERT_TRUE(simulator.run_until([&] { return get_probe_count("collection") > count; }));
   }
 
