@@ -294,6 +294,41 @@ TEST_F(DeviceStoreTest, MutatedMetadataPagesGiveAnErrorOrAnEarlierState) {
   EXPECT_THAT(error_count, testing::AllOf(testing::Gt(10), testing::Lt(490)));
 }
 
+TEST_F(DeviceStoreTest, ChecksummedSuperblockAndLayoutWithRandomFieldsAreValidated) {
+  ASSERT_EQ(write_unit(1, 1), kOk);
+  const SimulatedDevice::Snapshot snapshot = device.take_snapshot();
+  const DriveSuperblock original = *decode_superblocks(device.get_contents(0, 2 * kBlockSize));
+  RandomSource& random = simulator.get_random();
+  int error_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    DriveSuperblock superblock = original;
+    std::array<BlockRange, 2> extents{{{2, 300}, {302, 212}}};
+    const std::array fields{&superblock.page_count, &superblock.layout_frame.first,
+                            &superblock.layout_frame.count, &superblock.generation,
+                            &superblock.first_sequence, &extents[0].first, &extents[0].count,
+                            &extents[1].first, &extents[1].count};
+    *random.choose_element(fields) = random.generate() >> random.generate_below(64);
+    std::string layout;
+    for (const BlockRange& extent : extents) {
+      append_object(layout, EncodedExtent::encode(extent));
+    }
+    const Buffer frame = encode_frame({original.salt}, 1, layout);
+    SimulatedDevice::Snapshot mutated = snapshot;
+    for (std::uint64_t index = 0; index < 2; ++index) {
+      mutated[index] = encode_superblock(superblock);
+      mutated[original.layout_frame.first + index] = frame.get_slice(index * kBlockSize, kBlockSize);
+    }
+    store.reset();
+    device.restore_snapshot(mutated);
+    if (restart_store().is_ok()) {
+      ASSERT_EQ(verify_unit(1, 1), kOk);
+    } else {
+      ++error_count;
+    }
+  }
+  EXPECT_THAT(error_count, testing::AllOf(testing::Gt(800), testing::Lt(1000)));
+}
+
 // A correctly checksummed frame may still hold anything.
 TEST(DriveStateTest, MutatedOperationsAreAppliedOrRejected) {
   std::string seed;
