@@ -281,11 +281,10 @@ Future<Status> serve_stripe_shard(const StorageConfig& config, const ShardedNode
   std::vector<std::unique_ptr<ClusterBinding>> bindings;
   for (std::size_t index = shard_index; index < node.get_devices().size();
        index += node.get_shard_count()) {
-    const NodeDevice& drive = node.get_devices()[index];
-    owned_devices.push_back(drive.create_shard_device(loop, 0));
+    owned_devices.push_back(create_drive_device(loop, config.node, node.get_devices(), index));
     limit_updates.push_back(apply_throttle(config, node, loop, owned_devices.back()));
     devices.push_back(owned_devices.back().get());
-    bindings.push_back(drive.create_cluster_binding(loop));
+    bindings.push_back(node.get_devices()[index].create_cluster_binding(loop));
   }
   const auto cluster_binding = combine_cluster_bindings(std::move(bindings));
   const auto journal_file = node.open_journal(loop, shard_index);

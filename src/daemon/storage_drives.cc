@@ -1,10 +1,47 @@
 #include "daemon/storage_drives.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <set>
 
 namespace twinblk {
 namespace {
+
+class SpaceSharingDevice final : public Device {
+ public:
+  SpaceSharingDevice(std::unique_ptr<Device> device, std::uint64_t sharing_count)
+      : device_(std::move(device)), sharing_count_(sharing_count) {}
+
+  std::uint64_t get_size_bytes() const override { return device_->get_size_bytes(); }
+  Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override {
+    return device_->read(offset, size_bytes);
+  }
+  Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override {
+    return device_->write(offset, std::move(data), durability);
+  }
+  Future<Status> sync() override { return device_->sync(); }
+  Future<Status> discard(std::uint64_t offset, std::uint64_t size_bytes) override {
+    return device_->discard(offset, size_bytes);
+  }
+  std::optional<BackingSpace> get_backing_space() const override {
+    std::optional<BackingSpace> space = device_->get_backing_space();
+    if (space) {
+      space->available_bytes /= sharing_count_;
+    }
+    return space;
+  }
+
+ private:
+  std::unique_ptr<Device> device_;
+  std::uint64_t sharing_count_;
+};
+
+// Zero for a missing file.
+dev_t get_file_system_id(const DeviceFileOptions& drive) {
+  struct stat attributes{};
+  return ::stat(drive.path.c_str(), &attributes) == 0 ? attributes.st_dev : 0;
+}
 
 class CombinedBinding final : public ClusterBinding {
  public:
@@ -62,6 +99,15 @@ Result<std::vector<NodeDevice>> open_storage_drives(const ShardedNodeConfig& con
                       fmt::join(cluster_ids, ","));
   }
   return drives;
+}
+
+std::unique_ptr<Device> create_drive_device(UringEventLoop& loop, const ShardedNodeConfig& config,
+                                            const std::vector<NodeDevice>& drives,
+                                            std::size_t drive_index) {
+  const auto sharing_count = std::ranges::count(
+      config.drives, get_file_system_id(config.drives[drive_index]), get_file_system_id);
+  return std::make_unique<SpaceSharingDevice>(drives[drive_index].create_shard_device(loop, 0),
+                                              std::max<std::ptrdiff_t>(sharing_count, 1));
 }
 
 std::unique_ptr<ClusterBinding> combine_cluster_bindings(

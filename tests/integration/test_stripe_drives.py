@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from local_cluster import BINARY, MIB, LocalCluster, run_program, run_twinblk, w
 
 def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
-    cluster.start("--backend", "stripes", "--storage-drives", 3, "--storage-size", "3GiB")
+    cluster.start("--backend", "stripes", "--storage-drives", 3, "--storage-size", "3TiB")
     node = cluster.get_nodes()["storage0"]
     log_path = Path(node["log_file"])
 
@@ -21,6 +22,10 @@ def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> 
 
     wait_until(lambda: len(list_loaded_drives()) == 3, "three drives are loaded")
     drive_ids = set(list_loaded_drives())
+    # The sparse drives share their file system. The factor allows for its other users.
+    size_bytes = cluster.get_storage_figures("size_bytes")["storage0"]
+    free_bytes = shutil.disk_usage(node["data_directory"]).free
+    assert 0 < size_bytes < 2 * free_bytes or free_bytes >= 1 << 40
     cluster.kill_nodes(["storage0"])
     with (Path(node["data_directory"]) / "drive1.device").open("r+b") as drive:
         drive.seek(MIB // 16)
