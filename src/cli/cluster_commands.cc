@@ -149,7 +149,7 @@ void add_cluster_options(Command command, ClusterOptions& options) {
              make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   add_option({"--destage-delay", "DURATION",
               "The longest time that a write waits to be merged with later ones (default: 200ms; "
-"10s with stripes)"},
+              "10s with stripes)"},
              parse_nanoseconds);
 }
 

@@ -46,8 +46,9 @@ void add_default_shard_counts(ClusterOptions& options, std::uint64_t core_count)
       get_integer(options, "storage-iops") + get_integer(options, "storage-bandwidth") != 0;
   const std::uint64_t cores_per_node = core_count / get_integer(options, "storage-nodes");
   if (uses_stripes(options)) {
-    options.try_emplace("storage-shards", clamp_count(std::min(get_integer(options, "storage-drives"),
-                                                               cores_per_node / 4)));
+    options.try_emplace(
+        "storage-shards",
+        clamp_count(std::min(get_integer(options, "storage-drives"), cores_per_node / 4)));
   }
   options.try_emplace("storage-shards",
                       clamp_count(is_throttled ? 1 : std::min(limit, cores_per_node / 4)));
@@ -69,15 +70,16 @@ Status validate_topology(const ClusterOptions& options) {
                         name);
     }
   }
-  if (uses_stripes(options) ? get_integer(options, "storage-drives") < get_integer(options, "storage-shards")
-                            : get_integer(options, "storage-drives") != 1) {
+  if (uses_stripes(options)
+          ? get_integer(options, "storage-drives") < get_integer(options, "storage-shards")
+          : get_integer(options, "storage-drives") != 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--storage-drives needs --backend stripes, and must be at least "
                       "--storage-shards");
   }
   for (const auto& [size_name, shards_name] :
        {std::pair("cache-size", "host-shards"), std::pair("storage-size", "storage-shards"),
- std::pair("storage-size", "storage-drives")}) {
+        std::pair("storage-size", "storage-drives")}) {
     if (get_integer(options, size_name) <
         get_integer(options, shards_name) * kMinDeviceBytesPerShard) {
       return make_error(ErrorCode::kInvalidArgument, "--{} must be at least {} for each of --{} {}",
@@ -172,21 +174,20 @@ Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::ui
   add_default_backend(options);
   const Duration destage_delay =
       uses_stripes(options) ? host_defaults.commit_delay : host_defaults.destage_delay;
-  options.insert(
-      {{"hosts", std::uint64_t{3}},
-       {"storage-nodes", std::uint64_t{4}},
-       {"racks", std::uint64_t{3}},
-       {"managers", std::uint64_t{1}},
-       {"etcd-members", std::uint64_t{1}},
-       {"cache-size", kGiB},
-       {"storage-size", kTiB},
-       {"storage-directory", std::string()},
-       {"cpus", std::string()},
-       {"storage-iops", std::uint64_t{0}},
-       {"storage-bandwidth", std::uint64_t{0}},
-       {"chunk-size", PlacementOptions().chunk_size_bytes},
-       {"dirty-fraction", host_defaults.dirty_fraction},
-       {"destage-delay", static_cast<std::uint64_t>(destage_delay.count())}});
+  options.insert({{"hosts", std::uint64_t{3}},
+                  {"storage-nodes", std::uint64_t{4}},
+                  {"racks", std::uint64_t{3}},
+                  {"managers", std::uint64_t{1}},
+                  {"etcd-members", std::uint64_t{1}},
+                  {"cache-size", kGiB},
+                  {"storage-size", kTiB},
+                  {"storage-directory", std::string()},
+                  {"cpus", std::string()},
+                  {"storage-iops", std::uint64_t{0}},
+                  {"storage-bandwidth", std::uint64_t{0}},
+                  {"chunk-size", PlacementOptions().chunk_size_bytes},
+                  {"dirty-fraction", host_defaults.dirty_fraction},
+                  {"destage-delay", static_cast<std::uint64_t>(destage_delay.count())}});
   add_default_shard_counts(options, core_count);
   RETURN_IF_ERROR(validate_topology(options));
   return options;

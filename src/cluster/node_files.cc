@@ -104,7 +104,8 @@ void add_storage_keys(const ClusterState& state, const ClusterNode& node, toml::
   toml::table device{{"iops", get_toml_integer(state, "storage-iops")},
                      {"bandwidth", get_toml_integer(state, "storage-bandwidth")}};
   if (uses_stripes(state.options)) {
-    const std::filesystem::path directory = format_path(state, node, state.get_data_directory(node));
+    const std::filesystem::path directory =
+        format_path(state, node, state.get_data_directory(node));
     const std::int64_t drive_count = get_toml_integer(state, "storage-drives");
     toml::array drives;
     for (std::int64_t index = 0; index < drive_count; ++index) {

@@ -250,7 +250,7 @@ ManagerConfig read_manager(const ConfigTable& root) {
                        .admin_listen_address = root.read_required<NetworkAddress>(
                            "admin_listen_address", parse_address),
                        .etcd_members = read_endpoints(root, "etcd"),
- .uses_stripes = read_uses_stripes(root)};
+                       .uses_stripes = read_uses_stripes(root)};
   const ConfigTable table = root.read_table("placement");
   PlacementOptions& placement = config.placement;
   read_override(table, "chunk_size", placement.chunk_size_bytes,

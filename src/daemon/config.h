@@ -50,7 +50,8 @@ struct NodeConfig {
 struct ShardedNodeConfig : NodeConfig {
   std::vector<Endpoint> managers;
   DeviceFileOptions device;
-  // Replaces `device` for a storage server of the stripe backend. Shard N % shard_count has drive N.
+  // Replaces `device` for a storage server of the stripe backend. Shard N % shard_count has drive
+  // N.
   std::vector<DeviceFileOptions> drives;
   std::filesystem::path state_directory;  // Holds the metadata journals.
   std::uint32_t shard_count = 1;          // A labelled device keeps its own count.

@@ -132,7 +132,8 @@ class ShardedNode {
   }
 
  private:
-  ShardedNode(const ShardedNodeConfig& config, std::vector<NodeDevice> devices, FileDescriptor state_lock)
+  ShardedNode(const ShardedNodeConfig& config, std::vector<NodeDevice> devices,
+              FileDescriptor state_lock)
       : config_(config), devices_(std::move(devices)), state_lock_(std::move(state_lock)) {
     std::random_device random_source;
     std::uniform_int_distribution<std::uint64_t> distribution;
@@ -388,7 +389,8 @@ Status run_storage_daemon(const StorageConfig& config) {
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   return run_shard_threads(
       node->get_shard_count(), config.node.threads, make_metrics_starter(metrics, config.node),
-      std::bind_front(config.node.drives.empty() ? serve_storage_shard : serve_stripe_shard, std::cref(config), std::cref(*node), std::ref(metrics)));
+      std::bind_front(config.node.drives.empty() ? serve_storage_shard : serve_stripe_shard,
+                      std::cref(config), std::cref(*node), std::ref(metrics)));
 }
 
 Status run_manager_daemon(const ManagerConfig& config) {

@@ -9,12 +9,12 @@ Status check_device_path(std::string_view key, const DeviceFileOptions& device) 
   using enum std::filesystem::file_type;
   std::error_code error;
   const auto type = std::filesystem::status(device.path, error).type();
-  const bool may_create = device.size_bytes != 0 && !is_device_node_path(device.path) && error != std::errc::not_a_directory;
+  const bool may_create = device.size_bytes != 0 && !is_device_node_path(device.path) &&
+                          error != std::errc::not_a_directory;
   // The type is `none` if this user may not search the directory.
   if (type == not_found ? !may_create : type != regular && type != block && type != none) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{}: this machine has no block device or file {}",
-                      key, device.path.native());
+                      "{}: this machine has no block device or file {}", key, device.path.native());
   }
   return {};
 }

@@ -68,7 +68,8 @@ Result<DeviceFile> open_device_file(DeviceFileOptions options) {
   const std::filesystem::path directory = options.path.parent_path();
   std::error_code error;
   if (is_device_node_path(options.path)) {
-    if (std::filesystem::status(options.path, error).type() == std::filesystem::file_type::not_found) {
+    if (std::filesystem::status(options.path, error).type() ==
+        std::filesystem::file_type::not_found) {
       return Status(ErrorCode::kNotFound, "it does not exist, and no file is created under /dev");
     }
     options.size_bytes = 0;

@@ -51,7 +51,8 @@ void add_volume_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
 template <typename Report>
 void add_storage_metrics(MetricSet& metrics, const Report& report) {
   metrics.add_value({"storage_size_bytes", "Size of the device."}, report.size_bytes());
-  metrics.add_value({"storage_allocated_bytes", "Raw space that new data cannot use."}, report.allocated_bytes());
+  metrics.add_value({"storage_allocated_bytes", "Raw space that new data cannot use."},
+                    report.allocated_bytes());
   metrics.add_value({"storage_ios_total", "Completed paid I/Os of the device."},
                     report.completed_io_count());
   metrics.add_value({"storage_capacity_iops", "Measured capacity; too low until it was busy."},
@@ -122,7 +123,8 @@ void add_metrics(MetricSet& metrics, const proto::StripeServerStatus& shard) {
     for (const proto::GroupStatus& group : drive.groups()) {
       missing_count += group.missing_unit_count();
     }
-    metrics.add_value({"storage_missing_units", "Units that are absent or damaged."}, missing_count);
+    metrics.add_value({"storage_missing_units", "Units that are absent or damaged."},
+                      missing_count);
   }
 }
 
@@ -163,7 +165,7 @@ void add_process_metrics(MetricSet& metrics, std::size_t unresponsive_shard_coun
   metrics.add_value({"checksum_errors_total", "Stored data that failed verification."},
                     counts["log.record_damaged"] + counts["cache.unreadable_block_evicted"] +
                         counts["storage.corruption_found"] + counts["storage.damaged_table"] +
- counts["drive.unit_damage_changed"]);
+                        counts["drive.unit_damage_changed"]);
   metrics.add_value({"fenced_requests_total", "Requests refused for an outdated epoch."},
                     counts["mirror.request_fenced"] + counts["storage.write_fenced"] +
                         counts["rpc.request_fenced"]);

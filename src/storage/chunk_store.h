@@ -10,11 +10,11 @@
 #include "qos/device_scheduler.h"
 #include "storage/bad_block_reporter.h"
 #include "storage/chunk_update.h"
+#include "storage/store_loader.h"
+#include "storage/zero_compactor.h"
 #include "storage_common/monitored_device.h"
 #include "storage_common/space_reclaimer.h"
 #include "storage_common/space_waiting_device.h"
-#include "storage/store_loader.h"
-#include "storage/zero_compactor.h"
 
 namespace twinblk::storage {
 

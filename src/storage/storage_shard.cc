@@ -8,10 +8,10 @@
 
 #include "base/probe.h"
 #include "metadata/generation.h"
-#include "storage_common/cluster_member.h"
 #include "storage/host_requests.h"
 #include "storage/host_writes.h"
 #include "storage/maintenance.h"
+#include "storage_common/cluster_member.h"
 
 namespace twinblk {
 namespace {
@@ -328,8 +328,9 @@ Future<> RunningShard::join_cluster() {
                   options_.shard.shard_index, startup_error_);
     co_return;
   }
-  const storage::ShardContext context{loop_,      member_.get_rpc_client(), member_.get_manager_client(),
-                                      placement_, *store_,     shard_id_};
+  const storage::ShardContext context{
+      loop_,    member_.get_rpc_client(), member_.get_manager_client(), placement_, *store_,
+      shard_id_};
   replicas_ = std::make_unique<ReplicaSet>(
       context, placement::DeviceId::make(superblock_.format_id, get_sequence()), session_id_);
   host_writes_.emplace(context, *replicas_, session_id_, poll_time_);

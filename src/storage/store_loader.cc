@@ -4,8 +4,8 @@
 
 #include "base/probe.h"
 #include "storage/commit_round.h"
-#include "storage_common/sector_errors.h"
 #include "storage/write_pipeline.h"
+#include "storage_common/sector_errors.h"
 
 namespace twinblk::storage {
 namespace {

@@ -51,7 +51,8 @@ void fill_index(UringEventLoop& loop, Device& device, std::uint64_t unit_count) 
     encode_new_unit({make_unit(counter, random), 0, allocator.allocate_pages(kUnitPageCount)},
                     operations);
     if (counter % 512 == 0 || counter == unit_count) {
-      CHECK(loop.run_until_ready(committer.commit_operations(std::exchange(operations, {}))).is_ok());
+      CHECK(
+          loop.run_until_ready(committer.commit_operations(std::exchange(operations, {}))).is_ok());
     }
   }
   CHECK(loop.run_until_ready(committer.commit_operations({})).is_ok());
@@ -60,19 +61,21 @@ void fill_index(UringEventLoop& loop, Device& device, std::uint64_t unit_count) 
 }
 
 std::unique_ptr<DeviceStore> measure_restart(UringEventLoop& loop, Device& device,
- std::uint64_t unit_count, const char* description) {
+                                             std::uint64_t unit_count, const char* description) {
   const double initial_bytes = get_heap_bytes();
   const double start_seconds = get_cpu_seconds();
   auto store = *loop.run_until_ready(DeviceStore::open_store(loop, device));
   CHECK(store->get_index().get_unit_count() == unit_count);
-  fmt::print("restart {}: {:.2f} CPU seconds, {:.1f} bytes a unit\n", description, get_cpu_seconds() - start_seconds,
+  fmt::print("restart {}: {:.2f} CPU seconds, {:.1f} bytes a unit\n", description,
+             get_cpu_seconds() - start_seconds,
              (get_heap_bytes() - initial_bytes) / static_cast<double>(unit_count));
   return store;
 }
 
 void measure_store(UringEventLoop& loop, Device& device, std::uint64_t unit_count) {
   auto store = measure_restart(loop, device, unit_count, "with 512 units in each frame");
-  const std::atomic<std::uint64_t>& checkpoint_count = get_probe_counter("drive.checkpoint_completed");
+  const std::atomic<std::uint64_t>& checkpoint_count =
+      get_probe_counter("drive.checkpoint_completed");
   const std::uint64_t initial_count = checkpoint_count;
   store->request_metadata_rewrite();
   while (checkpoint_count == initial_count) {
@@ -82,7 +85,8 @@ void measure_store(UringEventLoop& loop, Device& device, std::uint64_t unit_coun
   store.reset();
   store = measure_restart(loop, device, unit_count, "after a checkpoint");
   constexpr int kWriteCount = 512;
-  const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(kUnitPageCount * kBlockSize));
+  const BlockData data =
+      BlockData::from_bytes(Buffer::allocate_zeroed(kUnitPageCount * kBlockSize));
   std::mt19937_64 random(unit_count);
   const double start_seconds = get_cpu_seconds();
   for (std::uint64_t counter = 1; counter <= kWriteCount; ++counter) {
@@ -120,11 +124,11 @@ void measure_allocator(double fill_fraction) {
     extent_count += size;
     split_count += size > 1 ? 1 : 0;
   }
-  fmt::print("fill {}: {:.3f} extents a unit, {:.2f}% split, {:.2f} free extents a unit\n",
-             fill_fraction, static_cast<double>(extent_count) / kWriteCount,
-             100.0 * static_cast<double>(split_count) / kWriteCount,
-             static_cast<double>(allocator.get_free_extents().size()) /
-                 static_cast<double>(units.size()));
+  fmt::print(
+      "fill {}: {:.3f} extents a unit, {:.2f}% split, {:.2f} free extents a unit\n", fill_fraction,
+      static_cast<double>(extent_count) / kWriteCount,
+      100.0 * static_cast<double>(split_count) / kWriteCount,
+      static_cast<double>(allocator.get_free_extents().size()) / static_cast<double>(units.size()));
 }
 
 }  // namespace

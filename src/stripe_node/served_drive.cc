@@ -26,7 +26,8 @@ std::uint64_t ServedDrive::get_accepted_version(GroupId group_id) const {
 Future<Status> ServedDrive::persist_group(const proto::StripeGroup& group) {
   const GroupId group_id{group.id()};
   const std::uint64_t version = group.version();
-  const std::string record = versions_[group_id].persisted < version ? group.SerializeAsString() : "";
+  const std::string record =
+      versions_[group_id].persisted < version ? group.SerializeAsString() : "";
   while (!record.empty() && versions_[group_id].persisted < version) {
     if (versions_[group_id].accepted >= version) {
       co_await operation_completed_.wait();

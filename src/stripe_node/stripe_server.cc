@@ -22,9 +22,10 @@ class RunningServer final : public StripeServer {
       : options_(std::move(options)),
         member_(loop, network, options_.shard, options_.requires_capabilities,
                 [this] { return describe_drives(); }),
-        groups_(create_group_directory(loop, member_.get_rpc_client(), member_.get_manager_client())),
-        context_{loop, member_.get_rpc_client(), member_.get_rpc_server(), *groups_, {},
-                 &member_.get_manager_client()},
+        groups_(
+            create_group_directory(loop, member_.get_rpc_client(), member_.get_manager_client())),
+        context_{loop, member_.get_rpc_client(),     member_.get_rpc_server(), *groups_,
+                 {},   &member_.get_manager_client()},
         units_(context_, drives_) {}
   ~RunningServer() override { stop_serving(); }
 

@@ -96,10 +96,9 @@ void UnitService::register_method(Reply<Response> (UnitService::*handler)(Served
       [this, handler](const PeerIdentity& peer, Message<Request> request) {
         const auto drive = drives_.find(DriveId{request.body.drive_id()});
         if (!is_serving_ || drive == drives_.end()) {
-          return Reply<Response>::make_ready(
-              make_error(ErrorCode::kUnavailable, "the server {} drive_id={:x}",
-                         is_serving_ ? "does not have" : "does not yet serve",
-                         request.body.drive_id()));
+          return Reply<Response>::make_ready(make_error(
+              ErrorCode::kUnavailable, "the server {} drive_id={:x}",
+              is_serving_ ? "does not have" : "does not yet serve", request.body.drive_id()));
         }
         return (this->*handler)(drive->second, peer, std::move(request));
       });

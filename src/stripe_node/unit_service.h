@@ -17,7 +17,8 @@ class UnitService {
   // They fail with kUnavailable until start_serving().
   UnitService(ServerContext& context, ServedDrives& drives);
 
-  // Requires groups that are at least as new as the process, since a drive may have been rolled back.
+  // Requires groups that are at least as new as the process, since a drive may have been rolled
+  // back.
   void start_serving() { is_serving_ = true; }
 
  private:

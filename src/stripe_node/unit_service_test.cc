@@ -16,7 +16,8 @@ class UnitServiceTest : public ::testing::Test, protected StoreFixture {
 
   struct Peer {
     Peer(UnitServiceTest& test, const std::string& name, const std::string& role)
-        : network(test.fabric, test.loop, {.name = name, .role = role}), client(test.loop, network) {}
+        : network(test.fabric, test.loop, {.name = name, .role = role}),
+          client(test.loop, network) {}
 
     SimulatedNetwork network;
     RpcClient client;
@@ -125,10 +126,12 @@ TEST_F(UnitServiceTest, WriteMustMatchItsVolumeEpochIndexAndRole) {
     return get_code(send_write(peer, request));
   };
   const auto use_repair_class = [](auto& request) { request.set_space_class(2); };
-  EXPECT_EQ(write_changed(host, [](auto& request) { request.set_volume_id(7); }), kPermissionDenied);
+  EXPECT_EQ(write_changed(host, [](auto& request) { request.set_volume_id(7); }),
+            kPermissionDenied);
   EXPECT_EQ(write_changed(host, [](auto& request) { request.set_lease_epoch(0); }),
             kPermissionDenied);
-  EXPECT_EQ(write_changed(host, [](auto& request) { request.set_unit_index(1); }), kInvalidArgument);
+  EXPECT_EQ(write_changed(host, [](auto& request) { request.set_unit_index(1); }),
+            kInvalidArgument);
   EXPECT_EQ(write_changed(host, use_repair_class), kPermissionDenied);
   EXPECT_EQ(write_changed(stranger, use_repair_class), kPermissionDenied);
   EXPECT_EQ(get_store().get_index().get_unit_count(), 0);
@@ -198,7 +201,8 @@ TEST_F(UnitServiceTest, MutatedRequestsStoreOnlyIntactUnits) {
   for (std::uint64_t counter = 0; counter < 3000; ++counter) {
     std::ignore = get_code(call(host, mutate(make_write(counter)), {make_pages(counter, 4).bytes}));
     auto read = make_request<proto::ReadUnitRequest>(random.generate_below(counter + 1));
-    read.add_first_pages(static_cast<std::uint32_t>(random.generate() >> random.generate_below(64)));
+    read.add_first_pages(
+        static_cast<std::uint32_t>(random.generate() >> random.generate_below(64)));
     read.add_page_counts(1);
     std::ignore = get_code(call(host, mutate(read)));
   }

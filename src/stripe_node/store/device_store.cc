@@ -46,8 +46,9 @@ Status verify_pages(const UnitDescriptor& unit, BufferList& pages, BlockChecksum
       const std::span<const std::byte> page = part.get_bytes().subspan(offset, kBlockSize);
       const std::uint32_t checksum = compute_block_checksum(page);
       if (checksum != checksums[index] && !matches_block_checksum(page, checksums[index])) {
-        return make_error(ErrorCode::kCorruption, "stripe_id={}: page={} does not match its checksum",
-                          unit.stripe_id, index);
+        return make_error(ErrorCode::kCorruption,
+                          "stripe_id={}: page={} does not match its checksum", unit.stripe_id,
+                          index);
       }
       checksums[index] = checksum;
     }
@@ -101,9 +102,9 @@ DriveSpace DeviceStore::get_space() const {
   const double index_fraction =
       static_cast<double>(get_state().get_index_bytes() + pending_index_bytes_) /
       static_cast<double>(committer_->get_max_index_bytes());
-  space.free_count = std::min(
-      space.free_count, static_cast<std::uint64_t>(std::max(1 - index_fraction, 0.0) *
-                                                   static_cast<double>(space.total_count)));
+  space.free_count = std::min(space.free_count,
+                              static_cast<std::uint64_t>(std::max(1 - index_fraction, 0.0) *
+                                                         static_cast<double>(space.total_count)));
   return space;
 }
 

@@ -58,7 +58,11 @@ class StoreFixture {
                : data.get_status().get_code();
   }
   std::uint64_t get_first_page(std::uint64_t counter) const {
-    return store->get_index().find_unit(make_id(counter)).value_or(StoredUnit()).extents.at(0).first;
+    return store->get_index()
+        .find_unit(make_id(counter))
+        .value_or(StoredUnit())
+        .extents.at(0)
+        .first;
   }
 
   Simulator simulator;

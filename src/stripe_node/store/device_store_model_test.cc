@@ -19,8 +19,9 @@ class CrashModel : StoreFixture {
     ASSERT_TRUE(restart_store().is_ok());
     // With these, a checkpoint has several slices.
     for (int index = 0; index < 90; ++index) {
-      ASSERT_TRUE(wait_for(store->write_records({{fmt::format("f{}", index), std::string(1000, 'f')}}))
-                      .is_ok());
+      ASSERT_TRUE(
+          wait_for(store->write_records({{fmt::format("f{}", index), std::string(1000, 'f')}}))
+              .is_ok());
     }
     std::vector<Future<Status>> writes;
     for (; next_counter_ < 1500; ++next_counter_) {
@@ -55,8 +56,8 @@ class CrashModel : StoreFixture {
       const std::uint64_t counter = next_counter_++;
       const auto page_count = static_cast<std::uint32_t>(random_.generate_between(1, 24));
       units_[counter] = {page_count};
-      updates_.push_back(
-          {start_write(counter, page_count), [this, counter] { units_[counter].is_certain = true; }});
+      updates_.push_back({start_write(counter, page_count),
+                          [this, counter] { units_[counter].is_certain = true; }});
     } else if (auto& [counter, unit] = random_.choose_element(units_); choice < 75) {
       if (std::exchange(unit.is_certain, false)) {
         updates_.push_back({store->delete_units({make_id(counter)}),
@@ -64,7 +65,8 @@ class CrashModel : StoreFixture {
       }
     } else if (choice < 95) {
       const std::uint64_t version = ++issued_version_;
-      const std::string value = std::to_string(version) + std::string(random_.generate_below(9000), ' ');
+      const std::string value =
+          std::to_string(version) + std::string(random_.generate_below(9000), ' ');
       updates_.push_back({store->write_records({{"a", value}, {"z", std::to_string(version)}}),
                           [this, version] { acknowledged_version_ = version; }});
     } else {

@@ -75,10 +75,10 @@ Future<Status> DeviceStore::load_or_format_drive() {
 }
 
 Future<Status> DeviceStore::format_drive(std::string operations) {
-  create_committer({.drive_id = DriveId{loop_.generate_random() | 1},
-                    .salt = loop_.generate_random(),
-                    .page_count =
-                        std::min(device_.get_size_bytes() / kBlockSize, kMaxDrivePageCount)});
+  create_committer(
+      {.drive_id = DriveId{loop_.generate_random() | 1},
+       .salt = loop_.generate_random(),
+       .page_count = std::min(device_.get_size_bytes() / kBlockSize, kMaxDrivePageCount)});
   Result<PageAllocator> allocator = co_await committer_->format_drive(std::move(operations));
   CO_RETURN_IF_ERROR(allocator);
   finish_startup(*std::move(allocator));

@@ -108,7 +108,7 @@ TEST(FullLogTest, FullIndexAndRecordsLeaveSpaceForCheckpointsAndDeletions) {
     }
   }
   EXPECT_EQ(stripe_ids.size(),
- divide_rounding_up(256 * kFramePageBodyBytes * 3 / 8, count_unit_bytes(1, 1)));
+            divide_rounding_up(256 * kFramePageBodyBytes * 3 / 8, count_unit_bytes(1, 1)));
   EXPECT_EQ(drive.store->get_available_bytes(), 0);
   const auto write_record = [&drive](const char* key, std::size_t size_bytes) {
     return drive.wait_for(drive.store->write_records({{key, std::string(size_bytes, 'x')}}))
@@ -303,10 +303,15 @@ TEST_F(DeviceStoreTest, ChecksummedSuperblockAndLayoutWithRandomFieldsAreValidat
   for (int count = 0; count < 1000; ++count) {
     DriveSuperblock superblock = original;
     std::array<BlockRange, 2> extents{{{2, 300}, {302, 212}}};
-    const std::array fields{&superblock.page_count, &superblock.layout_frame.first,
-                            &superblock.layout_frame.count, &superblock.generation,
-                            &superblock.first_sequence, &extents[0].first, &extents[0].count,
-                            &extents[1].first, &extents[1].count};
+    const std::array fields{&superblock.page_count,
+                            &superblock.layout_frame.first,
+                            &superblock.layout_frame.count,
+                            &superblock.generation,
+                            &superblock.first_sequence,
+                            &extents[0].first,
+                            &extents[0].count,
+                            &extents[1].first,
+                            &extents[1].count};
     *random.choose_element(fields) = random.generate() >> random.generate_below(64);
     std::string layout;
     for (const BlockRange& extent : extents) {
@@ -316,7 +321,8 @@ TEST_F(DeviceStoreTest, ChecksummedSuperblockAndLayoutWithRandomFieldsAreValidat
     SimulatedDevice::Snapshot mutated = snapshot;
     for (std::uint64_t index = 0; index < 2; ++index) {
       mutated[index] = encode_superblock(superblock);
-      mutated[original.layout_frame.first + index] = frame.get_slice(index * kBlockSize, kBlockSize);
+      mutated[original.layout_frame.first + index] =
+          frame.get_slice(index * kBlockSize, kBlockSize);
     }
     store.reset();
     device.restore_snapshot(mutated);
@@ -345,7 +351,8 @@ TEST(DriveStateTest, MutatedOperationsAreAppliedOrRejected) {
     DriveState state(100);
     std::string input = seed + seed.substr(0, random.generate_below(2) * random.generate_below(99));
     for (int mutation = 0; mutation < 3; ++mutation) {
-      random.choose_element(input) = static_cast<char>(random.generate() >> random.generate_below(64));
+      random.choose_element(input) =
+          static_cast<char>(random.generate() >> random.generate_below(64));
     }
     OperationEffects effects;
     if (!state.apply_operations(input, effects).is_ok() || !state.find_free_pages({}).is_ok()) {

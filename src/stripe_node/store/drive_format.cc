@@ -88,7 +88,8 @@ Result<DriveSuperblock> decode_superblocks(const Buffer& area) {
   std::optional<DriveSuperblock> newest;
   bool has_chunk_superblock = false;
   for (std::uint64_t index = 0; index < kSuperblockCount; ++index) {
-    const std::span<const std::byte> page = area.get_bytes().subspan(index * kBlockSize, kBlockSize);
+    const std::span<const std::byte> page =
+        area.get_bytes().subspan(index * kBlockSize, kBlockSize);
     std::span<const std::byte> input = page;
     EncodedSuperblock encoded{};
     read_object(input, encoded);

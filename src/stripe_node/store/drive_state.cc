@@ -166,10 +166,10 @@ bool DriveState::apply_unit(std::span<const std::byte>& input, bool is_new,
   if (!read_object(input, encoded)) {
     return false;
   }
-  StoredUnit unit{{encoded.stripe_id.decode(), GroupId{encoded.group_id.value()},
-                   encoded.unit_index, encoded.stripe_page_count.value(),
-                   encoded.unit_page_count.value(), encoded.is_damaged != 0},
-                  encoded.digest.value()};
+  StoredUnit unit{
+      {encoded.stripe_id.decode(), GroupId{encoded.group_id.value()}, encoded.unit_index,
+       encoded.stripe_page_count.value(), encoded.unit_page_count.value(), encoded.is_damaged != 0},
+      encoded.digest.value()};
   for (std::uint64_t remaining_count = unit.descriptor.unit_page_count; remaining_count > 0;) {
     EncodedUnitExtent encoded_extent{};
     read_object(input, encoded_extent);

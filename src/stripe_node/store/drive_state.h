@@ -33,7 +33,8 @@ struct OperationEffects {
 };
 
 // A checkpoint is a scan that repeats the whole state as operations, a slice at a time, between the
-// updates. So the operations since its start reproduce the state, and the earlier ones are obsolete.
+// updates. So the operations since its start reproduce the state, and the earlier ones are
+// obsolete.
 class DriveState {
  public:
   using Records = std::map<std::string, std::string, std::less<>>;

@@ -64,10 +64,10 @@ class MetadataLog::PageReader {
                    pages_.begin() + static_cast<std::ptrdiff_t>(pages.first - first_page_));
       first_page_ = pages.first;
       const std::uint64_t next_page = first_page_ + pages_.size();
-      const std::uint64_t page_count = std::min(
-          std::max(end_page - next_page,
-                   std::clamp(next_page, kMinReadPageCount, kMaxReadPageCount)),
-          log_.half_page_count_ - next_page);
+      const std::uint64_t page_count =
+          std::min(std::max(end_page - next_page,
+                            std::clamp(next_page, kMinReadPageCount, kMaxReadPageCount)),
+                   log_.half_page_count_ - next_page);
       Extents extents = log_.get_half_extents(generation_, {next_page, page_count});
       const Status status = co_await read_frame_pages(log_.device_, std::move(extents), pages_);
       CO_RETURN_IF_ERROR(status);
@@ -115,7 +115,8 @@ Future<Status> MetadataLog::create_log(PageAllocator& allocator) {
     append_object(layout, EncodedExtent::encode(extent));
   }
   const std::uint64_t page_count = count_frame_pages(layout.size());
-  const Extents extents = allocator.allocate_pages(std::min(page_count, allocator.get_free_count()));
+  const Extents extents =
+      allocator.allocate_pages(std::min(page_count, allocator.get_free_count()));
   if (extents.empty() || extents.front().count != page_count ||
       layout.size() > kMaxFramePayloadBytes) {
     co_return no_space;
@@ -137,8 +138,8 @@ Future<Status> MetadataLog::repair_page(std::uint64_t device_page, Buffer page) 
 
 Future<Status> MetadataLog::load_layout() {
   const BlockRange location = superblock_.layout_frame;
-  const Status corruption =
-      make_error(ErrorCode::kCorruption, "the drive's layout at page={} is damaged", location.first);
+  const Status corruption = make_error(ErrorCode::kCorruption,
+                                       "the drive's layout at page={} is damaged", location.first);
   if (!is_valid_extent(location, superblock_.page_count) ||
       location.count > count_frame_pages(kMaxFramePayloadBytes)) {
     co_return corruption;

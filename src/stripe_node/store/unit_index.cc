@@ -104,8 +104,7 @@ std::optional<StoredUnit> UnitIndex::insert_unit(const StoredUnit& unit) {
   auto& [writer, entries] = *position->second;
   if (!entries.empty() && entries.rbegin()->first >= id.counter) {
     if (const auto entry = entries.find(id.counter); entry != entries.end()) {
-      std::optional<StoredUnit> replaced =
-          decode_entry(writer, id.counter, entry->second);
+      std::optional<StoredUnit> replaced = decode_entry(writer, id.counter, entry->second);
       if (*replaced != unit) {
         erase_unit(id);
         insert_unit(unit);

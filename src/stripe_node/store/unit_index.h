@@ -83,9 +83,9 @@ class UnitIndex {
     std::uint64_t counter;
 
     bool operator<(const Member& other) const {
-      return writer == other.writer ? counter < other.counter
-                                    : std::tie(*writer, counter) <
-                                          std::tie(*other.writer, other.counter);
+      return writer == other.writer
+                 ? counter < other.counter
+                 : std::tie(*writer, counter) < std::tie(*other.writer, other.counter);
     }
   };
   struct Group {
