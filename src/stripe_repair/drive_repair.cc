@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "qos/background_pacer.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -48,6 +49,9 @@ void DriveRepair::update_members() {
       members_[group_id] = std::make_shared<MemberRepair>(context_, *std::move(group));
     }
   }
+  if (!members_.empty() && !std::exchange(has_listed_inherited_units_, true)) {
+    workers_.add_task(verify_inherited_units());
+  }
   if (!erasure_.is_pending()) {
     erasure_ = erase_released_units();
   }
@@ -83,6 +87,30 @@ Future<> DriveRepair::erase_released_units() {
   }
 }
 
+Future<> DriveRepair::verify_inherited_units() {
+  DriveStore& drive = context_.drive;
+  std::vector<std::multiset<GroupId>::iterator> groups;
+  for (const auto& [group_id, member] : members_) {
+    if (member->needs_fenced_listing()) {
+      groups.push_back(unverified_group_ids_.insert(group_id));
+    }
+  }
+  for (const auto unverified : groups) {
+    const GroupId group_id = *unverified;
+    std::vector<UnitDescriptor> units = drive.list_group_units(group_id, {}, 1);
+    for (; !units.empty(); units = drive.list_group_units(group_id, units[0].stripe_id, 1)) {
+      qos::BackgroundPacer& pacer = drive.get_background_pacer();
+      const qos::RequestTag tag = co_await pacer.admit_transfer();
+      pacer.charge_transfer(count_paid_ios(units[0].unit_page_count * kBlockSize),
+                            pacer.get_local_congestion());
+      // A unit that fails is marked as damaged, and so is rebuilt.
+      std::ignore =
+          co_await drive.read_unit(units[0].stripe_id, context_.server.loop.get_time() + tag.slack);
+    }
+    unverified_group_ids_.erase(unverified);
+  }
+}
+
 Future<> DriveRepair::rebuild_units() {
   EventLoop& loop = context_.server.loop;
   while (true) {
@@ -102,8 +130,10 @@ Future<> DriveRepair::rebuild_units() {
       co_await loop.yield_to_requests();
       continue;
     }
+    const auto unverified = unverified_group_ids_.insert(request->unit.group_id);
     Future<Status> rebuild = rebuild_unit(context_.server, context_.drive, *request);
     const Status status = co_await rebuild;
+    unverified_group_ids_.erase(unverified);
     member->finish_rebuild(request->unit.stripe_id, status.is_ok());
     member = nullptr;
     if (status.is_ok()) {
@@ -126,6 +156,9 @@ void DriveRepair::describe_drive(proto::DriveStatus& status) const {
     group.set_group_id(to_integer(group_id));
     group.set_version(member->get_group().version);
     member->describe_member(group);
+    if (unverified_group_ids_.contains(group_id)) {
+      group.set_is_caught_up(false);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/task_set.h"
 #include "stripe_repair/member_repair.h"
@@ -27,10 +28,15 @@ class DriveRepair {
   bool is_released(GroupId group_id) const;
   Future<> erase_released_units();
   Future<> rebuild_units();
+  Future<> verify_inherited_units();
 
   DriveRepairContext context_;
   Members members_;
   TimePoint next_warning_time_;
+  // A group once for each of its rebuilds in progress, and once while it has inherited units: those
+  // that an earlier process copied for a replacement, and may not have read back.
+  std::multiset<GroupId> unverified_group_ids_;
+  bool has_listed_inherited_units_ = false;
   Future<> erasure_;
   TaskSet workers_;
 };

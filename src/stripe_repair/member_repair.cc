@@ -34,7 +34,6 @@ MemberRepair::MemberRepair(DriveRepairContext& context, UnitGroup group)
       own_index_(group_.find_member(context.drive.get_drive_id())->unit_index),
       known_differences_(group_.members.size()) {}
 
-// The managers promote or release a member on this one's report.
 bool MemberRepair::needs_fenced_listing() const {
   return std::ranges::any_of(group_.members, [this](const UnitHolder& member) {
     return member.unit_index == own_index_ && member.state != proto::GroupMember::IN_SYNC;
@@ -192,6 +191,7 @@ Future<> MemberRepair::check_exclusions() {
       COUNT_PROBE("repair.excluded_stripe_ignored");
       entries_.erase(id);
     }
+    co_await check_references(ids);
     const TimePoint now = loop.get_time();
     for (const StripeId& id : ids) {
       const auto entry = entries_.find(id);
@@ -209,6 +209,36 @@ Future<> MemberRepair::check_exclusions() {
     }
     context_.work_added.notify_all();
   }
+}
+
+// An interrupted write or deletion leaves too few units, and only a later checkpoint excludes it.
+// An idle volume has none, so the root decides whether such a stripe is a loss.
+Future<> MemberRepair::check_references(std::vector<StripeId> ids) {
+  const TimePoint now = context_.server.loop.get_time();
+  std::erase_if(ids, [&](const StripeId& id) {
+    const auto entry = entries_.find(id);
+    return entry == entries_.end() || compute_margin(entry->second.unit) >= 0 ||
+           (!entry->second.is_overdue &&
+            now < entry->second.discovery_time + kIncompleteStripeTimeout / 2);
+  });
+  const std::vector<StripeId> unreferenced_ids =
+      co_await context_.exclusions.find_unreferenced_stripes(ids);
+  for (const StripeId& id : ids) {
+    if (const auto entry = entries_.find(id); entry != entries_.end()) {
+      entry->second.is_unreferenced = std::ranges::count(unreferenced_ids, id) != 0;
+    }
+  }
+}
+
+bool MemberRepair::are_silent_members_in_one_rack() const {
+  std::set<std::string> racks;
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if (((listed_members_ & answering_members_) >> index & 1) == 0) {
+      const proto::Drive* drive = context_.server.groups.find_drive(group_.members[index].drive_id);
+      racks.insert(drive != nullptr ? drive->rack() : std::string());
+    }
+  }
+  return racks.size() <= 1;
 }
 
 std::optional<int> MemberRepair::get_next_margin() const {
@@ -257,15 +287,20 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   std::uint64_t missing_count = damaged_count - std::min(damaged_count, known_damaged_count_);
   std::uint64_t lost_count = 0;
   bool has_unchecked_entry = false;
+  // Otherwise an unreferenced stripe may be a completed write whose commit is yet to come (B7).
+  const bool ignores_unreferenced = !entries_.empty() && are_silent_members_in_one_rack();
   for (const auto& [id, entry] : entries_) {
     const Duration age = now - entry.discovery_time;
     if (entry.stage == Stage::kFound) {
       // The check for an exclusion can take long, and the stripe may be committed meanwhile.
-      has_unchecked_entry |= entry.is_overdue ||
-                             (age >= kArrivalTimeout && compute_margin(entry.unit) >= 0 &&
-                              !context_.drive.find_unit(id) && !context_.drive.was_recently_deleted(id));
+      has_unchecked_entry |=
+          entry.is_overdue ||
+          (age >= kArrivalTimeout && compute_margin(entry.unit) >= 0 &&
+           !context_.drive.find_unit(id) && !context_.drive.was_recently_deleted(id));
     } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
       ++missing_count;
+    } else if (entry.is_unreferenced && ignores_unreferenced) {
+      COUNT_PROBE("repair.unreferenced_stripe_ignored");
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
       ++missing_count;
       lost_count += age >= kLossDelay ? 1 : 0;

@@ -42,6 +42,9 @@ class MemberRepair {
   // After a pause, this member may have been skipped for long.
   void require_comparison() { is_compared_ = false; }
 
+  // True for a replacement, on whose report the managers promote or release a member.
+  bool needs_fenced_listing() const;
+
   // The number of source units beyond those that decoding needs, for the next rebuild.
   std::optional<int> get_next_margin() const;
   // Requires get_next_margin(). Returns nothing if that unit needs no rebuild any more.
@@ -64,18 +67,21 @@ class MemberRepair {
     Stage stage = Stage::kFound;
     // It was missing when this member could not assume that it had all earlier writes.
     bool is_overdue = false;
+    bool is_unreferenced = false;  // At its latest check.
   };
   using Entries = std::map<StripeId, Entry>;
 
   bool needs_listing(const Digests& digests) const;
-  bool needs_fenced_listing() const;
   // Negative if the unit cannot be obtained from the members that answer.
   int compute_margin(const MissingUnit& unit) const;
+  // True if every completed write that has lost no unit can be decoded from the listed members.
+  bool are_silent_members_in_one_rack() const;
   // Erases the entry, and returns true, if the unit has arrived or its stripe was deleted.
   bool erase_if_resolved(Entries::iterator entry);
   Future<> update_missing_units(bool lists_members);
   void apply_listing(GroupListing listing);
   Future<> check_exclusions();
+  Future<> check_references(std::vector<StripeId> ids);
 
   DriveRepairContext& context_;
   UnitGroup group_;

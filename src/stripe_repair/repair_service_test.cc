@@ -32,6 +32,10 @@ class RepairTest : public MemoryClusterTest, private ExclusionChecker {
     std::erase_if(ids, [this](const StripeId& id) { return !excluded_ids_.contains(id); });
     return Future<std::vector<StripeId>>::make_ready(std::move(ids));
   }
+  Future<std::vector<StripeId>> find_unreferenced_stripes(std::vector<StripeId> ids) override {
+    std::erase_if(ids, [this](const StripeId& id) { return !unreferenced_ids_.contains(id); });
+    return Future<std::vector<StripeId>>::make_ready(std::move(ids));
+  }
   proto::GroupStatus get_status(std::size_t node, GroupId id = GroupId{1}) {
     proto::DriveStatus status;
     status.set_id(node + 1);
@@ -61,6 +65,7 @@ class RepairTest : public MemoryClusterTest, private ExclusionChecker {
   }
 
   std::set<StripeId> excluded_ids_;
+  std::set<StripeId> unreferenced_ids_;
 };
 
 class RepairCodeTest : public RepairTest, public ::testing::WithParamInterface<ErasureCode> {
@@ -229,6 +234,47 @@ TEST_F(RepairTest, LeastRedundantUnitsAreRebuiltFirstAndLostOnesAreReported) {
   EXPECT_EQ(get_status(0).lost_unit_count(), 1U);
   excluded_ids_.insert(stripes[10].pointer.id);
   EXPECT_TRUE(wait_until_caught_up(0));
+}
+
+TEST_F(RepairTest, RemainderOfUnreferencedStripeIsKeptButNotReported) {
+  start_nodes(11, 6);
+  add_group(kWideCode);
+  const StripeId id = write_stripe(40).pointer.id;
+  unreferenced_ids_.insert(id);
+  stop_node(0);
+  for (std::size_t node = 0; node < 8; ++node) {
+    nodes_[node].drive.erase_unit(id);
+  }
+  start_node(0);
+  EXPECT_TRUE(wait_until_caught_up(0));
+  simulator_.run_for(100s);
+  EXPECT_TRUE(is_caught_up(0) && is_caught_up(1));
+  EXPECT_EQ(count_units(id), 3U);
+
+  stop_node(1);
+  stop_node(2);
+  simulator_.run_for(5s);
+  EXPECT_FALSE(is_caught_up(0)) << "members in two racks are silent";
+  start_node(1);
+  start_node(2);
+  EXPECT_TRUE(wait_until_caught_up(0));
+
+  unreferenced_ids_.clear();
+  simulator_.run_for(40s);
+  EXPECT_EQ(get_status(0).lost_unit_count(), 1U);
+}
+
+TEST_F(RepairTest, RestartedReplacementVerifiesItsUnitsBeforeItIsCaughtUp) {
+  start_nodes(4, 3);
+  add_group(kReplicas);
+  const StripeId id = write_stripe(4).pointer.id;
+  replace_member(GroupId{1}, 0, 3);
+  ASSERT_TRUE(wait_until_caught_up(3));
+  stop_node(3);
+  nodes_[3].drive.corrupt_page(id, 1);
+  start_node(3);
+  ASSERT_TRUE(wait_until_caught_up(3));
+  EXPECT_EQ(hash_units(nodes_[3].drive), hash_units(nodes_[0].drive));
 }
 
 class RandomRepairTest : public RepairTest, public ::testing::WithParamInterface<std::uint64_t> {

@@ -13,6 +13,7 @@
 #include "stripe_root/replica_calls.h"
 #include "stripe_root/root_client.h"
 #include "stripe_root/root_slot.h"
+#include "stripe_volume/checker/catalog.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -45,38 +46,18 @@ Evidence make_tombstone_evidence(VolumeId volume_id) {
 
 class SweepService final : public ExclusionChecker {
  public:
-  SweepService(ServerContext& context, EvidenceLoader load_evidence)
-      : context_(context), load_evidence_(std::move(load_evidence)) {
+  SweepService(ServerContext& context, std::shared_ptr<RootReader> reader)
+      : context_(context), reader_(std::move(reader)) {
     listing_task_ = list_roots_periodically();
     checkpoint_task_ = apply_checkpoints_periodically();
   }
 
   Future<std::vector<StripeId>> find_excluded_stripes(std::vector<StripeId> stripe_ids) override {
-    std::map<VolumeId, std::vector<std::size_t>> indexes_by_volume;
-    for (std::size_t index = 0; index < stripe_ids.size(); ++index) {
-      indexes_by_volume[stripe_ids[index].volume_id].push_back(index);
-    }
-    std::set<std::size_t> excluded_indexes;
-    const TimePoint listing_deadline = context_.loop.get_time() + kStepTimeout;
-    for (const auto& [volume_id, indexes] : indexes_by_volume) {
-      while (!volumes_.contains(volume_id) && context_.loop.get_time() < listing_deadline) {
-        urgent_end_time_ = std::max(urgent_end_time_, listing_deadline);
-        listing_requested_.notify_all();
-        co_await context_.loop.sleep_for(kRootPageDelay);
-      }
-      const Result<Evidence> evidence = co_await read_evidence(volume_id, kStepTimeout);
-      for (const std::size_t index : indexes) {
-        if (evidence.is_ok() && (*evidence)->excludes_stripe(stripe_ids[index])) {
-          excluded_indexes.insert(index);
-        }
-      }
-    }
-    std::vector<StripeId> excluded_ids;
-    excluded_ids.reserve(excluded_indexes.size());
-    for (const std::size_t index : excluded_indexes) {
-      excluded_ids.push_back(stripe_ids[index]);
-    }
-    co_return excluded_ids;
+    return select_stripes(std::move(stripe_ids), &SweepService::select_excluded);
+  }
+  Future<std::vector<StripeId>> find_unreferenced_stripes(
+      std::vector<StripeId> stripe_ids) override {
+    return select_stripes(std::move(stripe_ids), &SweepService::select_unreferenced);
   }
 
  private:
@@ -89,6 +70,49 @@ class SweepService final : public ExclusionChecker {
     Watermark swept_watermark;
     std::uint64_t swept_digest = 0;
   };
+
+  // It takes stripes of one volume, and returns some of them.
+  using Selector = Future<std::set<StripeId>> (SweepService::*)(std::set<StripeId>);
+
+  Future<std::vector<StripeId>> select_stripes(std::vector<StripeId> stripe_ids, Selector select) {
+    std::map<VolumeId, std::set<StripeId>> ids_by_volume;
+    for (const StripeId& id : stripe_ids) {
+      ids_by_volume[id.volume_id].insert(id);
+    }
+    const TimePoint listing_deadline = context_.loop.get_time() + kStepTimeout;
+    for (auto& [volume_id, ids] : ids_by_volume) {
+      while (!volumes_.contains(volume_id) && context_.loop.get_time() < listing_deadline) {
+        urgent_end_time_ = std::max(urgent_end_time_, listing_deadline);
+        listing_requested_.notify_all();
+        co_await context_.loop.sleep_for(kRootPageDelay);
+      }
+      Future<std::set<StripeId>> selection = (this->*select)(std::move(ids));
+      ids = co_await selection;
+    }
+    std::erase_if(stripe_ids,
+                  [&](const StripeId& id) { return !ids_by_volume[id.volume_id].contains(id); });
+    co_return stripe_ids;
+  }
+
+  Future<std::set<StripeId>> select_excluded(std::set<StripeId> ids) {
+    const Result<Evidence> evidence = co_await read_evidence(ids.begin()->volume_id, kStepTimeout);
+    std::erase_if(ids, [&](const StripeId& id) {
+      return !evidence.is_ok() || !(*evidence)->excludes_stripe(id);
+    });
+    co_return ids;
+  }
+
+  Future<std::set<StripeId>> select_unreferenced(std::set<StripeId> ids) {
+    const Result<proto::Root> root = co_await read_root(ids.begin()->volume_id);
+    if (!root.is_ok()) {
+      co_return std::set<StripeId>();
+    }
+    const Result<std::set<StripeId>> needed_ids =
+        co_await limit_duration(context_.loop, kStepTimeout, reader_->list_needed_stripes(*root));
+    std::erase_if(
+        ids, [&](const StripeId& id) { return !needed_ids.is_ok() || needed_ids->contains(id); });
+    co_return ids;
+  }
 
   // The root groups themselves say where each volume's root is, so no manager is involved.
   Future<> list_roots_periodically() {
@@ -190,13 +214,10 @@ class SweepService final : public ExclusionChecker {
     co_await context_.loop.sleep_for(kLiveStripeDelay * std::ssize((*evidence)->live_stripes));
   }
 
-  Future<Result<Evidence>> read_evidence(VolumeId volume_id, Duration load_timeout) {
+  Future<Result<proto::Root>> read_root(VolumeId volume_id) {
     const auto volume = volumes_.find(volume_id);
     if (volume == volumes_.end()) {
       co_return make_error(ErrorCode::kNotFound, "no root group lists volume_id={}", volume_id);
-    }
-    if (volume->second.is_deleted) {
-      co_return make_tombstone_evidence(volume_id);
     }
     const std::unique_ptr<RootRegister> root_register =
         create_root_register(context_.loop, context_.rpc_client, context_.groups, volume_id,
@@ -204,17 +225,27 @@ class SweepService final : public ExclusionChecker {
     Result<proto::Root> root =
         co_await limit_duration(context_.loop, kStepTimeout, root_register->read_root());
     CO_RETURN_IF_ERROR(root);
-    if (is_committed_tombstone(*root)) {
+    root->set_is_tombstone(is_committed_tombstone(*root));
+    co_return root;
+  }
+
+  Future<Result<Evidence>> read_evidence(VolumeId volume_id, Duration load_timeout) {
+    if (const auto volume = volumes_.find(volume_id);
+        volume != volumes_.end() && volume->second.is_deleted) {
       co_return make_tombstone_evidence(volume_id);
     }
-    root->clear_is_tombstone();
+    const Result<proto::Root> root = co_await read_root(volume_id);
+    CO_RETURN_IF_ERROR(root);
+    if (root->is_tombstone()) {
+      co_return make_tombstone_evidence(volume_id);
+    }
     const StripeId checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
     if (const auto cached = cache_.find(volume_id);
         cached != cache_.end() && cached->second->checkpoint_id == checkpoint_id) {
       co_return cached->second;
     }
     Result<DeletionEvidence> loaded =
-        co_await limit_duration(context_.loop, load_timeout, load_evidence_(*root));
+        co_await limit_duration(context_.loop, load_timeout, reader_->load_evidence(*root));
     CO_RETURN_IF_ERROR(loaded);
     COUNT_PROBE("stripe_sweep.evidence_loaded");
     loaded->volume_id = volume_id;
@@ -299,33 +330,46 @@ class SweepService final : public ExclusionChecker {
 
   ServerContext& context_;
   ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups};
-  EvidenceLoader load_evidence_;
+  std::shared_ptr<RootReader> reader_;
   std::map<VolumeId, Volume> volumes_;  // No entry is ever erased.
   absl::flat_hash_map<VolumeId, Evidence> cache_;
   std::size_t cached_stripe_count_ = 0;
-  TimePoint urgent_end_time_;  // Until then, find_excluded_stripes() waits for the listing.
+  TimePoint urgent_end_time_;  // Until then, select_stripes() waits for the listing.
   Condition listing_requested_;
   Future<> listing_task_;
   Future<> checkpoint_task_;
 };
 
-Future<Result<DeletionEvidence>> read_checkpoint(StripeClient& client, proto::Root root) {
-  const std::unique_ptr<PacedStripeStore> store =
-      client.open_store(VolumeId{root.volume_id()}, Epoch{0});
-  co_return co_await load_deletion_evidence(*store, std::move(root));
-}
+class ClientRootReader final : public RootReader {
+ public:
+  explicit ClientRootReader(ServerContext& context)
+      : client_(context.loop, context.rpc_client, context.groups) {}
+
+  Future<Result<DeletionEvidence>> load_evidence(proto::Root root) override {
+    const auto store = client_.open_store(VolumeId{root.volume_id()}, Epoch{0});
+    co_return co_await load_deletion_evidence(*store, std::move(root));
+  }
+
+  Future<Result<std::set<StripeId>>> list_needed_stripes(proto::Root root) override {
+    const auto store = client_.open_store(VolumeId{root.volume_id()}, Epoch{0});
+    Result<Catalog> catalog = co_await load_catalog(*store, std::move(root));
+    CO_RETURN_IF_ERROR(catalog);
+    co_return std::move(catalog->needed_ids);
+  }
+
+ private:
+  StripeClient client_;
+};
 
 }  // namespace
 
 std::unique_ptr<ExclusionChecker> start_sweep_service(ServerContext& context) {
-  auto client = std::make_shared<StripeClient>(context.loop, context.rpc_client, context.groups);
-  return start_sweep_service(
-      context, [client](proto::Root root) { return read_checkpoint(*client, std::move(root)); });
+  return start_sweep_service(context, std::make_shared<ClientRootReader>(context));
 }
 
 std::unique_ptr<ExclusionChecker> start_sweep_service(ServerContext& context,
-                                                      EvidenceLoader load_evidence) {
-  return std::make_unique<SweepService>(context, std::move(load_evidence));
+                                                      std::shared_ptr<RootReader> reader) {
+  return std::make_unique<SweepService>(context, std::move(reader));
 }
 
 }  // namespace twinblk::stripe

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <functional>
 #include <memory>
+#include <set>
 
 #include "stripe/exclusion_checker.h"
 #include "stripe/server_context.h"
@@ -13,9 +13,17 @@ namespace twinblk::stripe {
 // it is destroyed. Destroy its users first.
 std::unique_ptr<ExclusionChecker> start_sweep_service(ServerContext& context);
 
-// The same with another reader of checkpoints than a StripeClient.
-using EvidenceLoader = std::function<Future<Result<DeletionEvidence>>(proto::Root)>;
+// Follows a root's pointers.
+class RootReader {
+ public:
+  virtual ~RootReader() = default;
+
+  virtual Future<Result<DeletionEvidence>> load_evidence(proto::Root root) = 0;
+  virtual Future<Result<std::set<StripeId>>> list_needed_stripes(proto::Root root) = 0;
+};
+
+// The same as above with another reader than a StripeClient.
 std::unique_ptr<ExclusionChecker> start_sweep_service(ServerContext& context,
-                                                      EvidenceLoader load_evidence);
+                                                      std::shared_ptr<RootReader> reader);
 
 }  // namespace twinblk::stripe
