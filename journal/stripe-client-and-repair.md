@@ -59,6 +59,5 @@ drive's rebuild rate on real servers is not measured.
 
 - One differing stripe makes a member list the whole group. After an outage of a full server that is
   expensive; digests of ranges would bound it.
-- A replacement reads a new unit back, but not again if it restarts, or its group changes, in between.
-- A drive forgets its recent deletions at a restart. Until the next anchored checkpoint it can then copy,
-  or report as lost, a stripe whose deletion another member missed.
+- A drive forgets its recent deletions at a restart. Until the next anchored checkpoint it can then copy a
+  replicated stripe whose deletion another member missed.

@@ -112,7 +112,7 @@ TEST(RootModelRuleTest, SingleInSyncReplicaLosesCommit) {
                    Rule::kKeepTwoReplicasInSync, kLostCommit);
 }
 
-// It takes several minutes and about 3 GB of memory.
+// It takes about 30 s.
 TEST(RootModelRuleTest, DISABLED_LargerBoundsAreSafe) {
   const std::vector<Fault> faults{evict_replicas(kAny), restart_replicas(kAny),
                                   roll_back_replicas(kAny)};
