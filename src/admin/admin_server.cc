@@ -256,6 +256,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(UndrainNode, Node, undrain_node)
   TWINBLK_ADMIN_METHOD(RemoveNode, Node, remove_node)
   TWINBLK_ADMIN_METHOD(AbandonStorage, AbandonStorageResponse, abandon_storage)
+  TWINBLK_ADMIN_METHOD(ListDrives, ListDrivesResponse, list_drives)
+  TWINBLK_ADMIN_METHOD(UpdateDrive, Drive, update_drive)
   TWINBLK_ADMIN_METHOD(BackupMetadata, BackupMetadataResponse, back_up_metadata)
   TWINBLK_ADMIN_METHOD(RestoreMetadata, RestoreMetadataResponse, restore_metadata)
   TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)

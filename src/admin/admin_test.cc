@@ -41,6 +41,9 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<VolumeResult>, salvage_volume, (api::SalvageVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, drain_node, (api::DrainNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, undrain_node, (api::UndrainNodeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListDrivesResponse>>, list_drives,
+              (api::ListDrivesRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Drive>>, update_drive, (api::UpdateDriveRequest, Duration));
   MOCK_METHOD(Future<Result<api::Node>>, remove_node, (api::RemoveNodeRequest, Duration));
   MOCK_METHOD(Future<Result<api::AbandonStorageResponse>>, abandon_storage,
               (api::AbandonStorageRequest, Duration));

@@ -11,6 +11,7 @@ void add_benchmark_command(Command root);
 void add_certificate_commands(Command root);
 void add_cluster_commands(Command root);
 void add_daemon_commands(Command root);
+void add_drive_commands(Command root);
 void add_fleet_commands(Command root);
 void add_metadata_commands(Command root);
 void add_floor_command(Command root);

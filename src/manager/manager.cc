@@ -12,6 +12,7 @@
 #include "manager/commands/busiest_volumes.h"
 #include "manager/commands/cluster_status.h"
 #include "manager/commands/command_binding.h"
+#include "manager/commands/drive_commands.h"
 #include "manager/commands/image_catalog.h"
 #include "manager/commands/image_creation.h"
 #include "manager/commands/manager_visibility.h"
@@ -164,6 +165,14 @@ class ActiveManager final : public Manager {
   }
   Future<Result<api::Node>> remove_node(api::RemoveNodeRequest request, Duration timeout) override {
     return run_operation(services_, try_remove_node, std::move(request), timeout);
+  }
+  Future<Result<api::ListDrivesResponse>> list_drives(api::ListDrivesRequest request,
+                                                      Duration timeout) override {
+    return run_operation(services_, try_list_drives, std::move(request), timeout);
+  }
+  Future<Result<api::Drive>> update_drive(api::UpdateDriveRequest request,
+                                          Duration timeout) override {
+    return run_operation(services_, try_update_drive, std::move(request), timeout);
   }
   Future<Result<api::ClusterStatus>> get_status(api::GetStatusRequest /*request*/,
                                                 Duration timeout) override {

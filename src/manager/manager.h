@@ -85,6 +85,10 @@ class Manager {
       admin::v1::AbandonStorageRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Node>> remove_node(admin::v1::RemoveNodeRequest request,
                                                       Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListDrivesResponse>> list_drives(
+      admin::v1::ListDrivesRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Drive>> update_drive(admin::v1::UpdateDriveRequest request,
+                                                        Duration timeout) = 0;
   virtual Future<Result<admin::v1::BackupMetadataResponse>> back_up_metadata(
       admin::v1::BackupMetadataRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
