@@ -261,7 +261,7 @@ class ActiveController final : public GroupController {
     return group_ids;
   }
 
-  // Marks the silent drives of `node_names`, and returns the number of groups that cannot be read
+  // Marks the silent drives of `node_names`, and returns the number of groups that cannot be repaired
   // without them, even if every other drive returns.
   std::uint32_t plan_abandonment(const std::vector<ServerPoll>& servers,
                                  const std::set<std::string>& node_names,
@@ -284,7 +284,7 @@ class ActiveController final : public GroupController {
     std::set<GroupId> lost_group_ids;
     for (const DriveChange& change : changes.drives) {
       for (const GroupId group_id : get_table().list_groups_of_drive(DriveId{change.drive.id()})) {
-        if (is_unreadable_group(*get_table().find_group(group_id), view)) {
+        if (depends_on_unreachable_drives(*get_table().find_group(group_id), view)) {
           lost_group_ids.insert(group_id);
         }
       }

@@ -24,6 +24,11 @@ int count_serving_root_replicas(const Group& group, const FleetView& view) {
   }));
 }
 
+bool is_unreadable_group(const Group& group, const FleetView& view) {
+  return group.kind() == Group::ROOTS ? count_serving_root_replicas(group, view) == 0
+                                      : count_reachable_units(group, view) < group.data_count();
+}
+
 class HealthAssessor {
  public:
   HealthAssessor(const GroupTable& table, const FleetView& view) : table_(table), view_(view) {}
@@ -72,6 +77,10 @@ class HealthAssessor {
     if (is_root_group && count_serving_root_replicas(group, view_) < kMinInSyncRootReplicaCount) {
       ++unwritable_count_;
     }
+    if (depends_on_unreachable_drives(group, view_)) {
+      record_blocked_group(group);
+      return;
+    }
     bool has_lost_units = false;
     for (const Member& member : group.members()) {
       if (is_active_member(member) || member.state() == Member::EVICTED) {
@@ -90,8 +99,12 @@ class HealthAssessor {
       }
     };
     add_problem(unreadable_count_, RedundancyLevel::kCritical,
-                "have too few reachable drives to be read; return those drives or, if they are "
-                "destroyed, run `twinblk node abandon` with their nodes");
+                "have too few reachable drives to be read");
+    add_problem(blocked_count_, RedundancyLevel::kCritical,
+                fmt::format("cannot be repaired while so many of their drives are unreachable; "
+                            "return those drives or, if they are destroyed, run `twinblk node "
+                            "abandon {} --accept-data-loss`",
+                            fmt::join(blocking_nodes_, " ")));
     add_problem(lost_count_, RedundancyLevel::kCritical,
                 "have stripes with too few reachable intact units; the logs of the storage nodes "
                 "name the volumes");
@@ -123,6 +136,18 @@ class HealthAssessor {
                       std::move(problem));
   }
 
+  void record_blocked_group(const Group& group) {
+    ++blocked_count_;
+    for (const Member& member : group.members()) {
+      if (const DriveView& drive = view_.get_drive(member.drive_id()); drive.report == nullptr) {
+        add_drive_problem(drive, drive.error);
+        if (blocking_nodes_.size() < kMaxListedCount) {
+          blocking_nodes_.insert(drive.record.node_name());
+        }
+      }
+    }
+  }
+
   // Returns true if it has lost units.
   bool assess_member(const Group& group, const Member& member) {
     const DriveView& drive = view_.get_drive(member.drive_id());
@@ -142,6 +167,8 @@ class HealthAssessor {
   const GroupTable& table_;
   const FleetView& view_;
   int unreadable_count_ = 0;
+  int blocked_count_ = 0;
+  std::set<std::string> blocking_nodes_;
   int lost_count_ = 0;
   int unwritable_count_ = 0;
   int degraded_unit_count_ = 0;
@@ -194,9 +221,17 @@ bool has_differing_members(const GroupTable& table, const FleetView& view) {
   });
 }
 
-bool is_unreadable_group(const Group& group, const FleetView& view) {
-  return group.kind() == Group::ROOTS ? count_serving_root_replicas(group, view) == 0
-                                      : count_reachable_units(group, view) < group.data_count();
+bool depends_on_unreachable_drives(const Group& group, const FleetView& view) {
+  if (group.kind() == Group::ROOTS) {
+    return count_serving_root_replicas(group, view) < kMinInSyncRootReplicaCount;
+  }
+  std::set<std::uint32_t> silent_indexes;
+  for (const Member& member : group.members()) {
+    if (member.state() != Member::RELEASED && view.get_drive(member.drive_id()).report == nullptr) {
+      silent_indexes.insert(member.unit_index());
+    }
+  }
+  return silent_indexes.size() > group.data_count() || is_unreadable_group(group, view);
 }
 
 RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,

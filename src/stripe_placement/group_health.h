@@ -17,7 +17,8 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
 // garbage cause that as well as a missing unit does.
 bool has_differing_members(const GroupTable& table, const FleetView& view);
 
-// True if too few reachable members have the group's data to read it.
-bool is_unreadable_group(const proto::StripeGroup& group, const FleetView& view);
+// True if the group cannot be repaired unless an unreachable member returns or is abandoned: those
+// members may have had the only copies of an acknowledged write.
+bool depends_on_unreachable_drives(const proto::StripeGroup& group, const FleetView& view);
 
 }  // namespace twinblk::stripe

@@ -132,7 +132,7 @@ class UnitGroupPlanner {
         if (is_lost || (is_current && status.stored_bytes() == 0)) {
           erase_member(edit_group(), member.drive_id());
         }
-      } else if (drive.record.is_abandoned() || (is_complete && is_lost)) {
+      } else if (drive.record.is_abandoned() || (is_lost && (is_complete || drive.is_removed()))) {
         erase_member(edit_group(), member.drive_id());
       } else if (is_complete) {
         get_member(edit_group(), member.drive_id()).set_state(Member::RELEASED);

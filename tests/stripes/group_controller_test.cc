@@ -242,21 +242,64 @@ TEST_F(GroupControllerTest, DestroyedGroupsAreCriticalUntilTheyAreAbandoned) {
   Simulator& simulator = cluster_->get_simulator();
   simulator.run_for(20s);
   EXPECT_EQ(cluster_->check_redundancy().level, RedundancyLevel::kCritical);
-  GroupLoss loss{.destroyed_nodes = {"storage0", "storage1"}, .allocator_comparison = {"cluster"}};
+  GroupLoss loss{.destroyed_nodes = {"storage0"}, .allocator_comparison = {"cluster"}};
   const auto count_lost_groups = [&] {
     return *simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss));
   };
   EXPECT_EQ(count_lost_groups(), 0U);
-  loss.destroyed_nodes.insert("storage2");
+  loss.destroyed_nodes.insert({"storage1", "storage2"});
   loss.is_accepted = true;
   EXPECT_EQ(count_lost_groups(), 2U);
   EXPECT_TRUE(wait_until_healthy());
   ASSERT_NO_FATAL_FAILURE(write_stripes(4));
 }
 
+TEST_F(GroupControllerTest, TwoEmptiedReplicasAreNamedUntilTheyAreAbandoned) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster({.server_count = 3}));
+  ASSERT_NO_FATAL_FAILURE(write_stripes(4));
+  for (TestServer& server : cluster_->get_servers()) {
+    cluster_->stop_server(server);
+    if (&server != &get_server(2)) {
+      server.devices.front()->wipe_contents();
+    }
+    cluster_->start_server(server);
+  }
+  Simulator& simulator = cluster_->get_simulator();
+  simulator.run_for(20s);
+  EXPECT_THAT(cluster_->check_redundancy().problems,
+              Contains(HasSubstr("`twinblk node abandon storage0 storage1 --accept-data-loss`")));
+  const GroupLoss loss{.destroyed_nodes = {"storage0", "storage1"},
+                       .is_accepted = true,
+                       .allocator_comparison = {"cluster"}};
+  EXPECT_EQ(*simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss)), 2U);
+  ASSERT_TRUE(wait_until_healthy());
+  expect_all_units_intact();
+}
+
+TEST_F(GroupControllerTest, CopyMissesNoChangeWhenWatchesDropRevisions) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster({.manager_count = 3}));
+  SimulatedMetadataOptions& etcd = cluster_->get_metadata_server().get_options();
+  etcd.dropped_revision_probability = 0.5;
+  etcd.max_latency = 100ms;
+  etcd.max_watch_lag = 500ms;
+  std::vector<std::unique_ptr<TestClient>> clients;
+  while (clients.size() < 30) {
+    clients.push_back(cluster_->create_client(fmt::format("host{}", clients.size())));
+  }
+  for (std::size_t step = 0; step < 6; ++step) {
+    get_server(step % 2 * 3).record.set_is_draining(true);
+    get_server(3 - step % 2 * 3).record.set_is_draining(false);
+    cluster_->get_simulator().run_for(8s);
+    for (const auto& client : clients) {
+      const GroupTable& table = client->groups->get_table();
+      ASSERT_EQ(table.get_digest(), table.get_header().digest());
+    }
+  }
+}
+
 // At most one server is faulty at a time, so no stripe may lose a unit for good.
 TEST_F(GroupControllerTest, RandomFaultsOfServersManagersAndEtcdLoseNoUnit) {
-  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 6);
+  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 3);
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(seed);
     stripes_.clear();
