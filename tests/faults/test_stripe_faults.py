@@ -34,18 +34,18 @@ def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int
     check_volumes(scenario)
 
 
-def test_data_survives_the_loss_of_a_rack_and_one_more_server(scenario: FaultScenario) -> None:
+def test_data_survives_a_lost_rack_and_one_more_stopped_server(scenario: FaultScenario) -> None:
     cluster = scenario.cluster
     scenario.start(*STRIPE_OPTIONS, "--storage-nodes", 11, "--racks", 6, "--cache-size", "256MiB")
     scenario.destage_to_cold_hosts()
     cluster.wait_until_healthy()
     servers = cluster.get_nodes("storage")
     rack = [name for name, node in servers.items() if node["rack"] == servers["storage0"]["rack"]]
-    lost_servers = [*rack, "storage1"]
-    scenario.kill_nodes(lost_servers)
+    scenario.kill_nodes([*rack, "storage1"])
     scenario.volumes[0].scan_blocks()
     scenario.assert_status_names("storage0")
-    for name in lost_servers:
+    # With a third drive gone for good, no member could rule out a write that only two of them had.
+    for name in rack:
         cluster.erase_data_directory(name)
     scenario.volumes[0].start_load()
     scenario.verify_recovery()
