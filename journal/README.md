@@ -81,6 +81,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [paid-rate-at-the-guest](paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
 | [stripe-drive](stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
 | [stripe-roots](stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
+| [stripe-destage](stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |
 | [stripe-client-and-repair](stripe-client-and-repair.md) | When a stripe write ends, hedged reads, and how members find missing units |
 
 ## I/O and transport

@@ -197,6 +197,31 @@ TEST_F(StripeDestageTest, LogThatEndsBeforeTheRootIsRefused) {
             ErrorCode::kRefused);
 }
 
+// No later record stands in for one within a commit, so the commit must grow to include it.
+TEST_F(StripeDestageTest, OverwriteOfAnUnreadableRecordLetsDestageContinue) {
+  options.recent_data_bytes = 0;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 0xA7));
+  for (SimulatedNode* host : {owner, mirror}) {
+    SimulatedDevice& device = *host->devices.front();
+    for (const std::uint64_t block : device.get_written_blocks()) {
+      const Buffer page = *run_operation(device.read(block * kBlockSize, kBlockSize));
+      if (std::ranges::count(page.get_bytes(), std::byte{0xA7}) > 3000) {
+        device.corrupt_bytes(block * kBlockSize + 100, 1);
+      }
+    }
+  }
+  const std::uint64_t failure_count = get_probe_counter("host.destage_round_failed");
+  for (std::uint64_t block = 1; block <= 64; ++block) {
+    ASSERT_OK(write_block(*owner, block, 1));
+  }
+  ASSERT_GT(get_probe_counter("host.destage_round_failed"), failure_count);
+  EXPECT_EQ(check_volume().destaged_sequence(), 0);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
 TEST_F(StripeDestageTest, DetachCollectsTheGarbage) {
   start_cluster();
   ASSERT_NO_FATAL_FAILURE(write_range({0, 2048}, 1));
@@ -241,11 +266,12 @@ TEST_P(FullStripeClusterTest, StopsAdmissionAndIsEmptiedByDiscards) {
   // Everything that was admitted still fits.
   ASSERT_OK(run_operation(destage_volume()));
 
-  // These are more records than the reserve for discards holds at once.
-  const std::uint64_t discarded_count = end_block / 2;
-  for (std::uint64_t block = 0; block < discarded_count; block += 2) {
-    ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({block, 2})));
+  // These free nothing, and are more records than the reserve for discards holds at once.
+  for (std::uint64_t index = 0; index < 600; ++index) {
+    ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({end_block + 64 + index, 1})));
   }
+  ASSERT_FALSE(write.is_ready());
+  ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, end_block / 2})));
   ASSERT_OK(run_operation(std::move(write)));
   EXPECT_EQ(read_block(*owner, 0), 0);
   EXPECT_EQ(read_block(*owner, end_block - 1), 1);

@@ -99,6 +99,7 @@ Future<> CommitDestager::destage_continuously() {
   // A recovered record may have any age.
   Sequence due_sequence = index_.get_committed_sequence();
   TimePoint dirty_time = loop_.get_time();  // No record above due_sequence is older.
+  Sequence end{};                           // Of the latest span.
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
     const TimePoint due_time = dirty_time + scope_.context.options.commit_delay;
@@ -116,8 +117,10 @@ Future<> CommitDestager::destage_continuously() {
       due_sequence = index_.get_committed_sequence();
       dirty_time = loop_.get_time();
     }
-    // Only a span that includes its overwrite gets past a record that no copy can read.
-    const Sequence end = status_.is_ok() ? find_span_end() : index_.get_committed_sequence();
+    // A repeated span never shrinks, since its blocks may be written already. Only one that
+    // includes the overwrite gets past a record that is corrupt on every copy.
+    end = status_.get_code() == ErrorCode::kCorruption ? index_.get_committed_sequence()
+                                                       : std::max(end, find_span_end());
     status_ = co_await commit_span(end);
     if (!status_.is_ok()) {
       COUNT_PROBE("host.destage_round_failed");
