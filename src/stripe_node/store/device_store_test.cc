@@ -90,7 +90,7 @@ TEST_F(DeviceStoreTest, ScrubPassesWriterThatAddsUnitsFasterThanItReads) {
   ASSERT_EQ(write_unit(0, 64), kOk);
   device.corrupt_bytes(get_first_page(4) * kBlockSize);
   const Future<> scrub = scrub_drive(loop, *store, 60s);
-  for (std::uint64_t counter = 12; counter <= 12 * 60; counter += 12) {
+  for (std::uint64_t counter = 12; counter <= 720; counter += 12) {
     ASSERT_EQ(write_unit(counter, 64), kOk);
     ASSERT_TRUE(wait_for(store->delete_units({make_id(counter - 12)})).is_ok());
     simulator.run_for(1s);
