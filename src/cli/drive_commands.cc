@@ -64,10 +64,11 @@ void add_drive_commands(Command root) {
       root.add_group({"drive", "List and retire the drives of the stripe backend", "drive list"});
   const auto request = std::make_shared<ListDrivesRequest>();
   group
-      .add_command({"list", "List the drives of all storage nodes, or of one", "drive list storage3"},
-                   [request](const Invocation& invocation) {
-                     return print_drive_list(invocation, *request);
-                   })
+      .add_command(
+          {"list", "List the drives of all storage nodes, or of one", "drive list storage3"},
+          [request](const Invocation& invocation) {
+            return print_drive_list(invocation, *request);
+          })
       .add_value({"NODE", "", "The storage node"}, parse_api_name, *request->mutable_node_name());
   add_update_command(group,
                      {"drain", "Move a drive's data to other drives",

@@ -189,10 +189,11 @@ Future<Status> PlacementController::Implementation::read_map_if_changed() {
   const Result<KeyValue> map_entry = co_await read;
   CO_RETURN_IF_ERROR(map_entry);
   if (!map_entry->value) {
-    co_return make_error(ErrorCode::kCorruption,
-                         "etcd lacks key={}. If the cluster was created with backend = \"stripes\", "
-                         "set that in this manager's configuration and restart it",
-                         kMapKey);
+    co_return make_error(
+        ErrorCode::kCorruption,
+        "etcd lacks key={}. If the cluster was created with backend = \"stripes\", "
+        "set that in this manager's configuration and restart it",
+        kMapKey);
   }
   proto::PlacementMap stored_map;
   if (!stored_map.ParseFromString(*map_entry->value)) {

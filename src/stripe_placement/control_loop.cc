@@ -55,8 +55,9 @@ void add_drive_deletions(const GroupTable& table, const FleetView& view, TableCh
                          (drive.is_overdue && (drive.server == nullptr || drive.is_absent));
     if (is_gone && !drive.is_new && table.list_groups_of_drive(drive.get_id()).empty()) {
       changes.deleted_drive_ids.push_back(drive.get_id());
-      std::erase_if(changes.drives,
-                    [&](const DriveChange& change) { return change.drive.id() == drive.record.id(); });
+      std::erase_if(changes.drives, [&](const DriveChange& change) {
+        return change.drive.id() == drive.record.id();
+      });
     }
   }
 }
@@ -68,8 +69,9 @@ std::optional<std::uint64_t> compute_input_digest(const FleetView& view, Revisio
     if (drive.report != nullptr && drive.report->status.groups_digest() == 0) {
       return std::nullopt;
     }
-    digest = absl::HashOf(digest, drive.report != nullptr ? drive.report->status.groups_digest() : 0,
-                          drive.is_absent, drive.is_overdue, drive.is_leaving(), drive.is_removed());
+    digest =
+        absl::HashOf(digest, drive.report != nullptr ? drive.report->status.groups_digest() : 0,
+                     drive.is_absent, drive.is_overdue, drive.is_leaving(), drive.is_removed());
   }
   return digest;
 }
@@ -156,8 +158,9 @@ std::vector<Endpoint> ControlLoop::choose_witnesses() {
 Future<> ControlLoop::poll_with_witnesses(std::vector<ServerPoll> servers) {
   const Duration timeout = std::min(options_.eviction_delay / 2, kMaxPollTimeout);
   const std::vector<Endpoint> suspects = list_suspects();
-  Future<std::vector<bool>> probe = probe_servers(
-      rpc_client_, suspects.empty() ? std::vector<Endpoint>() : choose_witnesses(), suspects, timeout);
+  Future<std::vector<bool>> probe =
+      probe_servers(rpc_client_, suspects.empty() ? std::vector<Endpoint>() : choose_witnesses(),
+                    suspects, timeout);
   servers = co_await poll_servers(rpc_client_, std::move(servers), polls_, timeout);
   const std::vector<bool> are_reachable = co_await probe;
   std::map<Endpoint, bool> verdicts;
@@ -253,13 +256,15 @@ Future<Result<bool>> ControlLoop::run_round() {
     const proto::GroupTableHeader& header = table.get_header();
     const ErasureCode stored_code{header.usual_data_count(), header.usual_parity_count()};
     // The first transaction marks etcd as that of a cluster with data, so it waits for a group.
-    if (table.get_version() == 0 ? changes.groups.empty()
-                                 : changes.count_entries() == 0 && changes.usual_code == stored_code) {
+    if (table.get_version() == 0
+            ? changes.groups.empty()
+            : changes.count_entries() == 0 && changes.usual_code == stored_code) {
       settled_digest_ = input_digest_;
       co_return false;
     }
   }
   std::vector<GroupId> changed_group_ids;
+  changed_group_ids.reserve(changes.groups.size());
   for (const proto::StripeGroup& group : changes.groups) {
     changed_group_ids.emplace_back(GroupId{group.id()});
   }
@@ -267,7 +272,8 @@ Future<Result<bool>> ControlLoop::run_round() {
   CO_RETURN_IF_ERROR(status);
   if (*is_recovery) {
     COUNT_PROBE("stripe_placement.table_recovered");
-    spdlog::warn("rebuilt the group table from the storage nodes at version={}", table.get_version());
+    spdlog::warn("rebuilt the group table from the storage nodes at version={}",
+                 table.get_version());
   }
   request_refreshes(changed_group_ids);
   co_return true;

@@ -7,8 +7,8 @@
 
 #include "base/task_set.h"
 #include "stripe_placement/cluster_space.h"
-#include "stripe_placement/suspension_monitor.h"
 #include "stripe_placement/group_controller.h"
+#include "stripe_placement/suspension_monitor.h"
 #include "stripe_placement/table_store.h"
 
 namespace twinblk::stripe {

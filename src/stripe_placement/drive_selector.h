@@ -25,7 +25,8 @@ class DriveSelector {
   // Returns the least loaded candidate that passes the filter, or null.
   const DriveView* find_drive(DriveFilter is_acceptable) const;
   // Returns the members of a new group in a random order, or no drive if the racks allow none.
-  std::vector<const DriveView*> find_group_drives(ErasureCode code, DriveFilter is_acceptable) const;
+  std::vector<const DriveView*> find_group_drives(ErasureCode code,
+                                                  DriveFilter is_acceptable) const;
   // The least loaded candidates that have clearly less than their share.
   std::vector<const DriveView*> list_underloaded_drives(std::size_t max_count) const;
 

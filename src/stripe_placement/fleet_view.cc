@@ -96,7 +96,8 @@ void FleetView::explain_missing_reports(const std::vector<ServerPoll>& servers) 
       continue;
     }
     // A node that restarts with fewer shards answers for the others through its last one.
-    auto entry = servers_by_shard.upper_bound({drive.record.node_name(), drive.record.shard_index()});
+    auto entry =
+        servers_by_shard.upper_bound({drive.record.node_name(), drive.record.shard_index()});
     if (entry == servers_by_shard.begin() || (--entry)->first.first != drive.record.node_name()) {
       drive.error = "belongs to no registered storage node";
       continue;

@@ -15,8 +15,8 @@ namespace twinblk::stripe {
 
 // One drive, according to the table and one poll.
 struct DriveView {
-  proto::Drive record;  // With the location that the poll showed.
-  bool is_new = false;  // The table lacks it.
+  proto::Drive record;                  // With the location that the poll showed.
+  bool is_new = false;                  // The table lacks it.
   const ServerPoll* server = nullptr;   // Null if its shard is not registered.
   const DriveReport* report = nullptr;  // Null unless it answered and works.
   std::string error;                    // The cause of a null `report`.

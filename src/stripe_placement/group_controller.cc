@@ -140,7 +140,8 @@ class ActiveController final : public GroupController {
     const std::uint64_t offset = loop_.generate_random() >> 1;
     GroupId best_id{};
     std::ptrdiff_t best_count = 0;
-    for (std::size_t index = 0; index < group_ids.size() && best_count < kRootReplicaCount; ++index) {
+    for (std::size_t index = 0; index < group_ids.size() && best_count < kRootReplicaCount;
+         ++index) {
       const GroupId group_id = group_ids[(offset + index) % group_ids.size()];
       const std::ptrdiff_t count = std::ranges::count_if(
           get_table().find_group(group_id)->members(), [&](const Member& member) {
@@ -229,7 +230,8 @@ class ActiveController final : public GroupController {
                         /*previous_polls=*/{}, timeout);
   }
 
-  Future<Result<Message<proto::GroupTableUpdate>>> serve_table(proto::GetGroupTableRequest request) {
+  Future<Result<Message<proto::GroupTableUpdate>>> serve_table(
+      proto::GetGroupTableRequest request) {
     Status status;
     // The control loop keeps the table current for the other requests.
     if (request.is_linearizable() || request.known_version() > get_table().get_version() ||
@@ -261,14 +263,14 @@ class ActiveController final : public GroupController {
     return group_ids;
   }
 
-  // Marks the silent drives of `node_names`, and returns the number of groups that cannot be repaired
-  // without them, even if every other drive returns.
+  // Marks the silent drives of `node_names`, and returns the number of groups that cannot be
+  // repaired without them, even if every other drive returns.
   std::uint32_t plan_abandonment(const std::vector<ServerPoll>& servers,
                                  const std::set<std::string>& node_names,
                                  TableChanges& changes) const {
     FleetView view(get_table(), servers, /*includes_new_drives=*/false);
-    const DriveReport returned_drive{
-        .groups = std::make_shared<const std::vector<proto::GroupStatus>>()};
+    const DriveReport returned_drive{.groups =
+                                         std::make_shared<const std::vector<proto::GroupStatus>>()};
     for (DriveView& drive : view.get_drives()) {
       if (drive.report != nullptr || drive.record.is_abandoned()) {
         continue;

@@ -32,7 +32,7 @@ struct DriveDescription {
   // "up", "draining", "removed", "suspended", "failed", "missing" or "down".
   std::string state;
   std::string error;
-  proto::DriveStatus status;  // Empty unless it answered and works.
+  proto::DriveStatus status;      // Empty unless it answered and works.
   std::uint32_t group_count = 0;  // Of the groups that need it.
 };
 

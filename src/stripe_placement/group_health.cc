@@ -214,7 +214,8 @@ bool has_differing_members(const GroupTable& table, const FleetView& view) {
     std::set<std::uint64_t> digests;
     for (const Member& member : entry.second.members()) {
       if (is_active_member(member)) {
-        digests.insert(view.get_drive(member.drive_id()).get_group_status(entry.second).unit_digest());
+        digests.insert(
+            view.get_drive(member.drive_id()).get_group_status(entry.second).unit_digest());
       }
     }
     return digests.size() > 1;
@@ -239,7 +240,8 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
   RedundancyReport report{.level = RedundancyLevel::kOk, .warnings = view.get_warnings()};
   if (table.list_root_groups().empty() || table.list_unit_groups(kReplicatedCode).empty()) {
     report.level = RedundancyLevel::kCritical;
-    report.problems.emplace_back("there are no groups; they need running storage nodes in three racks");
+    report.problems.emplace_back(
+        "there are no groups; they need running storage nodes in three racks");
   }
   HealthAssessor assessor(table, view);
   assessor.assess_drives(servers);

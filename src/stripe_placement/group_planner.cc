@@ -79,7 +79,8 @@ class GroupPlanner {
 
   const Group& get_planned_group(GroupId group_id) const {
     const auto change = change_indexes_.find(to_integer(group_id));
-    return change != change_indexes_.end() ? changes_[change->second] : *table_.find_group(group_id);
+    return change != change_indexes_.end() ? changes_[change->second]
+                                           : *table_.find_group(group_id);
   }
 
   GroupClass& get_class(Group::Kind kind, ErasureCode code) {
@@ -154,7 +155,10 @@ class GroupPlanner {
         })) {
       // The new members have no roots, and a volume without a root is refused (B5).
       COUNT_PROBE("stripe_placement.root_group_emptied");
-      create_group(roots, [&](const DriveView& drive) { return find_member(group, drive.get_id()) == nullptr; }, group.id());
+      create_group(
+          roots,
+          [&](const DriveView& drive) { return find_member(group, drive.get_id()) == nullptr; },
+          group.id());
       return;
     }
     const std::vector<std::uint64_t> misplaced_ids = list_misplaced_drives(group, view_);
@@ -242,7 +246,8 @@ class GroupPlanner {
 
   // Returns false if the candidates that pass the filter cannot hold a group. A `group_id` of zero
   // gives a random one.
-  bool create_group(GroupClass& group_class, DriveFilter is_acceptable, std::uint64_t group_id = 0) {
+  bool create_group(GroupClass& group_class, DriveFilter is_acceptable,
+                    std::uint64_t group_id = 0) {
     const std::vector<const DriveView*> drives =
         group_class.selector.find_group_drives(group_class.code, is_acceptable);
     if (drives.empty()) {
@@ -332,7 +337,8 @@ class GroupPlanner {
            incoming_counts_[index] < kMaxIncomingMoveCount &&
            !changing_nodes.contains(drive->node_index);
            ++sample) {
-        const GroupId group_id = group_ids[(first_sample % group_ids.size() + sample) % group_ids.size()];
+        const GroupId group_id =
+            group_ids[(first_sample % group_ids.size() + sample) % group_ids.size()];
         move_member_if_better(group_class, *table_.find_group(group_id), *drive);
       }
     }
@@ -342,8 +348,9 @@ class GroupPlanner {
   void move_member_if_better(GroupClass& group_class, const Group& group,
                              const DriveView& destination) {
     if (change_indexes_.contains(group.id()) ||
-        !std::ranges::all_of(group.members(),
-                             [](const Member& member) { return member.state() == Member::IN_SYNC; })) {
+        !std::ranges::all_of(group.members(), [](const Member& member) {
+          return member.state() == Member::IN_SYNC;
+        })) {
       return;
     }
     const DriveView* source = nullptr;

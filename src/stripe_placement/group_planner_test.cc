@@ -94,7 +94,8 @@ TEST(GroupPlannerTest, OutgoingMemberIsReleasedOnlyAfterEveryMemberHasAllCurrent
   expect_no_release([](proto::GroupStatus& status) { status.set_missing_unit_count(1); });
 
   for (int round = 0; round < 2; ++round) {
-    fleet.report_groups([](const Member&, proto::GroupStatus& status) { status.set_stored_bytes(1); });
+    fleet.report_groups(
+        [](const Member&, proto::GroupStatus& status) { status.set_stored_bytes(1); });
     fleet.commit_plan();
   }
   EXPECT_EQ(count_members(fleet.get_table(), Member::RELEASED), outgoing_count);

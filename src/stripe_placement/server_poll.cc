@@ -94,7 +94,8 @@ Future<std::vector<bool>> probe_servers(RpcClient& rpc_client, std::vector<Endpo
                                         std::vector<Endpoint> suspects, Duration timeout) {
   proto::ProbeServersRequest request;
   // The rest of the timeout is for the witness's response.
-  request.set_timeout_ms(static_cast<std::uint32_t>(timeout * 3 / 4 / std::chrono::milliseconds(1)));
+  request.set_timeout_ms(
+      static_cast<std::uint32_t>(timeout * 3 / 4 / std::chrono::milliseconds(1)));
   for (const Endpoint& suspect : suspects) {
     proto::ProbeServersRequest::Server& server = *request.add_servers();
     server.set_node_name(suspect.name);

@@ -43,8 +43,8 @@ struct ServerPoll {
 std::vector<ServerPoll> list_servers(const std::vector<proto::NodeRecord>& nodes,
                                      const GroupTable& table);
 
-// Asks each of `servers` for its status. It omits the groups that `previous_polls` has, which is not
-// used after the first suspension.
+// Asks each of `servers` for its status. It omits the groups that `previous_polls` has, which is
+// not used after the first suspension.
 Future<std::vector<ServerPoll>> poll_servers(RpcClient& rpc_client, std::vector<ServerPoll> servers,
                                              const std::vector<ServerPoll>& previous_polls,
                                              Duration timeout);

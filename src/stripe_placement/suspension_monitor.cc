@@ -18,7 +18,7 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 }  // namespace
 
 void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& reporter,
-                                      TimePoint now) {
+                                           TimePoint now) {
   const auto entry = histories_.find(drive_id);
   if (entry == histories_.end() || now < entry->second.min_report_time) {
     return;
@@ -50,7 +50,7 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
 }
 
 void SuspensionMonitor::record_poll(DriveView& drive, History& history, TimePoint poll_time,
-                               TimePoint now) const {
+                                    TimePoint now) const {
   const std::pair suspension(drive.record.is_suspended(), drive.record.suspension_count());
   if (std::exchange(history.suspension, suspension) != suspension) {
     history.transition_time = now;
@@ -90,7 +90,8 @@ bool SuspensionMonitor::are_slow_drives_outliers(const FleetView& view, TimePoin
   return racks.size() <= 1 || nodes.size() <= view.get_node_count() / kSlowNodeDivisor;
 }
 
-bool SuspensionMonitor::is_down(const DriveView& drive, const History& history, TimePoint now) const {
+bool SuspensionMonitor::is_down(const DriveView& drive, const History& history,
+                                TimePoint now) const {
   if (drive.report != nullptr) {
     return false;
   }
@@ -117,7 +118,7 @@ bool SuspensionMonitor::is_down(const DriveView& drive, const History& history, 
 }
 
 void SuspensionMonitor::update_suspension(DriveView& drive, const History& history, bool is_slow,
-                                     TimePoint now) const {
+                                          TimePoint now) const {
   proto::Drive& record = drive.record;
   const Duration state_duration = now - history.transition_time;
   if (!record.is_suspended()) {

@@ -74,11 +74,12 @@ void add_recovered_groups(const GroupTable& table, std::vector<proto::StripeGrou
     added_drive_ids.insert(change.drive.id());
   }
   std::set<std::uint64_t> added_group_ids;
-  std::ranges::stable_sort(stored_groups, std::greater<>(), &proto::StripeGroup::version);
+  std::ranges::sort(stored_groups, std::greater<>(), &proto::StripeGroup::version);
   for (proto::StripeGroup& group : stored_groups) {
     const proto::StripeGroup* known = table.find_group(GroupId{group.id()});
     if (!is_newer_version(table, group.id(), group.version()) || !validate_group(group).is_ok() ||
-        (known != nullptr && (known->kind() != group.kind() || get_code(*known) != get_code(group))) ||
+        (known != nullptr &&
+         (known->kind() != group.kind() || get_code(*known) != get_code(group))) ||
         !added_group_ids.insert(group.id()).second) {
       continue;
     }

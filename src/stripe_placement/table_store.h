@@ -52,7 +52,8 @@ class TableStore {
   Future<Status> read_current_table() { return read_.request_read(); }
 
   // Commits the changes in as many transactions as they need, and sets the entries' versions. Fails
-  // with kConflict unless the table is still at `revision`. After an error any prefix may be stored.
+  // with kConflict unless the table is still at `revision`. After an error any prefix may be
+  // stored.
   Future<Status> commit_changes(TableChanges changes, Revision revision);
 
   // References into it are valid until the next suspension.

@@ -43,8 +43,9 @@ class TestFleet {
   }
 
   // Every drive reports the current version of its groups as complete, after `edit_status`.
-  void report_groups(absl::FunctionRef<void(const proto::GroupMember&, proto::GroupStatus&)>
-                         edit_status = [](const auto&, auto&) {}) {
+  void report_groups(
+      absl::FunctionRef<void(const proto::GroupMember&, proto::GroupStatus&)> edit_status =
+          [](const auto&, auto&) {}) {
     for (ServerPoll& server : servers_) {
       for (DriveReport& drive : server.drives) {
         const DriveId drive_id{drive.status.id()};

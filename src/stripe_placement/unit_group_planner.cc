@@ -90,7 +90,8 @@ class UnitGroupPlanner {
       return;
     }
     for (const std::uint64_t drive_id : drive_ids) {
-      if (const DriveView* replacement = find_replacement(*find_member(group_, DriveId{drive_id}))) {
+      if (const DriveView* replacement =
+              find_replacement(*find_member(group_, DriveId{drive_id}))) {
         replace_member(edit_group(), drive_id, replacement->record.id());
       }
     }

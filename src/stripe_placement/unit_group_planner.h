@@ -28,7 +28,8 @@ std::optional<proto::StripeGroup> plan_unit_group(const proto::StripeGroup& grou
 // True if every active member is reachable and has all units of the group's current version.
 bool has_all_units(const proto::StripeGroup& group, const FleetView& view);
 
-// True if `drive` is no member, stores nothing of the group, and may take the active member's index.
+// True if `drive` is no member, stores nothing of the group, and may take the active member's
+// index.
 bool can_replace_member(const proto::StripeGroup& group, const FleetView& view,
                         std::uint64_t member_drive_id, const DriveView& drive);
 

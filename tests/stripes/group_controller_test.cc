@@ -46,8 +46,8 @@ class GroupControllerTest : public ::testing::Test {
     while (stripes_.size() < stripe_count) {
       Buffer pages = Buffer::allocate(kPageCount * kBlockSize);
       std::ranges::fill(pages.get_mutable_bytes(), static_cast<std::byte>(stripes_.size() + 1));
-      const BlockChecksums checksums(
-          kPageCount, compute_block_checksum(pages.get_bytes().first(kBlockSize)));
+      const BlockChecksums checksums(kPageCount,
+                                     compute_block_checksum(pages.get_bytes().first(kBlockSize)));
       const Result<StoredStripe> stripe = cluster_->get_simulator().run_until_ready(
           store->write_stripe({kVolumeId, Epoch{1}, WriterId{1}, stripes_.size() + 1},
                               {BlockData{pages, checksums}}, {}));
@@ -271,7 +271,8 @@ TEST_F(GroupControllerTest, TwoEmptiedReplicasAreNamedUntilTheyAreAbandoned) {
   const GroupLoss loss{.destroyed_nodes = {"storage0", "storage1"},
                        .is_accepted = true,
                        .allocator_comparison = {"cluster"}};
-  EXPECT_EQ(*simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss)), 2U);
+  EXPECT_EQ(*simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss)),
+            2U);
   ASSERT_TRUE(wait_until_healthy());
   expect_all_units_intact();
 }

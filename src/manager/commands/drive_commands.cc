@@ -93,7 +93,9 @@ Future<Result<api::ListDrivesResponse>> try_list_drives(Operation& operation,
   CO_RETURN_IF_ERROR(controller);
   Result<Descriptions> drives = co_await (*controller)->describe_drives();
   CO_RETURN_IF_ERROR(drives);
-  std::ranges::stable_sort(*drives, {}, [](const auto& entry) { return entry.drive.node_name(); });
+  std::ranges::sort(*drives, {}, [](const auto& entry) {
+    return std::pair(std::string_view(entry.drive.node_name()), entry.drive.id());
+  });
   api::ListDrivesResponse response;
   for (const stripe::DriveDescription& description : *drives) {
     if (request.node_name().empty() || description.drive.node_name() == request.node_name()) {

@@ -17,9 +17,9 @@
 #include "metadata/metadata_replica.h"
 #include "placement/group_holders.h"
 #include "placement/placement_map.h"
-#include "stripe_placement/table_store.h"
 #include "proto/image.pb.h"
 #include "proto/placement.pb.h"
+#include "stripe_placement/table_store.h"
 
 namespace twinblk {
 namespace {
