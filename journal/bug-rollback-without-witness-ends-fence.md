@@ -3,14 +3,32 @@
 Found by the random simulation of branches. A volume is forced away from a paused host. etcd is rolled back past that, and every node that knows of
 it stops. The host resumes, takes another mirror and acknowledges writes. The later restore refuses the volume.
 
-## Status
+## Fix
 
-Open. Every running process is in the state that it would have if only the mirror had failed, and must then serve.
+Every running process is in the state that it would have if only the mirror had failed, so the host must wait for more evidence.
+A manager now opens a fragment only after a write quorum of the keepers has shown valid positions, and returns it only after such a
+quorum has synced it. Two quorums intersect, so the fenced host's next fragment meets a witness.
 
-A trial made each new fragment wait for a write quorum of the keepers, so that a keeper is always a witness. It failed six tests that attach a
-volume while the keepers are down, and was dropped: a failover would depend on storage nodes that hold none of the volume's data.
-[A running keeper](bug-fenced-host-precedes-witness.md) is now asked first.
+An earlier trial was dropped because a failover then depends on storage nodes that hold none of the volume's data. That is the price.
 
-## Test
+| Choice | Why |
+|---|---|
+| A poll of its own, which ends at a write quorum | The commands' poll waits a second for a restore quorum, which a rack with half of the keepers removes |
+| A check before the commit too | Otherwise each retry without a quorum would commit a fragment, also on a rolled-back etcd |
+| Without a quorum the old fragment is still sealed | The seal lets one copy be believed and destaged |
+| The check ends after 400 ms | At 1 s the host gave up first, and its `problem` blamed the manager |
+| A stalled watch is replaced by a read of every key | The keepers fetch from the watch, so `IgnoresEarlierAttachmentInLaggingManagerCache` could not attach |
 
-`FencedHostRestoreTest.FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` is an expected failure.
+The changed timing also exposed a race: an emptied node of a discarded branch got a position from the rolled-back etcd, and then counted
+as having its journal, so volumes were served without its data. Such a node now counts only if its position contains that registration.
+Requiring a report from a discarded branch was too strict: seed 8 of the random branches was then refused for good.
+
+## Costs
+
+Opening a fragment takes two more round trips to the keepers, their fetch and one sync of their state directories. It fails while that sync
+takes over about a second on a quorum. This was not measured on real machines.
+
+## Tests
+
+`FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` was an expected failure; its fence now needs a quorum too. `SilentReplicaRackTest` bounds the
+delay, `FragmentQuorumTest` checks the wait, and `RefusesTheVolumesIfTheEmptyStorageNodesJoinTheRestoredBranch` the race.

@@ -227,6 +227,17 @@ interval moved it off again without fixing it; `MoveUnderLoadMissTest` now shows
 
 The 487 directed simulations that take under a second also passed with `TWINBLK_TEST_SEED` from 2 to 25, at db99321.
 
+## Tests that changed with the quorum for fragments
+
+These have had no second reader yet.
+
+| Test | Change |
+|---|---|
+| Seven of `HostBranchRestoreTest`, two of `RestoreTest`, two of `AddedNodeRestoreTest` | The keepers run during the attach, and their journals are rolled back afterwards |
+| `RemirrorAfterStopTest`, `UnreadableLogTest`, `*WithOnlySealedFragments*`, `DetachAndAttachCompleteWhileLogIsFull` | The storage nodes are cut off from the hosts instead of paused |
+| `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` | Three keepers see the fence and stop; the fourth runs afterwards |
+| `RemovedKeeperThatReturns*` | Replaced by `RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum` |
+
 ## Accepted losses
 
 - Fixed seeds select other interleavings after each change of the random sequence, so

@@ -61,6 +61,7 @@ struct ManagerContext {
   }
 
   const std::string node_name;
+  bool has_metadata_replicas = true;  // See ManagerOptions.
   EventLoop& loop;
   Network& network;
   GuardedStore store;

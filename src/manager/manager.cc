@@ -58,11 +58,12 @@ class ActiveManager final : public Manager {
         backend_(create_replicated_backend(loop, context_.rpc_client, own_client_)),
         rpc_server_(std::in_place, loop),
         placement_(start_backend_controller(options)),
-        services_{context_, *placement_, *backend_, options.has_metadata_replicas} {
+        services_{context_, *placement_, *backend_} {
     if (group_controller_ != nullptr) {
       volume_roots_.emplace(context_, *group_controller_, own_client_,
                             options.has_metadata_replicas);
     }
+    context_.has_metadata_replicas = options.has_metadata_replicas;
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);

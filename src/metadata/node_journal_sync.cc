@@ -133,8 +133,11 @@ Future<Result<Message<proto::UpdateReplicaResponse>>> NodeJournal::update_replic
     }
     co_return response;
   }
-  co_await wait_at_most(loop_, kMaxUpdateDuration,
-                        fetch_revision(peer.name, request.body.revision()));
+  // Revision zero asks only for the position.
+  if (request.body.revision() != 0) {
+    co_await wait_at_most(loop_, kMaxUpdateDuration,
+                          fetch_revision(peer.name, request.body.revision()));
+  }
   *response.body.mutable_position() = make_request_position();
   response.body.set_durable_revision(durable_replica_revision_);
   response.body.set_lag_ms(

@@ -53,7 +53,7 @@ class AddedNodeRestoreTest : public RestoreTest {
     cluster.add_node(NodeType::kHost, "rack0");
     cluster.add_node(NodeType::kHost, "rack1");
     simulator.run_for(3s);
-    ASSERT_OK(change_attachment(0, "host4"));
+    attach_without_replicas(0, "host4");
     simulator.run_for(20s);
     roll_back_etcd();
     start_named_nodes({"storage0"});
@@ -91,6 +91,18 @@ TEST_F(AddedNodeRestoreTest, RefusesTheVolumesIfTheStorageNodesAreEmpty) {
   cluster.wipe_node(cluster.get_node("storage4"));
   cluster.wipe_node(cluster.get_node("storage5"));
   start_nodes(NodeType::kStorage);
+  EXPECT_EQ(restore_backup()->refused_volumes_size(), 3);
+}
+
+TEST_F(AddedNodeRestoreTest, RefusesTheVolumesIfTheEmptyStorageNodesJoinTheRestoredBranch) {
+  write_to_added_storage_nodes();
+  stop_nodes({"host0", "host1", "host2", "host3"});
+  cluster.wipe_node(cluster.get_node("storage4"));
+  cluster.wipe_node(cluster.get_node("storage5"));
+  start_named_nodes({"storage4", "storage5"});
+  simulator.run_for(3s);
+  start_nodes(NodeType::kStorage);
+  start_nodes(NodeType::kHost);
   EXPECT_EQ(restore_backup()->refused_volumes_size(), 3);
 }
 
@@ -139,7 +151,7 @@ TEST_F(AddedNodeRestoreTest, LaterEpochOfTheRestoredBranchHidesNoLostLog) {
   simulator.run_for(30s);
   stop_nodes({"host0", "host1", "storage1", "storage2", "storage3"});
   take_backups();
-  ASSERT_OK(change_attachment(0, "host2"));
+  attach_without_replicas(0, "host2");
   simulator.run_for(20s);
   crash_nodes(NodeType::kHost);
   crash_nodes(NodeType::kStorage);

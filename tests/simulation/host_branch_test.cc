@@ -3,7 +3,6 @@
 #include "manager/store/records.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/restore_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -75,7 +74,7 @@ class HostBranchRestoreTest : public RestoreTest {
 };
 
 TEST_F(HostBranchRestoreTest, DeletedVolumeStaysDeleted) {
-  roll_back_after([this] { ASSERT_OK(change_attachment(1, "host1")); });
+  roll_back_after([this] { attach_without_replicas(1, "host1"); });
   ASSERT_OK(delete_volume("volume1"));
   resume_and_restore();
   EXPECT_EQ(show_volume("volume1").get_status().get_code(), ErrorCode::kNotFound);
@@ -85,7 +84,8 @@ TEST_F(HostBranchRestoreTest, VolumeWhoseIdBothBranchesAllocatedIsRefused) {
   roll_back_after([this] {
     create_unconfirmed_volume("first");
     VolumeWorkload first(cluster, "first", {});
-    ASSERT_OK(run_step("attach", first.change_attachment("host1", kProgressTimeout)));
+    run_with_temporary_replicas(
+        [&] { ASSERT_OK(run_step("attach", first.change_attachment("host1", kProgressTimeout))); });
   });
   create_spare_volume("second");
   resume_and_restore();
@@ -118,7 +118,7 @@ TEST_F(HostBranchRestoreTest, UpdatesOfDifferentVolumesOnBothBranchesRemain) {
 }
 
 TEST_F(HostBranchRestoreTest, AttachmentRemainsIfTheOtherBranchHasNoCommand) {
-  roll_back_after([this] { ASSERT_OK(change_attachment(1, "host2")); });
+  roll_back_after([this] { attach_without_replicas(1, "host2"); });
   resume_and_restore();
   EXPECT_EQ(show_volume("volume1")->attached_host(), "host2");
 }
@@ -134,7 +134,8 @@ TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplic
     admin::v1::AttachVolumeRequest request;
     request.set_name("volume1");
     request.set_host(names.first);
-    ASSERT_OK(get_status(call_manager(&Manager::attach_volume, request)));
+    run_with_temporary_replicas(
+        [&] { ASSERT_OK(get_status(call_manager(&Manager::attach_volume, request))); });
   }
   start_nodes(NodeType::kStorage);
   resume_and_restore();
@@ -143,7 +144,7 @@ TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplic
 
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
   stop_keepers();
-  ASSERT_OK(change_attachment(1, "host2"));
+  attach_without_replicas(1, "host2");
   get_volumes()[1]->set_enabled(true);
   roll_back_etcd();
   resume_and_restore();
@@ -153,7 +154,7 @@ TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
 
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach) {
   stop_keepers();
-  ASSERT_OK(change_attachment(1, "host2"));
+  attach_without_replicas(1, "host2");
   roll_back_etcd();
   ASSERT_OK(change_attachment(1, ""));
   resume_and_restore();
@@ -162,7 +163,7 @@ TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach
 
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterAbort) {
   stop_keepers();
-  ASSERT_OK(change_attachment(1, "host2"));
+  attach_without_replicas(1, "host2");
   roll_back_etcd();
   admin::v1::AbortMigrationRequest request;
   request.set_name("volume1");
@@ -201,12 +202,19 @@ class FencedHostRestoreTest : public HostBranchRestoreTest {
   SimulatedNode& spare_ = find_spare_host();
 };
 
+// After the rollback, only the keeper that was down during the fence runs.
 TEST_F(FencedHostRestoreTest, FencedHostAcknowledgesNoWriteWhileNoWitnessRuns) {
   stop_keepers();
+  for (const char* name : {"storage0", "storage2", "storage3"}) {
+    cluster.start_node(cluster.get_node(name));
+  }
   fence_host();
-  roll_back_etcd();
-  expect_at_most("rollback_without_witness_ends_fence", is_fenced_write_acknowledged() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  crash_nodes(NodeType::kStorage);
+  set_hosts_paused(true);
+  replace_etcd(etcd_snapshot, {NodeType::kManager});
+  cluster.start_node(cluster.get_node("storage1"));
+  simulator.run_for(3s);
+  EXPECT_FALSE(is_fenced_write_acknowledged());
 }
 
 class LateWitnessTest : public FencedHostRestoreTest, public testing::WithParamInterface<int> {};

@@ -187,7 +187,7 @@ TEST_F(LogLivenessTest, MigrationOfOtherVolumeDoesNotHideHungMirrorDevice) {
 TEST_F(LogLivenessTest, PlannedStopOfHostWithOnlySealedFragmentsCopiesNothing) {
   options.host_count = 6;
   start_cluster();
-  set_storage_paused(true);
+  set_backend_reachable_from_hosts(false);
   ASSERT_OK(write_block(*owner, 0, 1));
   // It is in the owner's rack, so the owner gets no copy of the next fragment.
   ASSERT_OK(run_operation(attach_volume(cluster->get_node("host3"))));

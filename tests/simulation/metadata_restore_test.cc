@@ -183,8 +183,8 @@ TEST_F(RestoreTest, CreationsAndDeletionsAfterTheBackupSurviveAndIdsAreNotReused
 
 TEST_F(RestoreTest, MoveThatNoReplicaHasSeenIsRebuiltFromTheHosts) {
   simulator.run_for(2s);
-  freeze_replicas(true);
-  ASSERT_OK(change_attachment(0, "host2"));
+  crash_nodes(NodeType::kStorage);
+  attach_without_replicas(0, "host2");
   simulator.run_for(1s);
   replace_etcd(make_empty_etcd(), kAllTypes);
 
@@ -199,8 +199,8 @@ TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvag
   workload.write_fraction = 1;
   workload.unaligned_fraction = 0;
   simulator.run_for(2s);
-  freeze_replicas(true);
-  ASSERT_OK(change_attachment(0, "host2"));
+  crash_nodes(NodeType::kStorage);
+  attach_without_replicas(0, "host2");
   simulator.run_for(1s);
   crash_nodes(NodeType::kHost);
   for (SimulatedNode* host : cluster.list_nodes(NodeType::kHost)) {

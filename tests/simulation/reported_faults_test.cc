@@ -230,7 +230,7 @@ TEST_F(ReportedFaultTest, WritesDoNotWaitForDestageOfTheSameBlocks) {
 // 12.
 TEST_F(ReportedFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
   start_cluster();
-  set_storage_paused(true);
+  set_backend_reachable_from_hosts(false);
   std::uint64_t block_count = 0;
   while (run_operation(get_guest(*owner).write_blocks({block_count, 1}, 1), 2s).is_ok()) {
     ++block_count;
@@ -240,7 +240,7 @@ TEST_F(ReportedFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
   ASSERT_OK(run_operation(attach_volume(*mirror), 3s));
   EXPECT_EQ(read_block(*mirror, block_count - 1), 1);
   Future<Status> write = get_guest(*mirror).write_blocks({0, 1}, 2);
-  set_storage_paused(false);
+  set_backend_reachable_from_hosts(true);
   ASSERT_OK(run_operation(std::move(write)));
   ASSERT_OK(run_operation(destage_volume()));
   EXPECT_EQ(read_backend_block(0), 2);

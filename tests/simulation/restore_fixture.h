@@ -60,6 +60,11 @@ class RestoreTest : public testing::Test, public RestoreScenario {
     return show_volume(name)->id();
   }
 
+  // No stopped storage node remembers it.
+  void attach_without_replicas(std::size_t index, const std::string& host) {
+    run_with_temporary_replicas([&] { ASSERT_OK(change_attachment(index, host)); });
+  }
+
   // Loses an attachment of volume0 to host2. The hosts and storage nodes stay down.
   void roll_back_etcd_and_overtake_lost_revisions() {
     ASSERT_OK(change_attachment(0, "host2"));

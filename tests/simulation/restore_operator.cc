@@ -86,6 +86,21 @@ void RestoreOperator::freeze_replicas(bool is_frozen) {
   }
 }
 
+void RestoreOperator::run_with_temporary_replicas(absl::FunctionRef<void()> action) {
+  std::vector<std::pair<SimulatedNode*, std::vector<std::string>>> saved_journals;
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    if (!SimulatedCluster::is_running(*node)) {
+      saved_journals.emplace_back(node, node->journals);
+      cluster.start_node(*node);
+    }
+  }
+  action();
+  for (auto& [node, journals] : saved_journals) {
+    cluster.crash_node(*node, CrashMode::kProcessKill);
+    node->journals = std::move(journals);
+  }
+}
+
 void RestoreOperator::close_manager_ports(bool is_closed) {
   for (const SimulatedNode* node : cluster.list_nodes(NodeType::kManager)) {
     cluster.get_fabric().set_refusing_connections(node->name, is_closed);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <initializer_list>
 #include <string>
 #include <vector>
@@ -44,6 +46,9 @@ class RestoreOperator {
   void start_nodes(NodeType type);
   // The storage nodes' replicas miss what happens from now on.
   void freeze_replicas(bool is_frozen);
+  // The stopped storage nodes run during `action`, which can thus open fragments. They
+  // are stopped afterwards, and their state directories are rolled back to before it.
+  void run_with_temporary_replicas(absl::FunctionRef<void()> action);
   // The nodes cannot connect to the managers, which can still connect to them.
   void close_manager_ports(bool is_closed);
   // etcd stops, the nodes of `crashed_types` lose power, and then everything returns.

@@ -16,7 +16,7 @@ class RemirrorAfterStopTest : public ScriptedFixture, public testing::WithParamI
   void SetUp() override {
     start_cluster();
     ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, kDirtyBlockCount}, 1)));
-    set_storage_paused(true);
+    set_backend_reachable_from_hosts(false);
   }
 
   void stop_host(SimulatedNode& node) {

@@ -103,6 +103,12 @@ class ScriptedFixture : public testing::Test {
 
   static void set_device_latency(SimulatedNode& node, Duration latency);
   void set_storage_paused(bool is_paused);
+  // The managers still reach the storage nodes, so fragments can be opened.
+  void set_backend_reachable_from_hosts(bool is_reachable) {
+    for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      set_backend_reachable(*host, is_reachable);
+    }
+  }
   // A change of fragment starts a destage, so this keeps sealed fragments in the record.
   void set_backend_reachable(const SimulatedNode& host, bool is_reachable);
 

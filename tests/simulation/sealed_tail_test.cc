@@ -27,12 +27,6 @@ class SealedTailTest : public ScriptedFixture {
     ASSERT_EQ(read_record().fragments_size(), 1);
   }
 
-  void set_backend_reachable_from_hosts(bool is_reachable) {
-    for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
-      set_backend_reachable(*host, is_reachable);
-    }
-  }
-
   Status prepare_migration(const SimulatedNode& destination) {
     admin::v1::MigrateVolumeRequest request;
     request.set_name(kVolumeName);

@@ -102,7 +102,7 @@ Future<Status> Operation::wait_before_retry(Status error) {
 }
 
 Future<Status> Operation::replicate_changes() {
-  if (!services.has_metadata_replicas) {
+  if (!context.has_metadata_replicas) {
     co_return Status();
   }
   pending_step =
@@ -133,8 +133,8 @@ Future<Status> Operation::replicate_changes() {
 
 Future<Status> Operation::confirm_allocation() {
   pending_step = "fewer than half of the storage nodes that replicate the metadata have answered";
-  return services.has_metadata_replicas ? context.replicas.confirm_history()
-                                        : Future<Status>::make_ready();
+  return context.has_metadata_replicas ? context.replicas.confirm_history()
+                                       : Future<Status>::make_ready();
 }
 
 Status Operation::make_timeout_error(Duration timeout) const {

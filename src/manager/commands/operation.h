@@ -27,7 +27,6 @@ struct AdminServices {
   ManagerContext& context;
   BackendController& placement;
   Backend& backend;
-  bool has_metadata_replicas = true;  // See ManagerOptions.
   VolumeIdAllocator id_allocator{context.loop, context.records};
   PagedSurvey list_survey;
   TaskSet notifications;

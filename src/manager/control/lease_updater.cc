@@ -169,17 +169,12 @@ CommitPriority get_priority(const proto::UpdateLeaseRequest& request) {
   return is_urgent ? CommitPriority::kUrgent : CommitPriority::kNormal;
 }
 
-}  // namespace
-
-Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
-                                               proto::UpdateLeaseRequest request) {
+// `quorum_status` is an error if the request has lost its copies for lack of a write quorum.
+Future<Result<proto::VolumeView>> commit_update(ManagerContext& context,
+                                                proto::UpdateLeaseRequest request,
+                                                Status quorum_status) {
   const Result<std::set<std::string>> hosts = list_request_hosts(request);
   CO_RETURN_IF_ERROR(hosts);
-  // On a rolled-back etcd, a fenced caller would get a new fragment.
-  const Status term_status = co_await context.replicas.check_recent_term();
-  if (!term_status.is_ok()) {
-    co_return make_error(ErrorCode::kUnavailable, "etcd is unavailable: {}", term_status);
-  }
   std::optional<proto::VolumeView> view =
       find_cached_view(context.cache, request.volume_id(), *hosts);
   std::optional<Endpoint> silent_holder;
@@ -190,6 +185,9 @@ Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
           co_await context.records.read_view(request.volume_id(), *hosts);
       CO_RETURN_IF_ERROR(stored);
       view = *std::move(stored);
+    }
+    if (!request.has_migration_step() && find_open_fragment(view->volume()) == nullptr) {
+      CO_RETURN_IF_ERROR(quorum_status);
     }
     const std::optional<Endpoint> holder = find_holder_to_probe(*view, request);
     const Status status = apply_request(*view, request);
@@ -222,6 +220,37 @@ Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
   }
   co_return make_error(ErrorCode::kConflict, "volume_id={} changed during attempt_count={} updates",
                        request.volume_id(), kMaxAttemptCount);
+}
+
+}  // namespace
+
+Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
+                                               proto::UpdateLeaseRequest request) {
+  CO_RETURN_IF_ERROR(list_request_hosts(request));
+  // An update on a rolled-back etcd would make the restore refuse the volume.
+  const Status term_status = co_await context.replicas.check_recent_term();
+  if (!term_status.is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd is unavailable: {}", term_status);
+  }
+  if (!context.has_metadata_replicas || request.reconfigure().copies().empty()) {
+    co_return co_await commit_update(context, std::move(request), Status());
+  }
+  // I1: any two write quorums intersect, so no rollback hides a usable fragment from the next one.
+  Status status = co_await context.replicas.check_write_quorum();
+  if (!status.is_ok()) {
+    // The seal alone lets the records be destaged, and recovered from one copy.
+    request.mutable_reconfigure()->clear_copies();
+    status = make_error(ErrorCode::kUnavailable, "{}", status);
+  }
+  Result<proto::VolumeView> view = co_await commit_update(context, std::move(request), status);
+  if (view.is_ok() && find_open_fragment(view->volume()) != nullptr) {
+    // The caller writes only to a fragment that it has received in this response.
+    status = co_await context.replicas.sync_write_quorum();
+    if (!status.is_ok()) {
+      co_return make_error(ErrorCode::kUnavailable, "{}", status);
+    }
+  }
+  co_return std::move(view);
 }
 
 }  // namespace twinblk

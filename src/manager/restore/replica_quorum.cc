@@ -1,5 +1,7 @@
 #include "manager/restore/replica_quorum.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <chrono>
 #include <optional>
@@ -17,6 +19,12 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kChangeInterval = std::chrono::milliseconds(500);
 constexpr Duration kPositionPollTimeout = std::chrono::milliseconds(300);  // It delays a failover.
 constexpr std::uint64_t kMaxLagMs = 10'000;
+// A host waits a second for a manager, and a check may follow another one.
+constexpr Duration kMaxQuorumCheckTime = std::chrono::milliseconds(400);
+constexpr Duration kMaxQuorumSyncTime = std::chrono::milliseconds(1500);
+
+// The answers that complete a poll before its last call has ended.
+enum class PollGoal : std::uint8_t { kWriteQuorum, kRestoreQuorum, kEveryKeeper };
 
 // One UpdateReplicaRequest to each keeper.
 class KeeperPoll {
@@ -39,13 +47,36 @@ class KeeperPoll {
     return !keepers_.is_restore_quorum(list_current_keepers()) &&
            keepers_.is_restore_quorum(updating_names_);
   }
-  bool has_refusal() const { return has_refusal_; }
+  bool has_write_quorum() const { return keepers_.is_write_quorum(list_current_keepers()); }
+  bool has_updating_write_quorum() const { return keepers_.is_write_quorum(updating_names_); }
+  Status make_quorum_error() const {
+    std::set<std::string> names = keepers_.list_members();
+    std::erase_if(names, [current_names = list_current_keepers()](const std::string& name) {
+      return current_names.contains(name);
+    });
+    return make_error(ErrorCode::kUnavailable,
+                      "a new fragment needs a write quorum of the metadata replicas, but these "
+                      "storage nodes have not confirmed it: [{}]. Start them, or run `twinblk node "
+                      "remove --accept-metadata-loss` for the lost ones",
+                      fmt::join(names, ", "));
+  }
   const std::vector<std::string>& get_lag_descriptions() const { return lag_descriptions_; }
 
-  Future<> wait_for_answers(bool needs_every_answer) {
-    while (ended_count_ < calls_.size() && (needs_every_answer || !has_sufficient_answers())) {
+  Future<> wait_for_answers(PollGoal goal) {
+    while (ended_count_ < calls_.size() && !has_reached_goal(goal)) {
       co_await call_ended_.wait();
     }
+  }
+
+  // Fails if a keeper's position has shown a rollback.
+  Future<Status> check_refusals() {
+    if (!has_refusal_) {
+      co_return Status();
+    }
+    // It waits for the watch to deliver a rollback that the poll has recorded.
+    const Status status = co_await context_.cache.synchronize();
+    CO_RETURN_IF_ERROR(context_.store.check_state());
+    co_return status;
   }
 
  private:
@@ -53,7 +84,10 @@ class KeeperPoll {
     return list_keepers_at(durable_revisions_, request_.revision());
   }
 
-  bool has_sufficient_answers() const {
+  bool has_reached_goal(PollGoal goal) const {
+    if (goal != PollGoal::kRestoreQuorum) {
+      return goal == PollGoal::kWriteQuorum && has_write_quorum();
+    }
     const std::set<std::string> names = list_current_keepers();
     return keepers_.is_restore_quorum(names) && keepers_.is_selected_quorum(names);
   }
@@ -99,20 +133,31 @@ class KeeperPoll {
   std::vector<Future<>> calls_;
 };
 
+// `entry` is that of kKeepersKey.
+KeeperConfiguration decode_keepers(MetadataCache& cache, const KeyValue& entry) {
+  return entry.revision == cache.get_entry_revision(kKeepersKey)
+             ? cache.get_replica_keepers()
+             : KeeperConfiguration(entry.value, cache.list_storage_nodes());
+}
+
+// Keepers that were replaced before `revision` must not confirm it.
+Future<Result<KeyValue>> read_keepers_entry(GuardedStore& store, Revision revision) {
+  return store.get_history().revision < revision
+             ? store.read_key(kKeepersKey)
+             : Future<Result<KeyValue>>::make_ready(store.get_replica().find_entry(kKeepersKey));
+}
+
 }  // namespace
 
 Future<Result<bool>> ReplicaQuorum::poll_keepers(KeyValue& entry) {
-  const KeeperConfiguration keepers =
-      entry.revision == context_.cache.get_entry_revision(kKeepersKey)
-          ? context_.cache.get_replica_keepers()
-          : KeeperConfiguration(entry.value, context_.cache.list_storage_nodes());
+  const KeeperConfiguration keepers = decode_keepers(context_.cache, entry);
   const Revision record_revision = entry.revision;
   const Revision revision = context_.store.get_position().latest_revision();
   const TimePoint deadline = context_.loop.get_time() + std::chrono::milliseconds(kMaxLagMs);
   std::optional<KeeperPoll> poll;
   do {
     poll.emplace(context_, keepers, revision);
-    co_await poll->wait_for_answers(/*needs_every_answer=*/false);
+    co_await poll->wait_for_answers(PollGoal::kRestoreQuorum);
     if (!poll->is_worth_repeating()) {
       break;
     }
@@ -120,18 +165,10 @@ Future<Result<bool>> ReplicaQuorum::poll_keepers(KeyValue& entry) {
     // The keepers fetch from the watch, whose lag must not stop commands.
   } while (context_.store.get_history().revision >= revision &&
            context_.loop.get_time() < deadline);
-  if (poll->has_refusal()) {
-    // It waits for the watch to deliver a rollback that the poll has recorded.
-    const Status status = co_await context_.cache.synchronize();
-    CO_RETURN_IF_ERROR(context_.store.check_state());
-    CO_RETURN_IF_ERROR(status);
-  }
-  // Keepers that were replaced before `revision` must not confirm it.
-  Result<KeyValue> current_entry = context_.store.get_replica().find_entry(kKeepersKey);
-  if (context_.store.get_history().revision < revision) {
-    current_entry = co_await context_.store.read_key(kKeepersKey);
-    CO_RETURN_IF_ERROR(current_entry);
-  }
+  const Status status = co_await poll->check_refusals();
+  CO_RETURN_IF_ERROR(status);
+  Result<KeyValue> current_entry = co_await read_keepers_entry(context_.store, revision);
+  CO_RETURN_IF_ERROR(current_entry);
   entry = *std::move(current_entry);
   if (entry.revision != record_revision) {
     co_return false;
@@ -227,10 +264,47 @@ Future<Status> ReplicaQuorum::poll_positions() {
     CO_RETURN_IF_ERROR(status);
     KeeperPoll poll(context_, context_.cache.get_replica_keepers(), /*revision=*/0);
     co_await wait_at_most(context_.loop, kPositionPollTimeout,
-                          poll.wait_for_answers(/*needs_every_answer=*/false));
+                          poll.wait_for_answers(PollGoal::kWriteQuorum));
     polled_term_id_ = term_id;
   }
   co_return Status();
+}
+
+Future<Status> ReplicaQuorum::poll_write_quorum(bool needs_sync) {
+  Status status = co_await context_.cache.wait_until_loaded();
+  CO_RETURN_IF_ERROR(status);
+  const Revision revision = needs_sync ? context_.store.get_position().latest_revision() : 0;
+  const TimePoint deadline =
+      context_.loop.get_time() + (needs_sync ? kMaxQuorumSyncTime : kMaxQuorumCheckTime);
+  KeyValue entry = context_.cache.get_entry(kKeepersKey);
+  while (true) {
+    KeeperPoll poll(context_, decode_keepers(context_.cache, entry), revision);
+    co_await wait_at_most(context_.loop, deadline - context_.loop.get_time(),
+                          poll.wait_for_answers(PollGoal::kWriteQuorum));
+    status = co_await poll.check_refusals();
+    CO_RETURN_IF_ERROR(status);
+    const bool has_quorum = poll.has_write_quorum();
+    Result<KeyValue> current_entry = co_await read_keepers_entry(context_.store, revision);
+    CO_RETURN_IF_ERROR(current_entry);
+    const bool has_changed = current_entry->revision != entry.revision;
+    if (has_quorum && !has_changed) {
+      co_return Status();
+    }
+    if (context_.loop.get_time() >= deadline ||
+        (!has_changed && !poll.has_updating_write_quorum())) {
+      COUNT_PROBE("manager.fragment_lacks_quorum");
+      co_return poll.make_quorum_error();
+    }
+    entry = *std::move(current_entry);
+    if (!has_changed) {
+      // The keepers fetch from the watch, and have waited for it in vain.
+      if (context_.store.get_history().revision < revision) {
+        COUNT_PROBE("manager.fragment_waited_for_watch");
+        context_.store.request_reload();
+      }
+      co_await context_.loop.sleep_for(kPollInterval);
+    }
+  }
 }
 
 Future<Status> ReplicaQuorum::check_recent_term() {
@@ -245,7 +319,7 @@ Future<std::vector<std::string>> ReplicaQuorum::list_lagging_replicas() {
   KeeperPoll poll(context_, context_.cache.get_replica_keepers(),
                   context_.store.get_position().revision());
   co_await wait_at_most(context_.loop, kUpdateTimeout,
-                        poll.wait_for_answers(/*needs_every_answer=*/true));
+                        poll.wait_for_answers(PollGoal::kEveryKeeper));
   co_return poll.get_lag_descriptions();
 }
 

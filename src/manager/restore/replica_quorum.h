@@ -31,6 +31,11 @@ class ReplicaQuorum {
   // Call it before a lease update. If etcd may just have been rolled back, it checks the positions
   // of the keepers that answer in time. The update's commit fails if they have shown a rollback.
   Future<Status> check_recent_term();
+  // These two surround the commit that opens a fragment (I1). They wait for a write quorum and no
+  // further keeper, and fail with kUnavailable, naming the others, if there is none. The first
+  // checks only the keepers' positions, and the second makes them sync the latest revision.
+  Future<Status> check_write_quorum() { return quorum_check_.request_read(); }
+  Future<Status> sync_write_quorum() { return quorum_sync_.request_read(); }
   // Describes each keeper that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
   // Changes the KeeperConfiguration whenever other keepers are selected. It never completes.
@@ -41,6 +46,7 @@ class ReplicaQuorum {
   Future<Result<bool>> poll_keepers(KeyValue& entry);
   Future<Status> run_round();
   Future<Status> poll_positions();
+  Future<Status> poll_write_quorum(bool needs_sync);
   Future<Status> repeat_rounds(Revision revision, const Revision& reached_revision);
 
   ManagerContext& context_;
@@ -50,6 +56,8 @@ class ReplicaQuorum {
   CoalescedRead round_{[this] { return run_round(); }};
   std::uint64_t polled_term_id_ = 0;  // Of the latest complete poll_positions().
   CoalescedRead position_poll_{[this] { return poll_positions(); }};
+  CoalescedRead quorum_check_{[this] { return poll_write_quorum(/*needs_sync=*/false); }};
+  CoalescedRead quorum_sync_{[this] { return poll_write_quorum(/*needs_sync=*/true); }};
 };
 
 }  // namespace twinblk

@@ -449,10 +449,24 @@ class RestorePlanner {
     return nodes;
   }
 
+  // A node that joined on a discarded branch can have been emptied, and have begun a journal on
+  // another one.
   bool has_journal(const std::string& name) const {
     const auto report = input_.reports.find({name, 0});
-    return report != input_.reports.end() &&
-           report->second.position().cluster_id() == plan_.history.generation.cluster_id();
+    if (report == input_.reports.end()) {
+      return false;
+    }
+    const proto::MetadataPosition& position = report->second.position();
+    const auto is_unknown_registration = [&](const DiscardedRecords::Node& node) {
+      if (node.record.name() != name) {
+        return false;
+      }
+      const std::uint64_t term_id = find_term_id(position.terms(), node.record.first_revision());
+      return position.latest_revision() < node.record.first_revision() ||
+             (term_id != 0 && term_id != node.first_term_id);
+    };
+    return position.cluster_id() == plan_.history.generation.cluster_id() &&
+           std::ranges::none_of(input_.discarded.nodes, is_unknown_registration);
   }
 
   // The known hosts and storage nodes that had registered in the history of `term`. A lost node

@@ -47,6 +47,11 @@ class GuardedStore final : public MetadataStore {
   Future<Status> wait_for_witnesses();
   // Afterwards get_position() has the term that follows the latest outage of etcd.
   Future<Status> wait_until_usable();
+  // Replaces a watch that has stalled by a read of every key.
+  void request_reload() {
+    needs_snapshot_ = true;
+    reload_requested_.notify_all();
+  }
   // True if a running node may not have sent its position since the latest term began.
   bool is_term_recent() const;
   // Fails if the node belongs to another cluster. Fails too if etcd lacks a revision that the node
