@@ -52,6 +52,7 @@ class PollingDirectory final : public GroupDirectory {
   }
   std::vector<DriveId> list_drives() const override {
     std::vector<DriveId> drive_ids;
+    drive_ids.reserve(copy_.drives.size());
     for (const auto& [drive_id, drive] : copy_.drives) {
       drive_ids.push_back(drive_id);
     }

@@ -13,11 +13,11 @@ using ::testing::IsEmpty;
 constexpr VolumeId kVolumeId{5};
 constexpr Duration kSweepTime = seconds(15);
 
-StripeId make_id(std::uint64_t epoch, std::uint64_t writer_id, std::uint64_t counter) {
+constexpr StripeId make_id(std::uint64_t epoch, std::uint64_t writer_id, std::uint64_t counter) {
   return {kVolumeId, Epoch{epoch}, WriterId{writer_id}, counter};
 }
 
-const StripeId kLiveId = make_id(1, 3, 1);
+constexpr StripeId kLiveId = make_id(1, 3, 1);
 
 class FakeRootReader final : public RootReader {
  public:
@@ -64,6 +64,7 @@ class SweepTest : public ::testing::Test, protected RootCluster {
   std::vector<StripeId> list_units_after_sweep() {
     simulator.run_for(kSweepTime);
     std::vector<StripeId> ids;
+    ids.reserve(drive_.units.size());
     for (const auto& [id, unit] : drive_.units) {
       ids.push_back(id);
     }

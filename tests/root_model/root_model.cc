@@ -265,7 +265,7 @@ class Search {
       update_holder_version(next, index);
       add_state(next, {"holder {} learns version {}", index, state.version});
     }
-    const int end_step = holder.step + (is_finished(state, index) ? 0 : 1);
+    const auto end_step = static_cast<Index>(holder.step + (is_finished(state, index) ? 0 : 1));
     const Index first_step = index == 0 ? kFirstCommit : kFence;
     const bool has_delays = bounds_.delays_requests;
     for (Index step = has_delays ? first_step : holder.step; step < end_step; ++step) {
