@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "simulation/environment.h"
 #include "simulation/restore_operator.h"
 #include "simulation/scenario_fixture.h"
 
@@ -19,11 +20,6 @@ class RestoreScenario : public Scenario, public RestoreOperator {
 inline void configure_log() {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
-}
-
-inline std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return text != nullptr ? std::stoull(text) : default_value;
 }
 
 inline void expect_seeds_pass(Status (*run_seed)(std::uint64_t)) {
