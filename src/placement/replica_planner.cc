@@ -381,7 +381,6 @@ void ReplicaPlanner::release_retained_shards(PlacementGroup& group,
     const ShardIds final_ids = choose_final_replicas(group);
     const ShardObservation& observation = observations_[shard_id];
     return evidence.is_dispensable(shard_id, final_ids) ||
-           (observation.status && !observation.status->keeps_retained_groups()) ||
            (observation.is_removed && !observation.status && !final_ids.empty() &&
             !evidence.has_bad_blocks());
   };

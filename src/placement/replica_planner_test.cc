@@ -122,7 +122,7 @@ TEST_F(ReplicaPlannerTest, RebalancingFollowsCapacity) {
   }
 }
 
-TEST_F(ReplicaPlannerTest, UnmergedShardIsRetainedOnlyIfItKeepsTheGroup) {
+TEST_F(ReplicaPlannerTest, UnmergedShardIsRetained) {
   add_shards(3, 1, 3, kTiB);
   create_map(1);
   plan_until_stable();
@@ -131,11 +131,8 @@ TEST_F(ReplicaPlannerTest, UnmergedShardIsRetainedOnlyIfItKeepsTheGroup) {
   }
   add_shards(1, 1, 3, kGiB);
   map_.mutable_groups(0)->add_retained_shard_ids(3);
-  for (const bool keeps_groups : {true, false}) {
-    observations_[3].status->set_keeps_retained_groups(keeps_groups);
-    update_groups(map_, observations_);
-    EXPECT_EQ(is_retained(map_.groups(0), 3), keeps_groups);
-  }
+  update_groups(map_, observations_);
+  EXPECT_TRUE(is_retained(map_.groups(0), 3));
 }
 
 TEST_F(ReplicaPlannerTest, DeltaReproducesMapAndInvalidDeltaChangesNothing) {

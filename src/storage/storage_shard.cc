@@ -268,7 +268,6 @@ proto::ShardStatus RunningShard::create_status() {
   proto::ShardStatus status;
   status.set_shard_index(options_.shard.shard_index);
   status.set_session_id(session_id_);
-  status.set_keeps_retained_groups(true);
   status.set_format_id(superblock_.format_id);
   status.set_size_bytes(superblock_.size_bytes);
   if (const Status error =
