@@ -1,5 +1,6 @@
 #include "stripe_volume/maintenance/collector.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -80,8 +81,7 @@ Future<std::vector<std::pair<double, Ordinal>>> rank_stripes(VolumeContext& cont
         get_gain_bytes(stripe, policy) / static_cast<double>(descriptor.get_raw_bytes());
     if (gain > kMinGainFraction && is_collectable(context, stripe, now)) {
       const auto age = static_cast<double>(context.next_ordinal - to_integer(descriptor.origin));
-      ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction),
-                           descriptor.ordinal);
+      ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction), descriptor.ordinal);
       std::ranges::push_heap(ranking);
     }
   };
@@ -216,9 +216,16 @@ class CollectionRound {
 
   Future<> relocate_blocks(std::span<const Ordinal> victims) {
     std::vector<Future<VictimBlocks>> reads;
+    std::uint64_t buffer_bytes = 0;
     for (const Ordinal ordinal : victims) {
-      reads.push_back(read_live_blocks(context_, *context_.stripes.find_stripe(ordinal)));
+      const LiveStripe& stripe = *context_.stripes.find_stripe(ordinal);
+      buffer_bytes += stripe.live_page_count * kBlockSize;
+      reads.push_back(read_live_blocks(context_, stripe));
     }
+    context_.memory.add_buffer_usage(buffer_bytes);
+    const absl::Cleanup release_buffers = [this, buffer_bytes] {
+      context_.memory.remove_buffer_usage(buffer_bytes);
+    };
     std::vector<LiveBlock> blocks;
     double origin_sum = 0;
     for (std::size_t index = 0; index < victims.size(); ++index) {

@@ -54,11 +54,12 @@ Future<> MaintenanceScheduler::wait_for_step() {
 Future<> MaintenanceScheduler::wait_for_commit_capacity() {
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
-  while (context_.failure.is_ok() && (context_.records.size() >= kMaxRecordCount ||
-                                      context_.count_replayed_entries() >=
+  while (context_.failure.is_ok() &&
+         (context_.records.size() >= kMaxRecordCount ||
+          context_.count_replayed_entries() >=
               std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold()) ||
-                                      (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
-                                       step_count_ < max_step_count))) {
+          (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
+           step_count_ < max_step_count))) {
     COUNT_PROBE("stripe_volume.delayed_commit");
     co_await wait_for_step();
   }

@@ -208,7 +208,8 @@ class ModelRun : public VolumeFixture {
     }
   }
 
-  // Any root that satisfies the anchor must still have its stripes (B7).
+  // Any root that satisfies the anchor must still have its stripes (B7). The exception is an
+  // anchored checkpoint that a later root replaced, which holds no data and is not replayed.
   void roll_back_root() {
     std::erase_if(roots_, [this](const proto::Root& root) {
       return !get_root_version(root).satisfies_anchor(anchor);
