@@ -81,6 +81,8 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [paid-rate-at-the-guest](paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
 | [stripe-drive](stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
 | [stripe-roots](stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
+| [stripe-map](stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
+| [stripe-collection](stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
 | [stripe-destage](stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |
 | [stripe-client-and-repair](stripe-client-and-repair.md) | When a stripe write ends, hedged reads, and how members find missing units |
 
