@@ -36,9 +36,26 @@ revisions from watches. After each fault the test waits for `ok`, and then verif
    the snapshot that the digest had called for. It now serves nothing in that state.
 3. **An abandoned root group stayed `critical`.** With no replica left, nothing could be the source of a
    catch-up. It now starts empty on other drives, and its volumes are refused for their missing roots.
+4. **Two emptied replicas left a group "catching up" for good.** The wait is right, since only those two
+   may have had a write. But the status did not say so, and `node abandon` counted only unreadable groups
+   and so changed nothing. Both now use one predicate, `depends_on_unreachable_drives()`.
 
 A wrong expectation: a dead drive does not leave its root groups. They keep it as `OUTGOING` in case it
 returns with a newer root, until the operator removes it. A drain does not wait for that.
+
+## Mutations
+
+| Rule broken on purpose | A test that fails |
+|---|---|
+| Release an outgoing member at once (B11) | `OutgoingMemberIsReleasedOnlyAfterEveryMemberHasAllCurrentUnits` |
+| Accept a report of an older version (I16) | The same, and `LevelIsOkOnlyWhileEveryMemberHasAllCurrentUnits` |
+| Ignore a drive that holds units and is not listed (B7) | `UnlistedDriveWithUnitsBecomesAnOutgoingMember` |
+| Ignore the witnesses | `PartlyCutOffManagerSuspendsNothing` |
+| Serve a table with a wrong digest | `CopyMissesNoChangeWhenWatchesDropRevisions` |
+| Copy no group from the members | `RolledBackTableIsRebuiltFromTheMembers` |
+| Change a restored group without a majority | `RestoredGroupChangesOnlyWhileMostOfItsMembersAnswer` |
+| Hide a unit until its exclusion check ends | `RandomFaultsOfServersManagersAndEtcdLoseNoUnit` |
+| Report `ok` at once while digests differ | None at first, so `HealthIsNotOkRightAfterAWriterSkippedAMember` was added |
 
 ## Not solved
 

@@ -161,6 +161,15 @@ TEST_F(GroupControllerTest, ServersPassTheTableOnWhileNoManagerAnswers) {
   EXPECT_TRUE(wait_until([&] { return client->groups->list_drives().size() == 5; }, 20s));
 }
 
+TEST_F(GroupControllerTest, HealthIsNotOkRightAfterAWriterSkippedAMember) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster({.server_count = 3}));
+  cluster_->get_simulator().run_for(3s);
+  cluster_->get_fabric().set_partitioned("writer", "storage0", true);
+  ASSERT_NO_FATAL_FAILURE(write_stripes(1));
+  ASSERT_TRUE(wait_until_healthy());
+  expect_all_units_intact();
+}
+
 TEST_F(GroupControllerTest, StoppedServerIsNamedAndReplaced) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   ASSERT_NO_FATAL_FAILURE(write_stripes(16));
