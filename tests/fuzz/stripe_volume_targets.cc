@@ -117,7 +117,7 @@ const FakeStorage& get_initial_storage() {
     VolumeDriver driver(FakeStorage(kVolumeId), Epoch{1});
     driver.storage.policy.garbage_allowance = 100;
     driver.open_volume();
-    for (const std::uint64_t stride : {1, 2, 3, 5}) {
+    for (const std::uint64_t stride : {1U, 2U, 3U, 5U}) {
       driver.write_blocks(stride);
     }
     driver.storage.policy.garbage_allowance = 0.1;

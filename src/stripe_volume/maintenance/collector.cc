@@ -313,8 +313,8 @@ Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOp
   if (!is_profitable()) {
     victims.clear();
   }
-  std::ranges::stable_sort(victims, {}, [&context](Ordinal ordinal) {
-    return context.stripes.find_stripe(ordinal)->descriptor.origin;
+  std::ranges::sort(victims, {}, [&context](Ordinal ordinal) {
+    return std::pair(context.stripes.find_stripe(ordinal)->descriptor.origin, ordinal);
   });
   co_return std::move(victims);
 }
