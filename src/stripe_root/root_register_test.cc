@@ -291,5 +291,33 @@ TEST_F(RootRegisterTest, MutatedRequestsAndRecordsLeaveOnlyValidSlots) {
   EXPECT_GT(refused_count, 100U);
 }
 
+TEST_F(RootRegisterTest, MutatedMergesNeverLowerRootOrFence) {
+  MemoryDrive drive(host_.loop, DriveId{1});
+  RootReplica replica(get_caller(host_), drive, kRootGroupId);
+  replica.apply_group(create_root_group(kRootGroupId, {DriveId{1}},
+                                        [](DriveId) { return RootMemberObservation{1}; }));
+  simulator.run_for(seconds(1));
+  proto::MergeRootsRequest original;
+  *original.add_slots() = get_slot(0);
+  proto::ReadRootRequest read;
+  read.set_volume_id(5);
+  read.mutable_replica()->set_group_version(1);
+  std::map<bool, int> counts_by_outcome;
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    proto::MergeRootsRequest request;
+    std::ignore =
+        request.ParseFromString(mutate_bytes(original.SerializeAsString(), simulator.get_random()));
+    *request.mutable_replica() = read.replica();
+    const proto::RootSlot before = replica.read_root(read)->slot();
+    ++counts_by_outcome[run(replica.merge_roots(request)).is_ok()];
+    const proto::RootSlot after = replica.read_root(read)->slot();
+    ASSERT_TRUE(validate_slot(after).is_ok());
+    ASSERT_GE(after.fence_epoch(), before.fence_epoch());
+    ASSERT_GE(get_root_version(after), get_root_version(before));
+  }
+  EXPECT_GT(counts_by_outcome[true], 100);
+  EXPECT_GT(counts_by_outcome[false], 100);
+}
+
 }  // namespace
 }  // namespace twinblk::stripe::testing
