@@ -14,7 +14,8 @@ connection: at the next TCP keepalive, within 30 s, or when a hung process ends.
 
 The wrapper stays as etcd's parent and takes SIGTERM. It calls `MoveLeader` if its member leads, and then sends SIGKILL, so etcd
 never runs its shutdown. Keeping etcd's process id was not possible, because the Go runtime installs its own handler. So a pause
-now needs the process group, and a lock on the data directory makes a new start wait for the child of a killed wrapper.
+now needs the process group, and a lock on the data directory makes a new start wait for the child of a killed wrapper. That lock
+alone failed when the directory was deleted in between, so the start also waits up to 5 s for the port.
 
 ## Rejected options
 

@@ -137,6 +137,21 @@ TEST_F(EtcdMaintenanceTest, StoppedLeaderMovesTheLeadershipAndSkipsTheShutdownOf
   write_key("key", "value");
 }
 
+TEST_F(EtcdMaintenanceTest, MemberWaitsUntilItsPredecessorReleasesThePort) {
+  start_cluster(1);
+  kill_member(0);
+  {
+    api::KV::Service service;
+    grpc::ServerBuilder builder;
+    builder.RegisterService(&service);
+    const auto server = start_grpc_server(load_credentials(), get_endpoint(0).address, builder);
+    ASSERT_TRUE(server.is_ok());
+    start_member(0);
+    ASSERT_TRUE(wait_until_logged(0, "cannot listen"));
+  }
+  EXPECT_TRUE(wait_until_all_vote());
+}
+
 TEST_F(EtcdMaintenanceTest, EtcdGetsNoProxyVariable) {
   start_cluster(1);
   kill_member(0);

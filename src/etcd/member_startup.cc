@@ -28,6 +28,8 @@ constexpr Duration kOtherJoinTimeout = std::chrono::seconds(10);
 constexpr Duration kSilentJoinTimeout = 2 * kOtherJoinTimeout;
 // A wrapper also answers while its disk hangs.
 constexpr Duration kMaxTransferTime = std::chrono::minutes(10);
+constexpr Duration kPortReleaseTimeout = std::chrono::seconds(5);
+constexpr Duration kListenRetryInterval = std::chrono::milliseconds(200);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
 // The operator creates this file in the data directory to start without the absent members.
 constexpr const char* kOverrideFileName = "accept-rollback-risk";
@@ -334,6 +336,26 @@ class MemberStartup {
   std::map<std::string, std::pair<std::uint64_t, Clock::time_point>> first_learners_;
 };
 
+// Listening also proves that no earlier process of this member is still running. The etcd of a
+// killed supervisor keeps the port until it has exited, even if its directory was deleted.
+Result<std::unique_ptr<grpc::Server>> start_exchange_server(const GrpcCredentials& credentials,
+                                                            const std::string& address,
+                                                            PositionExchange& exchange) {
+  const Clock::time_point deadline = Clock::now() + kPortReleaseTimeout;
+  for (int attempt = 1;; ++attempt) {
+    grpc::ServerBuilder builder;
+    builder.RegisterService(&exchange);
+    Result<std::unique_ptr<grpc::Server>> server = start_grpc_server(credentials, address, builder);
+    if (server.is_ok() || Clock::now() > deadline) {
+      return server;
+    }
+    if (attempt == 1) {
+      spdlog::warn("retrying: {}", server.get_status());
+    }
+    std::this_thread::sleep_for(kListenRetryInterval);
+  }
+}
+
 }  // namespace
 
 Result<InitialCluster> prepare_member_start(const EtcdMemberOptions& options) {
@@ -343,11 +365,8 @@ Result<InitialCluster> prepare_member_start(const EtcdMemberOptions& options) {
   RETURN_IF_ERROR(position);
   PositionExchange exchange(options);
   exchange.set_position(options.name, *position);
-  grpc::ServerBuilder builder;
-  builder.RegisterService(&exchange);
-  // Listening also proves that no earlier process of this member is still running.
   const Result<std::unique_ptr<grpc::Server>> server =
-      start_grpc_server(*credentials, options.listen_client_address, builder);
+      start_exchange_server(*credentials, options.listen_client_address, exchange);
   RETURN_IF_ERROR(server);
   Result<InitialCluster> cluster =
       MemberStartup(options, *credentials, exchange).wait_until_start_is_safe();
