@@ -6,6 +6,24 @@
 #include <utility>
 
 namespace twinblk::stripe {
+namespace {
+
+// True if some group writes to the drive, or has not finished rebuilding its units elsewhere.
+bool is_drive_needed(const GroupTable& table, DriveId drive_id) {
+  return std::ranges::any_of(table.list_groups_of_drive(drive_id), [&](GroupId group_id) {
+    const proto::StripeGroup& group = *table.find_group(group_id);
+    const proto::GroupMember& member = *find_member(group, drive_id);
+    const auto is_unfinished_replacement = [&](const proto::GroupMember& other) {
+      return group.kind() == proto::StripeGroup::UNITS &&
+             other.state() == proto::GroupMember::JOINING &&
+             other.unit_index() == member.unit_index();
+    };
+    return is_active_member(member) ||
+           std::ranges::any_of(group.members(), is_unfinished_replacement);
+  });
+}
+
+}  // namespace
 
 bool DriveView::has_all_units(const proto::StripeGroup& group) const {
   const proto::GroupStatus& status = get_group_status(group);
@@ -44,6 +62,8 @@ FleetView::FleetView(const GroupTable& table, const std::vector<ServerPoll>& ser
   }
   explain_missing_reports(servers);
   number_failure_domains();
+  mark_provisional_drives(table);
+  defer_provisional_drives(table);
 }
 
 void FleetView::add_report(const ServerPoll& server, const DriveReport& report,
@@ -117,6 +137,59 @@ void FleetView::number_failure_domains() {
     drive.rack_index = racks.try_emplace(drive.record.rack(), rack_count_).first->second;
     node_count_ = static_cast<std::uint32_t>(nodes.size());
     rack_count_ = static_cast<std::uint32_t>(racks.size());
+  }
+}
+
+void FleetView::mark_provisional_drives(const GroupTable& table) {
+  struct LostDrives {
+    bool may_return = false;
+    bool is_needed = false;
+    bool is_given_up = false;
+  };
+  std::vector<LostDrives> nodes(node_count_);
+  for (const DriveView& drive : drives_) {
+    if (drive.report != nullptr) {
+      continue;
+    }
+    LostDrives& node = nodes[drive.node_index];
+    if (drive.record.is_abandoned() || drive.is_removed()) {
+      node.is_given_up = true;
+    } else if (!table.list_groups_of_drive(drive.get_id()).empty()) {
+      node.may_return = true;
+      node.is_needed = node.is_needed || is_drive_needed(table, drive.get_id());
+    }
+  }
+  for (DriveView& drive : drives_) {
+    const LostDrives& node = nodes[drive.node_index];
+    drive.has_needed_predecessor = node.is_needed;
+    if (drive.is_new || (node.is_given_up && !node.may_return)) {
+      drive.record.set_is_provisional(node.may_return);
+    }
+  }
+}
+
+// All provisional drives may vanish at once. While those in use are in one rack, every write
+// survives that (B2).
+void FleetView::defer_provisional_drives(const GroupTable& table) {
+  const DriveView* admitted = nullptr;
+  for (const DriveView& drive : drives_) {
+    if (drive.record.is_provisional() && is_drive_needed(table, drive.get_id())) {
+      admitted = &drive;
+      break;
+    }
+    if (drive.record.is_provisional() && admitted == nullptr && drive.is_candidate()) {
+      admitted = &drive;
+    }
+  }
+  for (DriveView& drive : drives_) {
+    drive.is_deferred = admitted != nullptr && drive.record.is_provisional() &&
+                        drive.rack_index != admitted->rack_index;
+    if (drive.is_deferred && drive.report != nullptr) {
+      warnings_.push_back(fmt::format(
+          "storage node {} has the new drive {:016x} in place of a missing one, which is not used "
+          "while {} has such a drive too; check the mounts",
+          drive.record.node_name(), drive.record.id(), admitted->record.node_name()));
+    }
   }
 }
 

@@ -22,6 +22,9 @@ struct DriveView {
   std::string error;                    // The cause of a null `report`.
   bool is_absent = false;               // Its shard answered without it.
   bool is_overdue = false;              // Lost for so long that it is replaced.
+  // Of a provisional drive: another rack's are in use, so it joins no group yet.
+  bool is_deferred = false;
+  bool has_needed_predecessor = false;  // A lost drive of its node is not rebuilt yet.
   // Dense numbers of its failure domains.
   std::uint32_t node_index = 0;
   std::uint32_t rack_index = 0;
@@ -36,7 +39,7 @@ struct DriveView {
   bool needs_replacement() const { return is_leaving() || is_overdue || record.is_abandoned(); }
   // True if it may become a member.
   bool is_candidate() const {
-    return report != nullptr && !record.is_suspended() && !needs_replacement();
+    return report != nullptr && !record.is_suspended() && !needs_replacement() && !is_deferred;
   }
   // Returns the default value if it did not report the group.
   const proto::GroupStatus& get_group_status(const proto::StripeGroup& group) const {
@@ -73,6 +76,8 @@ class FleetView {
   void add_report(const ServerPoll& server, const DriveReport& report, bool includes_new_drives);
   void explain_missing_reports(const std::vector<ServerPoll>& servers);
   void number_failure_domains();
+  void mark_provisional_drives(const GroupTable& table);
+  void defer_provisional_drives(const GroupTable& table);
 
   std::vector<DriveView> drives_;
   absl::flat_hash_map<std::uint64_t, std::size_t> indexes_;

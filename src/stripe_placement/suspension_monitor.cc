@@ -12,6 +12,8 @@ constexpr int kMinFailedPollCount = 2;
 // A suspension lasts at least eviction_delay * 2^(suspension_count - 1).
 constexpr std::uint32_t kMaxSuspensionCount = 5;
 constexpr int kSuspensionResetFactor = 30;  // In multiples of eviction_delay.
+// A drive stays provisional for at least this many times replacement_delay.
+constexpr int kProvisionalFactor = 4;
 constexpr Duration kMaxReportGap = std::chrono::milliseconds(1500);
 constexpr std::size_t kSlowNodeDivisor = 16;
 
@@ -46,6 +48,11 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     const bool is_slow = std::exchange(history.is_reported_slow, false) && are_outliers &&
                          (history.reports->is_confirmed || drive.report == nullptr);
     update_suspension(drive, history, is_slow, now);
+    history.first_poll_time = history.first_poll_time.value_or(now);
+    if (drive.report != nullptr && !drive.has_needed_predecessor &&
+        now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
+      drive.record.set_is_provisional(false);
+    }
   }
 }
 

@@ -11,8 +11,8 @@
 
 namespace twinblk::stripe {
 
-// Decides from successive polls which drives are suspended and which are overdue. It performs no
-// I/O.
+// Decides from successive polls which drives are suspended and which are overdue or provisional. It
+// performs no I/O.
 //
 // A server's own statement that a drive has failed or is missing suspends the drive at once. A
 // silent server's drives are suspended only if other servers cannot reach it either, so a manager
@@ -36,6 +36,7 @@ class SuspensionMonitor {
     bool is_confirmed = false;  // By a second reporter or by its duration.
   };
   struct History {
+    std::optional<TimePoint> first_poll_time;
     std::uint64_t session_id = 0;
     int failed_poll_count = 0;
     TimePoint first_failure_time;

@@ -40,7 +40,7 @@ class GroupControllerTest : public ::testing::Test {
     return cluster_->get_controller().count_groups_on_node(server.record.name());
   }
 
-  void write_stripes(std::uint64_t stripe_count) {
+  void write_stripes(std::uint64_t stripe_count, bool may_time_out = false) {
     const auto client = cluster_->create_client("writer");
     const auto store = client->stripes.open_store(kVolumeId, Epoch{1});
     while (stripes_.size() < stripe_count) {
@@ -48,9 +48,13 @@ class GroupControllerTest : public ::testing::Test {
       std::ranges::fill(pages.get_mutable_bytes(), static_cast<std::byte>(stripes_.size() + 1));
       const BlockChecksums checksums(kPageCount,
                                      compute_block_checksum(pages.get_bytes().first(kBlockSize)));
+      const StripeId id{kVolumeId, Epoch{1}, WriterId{1}, ++stripe_counter_};
       const Result<StoredStripe> stripe = cluster_->get_simulator().run_until_ready(
-          store->write_stripe({kVolumeId, Epoch{1}, WriterId{1}, stripes_.size() + 1},
-                              {BlockData{pages, checksums}}, {}));
+          limit_duration(client->loop, may_time_out ? 2s : 600s,
+                         store->write_stripe(id, {BlockData{pages, checksums}}, {})));
+      if (may_time_out && !stripe.is_ok()) {
+        return;
+      }
       ASSERT_TRUE(stripe.is_ok()) << stripe.get_status().get_message();
       stripes_.push_back(stripe->pointer);
     }
@@ -105,6 +109,7 @@ class GroupControllerTest : public ::testing::Test {
   static constexpr std::size_t kPageCount = 8;
   std::unique_ptr<StripeCluster> cluster_;
   std::vector<StripePointer> stripes_;
+  std::uint64_t stripe_counter_ = 0;
 };
 
 TEST_F(GroupControllerTest, GrowingClusterGetsWiderCodes) {
@@ -283,6 +288,46 @@ TEST_F(GroupControllerTest, TwoEmptiedReplicasAreNamedUntilTheyAreAbandoned) {
   EXPECT_EQ(*simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss)),
             2U);
   ASSERT_TRUE(wait_until_healthy());
+  expect_all_units_intact();
+}
+
+TEST_F(GroupControllerTest, NoWriteDependsOnTheEmptyDrivesOfNodesThatLackTheirMounts) {
+  for (std::size_t unmounted_count = 1; unmounted_count <= 6; ++unmounted_count) {
+    SCOPED_TRACE(unmounted_count);
+    stripes_.clear();
+    ASSERT_NO_FATAL_FAILURE(start_cluster({.server_count = 6}));
+    ASSERT_NO_FATAL_FAILURE(write_stripes(4));
+    std::vector<SimulatedDevice::Snapshot> disks(unmounted_count);
+    const auto exchange_disks = [&] {
+      for (std::size_t index = 0; index < unmounted_count; ++index) {
+        TestServer& server = get_server(index);
+        cluster_->stop_server(server);
+        SimulatedDevice& device = *server.devices.front();
+        device.restore_snapshot(std::exchange(disks[index], device.take_snapshot()));
+        cluster_->start_server(server);
+      }
+    };
+    exchange_disks();
+    cluster_->get_simulator().run_for(12s);
+    ASSERT_NO_FATAL_FAILURE(write_stripes(12, /*may_time_out=*/true));
+    exchange_disks();
+    ASSERT_TRUE(wait_until_healthy());
+    expect_all_units_intact();
+  }
+}
+
+TEST_F(GroupControllerTest, EmptiedDrivesOfTwoRacksAreReplacedOneAfterTheOther) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster({.server_count = 3}));
+  ASSERT_NO_FATAL_FAILURE(write_stripes(4));
+  for (const std::size_t index : {1U, 0U}) {
+    cluster_->stop_server(get_server(index));
+    get_server(index).devices.front()->wipe_contents();
+    cluster_->start_server(get_server(index));
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  // The second new drive has waited until the first was no longer provisional.
+  EXPECT_GT(cluster_->get_simulator().get_elapsed_time(),
+            4 * StripeClusterOptions().controller.replacement_delay);
   expect_all_units_intact();
 }
 
