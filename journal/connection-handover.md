@@ -49,6 +49,12 @@ reconnection, and waits only for those writes, needs `volume migrate --abort`.
 
 `test_connection_holder.py`, `test_source_restart.py`, `test_paused_guest.py`, `LostInflightRegionTest` and `RepeatedWriteTest`. No test runs QEMU 10.1 or a dirty-page limit, which needs KVM.
 
+Two mistakes were found after the first version. A waiting second device of the served process kept its "new inflight region" mark through a handover, and so could pass for
+the first device after a reset. And a ring start whose ring was not mapped no longer moved the volume.
+
+One guest with four emulated vCPUs hung during its boot, with a soft lockup in a kernel worker, before any fault. The cause is unknown: 158 further boots with a
+vhost-user disk and 164 without a disk did not repeat it.
+
 ## Remaining
 
 If host and holder end together, no process has the socket. The hangs of QEMU before 9.1 and of a disk without `reconnect` remain expected failures for that case.
