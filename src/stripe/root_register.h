@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/future.h"
 #include "base/status.h"
 #include "proto/stripe_root.pb.h"
@@ -36,9 +38,14 @@ class RootRegister {
   virtual Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) = 0;
 
   // Sets the epoch, the writer id and the next commit number of `root`, and returns it once it is
-  // synced on every in-sync and joining replica. One call is outstanding at a time. It fails only
-  // with kFenced. After a failed or abandoned call, the caller commits and deletes nothing more.
+  // synced on every in-sync and joining replica. It waits while they all lack the previous root.
+  // One call is outstanding at a time. It fails only with kFenced. After a failed or abandoned
+  // call, the caller commits and deletes nothing more.
   virtual Future<Result<proto::Root>> commit_root(proto::Root root) = 0;
+
+  // Before a commit is sent to replicas that may have restarted, it awaits `check`, and fails with
+  // its error. Their drives may have been rolled back, with stripes that no root names yet.
+  virtual void set_commit_check(std::function<Future<Status>()> /*check*/) {}
 
   // Returns a root that is at least as new as every commit that completed before the call. It
   // fences nothing. Fails with kRefused if the root is missing.

@@ -1,8 +1,9 @@
 #include "stripe_root/root_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
 constexpr Duration kSlowReplicaDelay = std::chrono::seconds(1);
+
+constexpr Duration kRollbackWarningInterval = std::chrono::seconds(30);
 
 using Responses = std::vector<proto::RootSlotResponse>;
 
@@ -85,7 +88,8 @@ class Round {
     proto::ReadRootRequest read;
     read.set_volume_id(request.volume_id());
     RETURN_IF_ERROR(validate_response(read, slot));
-    if (request.lease_epoch() == 0 || has_fence(slot, request)) {
+    if (request.lease_epoch() == 0 || has_fence(slot, request) ||
+        slot.fence_epoch() < request.lease_epoch()) {
       return {};
     }
     COUNT_PROBE("stripe_root.writer_fenced");
@@ -141,8 +145,10 @@ class ReplicatedRootRegister final : public RootRegister {
       : caller_(caller), volume_id_(volume_id), group_id_(group_id) {}
 
   Future<Status> create_root() override {
-    const Result<proto::Root> root = co_await write_root({}, kCreatedRootVersion, WriterId{});
-    co_return root.get_status();
+    proto::Root root;
+    const Result<Responses> responses =
+        co_await call_group(make_write(root, kCreatedRootVersion, WriterId{}));
+    co_return responses.get_status();
   }
 
   Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) override {
@@ -154,35 +160,58 @@ class ReplicatedRootRegister final : public RootRegister {
     if (epoch > epoch_) {
       epoch_ = epoch;
       writer_id_ = WriterId{std::max<std::uint64_t>(caller_.loop.generate_random(), 1)};
-      adopted_root_.reset();
+      commit_number_ = 0;
       is_acquired_ = false;
     }
-    // Once a write-back may have begun, no other root may be written under its version.
-    if (!adopted_root_) {
+    while (true) {
       const Result<Responses> responses = co_await call_group(make_fence(epoch_, writer_id_));
       CO_RETURN_IF_ERROR(responses);
       Result<proto::Root> root =
           decode_present_root(std::ranges::max(*responses, {}, &get_response_version).slot());
       CO_RETURN_IF_ERROR(root);
       CO_RETURN_IF_ERROR(check_requirement(*root, requirement));
-      adopted_root_ = *std::move(root);
+      // An earlier write-back may be on an evicted replica, so its version is not used again.
+      commit_number_ = std::max(root->commit_number(), commit_number_ + 1);
+      const RootVersion adopted_version = get_root_version(*root);
+      const RootVersion version{epoch_, commit_number_};
+      const proto::UpdateRootRequest request = make_write(*root, version, writer_id_);
+      const Result<bool> is_stored = co_await write_successor(request, adopted_version);
+      CO_RETURN_IF_ERROR(is_stored);
+      if (*is_stored) {
+        is_acquired_ = true;
+        co_return root;
+      }
     }
-    CO_RETURN_IF_ERROR(check_requirement(*adopted_root_, requirement));
-    commit_number_ = adopted_root_->commit_number();
-    const RootVersion version{epoch_, commit_number_};
-    Result<proto::Root> root = co_await write_root(*adopted_root_, version, writer_id_);
-    is_acquired_ = root.is_ok();
-    co_return root;
+  }
+
+  void set_commit_check(std::function<Future<Status>()> check) override {
+    commit_check_ = std::move(check);
   }
 
   Future<Result<proto::Root>> commit_root(proto::Root root) override {
     CHECK(is_acquired_, "volume_id={}: commit_root() precedes acquire_root()", volume_id_);
+    COUNT_PROBE("stripe_root.commit_started");
+    const RootVersion predecessor{epoch_, commit_number_};
     const RootVersion version{epoch_, ++commit_number_};
-    Result<proto::Root> committed = co_await write_root(std::move(root), version, writer_id_);
-    if (committed.get_status().get_code() == ErrorCode::kRefused) {
-      co_return Status(ErrorCode::kFenced, std::string(committed.get_status().get_message()));
+    const proto::UpdateRootRequest request = make_write(root, version, writer_id_);
+    for (TimePoint warning_time;;) {
+      const Result<bool> is_stored = co_await write_successor(request, predecessor);
+      if (is_stored.get_status().get_code() == ErrorCode::kRefused) {
+        co_return Status(ErrorCode::kFenced, std::string(is_stored.get_status().get_message()));
+      }
+      CO_RETURN_IF_ERROR(is_stored);
+      if (*is_stored) {
+        co_return root;
+      }
+      if (caller_.loop.get_time() >= warning_time) {
+        warning_time = caller_.loop.get_time() + kRollbackWarningInterval;
+        spdlog::error(
+            "destage of volume_id={} waits: the drives of root group_id={:x} are rolled back and "
+            "lack epoch={} commit_number={}; return their current contents",
+            volume_id_, group_id_, epoch_, predecessor.commit_number);
+      }
+      co_await wait_at_most(caller_.loop, kSlowReplicaDelay, caller_.groups.wait_for_change());
     }
-    co_return committed;
   }
 
   // Every authoritative replica has each completed commit, so the lowest of their roots is new
@@ -203,8 +232,9 @@ class ReplicatedRootRegister final : public RootRegister {
     proto::Root tombstone;
     tombstone.set_is_tombstone(true);
     const RootVersion version{kTombstoneEpoch, 1};
-    const Result<proto::Root> root = co_await write_root(tombstone, version, kTombstoneWriterId);
-    co_return root.get_status();
+    const Result<Responses> stored =
+        co_await call_group(make_write(tombstone, version, kTombstoneWriterId));
+    co_return stored.get_status();
   }
 
  private:
@@ -252,8 +282,9 @@ class ReplicatedRootRegister final : public RootRegister {
     return request;
   }
 
-  Future<Result<proto::Root>> write_root(proto::Root root, RootVersion version,
-                                         WriterId writer_id) {
+  // Also sets the register's fields of `root`.
+  proto::UpdateRootRequest make_write(proto::Root& root, RootVersion version,
+                                      WriterId writer_id) const {
     root.set_format_version(kRootFormatVersion);
     root.set_volume_id(to_integer(volume_id_));
     root.set_epoch(to_integer(version.epoch));
@@ -262,33 +293,85 @@ class ReplicatedRootRegister final : public RootRegister {
     proto::UpdateRootRequest request = make_fence(version.epoch, writer_id);
     request.set_commit_number(version.commit_number);
     request.set_root(root.SerializeAsString());
-    const Result<Responses> responses = co_await call_group(std::move(request));
-    CO_RETURN_IF_ERROR(responses);
-    co_return root;
+    return request;
   }
 
-  // Returns the responses of all active members of one version, of which one is authoritative.
-  template <typename Request>
-  Future<Result<Responses>> call_group(Request request) {
-    Backoff backoff = kReplicaBackoff;
+  // Returns false, having stored nothing under the group's version, if all replicas lack
+  // `predecessor`. Their drives may then lack its stripes too (B5).
+  Future<Result<bool>> write_successor(proto::UpdateRootRequest request, RootVersion predecessor) {
+    proto::UpdateRootRequest conditional = request;
+    conditional.set_predecessor_epoch(to_integer(predecessor.epoch));
+    conditional.set_predecessor_commit_number(predecessor.commit_number);
     while (true) {
-      const proto::StripeGroup* group = caller_.groups.find_group(group_id_);
-      if (group == nullptr || group->kind() != proto::StripeGroup::ROOTS ||
-          std::ssize(list_replicas(*group, {proto::GroupMember::IN_SYNC})) <
-              kMinInSyncRootReplicaCount) {
-        caller_.groups.request_refresh();
-        co_await wait_at_most(caller_.loop, kRefreshInterval, caller_.groups.wait_for_change());
+      const proto::StripeGroup group = co_await wait_for_group();
+      if (is_acquired_ && commit_check_ && group.version() != checked_group_version_) {
+        const Status status = co_await commit_check_();
+        CO_RETURN_IF_ERROR(status);
+      }
+      checked_group_version_ = group.version();
+      Result<Responses> responses = co_await call_version(group, conditional);
+      CO_RETURN_IF_ERROR(responses);
+      if (responses->empty()) {
         continue;
       }
-      Round round(caller_, *group, request);
+      const auto lacking_count = std::ranges::count_if(*responses, [&](const auto& response) {
+        return lacks_predecessor(response.slot(), conditional);
+      });
+      if (lacking_count == std::ssize(*responses)) {
+        COUNT_PROBE("stripe_root.predecessor_missing");
+        co_return false;
+      }
+      if (lacking_count != 0) {
+        responses = co_await call_version(group, request);
+        CO_RETURN_IF_ERROR(responses);
+      }
+      if (!responses->empty()) {
+        co_return true;
+      }
+    }
+  }
+
+  Future<proto::StripeGroup> wait_for_group() {
+    while (true) {
+      const proto::StripeGroup* group = caller_.groups.find_group(group_id_);
+      if (group != nullptr && group->kind() == proto::StripeGroup::ROOTS &&
+          std::ssize(list_replicas(*group, {proto::GroupMember::IN_SYNC})) >=
+              kMinInSyncRootReplicaCount) {
+        co_return *group;
+      }
+      caller_.groups.request_refresh();
+      co_await wait_at_most(caller_.loop, kRefreshInterval, caller_.groups.wait_for_change());
+    }
+  }
+
+  // Returns the responses of all active members, of which one is authoritative, or none if the
+  // group has a newer version first.
+  template <typename Request>
+  Future<Result<Responses>> call_version(const proto::StripeGroup& group, Request request) {
+    Backoff backoff = kReplicaBackoff;
+    while (true) {
+      const proto::StripeGroup* current = caller_.groups.find_group(group_id_);
+      if (current == nullptr || current->version() != group.version()) {
+        co_return Responses();
+      }
+      Round round(caller_, group, request);
       Result<Responses> responses = co_await round.get_result();
-      if (!responses.is_ok() ||
+      if (!responses.is_ok() || responses->empty() ||
           std::ranges::any_of(*responses, &proto::RootSlotResponse::is_authoritative)) {
         co_return responses;
       }
-      if (!responses->empty()) {
-        COUNT_PROBE("stripe_root.no_authoritative_replica");
-        co_await caller_.loop.sleep_for(backoff.take_delay());
+      COUNT_PROBE("stripe_root.no_authoritative_replica");
+      co_await caller_.loop.sleep_for(backoff.take_delay());
+    }
+  }
+
+  template <typename Request>
+  Future<Result<Responses>> call_group(Request request) {
+    while (true) {
+      const proto::StripeGroup group = co_await wait_for_group();
+      Result<Responses> responses = co_await call_version(group, request);
+      if (!responses.is_ok() || !responses->empty()) {
+        co_return responses;
       }
     }
   }
@@ -298,7 +381,8 @@ class ReplicatedRootRegister final : public RootRegister {
   GroupId group_id_;
   Epoch epoch_{};
   WriterId writer_id_{};
-  std::optional<proto::Root> adopted_root_;
+  std::function<Future<Status>()> commit_check_;
+  std::uint64_t checked_group_version_ = 0;
   std::uint64_t commit_number_ = 0;
   bool is_acquired_ = false;
 };

@@ -124,6 +124,21 @@ TEST_F(RootRegisterTest, RootBelowAnchorIsRefusedUntilCurrentDriveReturns) {
   EXPECT_EQ(run(successor->acquire_root(Epoch{2}, {{Epoch{1}, 2}}))->destaged_sequence(), 10U);
 }
 
+TEST_F(RootRegisterTest, CommitWaitsAfterJointRollbackUntilCurrentDriveReturns) {
+  ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
+  const Records current_records = get_records(2);
+  for (std::size_t index = 0; index < 3; ++index) {
+    restart_server(index, empty_records_);
+  }
+  Future<Result<proto::Root>> commit = start_commit(11);
+  simulator.run_for(seconds(10));
+  ASSERT_FALSE(commit.is_ready());
+  EXPECT_EQ(get_root_version(get_slot(0)), kCreatedRootVersion);
+  restart_server(2, current_records);
+  const Result<proto::Root> root = run(std::move(commit));
+  EXPECT_EQ(get_root_version(get_slot(0)), get_root_version(*root));
+}
+
 TEST_F(RootRegisterTest, OldDisksInTurnKeepRootAndFence) {
   ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
   ASSERT_TRUE(acquire_root(2).is_ok());

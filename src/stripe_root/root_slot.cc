@@ -54,6 +54,9 @@ Status apply_update(proto::RootSlot& slot, const proto::UpdateRootRequest& reque
                       request.volume_id(), request.lease_epoch(), request.writer_id(),
                       request.commit_number());
   }
+  if (lacks_predecessor(slot, request)) {
+    return {};
+  }
   if (is_creation || request.lease_epoch() > slot.fence_epoch() || has_fence(slot, request)) {
     merge_slot(slot, update);
   }

@@ -29,6 +29,12 @@ inline bool has_fence(const proto::RootSlot& slot, const proto::UpdateRootReques
          slot.fence_writer_id() == request.writer_id();
 }
 
+inline bool lacks_predecessor(const proto::RootSlot& slot,
+                              const proto::UpdateRootRequest& request) {
+  return get_root_version(slot) <
+         RootVersion{Epoch{request.predecessor_epoch()}, request.predecessor_commit_number()};
+}
+
 // Fails with kCorruption.
 Status validate_slot(const proto::RootSlot& slot);
 
@@ -36,8 +42,8 @@ Status validate_slot(const proto::RootSlot& slot);
 // so the order of merges does not matter.
 void merge_slot(proto::RootSlot& slot, const proto::RootSlot& other);
 
-// Changes nothing if another writer's fence has the same or a higher epoch. Fails with
-// kInvalidArgument for a malformed request.
+// Changes nothing if another writer's fence has the same or a higher epoch, or if the slot lacks
+// the predecessor. Fails with kInvalidArgument for a malformed request.
 Status apply_update(proto::RootSlot& slot, const proto::UpdateRootRequest& request);
 
 // Fails with kCorruption unless the slot holds a root of its volume and version, and with

@@ -21,7 +21,11 @@ Future<Result<StoredStripe>> attempt_write(VolumeContext& context, std::vector<B
                                            StripeWriteOptions options) {
   const StripeId id{context.options.volume_id, Epoch{context.root.epoch()},
                     WriterId{context.root.writer_id()}, context.next_counter++};
-  return context.store.write_stripe(id, std::move(pages), options);
+  Result<StoredStripe> stored = co_await context.store.write_stripe(id, std::move(pages), options);
+  if (stored.is_ok()) {
+    context.recent_stripes[id.counter] = stored->pointer;
+  }
+  co_return stored;
 }
 
 void record_failed_write(VolumeContext& context, const Status& status) {

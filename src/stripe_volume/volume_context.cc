@@ -15,7 +15,27 @@ VolumeContext::VolumeContext(EventLoop& event_loop, StripeStore& stripe_store,
       memory(options.memory, changed),
       root(std::move(acquired_root)),
       stripes(options.stripe_data_page_count),
-      next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {}
+      next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {
+  root_register.set_commit_check([this] { return verify_recent_stripes(); });
+}
+
+VolumeContext::~VolumeContext() { root_register.set_commit_check(nullptr); }
+
+Future<Status> VolumeContext::verify_recent_stripes() {
+  const std::map<std::uint64_t, StripePointer> pointers = recent_stripes;
+  for (const auto& [counter, pointer] : pointers) {
+    std::vector<PageRun> runs(1);
+    runs[0].first_page = pointer.page_count - 1;
+    runs[0].checksums.push_back(pointer.last_page_checksum);
+    const Result<std::vector<Buffer>> page =
+        co_await store.read_pages(pointer, std::move(runs), Traffic::kGuestRead);
+    if (!page.is_ok() && recent_stripes.contains(counter)) {
+      co_return make_error(ErrorCode::kFenced, "volume_id={}: uncommitted stripe_id={} is gone: {}",
+                           options.volume_id, pointer.id, page.get_status());
+    }
+  }
+  co_return Status{};
+}
 
 void VolumeContext::record_failure(Status status) {
   if (failure.is_ok()) {
@@ -27,12 +47,15 @@ void VolumeContext::record_failure(Status status) {
 Future<Status> VolumeContext::publish_root(proto::Root next_root) {
   CO_RETURN_IF_ERROR(failure);
   next_root.set_next_stripe_ordinal(next_ordinal);
+  const std::uint64_t first_open_counter =
+      open_batch_counters.empty() ? next_counter : *open_batch_counters.begin();
   Result<proto::Root> result = co_await root_register.commit_root(std::move(next_root));
   if (!result.is_ok()) {
     record_failure(result.get_status());
     co_return failure;
   }
   root = std::move(*result);
+  recent_stripes.erase(recent_stripes.begin(), recent_stripes.lower_bound(first_open_counter));
   changed.notify_all();
   co_return Status{};
 }

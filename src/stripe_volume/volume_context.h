@@ -51,6 +51,12 @@ struct VolumeContext {
   VolumeContext(EventLoop& event_loop, StripeStore& stripe_store, RootRegister& volume_register,
                 VolumeOptions volume_options, proto::Root acquired_root);
 
+  VolumeContext(const VolumeContext&) = delete;
+  VolumeContext& operator=(const VolumeContext&) = delete;
+  ~VolumeContext();
+
+  // Fails with kFenced if a stripe that a commit may add is gone. A new lease then writes it again.
+  Future<Status> verify_recent_stripes();
   // Ends all commits and deletions.
   void record_failure(Status status);
   // Commits `next_root`, a modified copy of `root`. The caller holds commit_mutex.
@@ -91,6 +97,8 @@ struct VolumeContext {
   std::uint64_t next_ordinal;
   // For each uncommitted batch, a counter that none of its stripes is below.
   std::multiset<std::uint64_t> open_batch_counters;
+  // By counter: the stored stripes that no root may name yet, and some that one does.
+  std::map<std::uint64_t, StripePointer> recent_stripes;
   // Stripes of earlier writers or of failed attempts may exist that no watermark covers.
   bool has_uncovered_stripes = true;
 

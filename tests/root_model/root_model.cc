@@ -89,6 +89,7 @@ struct State {
   Index faulted_replica_count = 0;  // The others are interchangeable.
   std::uint16_t completed_roots = 1 << kInitialRoot;
   std::uint16_t deleted_stripes = 0;
+  std::uint16_t erased_roots = 0;  // A rollback of all drives has also erased their stripes.
 };
 
 struct Action {
@@ -284,6 +285,15 @@ class Search {
     expand_deletions(state, index);
   }
 
+  // Once one replica has had the predecessor, the holder sends the root without that condition.
+  bool may_store_root(const State& state, Index root, Index version, const Slot& slot) const {
+    const Holder& holder = state.holders[get_writer(root)];
+    return !has_rule(Rule::kRequirePredecessor) ||
+           get_root_version(state, slot.root) >= get_root_version(state, get_parent(state, root)) ||
+           (holder.version == version && holder.acknowledged_mask != 0) ||
+           holder.step > get_step(root);
+  }
+
   void deliver_request(State state, Index root, Index version, Index replica) {
     const Index writer = get_writer(root);
     const Index epoch = get_epoch(root);
@@ -295,6 +305,9 @@ class Search {
       return;
     }
     const bool is_fence = get_step(root) == kFence;
+    if (!is_fence && !may_store_root(state, root, version, slot)) {
+      return;
+    }
     const Slot previous_slot = slot;
     slot = {epoch, writer, slot.root};
     if (!is_fence) {
@@ -340,6 +353,9 @@ class Search {
       ++holder.step;
     }
     if (holder.step != kFence) {
+      if (has_bit(state.erased_roots, get_parent(state, make_root(index, holder.step)))) {
+        report_violation("a commit builds on an erased root", action);
+      }
       set_bit(state.completed_roots, make_root(index, holder.step));
     }
     ++holder.step;
@@ -457,6 +473,9 @@ class Search {
       std::ignore = add_version(state);
     }
     const bool has_old_disk = fault.kind == FaultKind::kOldDisk;
+    if (has_old_disk && fault.replica_mask == kAllReplicas) {
+      state.erased_roots = state.completed_roots & static_cast<std::uint16_t>(~(1 << kInitialRoot));
+    }
     for (Index index = 0; index < kReplicaCount; ++index) {
       if (Replica& replica = state.replicas[index]; has_bit(fault.replica_mask, index)) {
         replica = {.slot = has_old_disk ? Slot() : replica.slot,

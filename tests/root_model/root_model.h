@@ -28,6 +28,7 @@ enum class Rule : std::uint8_t {
   kMergeCancelsRivalFences,  // Instead of keeping the local one.
   kMergeEveryUnprovenReplica,
   kKeepTwoReplicasInSync,
+  kRequirePredecessor,
   kCheckAnchor,
   kAnchorBeforeDeletion,
   kNewHolderFencesAnchor,

@@ -159,6 +159,43 @@ TEST_F(StripeDestageTest, RolledBackRootIsRefusedUntilTheCurrentOneReturns) {
   EXPECT_EQ(read_block(*mirror, 1), 2);
 }
 
+// B5. The holder keeps running, so no anchor is checked.
+TEST_F(StripeDestageTest, HolderCommitsNothingOnRolledBackDrives) {
+  start_cluster();
+  const Snapshots old_drives = take_snapshots(cluster->list_nodes(NodeType::kStorage));
+  ASSERT_OK(write_block(*owner, 1, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  const Snapshots current_drives = take_snapshots(cluster->list_nodes(NodeType::kStorage));
+
+  restart_from(old_drives);
+  ASSERT_OK(write_block(*owner, 2, 2));
+  EXPECT_FALSE(run_operation(destage_volume()).is_ok());
+  EXPECT_EQ(query_trim_sequence(*mirror), 1);
+
+  restart_from(current_drives);
+  ASSERT_NO_FATAL_FAILURE(detach_and_release());
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  EXPECT_EQ(read_block(*mirror, 1), 1);
+  EXPECT_EQ(read_block(*mirror, 2), 2);
+}
+
+// The rollback erases a commit's stripe, but no root.
+TEST_F(StripeDestageTest, StripeThatIsRolledBackBeforeItsCommitIsWrittenAgain) {
+  start_cluster();
+  const std::vector<SimulatedNode*> servers = cluster->list_nodes(NodeType::kStorage);
+  const Snapshots old_drives = take_snapshots(servers);
+  ASSERT_OK(write_block(*owner, 1, 1));
+  const std::uint64_t commit_count = get_probe_counter("stripe_root.commit_started");
+  auto destage = destage_volume();
+  ASSERT_TRUE(simulator->run_until(
+      [&] { return get_probe_counter("stripe_root.commit_started") > commit_count; }, kTimeout));
+  restart_from(old_drives);
+  ASSERT_OK(run_operation(std::move(destage)));
+  ASSERT_NO_FATAL_FAILURE(detach_and_release());
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  EXPECT_EQ(read_block(*mirror, 1), 1);
+}
+
 // B5. Collection commits do not advance the destaged sequence, so only the anchor shows that the
 // stripes of the old root may be deleted.
 TEST_F(StripeDestageTest, RootFromBeforeACollectionIsRefused) {
