@@ -45,6 +45,28 @@ delays only where a rule concerns them, brought each below 400,000.
 | Finding a volume's root group | Asking managers, which forget deleted volumes | Listing every root group |
 | `read_root` | One replica: it may be evicted without knowing it | All members, and the lowest authoritative root |
 
+## A joint rollback under a running holder
+
+A test on real processes restarted every server from a copy that was seconds old. The holder's next commit
+was accepted, and it trimmed its log. The old drives then lacked earlier stripes, and the current drives
+were below the new anchor, so neither could serve the volume.
+
+The model had missed it: there each commit replaced the only live stripe, and a rollback erased none. The
+design had even counted it as a gain that a running holder restores its newest root. The model now marks
+the roots that such a rollback erases, and finds the loss without the new rule.
+
+| Option | Result |
+|---|---|
+| Only authoritative replicas check the predecessor | One that has not caught up stores the root, and later vouches for it |
+| Each replica refuses without the predecessor | One returning drive could not unblock the other two |
+| Chosen: each refuses, and one that has it lets the client repeat without the condition | The condition returns with each group version, so with each restart |
+
+A rollback can also erase a commit's new stripes and no root. An extra commit between the stripes and the
+root does not show that, since the rollback may precede it. So before a root is sent under a new group
+version, the holder reads the last page of each uncommitted stripe, and gives up its lease if one is gone.
+This misses a rollback of unit drives alone, and a write that was acknowledged before the rollback but
+completes after the check. The health does not show a waiting commit.
+
 ## Stripes that look lost
 
 Two of the first 200 whole-cluster seeds ended with the health `critical`: repair saw a stripe with too few
@@ -70,6 +92,8 @@ destroyed a drive during another's eviction and restarted the third, which by de
 | Older versions are accepted; joining members are skipped; the lowest root is adopted | `CompletedCommitsFormOneChain` |
 | Reads count replicas that have not caught up | `OldDiskDoesNotAnswerReadsBeforeItCatchesUp` |
 | The anchor is ignored; erasure without a hand-over | `RootBelowAnchorIsRefusedUntilCurrentDriveReturns` |
+| Repair reports unreferenced stripes; a restarted replacement verifies nothing | `RemainderOfUnreferencedStripeIsKeptButNotReported`, `RestartedReplacementVerifiesItsUnitsBeforeItIsCaughtUp` |
+| The sweep trusts any tombstone flag, or uses a checkpoint only once | `TombstoneFlagUnderLeaseEpochIsNoEvidence`, `DeletesLateUnitOfFencedWriter` |
 | Eviction below two; promotion before the catch-up | At first none. Now `EvictsOnlyIfTwoInSyncMembersRun` and `DrainWaitsForCatchUpUnderCurrentVersionAndSession` |
 
 ## Open
