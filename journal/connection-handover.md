@@ -58,3 +58,5 @@ vhost-user disk and 164 without a disk did not repeat it.
 ## Remaining
 
 If host and holder end together, no process has the socket. The hangs of QEMU before 9.1 and of a disk without `reconnect` remain expected failures for that case.
+So does a migration that completes without its dirty log. Its test was deleted at first, but the refusal of the disk does not repair the guest's memory.
+The paused VM's hang also lost its expected failure at first, because the holder survived that test's last kill. The test now ends by killing both processes.

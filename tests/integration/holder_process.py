@@ -31,13 +31,18 @@ def is_disconnected(guest: MonitoredGuest) -> bool:
     return "disconnected:" in str(guest.execute_qmp("query-chardev"))
 
 
+def kill_host_and_holder(cluster: LocalCluster) -> None:
+    pause_and_wait(cluster, ["host0"])  # It would replace the holder.
+    kill_holder(cluster)
+    cluster.kill_nodes(["host0"])
+
+
 def kill_host(cluster: LocalCluster, guest: MonitoredGuest, should_kill_holder: bool) -> None:
     if should_kill_holder:
-        pause_and_wait(cluster, ["host0"])  # It would replace the holder.
-        kill_holder(cluster)
-    cluster.kill_nodes(["host0"])
-    if should_kill_holder:
+        kill_host_and_holder(cluster)
         wait_until(lambda: is_disconnected(guest), "QEMU has noticed the host's end")
+    else:
+        cluster.kill_nodes(["host0"])
 
 
 def list_unread_bytes(cluster: LocalCluster) -> dict[str, int]:

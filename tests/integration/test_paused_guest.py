@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from holder_process import (
-    find_holder_pid, is_disconnected, kill_holder, kill_host, list_unread_bytes,
+    find_holder_pid, is_disconnected, kill_holder, kill_host, kill_host_and_holder,
+    list_unread_bytes,
 )
 from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_until
@@ -115,16 +116,27 @@ def test_resumed_guest_survives_later_restarts(
         if should_kill_holder:
             wait_until(lambda: "no longer notices" in str(cluster.run_json("status")), "a warning")
 
+        holder_program = f"/proc/{find_holder_pid(cluster)}/exe"
+        assert os.path.exists(holder_program)
         cluster.kill_nodes(["host0"])
+        cluster.start_node("host0")
+        guest.verify_progress()
+        if not should_kill_holder:
+            return
+
+        wait_until(lambda: not os.path.exists(holder_program), "the previous holder exits")
+        wait_until(lambda: find_holder_pid(cluster) is not None, "host0 has a holder")
+        # kill_host() would wait for a disconnect, which this QEMU no longer notices.
+        kill_host_and_holder(cluster)
         cluster.start_node("host0")
         guest.source.run_command("rm -f /tmp/rounds*")
 
-        def is_reported() -> bool:
-            return should_kill_holder and "has not returned" in str(cluster.run_json("status"))
-
-        wait_until(lambda: has_progress(guest.source) or is_reported(),
-                   "the guest continues or is reported")
-        assert has_progress(guest.source)
+        wait_until(
+            lambda: has_progress(guest.source)
+            or "has not returned" in str(cluster.run_json("status")),
+            "the guest continues or is reported")
+        with expect_known_bug("paused_vm_loses_holder"):
+            assert has_progress(guest.source)
 
 
 def test_killed_holder_is_replaced_with_its_connections(

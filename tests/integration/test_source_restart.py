@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from holder_process import is_disconnected, kill_host
-from local_cluster import MIB, LocalCluster, wait_until
+from known_bugs import expect_known_bug
+from local_cluster import GIB, MIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 from volume_state import pause_and_wait
 
@@ -41,14 +42,33 @@ def switch_over(guest: MigratingGuest) -> MonitoredGuest:
     return guest.destination
 
 
+def discard_dirty_log(guest: MigratingGuest) -> None:
+    """Starts the memory copy, and closes the connection after a read has written guest memory."""
+    guest.start_memory_copy(should_pause_before_switchover=False)
+    guest.source.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+    kill_host(guest.volume.cluster, guest.source, should_kill_holder=True)
+
+
+def test_migration_does_not_complete_after_its_dirty_log_is_lost(guest: MigratingGuest) -> None:
+    discard_dirty_log(guest)
+
+    guest.source.execute_qmp(
+        "migrate-set-parameters", {"max-bandwidth": 10 * GIB, "downtime-limit": 2000})
+
+    def get_status() -> str:
+        return str(guest.source.execute_qmp("query-migrate")["status"])
+
+    wait_until(lambda: get_status() in ("completed", "failed"), "the migration ends")
+    with expect_known_bug("host_end_loses_dirty_log"):
+        assert get_status() == "failed"
+
+
 @pytest.mark.parametrize("is_committed", [False, True])
 def test_guest_whose_dirty_log_is_lost_gets_no_disk_and_resumes_on_the_source(
     guest: MigratingGuest, is_committed: bool
 ) -> None:
     cluster = guest.volume.cluster
-    guest.start_memory_copy(should_pause_before_switchover=False)
-    guest.source.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
-    kill_host(cluster, guest.source, should_kill_holder=True)
+    discard_dirty_log(guest)
 
     switch_over(guest).run_command(START_WRITE)
 
