@@ -9,5 +9,11 @@ bounded by the length of the first, and grows about logarithmically.
 
 **Rejected.** Failing every record that overlaps a hung read. It could be readable, and the last copy.
 
-**Test.** `HungReadTest.ReuseOfHungSectorLeavesFewReadsPending` allows 10 pending reads in 30 reuses; there were 25. It is expected to miss the target of 4.
-The script still fails its own limit of 4 in 100 s: two runs had 6, against 9 before.
+That left up to 10 pending reads in 30 reuses, down from 25, against a target of 4.
+
+**Second fix.** A segment with a hung read is not reused until the read ends. It is still freed and can be lent to the read cache; pinning it
+would have kept the log from shrinking, and the relocator would have waited for it without end. A log that would otherwise fail its appends
+does reuse it, because compaction may have spent the reserve on that very segment (I12). The first fix bounds the reads in that case.
+
+**Test.** `HungReadTest.SegmentIsReusedOnlyAfterItsHungReadEnds` allows one failed read in 1,000 records. It replaces `ReuseOfHungSectorLeavesFewReadsPending`,
+which needed 30 reuses. `SuccessiveRecordsOnOneSectorAreOneLocation` now fills the log to get its reuse. The script was not run again.

@@ -38,14 +38,30 @@ needs the seal. So G7 holds only together with G3: the volume also depends on it
 Removing the timeout changed nothing at first: the query for block status reports success when no replica
 answers. The check now has [its own query](bug-scattered-dirty-blocks-delay-recovery.md).
 
+## A third host
+
+Those three left 1 to 10 s. Each new fragment now names a witness: a partner that has no copy, preferably in a third rack. The owner sends it
+the committed sequence without waiting, and it stores a commit mark in its own log. If only restarted copies end the fragment, recovery asks it.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A host | A manager or a storage node | Its log already stores, reports and frees commit marks, and checks capabilities |
+| Named in the fragment | A hash over the hosts | A host knows only its own partners, and another host may recover |
+| Four messages at once, then one every 10 ms | One for each commit | A send is the largest cost of a write. A busy volume adds 100 messages a second, and at most as many log entries |
+| Recovery waits 0.5 s | It waits for the answer | The loss of a third machine must not stop a volume whose two copies are intact |
+
+So a witness that starts more than 0.5 s after the recovery is not heard, a lost one is replaced only with the next fragment, and two hosts have none.
+Its answer becomes a commit mark on the recovering host, so a refusal does not end when the witness goes down.
+
 ## What remains
 
-No fix is possible for a write that has no witness. Take two runs that are equal until images of both caches
-are taken. In the first, every machine loses power at that moment. In the second, one more write is
-acknowledged, the power fails before any message about it has left the two hosts, and the images are restored.
-Every device then has the same bytes in both runs, so recovery does the same in both. It must serve the first
-(G7), and so it serves the second. Only a third machine in the path of every write would tell them apart.
-`WriteWithoutAnyWitnessIsNotServedStale` is an expected failure.
+Take two runs that are equal until images of both caches are taken. In the first, both hosts lose power at that moment. In the second, one more
+write is acknowledged, the power fails before any message about it has left the two hosts, and the images are restored.
+Every surviving machine then has the same bytes in both runs. Recovery must serve the first (G7), and so it serves the second.
+Only a third machine in the path of every write would tell them apart. The guarantees state this as an assumption about devices.
+
+The expected failure `WriteWithoutAnyWitnessIsNotServedStale` cut the power at the instant of the acknowledgement, and still failed with a witness.
+Its successor `WriteThatOnlyTheWitnessSawIsNotServedStale` cuts it 1 ms later. The other cases of `JointRollbackTest` wipe the witness, so that each still tests its own evidence.
 
 Two weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
 parts to it later. A manager does not know the unstored marks of the others.

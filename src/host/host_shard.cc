@@ -270,8 +270,8 @@ Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Net
   Result<std::unique_ptr<Listener>> listener = network.listen(options.shard.listen_address);
   CO_RETURN_IF_ERROR(listener);
   Future<> declining = decline_connections(loop, **listener);
-  std::unique_ptr<CacheDevice> cache_device =
-      co_await CacheDevice::open_device(loop, device, options.on_device_recovery);
+  std::unique_ptr<CacheDevice> cache_device = co_await CacheDevice::open_device(
+      loop, device, options.on_device_recovery, options.shard.incarnation);
   declining = {};
   co_return std::make_unique<RunningHostShard>(loop, network, std::move(cache_device), backend,
                                                export_factory, std::move(options),

@@ -7,6 +7,7 @@
 #include "host/migration_service.h"
 #include "host/planned_stop.h"
 #include "metadata/lease_transitions.h"
+#include "metadata/witness_host.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -120,7 +121,7 @@ proto::SyncHostRequest VolumeRegistry::create_sync_request() const {
   for (const auto& [volume_id, controller] : controllers_) {
     const proto::VolumeRecord& record = controller->get_metadata().get_record();
     volume_revisions[record.id()] = record.revision();
-    hosts.merge(list_volume_hosts(record));
+    hosts.merge(list_contacted_hosts(record));
   }
   for (const std::string& host : hosts) {
     const proto::NodeRecord* known = directory.find_host(host);

@@ -24,6 +24,7 @@ class StartupDevice final : public Device {
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override;
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override;
   Future<Status> sync() override;
+  bool has_atomic_sectors() const override { return device_.has_atomic_sectors(); }
 
  private:
   template <typename Function>

@@ -94,16 +94,16 @@ Future<Result<LoadedCheckpoint>> load_checkpoint(EventLoop& loop, Device& device
 
 Future<Status> write_checkpoint(Device& device, Checkpoint checkpoint,
                                 std::uint64_t first_copy_index) {
-  if (checkpoint.trim_points.size() > checkpoint.geometry.get_trim_capacity()) {
-    co_return make_error(ErrorCode::kNoSpace, "trim_point_count={} exceeds the capacity of {}",
-                         checkpoint.trim_points.size(), checkpoint.geometry.get_trim_capacity());
-  }
   for (std::uint64_t step = 0; step < 2; ++step) {
     const std::uint64_t page =
         (first_copy_index ^ step) * checkpoint.geometry.checkpoint_page_count;
     BufferList pages;
     pages.push_back(encode_checkpoint(checkpoint, page));
     const std::uint64_t used_count = pages.front().get_size() / kBlockSize;
+    if (used_count > checkpoint.geometry.checkpoint_page_count) {
+      co_return make_error(ErrorCode::kNoSpace, "trim_point_count={} exceeds the capacity of {}",
+                           checkpoint.trim_points.size(), checkpoint.geometry.get_trim_capacity());
+    }
     const std::uint64_t free_count = checkpoint.geometry.checkpoint_page_count - used_count;
     if (!checkpoint.commit_marks.empty() && free_count > 0) {
       pages.push_back(encode_commit_marks(checkpoint, page + used_count, free_count));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "log/batch_header.h"
 #include "log/segment_io.h"
 
 namespace twinblk::log_internal {
@@ -26,6 +27,18 @@ void complete_entries(internal::IntrusiveList<StreamEntry>& entries, const Statu
     entries.pop_front();
     entry->complete_entry(status);
   }
+}
+
+// An interrupted store leaves a sector with neither its old nor its new contents, which replay
+// would take for corruption. The second write changes only one word.
+Future<Status> write_with_commit_word(Device& device, std::uint64_t offset, BufferList pages) {
+  BufferList header;
+  header.push_back(std::exchange(pages.front(), Buffer::copy_from(pages.front().get_bytes())));
+  std::memcpy(pages.front().get_mutable_bytes().data(), &kIncompleteBatchWord,
+              sizeof(kIncompleteBatchWord));
+  const Status status = co_await device.write(offset, std::move(pages), Durability::kSynced);
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await device.write(offset, std::move(header), Durability::kSynced);
 }
 
 }  // namespace
@@ -58,7 +71,7 @@ void CommitStream::fail_queued_entries(const Status& status) {
 bool CommitStream::drop_queued_trims() {
   bool has_trim = false;
   queue_.remove_and_dispose_if(
-      [](const StreamEntry& queued) { return queued.entry.slot.type == EntryType::kTrim; },
+      [](const StreamEntry& queued) { return !queued.entry.slot.is_record(); },
       [&](StreamEntry* queued) {
         has_trim = true;
         delete queued;
@@ -140,42 +153,32 @@ void CommitStream::append_group(Commit& commit, BufferList& pages, std::uint64_t
   const std::uint64_t header_page = segment.next_page++;
   if (!commit.header_page.is_exclusive()) {
     commit.header_page = Buffer::allocate(kBlockSize);
-    commit.header_size = kBlockSize;
   }
   pages.push_back(commit.header_page);
-  const std::span<std::byte> header = commit.header_page.get_mutable_bytes();
-  std::size_t header_size = kFrameHeaderSize;
+  BatchHeaderWriter header(commit.header_page.get_mutable_bytes(),
+                           state_.segments.get_fingerprints(header_page));
   do {
     StreamEntry& queued = queue_.front();
     RecordSlot& slot = queued.entry.slot;
     const std::uint64_t page_count = slot.get_data_page_count();
-    const std::size_t checksums_size = page_count * sizeof(std::uint32_t);
-    if (header_size + kEntrySize + checksums_size > kBlockSize ||
-        !has_room(slot, segment.next_page)) {
+    if (!header.has_room(slot) || !has_room(slot, segment.next_page)) {
       break;
     }
     slot.page = static_cast<std::uint32_t>(page_count > 0 ? segment.next_page : header_page);
-    // A header page has room for fewer than 1024 block checksums.
-    slot.header_distance = (slot.page - header_page) & 1023;
+    // A header page describes fewer than 128 blocks.
+    slot.header_distance = (slot.page - header_page) & kHeaderDistanceMask;
     const EncodedEntry encoded = encode_entry(queued.entry);
     segment.summary.add_entry(encoded);
-    std::memcpy(&header[header_size], encoded.data(), kEntrySize);
+    header.add_entry(encoded, queued.data);
     if (page_count > 0) {
-      std::memcpy(&header[header_size + kEntrySize], queued.data.checksums.data(), checksums_size);
       pages.push_back(std::move(queued.data.bytes));
       segment.next_page += page_count;
     }
-    header_size += kEntrySize + checksums_size;
     queue_.pop_front();
     commit.entries.push_back(queued);
   } while (!queue_.empty() && segment.next_page < batch_end_page);
-  if (const std::size_t old_size = std::exchange(commit.header_size, header_size);
-      old_size > header_size) {
-    std::memset(&header[header_size], 0, old_size - header_size);
-  }
-  finish_frame({FrameType::kBatchHeader, state_.format_id, segment.identity.generation, header_page,
-                commit.mark},
-               header_size - kFrameHeaderSize, header);
+  header.finish_header({FrameType::kBatchHeader, state_.format_id, segment.identity.generation,
+                        header_page, commit.mark});
 }
 
 void CommitStream::commit_batch() {
@@ -189,7 +192,9 @@ void CommitStream::commit_batch() {
   } while (!queue_.empty() && segment_->next_page < batch_end_page &&
            has_room(queue_.front().entry.slot, segment_->next_page + 1));
   Future<Status> write =
-      state_.device.write(first_page * kBlockSize, std::move(pages), Durability::kSynced);
+      state_.has_atomic_sectors
+          ? state_.device.write(first_page * kBlockSize, std::move(pages), Durability::kSynced)
+          : write_with_commit_word(state_.device, first_page * kBlockSize, std::move(pages));
   if (write.is_ready()) {
     complete_batch(commit, write.get_value());
     return;
@@ -247,7 +252,12 @@ Future<> CommitStream::seal_segment(std::shared_ptr<OpenSegment> segment) {
   }
   if (state_.device_status.is_ok() &&
       state_.segments.get_segment(segment->index).live_cost_pages > 0) {
-    Future<Status> write = write_summary(state_.device, segment->identity, summary);
+    BufferList pages = summary.take_pages();
+    std::uint64_t page = segment->identity.end_page - pages.size();
+    for (const Buffer& bytes : pages) {
+      compute_fingerprints(bytes.get_bytes(), state_.segments.get_fingerprints(page++));
+    }
+    Future<Status> write = write_summary(state_.device, segment->identity, std::move(pages));
     const Status status = co_await write;
     state_.record_write_status(status);
   }

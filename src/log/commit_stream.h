@@ -45,7 +45,8 @@ class CommitStream final : private Continuation {
   }
   void enqueue_entry(const LogEntry& entry, BlockData data, CompletionHandler on_completion);
   void fail_queued_entries(const Status& status);
-  // Drops the queued trim entries without completing them, and returns true if there were any.
+  // Drops the queued trims and commit marks without completing them, and returns true if there were
+  // any.
   bool drop_queued_trims();
 
   // The number of ready segments that the stream must leave.
@@ -88,9 +89,7 @@ class CommitStream final : private Continuation {
     TimePoint submit_time;
     EntryQueue entries;
     Future<Status> write;
-    // Reused, so that it stays in the processor's cache. It is zero from `header_size` on.
-    Buffer header_page;
-    std::size_t header_size = 0;
+    Buffer header_page;  // Reused, so that it stays in the processor's cache.
   };
 
   bool can_submit() const {

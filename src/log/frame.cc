@@ -82,13 +82,11 @@ Result<Frame> decode_frame(std::span<const std::byte> bytes, FrameType type) {
     return make_error(ErrorCode::kCorruption, "checksum={:#010x} does not match the contents",
                       checksum);
   }
-  const std::uint32_t max_version =
-      type == FrameType::kDeviceLabel ? kDeviceLabelVersion : kFormatVersion;
-  if (version < kFormatVersion || version > max_version) {
-    return make_error(
-        ErrorCode::kUnsupported, "format_version={} is not supported, expected {}", version,
-        max_version == kFormatVersion ? fmt::to_string(max_version)
-                                      : fmt::format("{} to {}", kFormatVersion, max_version));
+  static_assert(kDeviceLabelVersion == kFormatVersion, "each frame type needs its own limit");
+  if (version == 0 || version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported,
+                      "format_version={} is not supported, expected 1 to {}", version,
+                      kFormatVersion);
   }
   return Frame{header, reader.get_remaining_bytes().first(body_size)};
 }

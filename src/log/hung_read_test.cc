@@ -4,7 +4,6 @@
 
 #include "log/testing/assertions.h"
 #include "log/testing/log_harness.h"
-#include "targets/target_check.h"
 
 namespace twinblk::log_internal {
 namespace {
@@ -75,36 +74,52 @@ TEST_F(HungReadTest, SuccessiveRecordsOnOneSectorAreOneLocation) {
   ASSERT_TRUE(has_code(verify_record(last_key, kBlockCount), ErrorCode::kTimeout));
   ASSERT_TRUE(is_ok(trim_volume(1, 20)));
   constexpr std::uint64_t kOtherBlockCount = 21;
+  // Only a full log reuses the segment. It is full without any free segment as a reserve, so the
+  // reuse follows the trim of the first records.
   Status status;
   for (std::uint64_t sequence = 1; status.is_ok(); ++sequence) {
-    ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), kOtherBlockCount)));
+    if (!append_record(make_key(2, sequence), kOtherBlockCount).is_ok()) {
+      ASSERT_TRUE(is_ok(trim_volume(2, to_integer(log->get_trim_sequence(VolumeId{2})) + 9)));
+      ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), kOtherBlockCount)));
+    }
     status = verify_record(make_key(2, sequence), kOtherBlockCount);
   }
   EXPECT_TRUE(has_code(status, ErrorCode::kTimeout));
   EXPECT_EQ(log->count_hung_locations(), 1U);
 }
 
-TEST_F(HungReadTest, ReuseOfHungSectorLeavesFewReadsPending) {
-  interceptor.hung_pages = {find_data_page(make_key(1, 2)) + kBlockCount / 2};
+TEST_F(HungReadTest, SegmentIsReusedOnlyAfterItsHungReadEnds) {
+  const std::uint64_t hung_page = find_data_page(make_key(1, 2)) + kBlockCount / 2;
+  interceptor.hung_pages = {hung_page};
   ASSERT_TRUE(is_ok(trim_volume(1, 20)));
   int failure_count = 0;
-  int hung_count = 0;
   std::minstd_rand random(1);
-  for (std::uint64_t sequence = 1; failure_count < 30; ++sequence) {
-    ASSERT_LT(sequence, 20000U) << failure_count;
-    const std::uint64_t block_count = 1 + random() % kBlockCount;
-    ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), block_count)));
-    const TimePoint start_time = loop.get_time();
-    if (!verify_record(make_key(2, sequence), block_count).is_ok()) {
-      ASSERT_LT(*interceptor.hung_pages.begin() - find_data_page(make_key(2, sequence)),
-                block_count);
-      ++failure_count;
+  std::uint64_t sequence = 1;
+  const auto append_and_read_records = [&] {
+    for (int count = 0; count < 1000; ++count, ++sequence) {
+      const std::uint64_t block_count = 1 + random() % kBlockCount;
+      ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), block_count)));
+      failure_count += verify_record(make_key(2, sequence), block_count).is_ok() ? 0 : 1;
+      ASSERT_TRUE(is_ok(trim_volume(2, sequence)));
     }
-    hung_count += loop.get_time() - start_time >= 10s ? 1 : 0;
-    ASSERT_TRUE(is_ok(trim_volume(2, sequence)));
+  };
+  append_and_read_records();
+  EXPECT_EQ(failure_count, 1);
+  interceptor.reads_released.notify_all();
+  append_and_read_records();
+  EXPECT_EQ(failure_count, 2);
+}
+
+TEST_F(HungReadTest, UnreadableCheckpointsAreRewritten) {
+  simulator.run_for(1s);
+  for (const std::uint64_t page :
+       {std::uint64_t{0}, get_geometry().checkpoint_page_count, find_data_page(last_key)}) {
+    device.make_block_unreadable(page);
   }
-  expect_at_most("hung_sector_reads_accumulate", hung_count, 4,
-                 ExpectedFailure{.regression_limit = 10});
+  ASSERT_TRUE(has_code(verify_record(last_key, kBlockCount), ErrorCode::kIoError));
+  simulator.run_for(2s);
+  EXPECT_FALSE(log->find_read_stall_start_time());
+  EXPECT_TRUE(is_ok(restart()));
 }
 
 TEST_F(HungReadTest, QueuedReadSucceeds) {

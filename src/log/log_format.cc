@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
+
+#include "log/log_format_v1.h"
 
 namespace twinblk::log_internal {
 namespace {
@@ -15,39 +18,80 @@ constexpr std::uint64_t kMaxSegmentCount = 32768;
 constexpr std::uint64_t kMaxUsedSize = (std::uint64_t{1} << 32) * kBlockSize - kBlockSize;
 // These keep sequence and generation arithmetic from overflowing.
 constexpr Sequence kMaxSequence{std::uint64_t{1} << 63};
-constexpr std::uint64_t kMaxGeneration = std::uint64_t{1} << 63;
+constexpr std::uint64_t kMaxGeneration = std::uint64_t{1} << 47;
 
-constexpr std::uint64_t kCheckpointFixedSize = kFrameHeaderSize + 32;
+constexpr std::uint64_t kCheckpointFixedSize =
+    kFrameHeaderSize + 48 + 8 * kMaxIncompleteWriterCount;
 constexpr std::uint64_t kSegmentGenerationSize = 12;
 constexpr std::uint64_t kTrimPointSize = 16;
 constexpr std::uint64_t kCommitMarkSize = 24;
 
-constexpr std::uint32_t kBlockCountMask = (1U << 19) - 1;
-constexpr std::uint32_t kHeaderDistanceMask = (1U << 11) - 1;
-
-Result<LogEntry> decode_entry(ByteReader& reader, const SegmentIdentity& segment) {
-  LogEntry entry;
-  entry.key = {VolumeId{reader.read_uint64()}, Epoch{reader.read_uint64()},
-               Sequence{reader.read_uint64()}};
+// Returns nothing for fields that this release cannot use, such as data that starts inside a page.
+std::optional<LogEntry> read_entry(ByteReader& reader) {
+  LogEntry entry{.key = read_record_key(reader)};
   RecordSlot& slot = entry.slot;
   slot.first_block = reader.read_uint32();
   slot.page = reader.read_uint32();
   slot.digest = reader.read_uint32();
+  slot.key_id = reader.read_uint32();
+  const std::uint32_t count_and_sector = reader.read_uint32();
   const std::uint32_t packed_fields = reader.read_uint32();
-  slot.block_count = packed_fields & kBlockCountMask;
-  slot.header_distance = (packed_fields >> 19) & kHeaderDistanceMask;
-  slot.type = static_cast<EntryType>(packed_fields >> 30);
-  if (reader.is_overrun()) {
-    return make_error(ErrorCode::kCorruption, "an entry is truncated");
+  slot.block_count = count_and_sector & kBlockCountMask;
+  slot.header_distance = packed_fields / kPageSectorCount & kHeaderDistanceMask;
+  slot.type = static_cast<EntryType>(packed_fields >> 16 & 7);
+  slot.checksum_function = static_cast<ChecksumFunction>(packed_fields >> 24 & 1);
+  const bool is_exact =
+      encode_entry(entry).back() == (std::uint64_t{packed_fields} << 32 | count_and_sector);
+  return is_exact && slot.type <= EntryType::kCommitMark ? std::optional(entry) : std::nullopt;
+}
+
+void read_checkpoint_lists(ByteReader& reader, Checkpoint& checkpoint) {
+  checkpoint.writer_id = reader.read_uint64();
+  const std::uint64_t writer_count = reader.read_uint32();
+  const std::uint64_t segment_count = reader.read_uint32();
+  const std::uint64_t plain_count = reader.read_uint32();
+  const std::uint64_t trim_count = plain_count + reader.read_uint32();
+  while (checkpoint.incomplete_writer_ids.size() < writer_count && !reader.is_overrun()) {
+    checkpoint.incomplete_writer_ids.push_back(reader.read_uint64());
   }
+  while (checkpoint.segments.size() < segment_count && !reader.is_overrun()) {
+    const std::uint64_t index_and_generation = reader.read_uint64();
+    checkpoint.segments.push_back({static_cast<std::uint16_t>(index_and_generation),
+                                   index_and_generation >> 16, reader.read_uint32()});
+  }
+  while (checkpoint.trim_points.size() < trim_count && !reader.is_overrun()) {
+    TrimPoint trim_point{VolumeId{reader.read_uint64()}, Sequence{reader.read_uint64()}};
+    if (checkpoint.trim_points.size() >= plain_count) {
+      trim_point.anchor = {Epoch{reader.read_uint64()}, reader.read_uint64()};
+    }
+    checkpoint.trim_points.push_back(trim_point);
+  }
+}
+
+}  // namespace
+
+RecordKey read_record_key(ByteReader& reader) {
+  return {VolumeId{reader.read_uint64()}, Epoch{reader.read_uint64()},
+          Sequence{reader.read_uint64()}};
+}
+
+Result<LogEntry> decode_entry(ByteReader& reader, std::uint32_t version,
+                              const SegmentIdentity& segment) {
+  const std::optional<LogEntry> entry =
+      version == 1 ? version1::read_entry(reader) : read_entry(reader);
+  if (!entry || reader.is_overrun()) {
+    return make_error(ErrorCode::kCorruption,
+                      "an entry is truncated or has an unknown field value");
+  }
+  const RecordSlot& slot = entry->slot;
   if (slot.page < segment.first_page + slot.header_distance || slot.page >= segment.end_page ||
       slot.page + slot.get_data_page_count() > segment.end_page) {
     return make_error(ErrorCode::kCorruption, "entry page={} is outside its segment", slot.page);
   }
-  if (slot.type != EntryType::kTrim) {
-    RETURN_IF_ERROR(validate_record_header(entry.key, slot.get_header()));
+  if (slot.is_record()) {
+    RETURN_IF_ERROR(validate_record_header(entry->key, slot.get_header()));
   }
-  return entry;
+  return *entry;
 }
 
 Result<Frame> decode_segment_frame(std::span<const std::byte> bytes, FrameType type,
@@ -60,8 +104,6 @@ Result<Frame> decode_segment_frame(std::span<const std::byte> bytes, FrameType t
   }
   return frame;
 }
-
-}  // namespace
 
 Result<Geometry> Geometry::create(std::uint64_t device_size_bytes,
                                   std::uint64_t segment_size_bytes) {
@@ -136,28 +178,33 @@ std::uint32_t compute_digest(std::span<const std::uint32_t> block_checksums) {
   return compute_crc32c(std::as_bytes(block_checksums));
 }
 
-std::optional<BlockData> verify_digest(const Buffer& bytes, std::uint32_t digest) {
-  for (const BlockChecksumType type : kBlockChecksumTypes) {
-    if (BlockData data = BlockData::from_bytes(bytes, type);
-        compute_digest(data.checksums) == digest) {
-      return data;
-    }
-  }
-  return std::nullopt;
+std::optional<BlockData> verify_digest(const Buffer& bytes, const RecordSlot& slot) {
+  BlockData data = BlockData::from_bytes(bytes);
+  const bool is_intact = compute_digest(data.checksums) == slot.digest ||
+                         (slot.checksum_function == ChecksumFunction::kXxh3OrCrc32c &&
+                          version1::matches_crc32c_digest(bytes, slot.digest));
+  return is_intact ? std::optional(std::move(data)) : std::nullopt;
 }
 
-LogEntry make_commit_mark_entry(const RecordKey& mark) {
-  const std::uint64_t sequence = to_integer(mark.sequence);
-  LogEntry entry{.key = {mark.volume_id, mark.epoch, Sequence{0}}};
-  entry.slot.first_block = static_cast<std::uint32_t>(sequence);
-  entry.slot.digest = static_cast<std::uint32_t>(sequence >> 32);
+LogEntry make_trim_entry(const TrimPoint& trim_point) {
+  const std::uint64_t commit_number = trim_point.anchor.commit_number;
+  LogEntry entry{.key = {trim_point.volume_id, trim_point.anchor.epoch, trim_point.sequence}};
+  entry.slot.first_block = static_cast<std::uint32_t>(commit_number);
+  entry.slot.digest = static_cast<std::uint32_t>(commit_number >> 32);
   entry.slot.type = EntryType::kTrim;
   return entry;
 }
 
-RecordKey extract_commit_mark(const LogEntry& trim_entry) {
-  return {trim_entry.key.volume_id, trim_entry.key.epoch,
-          Sequence{std::uint64_t{trim_entry.slot.digest} << 32 | trim_entry.slot.first_block}};
+TrimPoint extract_trim_point(const LogEntry& trim_entry) {
+  const auto& [key, slot] = trim_entry;
+  return {key.volume_id,
+          key.sequence,
+          {key.epoch, std::uint64_t{slot.digest} << 32 | slot.first_block}};
+}
+
+std::uint64_t count_trim_slots(std::span<const TrimPoint> trim_points) {
+  return trim_points.size() +
+         static_cast<std::uint64_t>(std::ranges::count_if(trim_points, &TrimPoint::has_anchor));
 }
 
 EncodedEntry encode_entry(const LogEntry& entry) {
@@ -165,38 +212,13 @@ EncodedEntry encode_entry(const LogEntry& entry) {
   const auto join_words = [](std::uint64_t first, std::uint64_t second) {
     return first | second << 32;
   };
-  const std::uint32_t packed_fields = std::uint32_t{slot.block_count} |
-                                      std::uint32_t{slot.header_distance} << 19 |
-                                      to_integer(slot.type) << 30;
+  const std::uint64_t packed_fields = slot.header_distance * kPageSectorCount |
+                                      to_integer(slot.type) << 16 |
+                                      to_integer(slot.checksum_function) << 24;
   static_assert(std::endian::native == std::endian::little);
-  return {to_integer(entry.key.volume_id), to_integer(entry.key.epoch),
-          to_integer(entry.key.sequence), join_words(slot.first_block, slot.page),
-          join_words(slot.digest, packed_fields)};
-}
-
-Result<EntryList> decode_batch_header(std::span<const std::byte> bytes,
-                                      const SegmentIdentity& segment, std::uint64_t page) {
-  const Result<Frame> frame = decode_segment_frame(bytes, FrameType::kBatchHeader, segment, page);
-  RETURN_IF_ERROR(frame);
-  EntryList list{.high_water_mark = frame->header.high_water_mark};
-  ByteReader reader(frame->body);
-  while (!reader.is_at_end()) {
-    const Result<LogEntry> entry = decode_entry(reader, segment);
-    RETURN_IF_ERROR(entry);
-    const RecordSlot& slot = entry->slot;
-    const std::uint64_t expected_distance =
-        slot.type == EntryType::kData ? 1 + list.page_checksums.size() : 0;
-    for (std::uint64_t index = 0; index < slot.get_data_page_count(); ++index) {
-      list.page_checksums.push_back(reader.read_uint32());
-    }
-    if (reader.is_overrun() || slot.header_distance != expected_distance ||
-        slot.page != page + expected_distance) {
-      return make_error(ErrorCode::kCorruption, "batch header at page={} has an invalid entry",
-                        page);
-    }
-    list.entries.push_back(*entry);
-  }
-  return list;
+  return {to_integer(entry.key.volume_id),      to_integer(entry.key.epoch),
+          to_integer(entry.key.sequence),       join_words(slot.first_block, slot.page),
+          join_words(slot.digest, slot.key_id), join_words(slot.block_count, packed_fields)};
 }
 
 Result<EntryList> decode_summary(std::span<const std::byte> bytes, const SegmentIdentity& segment) {
@@ -207,7 +229,7 @@ Result<EntryList> decode_summary(std::span<const std::byte> bytes, const Segment
   list.entries.reserve(frame->body.size() / kEntrySize);
   ByteReader reader(frame->body);
   while (!reader.is_at_end()) {
-    const Result<LogEntry> entry = decode_entry(reader, segment);
+    const Result<LogEntry> entry = decode_entry(reader, frame->header.version, segment);
     RETURN_IF_ERROR(entry);
     list.entries.push_back(*entry);
   }
@@ -219,15 +241,29 @@ Buffer encode_checkpoint(const Checkpoint& checkpoint, std::uint64_t page) {
   body.write_uint64(checkpoint.geometry.device_size_bytes);
   body.write_uint64(checkpoint.geometry.segment_page_count * kBlockSize);
   body.write_uint64(checkpoint.last_generation);
-  body.write_uint32(static_cast<std::uint32_t>(checkpoint.segments.size()));
-  body.write_uint32(static_cast<std::uint32_t>(checkpoint.trim_points.size()));
-  for (const SegmentGeneration& segment : checkpoint.segments) {
-    body.write_uint32(segment.index);
-    body.write_uint64(segment.generation);
+  body.write_uint64(checkpoint.writer_id);
+  std::vector<TrimPoint> trim_points = checkpoint.trim_points;
+  const std::size_t anchor_count =
+      std::ranges::stable_partition(trim_points, std::not_fn(&TrimPoint::has_anchor)).size();
+  for (const std::size_t count :
+       {checkpoint.incomplete_writer_ids.size(), checkpoint.segments.size(),
+        trim_points.size() - anchor_count, anchor_count}) {
+    body.write_uint32(static_cast<std::uint32_t>(count));
   }
-  for (const TrimPoint& trim_point : checkpoint.trim_points) {
+  for (const std::uint64_t writer_id : checkpoint.incomplete_writer_ids) {
+    body.write_uint64(writer_id);
+  }
+  for (const SegmentGeneration& segment : checkpoint.segments) {
+    body.write_uint64(segment.index | segment.generation << 16);
+    body.write_uint32(segment.first_fingerprint);
+  }
+  for (const TrimPoint& trim_point : trim_points) {
     body.write_uint64(to_integer(trim_point.volume_id));
     body.write_uint64(to_integer(trim_point.sequence));
+    if (trim_point.has_anchor()) {
+      body.write_uint64(to_integer(trim_point.anchor.epoch));
+      body.write_uint64(trim_point.anchor.commit_number);
+    }
   }
   return encode_frame({FrameType::kCheckpoint, checkpoint.format_id, checkpoint.number, page,
                        checkpoint.high_water_mark},
@@ -243,31 +279,25 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes) {
   RETURN_IF_ERROR(geometry);
   Checkpoint checkpoint{frame->header.format_id, frame->header.generation,
                         frame->header.high_water_mark, *geometry, reader.read_uint64()};
-  const std::uint64_t segment_count = reader.read_uint32();
-  const std::uint64_t trim_count = reader.read_uint32();
-  if (reader.is_overrun() ||
-      reader.get_remaining_bytes().size() !=
-          segment_count * kSegmentGenerationSize + trim_count * kTrimPointSize) {
-    return make_error(ErrorCode::kCorruption, "segment_count={} trim_count={} do not match size={}",
-                      segment_count, trim_count, frame->body.size());
+  (frame->header.version == 1 ? version1::read_checkpoint_lists : read_checkpoint_lists)(
+      reader, checkpoint);
+  if (reader.is_overrun() || !reader.is_at_end() ||
+      checkpoint.incomplete_writer_ids.size() > kMaxIncompleteWriterCount) {
+    return make_error(ErrorCode::kCorruption, "the checkpoint's lists do not match size={}",
+                      frame->body.size());
   }
   if (checkpoint.last_generation > kMaxGeneration) {
     return make_error(ErrorCode::kCorruption, "last_generation={} exceeds {}",
                       checkpoint.last_generation, kMaxGeneration);
   }
-  for (std::uint64_t position = 0; position < segment_count; ++position) {
-    const SegmentGeneration segment{reader.read_uint32(), reader.read_uint64()};
+  for (std::uint64_t position = 0; position < checkpoint.segments.size(); ++position) {
+    const SegmentGeneration& segment = checkpoint.segments[position];
     if (segment.index >= geometry->segment_count ||
         segment.generation > checkpoint.last_generation ||
-        (position > 0 && segment.index <= checkpoint.segments.back().index)) {
+        (position > 0 && segment.index <= checkpoint.segments[position - 1].index)) {
       return make_error(ErrorCode::kCorruption, "segment_index={} generation={} is invalid",
                         segment.index, segment.generation);
     }
-    checkpoint.segments.push_back(segment);
-  }
-  for (std::uint64_t position = 0; position < trim_count; ++position) {
-    checkpoint.trim_points.push_back(
-        {VolumeId{reader.read_uint64()}, Sequence{reader.read_uint64()}});
   }
   return checkpoint;
 }
@@ -296,8 +326,7 @@ std::vector<RecordKey> decode_commit_marks(std::span<const std::byte> bytes,
     return marks;
   }
   for (ByteReader reader(frame->body); reader.get_remaining_bytes().size() >= kCommitMarkSize;) {
-    marks.push_back({VolumeId{reader.read_uint64()}, Epoch{reader.read_uint64()},
-                     Sequence{reader.read_uint64()}});
+    marks.push_back(read_record_key(reader));
   }
   return marks;
 }

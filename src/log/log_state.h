@@ -22,6 +22,7 @@ struct LogState {
         geometry(checkpoint.geometry),
         format_id(checkpoint.format_id),
         checkpoint_number(checkpoint.number),
+        incomplete_writer_ids(checkpoint.incomplete_writer_ids),
         segments(checkpoint) {
     raise_high_water_mark(checkpoint.high_water_mark);
   }
@@ -31,6 +32,11 @@ struct LogState {
   void raise_high_water_mark(std::uint64_t durable_mark) {
     high_water_mark = std::max(high_water_mark, durable_mark);
     last_assigned_mark = std::max(last_assigned_mark, durable_mark);
+  }
+
+  void request_checkpoint() {
+    is_checkpoint_requested = true;
+    segments.notify_change();
   }
 
   // These enclose each write of a batch or a checkpoint.
@@ -71,6 +77,7 @@ struct LogState {
   const Geometry geometry;
   const std::uint64_t format_id;
   std::uint64_t checkpoint_number;
+  bool is_checkpoint_requested = false;
   // The copy to overwrite first. The other one holds the newest valid checkpoint.
   std::uint64_t first_checkpoint_copy = 0;
   std::uint64_t high_water_mark = 0;
@@ -83,6 +90,8 @@ struct LogState {
   bool is_probing_reads = false;
   // Until a checkpoint of the present state has replaced it.
   std::optional<Checkpoint> replayed_checkpoint;
+  std::vector<std::uint64_t> incomplete_writer_ids;
+  bool has_atomic_sectors = true;
   SegmentTable segments;
   RecordIndex index{segments};
   // The number of abandoned reads that are still pending, by their record's end and first page.

@@ -15,17 +15,19 @@ using SetHook =
     boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 RecordSlot make_slot(const Record& record) {
-  RecordSlot slot{.first_block = static_cast<std::uint32_t>(record.header.range.first)};
+  RecordSlot slot{.first_block = static_cast<std::uint32_t>(record.header.range.first),
+                  .key_id = record.header.key_id};
   slot.block_count = record.header.range.count & (2 * kMaxRecordZeroBlocks - 1);
   slot.type = record.header.is_zero ? EntryType::kZero : EntryType::kData;
   slot.digest = record.header.is_zero ? 0 : compute_digest(record.data.checksums);
   return slot;
 }
 
-Status check_duplicate(const LogEntry& duplicate, const RecordSlot& original) {
+Status check_duplicate(const LogEntry& duplicate, const Buffer& bytes, const RecordSlot& original) {
   if (duplicate.slot.get_header().range != original.get_header().range ||
       duplicate.slot.get_header().is_zero != original.get_header().is_zero ||
-      duplicate.slot.digest != original.digest) {
+      duplicate.slot.key_id != original.key_id ||
+      (duplicate.slot.digest != original.digest && !verify_digest(bytes, original))) {
     return make_record_error(ErrorCode::kAlreadyExists, duplicate.key,
                              "the key exists with other contents");
   }
@@ -127,7 +129,7 @@ Future<Status> PendingAppends::append_record(Record& record, CommitStream& strea
   const LogEntry entry{key, make_slot(record)};
   const RecordSlot* durable_slot = volume.indexed.find_slot(key);
   if (durable_slot != nullptr) [[unlikely]] {
-    const Status status = check_duplicate(entry, *durable_slot);
+    const Status status = check_duplicate(entry, record.data.bytes, *durable_slot);
     if (!status.is_ok() || !state_.index.is_damaged(key)) {
       return Future<Status>::make_ready(status);
     }
@@ -141,7 +143,7 @@ Future<Status> PendingAppends::append_record(Record& record, CommitStream& strea
   const auto [original, is_first] = volume.appends.insert_check(
       volume.appends.end(), Position{key.epoch, key.sequence}, insertion);
   if (!is_first) [[unlikely]] {
-    const Status status = check_duplicate(entry, original->entry.slot);
+    const Status status = check_duplicate(entry, record.data.bytes, original->entry.slot);
     return status.is_ok() ? original->add_waiter(durable_slot == nullptr)
                           : Future<Status>::make_ready(status);
   }

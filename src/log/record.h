@@ -20,7 +20,8 @@ struct RecordKey {
 // The blocks that a record modifies.
 struct RecordHeader {
   BlockRange range;
-  bool is_zero = false;  // The range reads as zeroes and the record has no data.
+  bool is_zero = false;      // The range reads as zeroes and the record has no data.
+  std::uint32_t key_id = 0;  // The volume's key that encrypts the data, or zero for none.
 
   // An upper bound of the log space that the record occupies. Dirty budgets count it.
   std::uint64_t get_cost_bytes() const {
@@ -31,7 +32,7 @@ struct RecordHeader {
 struct Record {
   RecordKey key;
   RecordHeader header;
-  BlockData data;
+  BlockData data;  // With XXH3 checksums.
 };
 
 }  // namespace twinblk

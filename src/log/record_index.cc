@@ -50,6 +50,18 @@ Sequence RecordIndex::get_trim_sequence(VolumeId volume_id) const {
   return volume == nullptr ? Sequence{0} : volume->trim_sequence_;
 }
 
+RootVersion RecordIndex::get_anchor(VolumeId volume_id) const {
+  const Volume* volume = find_volume(volume_id);
+  return volume == nullptr ? RootVersion() : volume->anchor_;
+}
+
+void RecordIndex::raise_anchor(VolumeId volume_id, RootVersion anchor) {
+  if (anchor != RootVersion()) {
+    RootVersion& stored = find_or_add_volume(volume_id).anchor_;
+    stored = merge_anchors(stored, anchor);
+  }
+}
+
 std::uint64_t RecordIndex::get_cost_bytes(VolumeId volume_id) const {
   const Volume* volume = find_volume(volume_id);
   return volume == nullptr ? 0 : volume->cost_bytes_;
@@ -71,8 +83,8 @@ std::vector<TrimPoint> RecordIndex::list_trim_points() const {
   std::vector<TrimPoint> trim_points;
   trim_points.reserve(volumes_.size());
   for (const auto& [volume_id, volume] : volumes_) {
-    if (volume->trim_sequence_ != Sequence{0}) {
-      trim_points.push_back({volume_id, volume->trim_sequence_});
+    if (volume->has_trim_point()) {
+      trim_points.push_back({volume_id, volume->trim_sequence_, volume->anchor_});
     }
   }
   return trim_points;
@@ -304,6 +316,7 @@ void RecordIndex::remove_volume(VolumeId volume_id) {
   }
   erase_empty_fragments(*volume);
   volume->trim_sequence_ = Sequence{0};
+  volume->anchor_ = {};
   volume->commit_mark_ = {};
   erase_if_unused(volume_id);
 }

@@ -43,8 +43,9 @@ class RecordIndex {
    private:
     friend class RecordIndex;
 
-    bool is_empty() const {
-      return fragments_.empty() && trim_sequence_ == Sequence{0} && !has_commit_mark();
+    bool is_empty() const { return fragments_.empty() && !has_trim_point() && !has_commit_mark(); }
+    bool has_trim_point() const {
+      return trim_sequence_ != Sequence{0} || anchor_ != RootVersion();
     }
     bool has_commit_mark() const { return commit_mark_.sequence > trim_sequence_; }
     const Fragment* find_fragment(Epoch epoch) const {
@@ -56,6 +57,7 @@ class RecordIndex {
     }
 
     Sequence trim_sequence_{};
+    RootVersion anchor_;
     std::uint64_t cost_bytes_ = 0;
     Fragment* recent_fragment_ = nullptr;  // Of the last insertion.
     std::map<Epoch, Fragment> fragments_;  // None is empty.
@@ -73,6 +75,7 @@ class RecordIndex {
   const RecordSlot* find_slot(const RecordKey& key) const;
   bool is_damaged(const RecordKey& key) const;
   Sequence get_trim_sequence(VolumeId volume_id) const;
+  RootVersion get_anchor(VolumeId volume_id) const;
   std::uint64_t get_cost_bytes(VolumeId volume_id) const;
   std::uint64_t get_total_cost_bytes() const { return total_cost_bytes_; }
   // At least the size of list_volumes().
@@ -103,6 +106,7 @@ class RecordIndex {
   // from each fragment. If it is below `sequence`, it frees at least one.
   Sequence limit_trim(VolumeId volume_id, Sequence sequence, std::uint64_t record_count) const;
   void trim_volume(VolumeId volume_id, Sequence sequence);
+  void raise_anchor(VolumeId volume_id, RootVersion anchor);
   void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept);
   void remove_volume(VolumeId volume_id);
 

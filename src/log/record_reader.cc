@@ -98,14 +98,14 @@ Future<> extract_intact_records(LogState& state, RecordRun& run, std::uint64_t& 
     Buffer record_bytes = bytes->get_slice((slot.page - run.pages.first) * kBlockSize,
                                            slot.get_data_page_count() * kBlockSize);
     std::optional<BlockData> data =
-        co_await verify_digest_in_slices(state.loop, std::move(record_bytes), slot.digest);
+        co_await verify_digest_in_slices(state.loop, std::move(record_bytes), slot);
     output[record.output_index] = std::move(data).value_or(BlockData());
     block_count += slot.get_data_page_count();
   }
 }
 
 // Tells a bad sector from a device that fails every read. Completes once either checkpoint's first
-// page is readable.
+// page is readable. A device on which neither stays readable after a rewrite could not be opened.
 Future<> wait_until_readable(LogState& state) {
   constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
   for (std::uint64_t copy = 0;; copy = 1 - copy) {
@@ -114,6 +114,8 @@ Future<> wait_until_readable(LogState& state) {
     if (page.is_ok()) {
       co_return;
     }
+    COUNT_PROBE("log.unreadable_checkpoint_rewritten");
+    state.request_checkpoint();
     co_await state.loop.sleep_for(kProbeInterval);
   }
 }
@@ -130,8 +132,11 @@ Future<> wait_until_overtaken(LogState& state) {
 
 template <typename T>
 Future<> track_hung_read(LogState& state, HungReadKey key, Future<T> read) {
+  const std::uint32_t segment_index = state.geometry.get_segment_index(key.second);
   ++state.hung_read_counts[key];
+  state.segments.add_hung_read(segment_index);
   co_await wait_for_any(read);
+  state.segments.remove_hung_read(segment_index);
   if (--state.hung_read_counts[key] == 0) {
     state.hung_read_counts.erase(key);
   }
@@ -226,9 +231,9 @@ Future<> read_whole_records(LogState& state, std::vector<RecordKey> keys,
   // The caller reads the records of a hung run one at a time, which finds the location.
   for (RecordRun& run : runs) {
     if (run.bytes.is_pending() || run.bytes.is_ready()) {
-      state.segments.unpin_segment(run.segment_index);
       state.hung_reads.add_task(
           track_hung_read(state, {run.pages.get_end(), run.pages.first}, std::move(run.bytes)));
+      state.segments.unpin_segment(run.segment_index);
     }
   }
 }

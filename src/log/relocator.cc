@@ -61,6 +61,10 @@ Future<> Relocator::start_next_step() {
       if (close_compactable_segments()) {
         return Future<>::make_ready();
       }
+      if (has_waiting_append && segments.release_hung_segment()) {
+        COUNT_PROBE("log.hung_segment_reused");
+        return Future<>::make_ready();
+      }
       fail_waiting_appends();
     }
   } else if (survey.highest_old) {
@@ -146,7 +150,7 @@ void Relocator::fail_waiting_appends() {
 
 bool Relocator::is_live(const LogEntry& entry) const {
   const RecordSlot* slot = state_.index.find_slot(entry.key);
-  return entry.slot.type != EntryType::kTrim && slot != nullptr && slot->page == entry.slot.page;
+  return entry.slot.is_record() && slot != nullptr && slot->page == entry.slot.page;
 }
 
 Future<> Relocator::relocate_segment(std::uint32_t index) {
@@ -203,9 +207,12 @@ Future<> Relocator::relocate_records(std::span<const LogEntry> entries) {
     }
     for (std::size_t position = 0; position < chunk.size(); ++position) {
       Result<BlockData>& data = results[position];
-      if (!data.is_ok()) {
+      if (RecordSlot& slot = chunk[position].slot; !data.is_ok()) {
         COUNT_PROBE("log.lost_record_relocated");
-        chunk[position].slot.type = EntryType::kLost;
+        slot.type = EntryType::kLost;
+      } else if (slot.type == EntryType::kData) {
+        slot.digest = compute_digest(data->checksums);
+        slot.checksum_function = ChecksumFunction::kXxh3;
       }
       ++pending_count_;
       stream_.enqueue_entry(chunk[position], data.is_ok() ? *std::move(data) : BlockData(),

@@ -18,19 +18,24 @@ class Replayer {
  public:
   explicit Replayer(LogState& state) : state_(state) {}
 
-  Future<Status> replay(Checkpoint checkpoint) {
+  Future<Status> replay(Checkpoint& checkpoint) {
     for (const TrimPoint& trim_point : checkpoint.trim_points) {
-      state_.index.trim_volume(trim_point.volume_id, trim_point.sequence);
+      apply_trim_point(trim_point);
     }
     for (const RecordKey& mark : checkpoint.commit_marks) {
       state_.index.raise_commit_mark(mark);
     }
-    std::ranges::sort(checkpoint.segments, {}, &SegmentGeneration::generation);
-    Status status = co_await load_segments(checkpoint.segments);
+    std::vector<SegmentGeneration> segments = checkpoint.segments;
+    std::ranges::sort(segments, {}, &SegmentGeneration::generation);
+    Status status = co_await load_segments(segments);
     CO_RETURN_IF_ERROR(status);
     co_await resolve_duplicates();
+    if (std::ranges::any_of(scanned_segments_, &LoadedSegment::has_corrupt_header)) {
+      status = co_await store_incomplete_writer(checkpoint);
+      CO_RETURN_IF_ERROR(status);
+    }
     for (LoadedSegment& segment : scanned_segments_) {
-      keep_committed_records(segment.contents);
+      keep_damaged_records(segment);
       status = co_await summarize_segment(segment);
       CO_RETURN_IF_ERROR(status);
     }
@@ -41,22 +46,24 @@ class Replayer {
   }
 
  private:
-  struct LoadedSegment {
+  struct LoadedSegment : SegmentFindings {
     std::uint32_t index = 0;
     bool has_summary = false;
-    EntryList contents;
   };
 
   Future<Result<LoadedSegment>> load_segment(std::uint32_t index) {
     const SegmentIdentity identity = state_.segments.get_identity(index);
-    Result<EntryList> contents = co_await read_summary(state_.device, identity);
-    const bool has_summary = contents.is_ok();
-    if (!has_summary) {
+    Result<EntryList> summary = co_await read_summary(state_.device, identity);
+    Result<SegmentFindings> findings = SegmentFindings();
+    const bool has_summary = summary.is_ok();
+    if (has_summary) {
+      findings->contents = *std::move(summary);
+    } else {
       const Semaphore::Permit permit = co_await scan_permits_.acquire();
-      contents = co_await scan_segment(state_.device, identity);
-      CO_RETURN_IF_ERROR(contents);
+      findings = co_await scan_segment(state_.device, identity);
+      CO_RETURN_IF_ERROR(findings);
     }
-    LoadedSegment segment{index, has_summary, *std::move(contents)};
+    LoadedSegment segment{*std::move(findings), index, has_summary};
     co_return segment;
   }
 
@@ -79,29 +86,53 @@ class Replayer {
     co_return Status();
   }
 
+  void apply_trim_point(const TrimPoint& trim_point) {
+    state_.index.trim_volume(trim_point.volume_id, trim_point.sequence);
+    state_.index.raise_anchor(trim_point.volume_id, trim_point.anchor);
+  }
+
   void apply_entries(const EntryList& contents) {
     state_.raise_high_water_mark(contents.high_water_mark);
     for (const LogEntry& entry : contents.entries) {
       if (entry.slot.type == EntryType::kTrim) {
-        state_.index.trim_volume(entry.key.volume_id, entry.key.sequence);
-        state_.index.raise_commit_mark(extract_commit_mark(entry));
+        apply_trim_point(extract_trim_point(entry));
+      } else if (entry.slot.type == EntryType::kCommitMark) {
+        state_.index.raise_commit_mark(entry.key);
       } else if (!state_.index.insert_record(entry)) {
         duplicates_.push_back(entry);
       }
     }
   }
 
-  // I9: a committed record was durable, so it is corrupt and not torn.
-  void keep_committed_records(EntryList& contents) {
-    for (LogEntry entry : contents.unverified_entries) {
+  // It precedes the summaries, which would hide the corrupt header from the next replay.
+  Future<Status> store_incomplete_writer(Checkpoint& checkpoint) {
+    COUNT_PROBE("log.corrupt_header_found");
+    std::vector<std::uint64_t>& writer_ids = checkpoint.incomplete_writer_ids;
+    std::erase(writer_ids, checkpoint.writer_id);
+    writer_ids.push_back(checkpoint.writer_id);
+    if (writer_ids.size() > kMaxIncompleteWriterCount) {
+      writer_ids.erase(writer_ids.begin());
+    }
+    state_.incomplete_writer_ids = writer_ids;
+    checkpoint.number = ++state_.checkpoint_number;
+    return write_checkpoint(state_.device, checkpoint, state_.first_checkpoint_copy);
+  }
+
+  // I9. A committed record was durable, so one that seems torn has lost a write.
+  void keep_damaged_records(LoadedSegment& segment) {
+    for (const LogEntry& entry : segment.torn_entries) {
       const std::optional<RecordKey> mark = state_.index.find_commit_mark(entry.key.volume_id);
-      entry.slot.type = EntryType::kLost;
-      if (mark && mark->epoch == entry.key.epoch && mark->sequence >= entry.key.sequence &&
-          state_.index.insert_record(entry)) {
-        COUNT_PROBE("log.corrupt_record_kept");
-        contents.entries.push_back(entry);
+      if (mark && mark->epoch == entry.key.epoch && mark->sequence >= entry.key.sequence) {
+        segment.corrupt_entries.push_back(entry);
       } else {
         COUNT_PROBE("log.torn_record_dropped");
+      }
+    }
+    for (LogEntry entry : segment.corrupt_entries) {
+      entry.slot.type = EntryType::kLost;
+      if (state_.index.insert_record(entry)) {
+        COUNT_PROBE("log.corrupt_record_kept");
+        segment.contents.entries.push_back(entry);
       }
     }
   }
@@ -167,7 +198,7 @@ class Replayer {
       summary.add_entry(encode_entry(entry));
     }
     summary.set_header(identity, segment.contents.high_water_mark);
-    return write_summary(state_.device, identity, summary);
+    return write_summary(state_.device, identity, summary.take_pages());
   }
 
   LogState& state_;
@@ -183,8 +214,7 @@ Future<Result<std::unique_ptr<LogState>>> replay_log(EventLoop& loop, Device& de
   // After a process crash the device can return writes that a power loss would still drop.
   Status status = co_await device.sync();
   CO_RETURN_IF_ERROR(status);
-  const Result<LoadedCheckpoint> loaded =
-      co_await load_checkpoint(loop, device, segment_size_bytes);
+  Result<LoadedCheckpoint> loaded = co_await load_checkpoint(loop, device, segment_size_bytes);
   CO_RETURN_IF_ERROR(loaded);
   auto state = std::make_unique<LogState>(loop, device, loaded->checkpoint);
   state->first_checkpoint_copy = loaded->copy_index ^ 1;

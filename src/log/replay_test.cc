@@ -65,17 +65,7 @@ TEST_F(ReplayTest, StalePageThatEndsInItsOwnCrcIsDetected) {
   EXPECT_TRUE(has_code(simulator.run_until_ready(log->read(key, {0, 1})).get_status(),
                        ErrorCode::kCorruption));
   ASSERT_TRUE(is_ok(restart()));
-  EXPECT_FALSE(log->find_header(key));
-}
-
-TEST_F(ReplayTest, RecordWithCrc32cChecksumsReplaysAndKeepsThem) {
-  Record record = make_record(make_key(1, 1), 3);
-  record.data = BlockData::from_bytes(record.data.bytes, BlockChecksumType::kCrc32c);
-  ASSERT_TRUE(is_ok(simulator.run_until_ready(log->append(record))));
-  ASSERT_TRUE(is_ok(restart()));
-  const auto data = simulator.run_until_ready(log->read(record.key, record.header.range));
-  ASSERT_TRUE(is_ok(data.get_status()));
-  EXPECT_TRUE(are_equal(*data, record.data));
+  EXPECT_TRUE(log->is_damaged(key));
 }
 
 TEST_F(ReplayTest, TrimPointSurvivesSegmentReuse) {
@@ -270,11 +260,11 @@ TEST_F(ReplayTest, OtherFormatVersionIsRefused) {
   Buffer page = Buffer::copy_from(get_page(0).get_bytes());
   const std::size_t size_bytes =
       kFrameHeaderSize + decode_frame(page.get_bytes(), FrameType::kCheckpoint)->body.size();
-  page.get_mutable_bytes()[8] = std::byte{2};
+  page.get_mutable_bytes()[8] = std::byte{3};
   const std::uint32_t checksum = compute_crc32c(page.get_bytes().first(size_bytes).subspan(4));
   std::memcpy(page.get_mutable_bytes().data(), &checksum, sizeof(checksum));
   write_pages(0, page);
-  expect_open_error(ErrorCode::kUnsupported, "format_version=2");
+  expect_open_error(ErrorCode::kUnsupported, "format_version=3");
 }
 
 TEST_F(ReplayTest, CheckpointWhoseGenerationWouldOverflowIsRefused) {

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "io/sliced_checksums.h"
+#include "log/batch_header.h"
 
 namespace twinblk::log_internal {
 namespace {
@@ -21,10 +22,10 @@ Future<Result<Buffer>> read_pages(Device& device, std::uint64_t page, std::uint6
 // Returns the block checksums of `slot`, or nothing if its batch header does not provide them.
 BlockChecksums extract_checksums(const Result<Buffer>& header_page, const SegmentIdentity& segment,
                                  const RecordSlot& slot) {
-  if (!header_page.is_ok() || slot.header_distance == 0) {
+  if (!header_page.is_ok()) {
     return {};
   }
-  const Result<EntryList> header =
+  const Result<BatchHeader> header =
       decode_batch_header(header_page->get_bytes(), segment, slot.page - slot.header_distance);
   const std::size_t offset = slot.header_distance - 1U;
   if (!header.is_ok() || offset + slot.block_count > header->page_checksums.size()) {
@@ -39,7 +40,8 @@ BlockChecksums extract_checksums(const Result<Buffer>& header_page, const Segmen
 
 // Reads a chunk one page at a time, with zeroes in place of each unreadable page.
 Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
-                                     std::uint64_t page_count, std::uint64_t& unreadable_count) {
+                                     std::uint64_t page_count,
+                                     std::set<std::uint64_t>& unreadable_pages) {
   BufferList pages;
   for (std::uint64_t page = first_page; page < first_page + page_count; ++page) {
     Result<Buffer> bytes = co_await read_pages(device, page, 1);
@@ -48,7 +50,8 @@ Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
     }
     if (bytes.is_ok()) {
       pages.push_back(*bytes);
-    } else if (++unreadable_count <= kMaxUnreadablePages) {
+    } else if (unreadable_pages.size() < kMaxUnreadablePages) {
+      unreadable_pages.insert(page);
       COUNT_PROBE("log.unreadable_page_skipped");
       append_zeroes(pages, kBlockSize);
     } else {
@@ -58,50 +61,17 @@ Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
   co_return concatenate_buffers(pages);
 }
 
-EntryList collect_intact_entries(const std::vector<Buffer>& chunks,
-                                 const SegmentIdentity& segment) {
-  const auto get_page = [&](std::uint64_t page) {
-    const std::uint64_t offset = page - segment.first_page;
-    return chunks[offset / kScanChunkPages].get_bytes().subspan(
-        offset % kScanChunkPages * kBlockSize, kBlockSize);
-  };
-  const BufferList contents(chunks.begin(), chunks.end());
-  EntryList result;
-  for (std::uint64_t page = segment.first_page; page < segment.end_page; ++page) {
-    if (peek_frame_page_count(get_page(page), FrameType::kBatchHeader) != 1) {
-      continue;
-    }
-    const Result<EntryList> header = decode_batch_header(get_page(page), segment, page);
-    if (!header.is_ok()) {
-      continue;
-    }
-    result.high_water_mark = std::max(result.high_water_mark, header->high_water_mark);
-    for (const LogEntry& entry : header->entries) {
-      const Buffer bytes = concatenate_buffers(
-          slice_buffers(contents, (entry.slot.page - segment.first_page) * kBlockSize,
-                        entry.slot.get_data_page_count() * kBlockSize));
-      if (bytes.is_empty() || verify_digest(bytes, entry.slot.digest)) {
-        result.entries.push_back(entry);
-      } else {
-        result.unverified_entries.push_back(entry);
-      }
-    }
-    page += header->page_checksums.size();
-  }
-  return result;
-}
-
 }  // namespace
 
 Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer bytes,
-                                                         std::uint32_t digest) {
+                                                         RecordSlot slot) {
   if (bytes.get_size() > kSliceBlockCount * kBlockSize) {
     BlockData data = co_await compute_checksums_in_slices(loop, bytes);
-    if (compute_digest(data.checksums) == digest) {
+    if (compute_digest(data.checksums) == slot.digest) {
       co_return std::move(data);
     }
   }
-  co_return verify_digest(bytes, digest);
+  co_return verify_digest(bytes, slot);
 }
 
 Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
@@ -111,27 +81,28 @@ Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, Segm
                          "the data was unreadable when it was relocated or replayed");
   }
   const std::uint64_t offset = range.first - slot.first_block;
-  if (range.count < slot.block_count && slot.block_count > kMaxWholeReadBlocks) {
+  if (range.count < slot.block_count && slot.block_count > kMaxWholeReadBlocks &&
+      slot.header_distance > 0) {
     Future<Result<Buffer>> header_read = read_pages(device, slot.page - slot.header_distance, 1);
     const Result<Buffer> bytes = co_await read_pages(device, slot.page + offset, range.count);
     const Result<Buffer> header_page = co_await header_read;
     CO_RETURN_IF_ERROR(bytes);
     const BlockChecksums checksums = extract_checksums(header_page, segment, slot);
     if (!checksums.empty()) {
-      const auto expected = std::span(checksums).subspan(offset, range.count);
-      BlockData data{*bytes, BlockChecksums(expected.begin(), expected.end())};
-      Future<Status> verification = range.count > kSliceBlockCount
-                                        ? verify_checksums_in_slices(loop, data)
-                                        : Future<Status>::make_ready(data.verify_checksums());
-      const Status status = co_await verification;
-      CO_RETURN_IF_ERROR(status);
-      co_return data;
+      const RecordSlot part{.digest =
+                                compute_digest(std::span(checksums).subspan(offset, range.count))};
+      std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, part);
+      if (!data) {
+        co_return make_error(ErrorCode::kCorruption, "a block from page={} on fails its checksum",
+                             slot.page + offset);
+      }
+      co_return *std::move(data);
     }
     COUNT_PROBE("log.read_without_batch_header");
   }
   const Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
   CO_RETURN_IF_ERROR(bytes);
-  const std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, slot.digest);
+  const std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, slot);
   if (!data) {
     co_return make_error(ErrorCode::kCorruption, "page={} does not have digest={:#010x}", slot.page,
                          slot.digest);
@@ -156,30 +127,28 @@ Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment) 
   co_return decode_summary(frame.get_bytes(), segment);
 }
 
-Future<Status> write_summary(Device& device, const SegmentIdentity& segment,
-                             SummaryBuilder& summary) {
-  const std::uint64_t page = segment.end_page - get_summary_page_count(summary.get_entry_count());
-  return device.write(page * kBlockSize, summary.take_pages(), Durability::kSynced);
+Future<Status> write_summary(Device& device, const SegmentIdentity& segment, BufferList pages) {
+  const std::uint64_t offset = segment.end_page * kBlockSize - get_total_size(pages);
+  return device.write(offset, std::move(pages), Durability::kSynced);
 }
 
-Future<Result<EntryList>> scan_segment(Device& device, SegmentIdentity segment) {
+Future<Result<SegmentFindings>> scan_segment(Device& device, SegmentIdentity segment) {
   std::vector<Future<Result<Buffer>>> reads;
   for (std::uint64_t page = segment.first_page; page < segment.end_page; page += kScanChunkPages) {
     reads.push_back(read_pages(device, page, std::min(kScanChunkPages, segment.end_page - page)));
   }
-  std::vector<Buffer> chunks;
-  std::uint64_t unreadable_count = 0;
+  SegmentImage image{segment};
   for (Future<Result<Buffer>>& read : reads) {
     Result<Buffer> chunk = co_await read;
     if (!chunk.is_ok()) {
-      const std::uint64_t page = segment.first_page + chunks.size() * kScanChunkPages;
+      const std::uint64_t page = segment.first_page + image.chunks.size() * kScanChunkPages;
       const std::uint64_t page_count = std::min(kScanChunkPages, segment.end_page - page);
-      chunk = co_await salvage_pages(device, page, page_count, unreadable_count);
+      chunk = co_await salvage_pages(device, page, page_count, image.unreadable_pages);
       CO_RETURN_IF_ERROR(chunk);
     }
-    chunks.push_back(*chunk);
+    image.chunks.push_back(*chunk);
   }
-  co_return collect_intact_entries(chunks, segment);
+  co_return classify_segment(image);
 }
 
 }  // namespace twinblk::log_internal

@@ -7,6 +7,7 @@
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "log/log_format.h"
+#include "log/segment_scan.h"
 #include "log/summary_builder.h"
 
 namespace twinblk::log_internal {
@@ -16,16 +17,14 @@ Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, Segm
                                            RecordSlot slot, BlockRange range);
 
 Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment);
-Future<Status> write_summary(Device& device, const SegmentIdentity& segment,
-                             SummaryBuilder& summary);
+Future<Status> write_summary(Device& device, const SegmentIdentity& segment, BufferList pages);
 
-// Reads the whole segment and returns the entries whose batch header and data are intact. It skips
-// a few unreadable pages, and fails if there are many.
-Future<Result<EntryList>> scan_segment(Device& device, SegmentIdentity segment);
+// Reads the whole segment. It skips a few unreadable pages, and fails if there are many.
+Future<Result<SegmentFindings>> scan_segment(Device& device, SegmentIdentity segment);
 
 // As verify_digest(). Above kSliceBlockCount, it is background work.
 inline constexpr std::uint64_t kSliceBlockCount = 8;
 Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer bytes,
-                                                         std::uint32_t digest);
+                                                         RecordSlot slot);
 
 }  // namespace twinblk::log_internal

@@ -12,6 +12,10 @@
 
 namespace twinblk::log_internal {
 
+// With fewer prepared segments, a stream may soon wait for the next: one is the reserve, and each
+// stream may need another.
+inline constexpr std::size_t kMinIdlePreparedCount = 3;
+
 enum class SegmentState : std::uint8_t {
   kFree,
   kPreparing,  // Has a new generation, which the checkpoint being written lists.
@@ -25,7 +29,12 @@ struct Segment {
   std::uint64_t generation = 0;
   std::uint64_t live_cost_pages = 0;
   TimePoint seal_time;
+  // Of every sector, including the writes in flight. Empty while the contents are unknown.
+  std::vector<Fingerprint> fingerprints;
+  Fingerprint first_fingerprint = kNoFingerprint;  // See SegmentIdentity.
+  std::uint64_t listing_number = 0;  // Of the last checkpoint that listed it, in this process.
   std::uint32_t pin_count = 0;
+  std::uint32_t hung_read_count = 0;
   SegmentState state = SegmentState::kFree;
 };
 
@@ -38,6 +47,8 @@ class SegmentTable {
 
   const Segment& get_segment(std::uint32_t index) const { return segments_[index]; }
   SegmentIdentity get_identity(std::uint32_t index) const;
+  // From the start of `page` to the end of its segment, which is open or closing.
+  std::span<Fingerprint> get_fingerprints(std::uint64_t page);
 
   // Allocation is confined to the indexes below the limit. The limit follows a lower target only as
   // far as an available segment remains below it, because compaction needs one.
@@ -66,6 +77,17 @@ class SegmentTable {
   void pin_segment(std::uint32_t index) { ++segments_[index].pin_count; }
   void unpin_segment(std::uint32_t index);
 
+  // A segment with a hung read is freed as usual, but is not available. Add one only while pinned.
+  void add_hung_read(std::uint32_t index) { ++segments_[index].hung_read_count; }
+  void remove_hung_read(std::uint32_t index);
+  // The last resort of a full log (I12). Returns false if no such segment is free.
+  bool release_hung_segment();
+
+  // A free segment is prepared only once its contents are known. Returns the next one that needs
+  // stamping, if no checkpoint lists it. One segment is stamped at a time.
+  std::optional<std::uint32_t> begin_stamping();
+  void finish_stamping(Fingerprint fingerprint);
+
   bool needs_checkpoint() const;
   // Prepares free segments and fills the segment fields of `checkpoint`.
   void begin_checkpoint(Checkpoint& checkpoint);
@@ -77,7 +99,13 @@ class SegmentTable {
 
  private:
   void free_if_unused(std::uint32_t index);
+  void offer_segment(std::uint32_t index);
   void lower_limit();
+  // The lowest of the free segments that are used next whose contents are known, or are not.
+  std::optional<std::uint32_t> find_next_segment(bool has_known_contents) const;
+  bool is_listed(std::uint32_t index) const {
+    return segments_[index].listing_number >= durable_listing_number_;
+  }
 
   Geometry geometry_;
   std::uint64_t format_id_;
@@ -88,8 +116,11 @@ class SegmentTable {
   std::uint32_t limit_ = 0;
   std::uint32_t target_limit_ = 0;
   bool is_limit_held_ = false;
+  bool has_opened_segment_ = false;
   std::uint32_t listed_end_ = 0;  // Covers both checkpoint copies and the one being written.
   std::uint32_t next_listed_end_ = 0;
+  std::uint64_t durable_listing_number_ = 1;
+  std::uint32_t stamping_end_ = 0;  // One past the index that is being stamped, or zero.
   Condition changed_;
 };
 

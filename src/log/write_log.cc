@@ -14,6 +14,7 @@
 #include "log/record_reader.h"
 #include "log/relocator.h"
 #include "log/replay.h"
+#include "log/segment_stamper.h"
 
 namespace twinblk {
 namespace log_internal {
@@ -24,9 +25,6 @@ constexpr StreamOptions kSmallStreamOptions{.max_commits_in_flight = 2, .max_bat
 constexpr StreamOptions kBulkStreamOptions{.max_commits_in_flight = 2, .max_batch_pages = 256};
 // Under a lower limit a second open segment would take too much of the space.
 constexpr std::uint32_t kMinSegmentCountForBulkStream = 8;
-// With fewer, a stream may soon wait for the checkpoint: one is the reserve, and each stream may
-// need another.
-constexpr std::size_t kMinIdlePreparedCount = 3;
 constexpr std::size_t kMaxPendingTrimCount = 65536;
 constexpr std::uint64_t kTrimSliceRecordCount = 256;
 
@@ -44,8 +42,9 @@ Status validate_record(const Record& record) {
 
 class SegmentedWriteLog final : public WriteLog {
  public:
-  explicit SegmentedWriteLog(std::unique_ptr<LogState> state)
+  SegmentedWriteLog(std::unique_ptr<LogState> state, std::uint64_t writer_id)
       : state_(std::move(state)),
+        writer_id_(writer_id),
         appends_(*state_),
         small_stream_(*state_, kSmallStreamOptions),
         bulk_stream_(*state_, kBulkStreamOptions) {
@@ -60,6 +59,7 @@ class SegmentedWriteLog final : public WriteLog {
     state_->segments.set_target_limit(std::min(limit + 1, state_->geometry.segment_count));
     state_->segments.set_target_limit(limit);
     co_await take_checkpoint();
+    tasks_.add_task(run_stamping());
     relocator_.emplace(*state_, appends_, small_stream_, bulk_stream_);
     tasks_.add_task(run_checkpoints());
     co_return state_->device_status;
@@ -87,7 +87,7 @@ class SegmentedWriteLog final : public WriteLog {
   Future<> raise_high_water_mark(std::uint64_t mark) override {
     required_mark_ = std::max(required_mark_, mark);
     while (state_->device_status.is_ok() && state_->high_water_mark < mark) {
-      request_checkpoint();
+      state_->request_checkpoint();
       co_await checkpoint_ended_.wait();
     }
   }
@@ -104,17 +104,20 @@ class SegmentedWriteLog final : public WriteLog {
     return appends_.append_record(record, is_bulk ? bulk_stream_ : small_stream_);
   }
 
-  Future<Status> trim(VolumeId volume_id, Sequence sequence) override {
-    if (!state_->device_status.is_ok() || sequence <= get_trim_sequence(volume_id)) {
+  Future<Status> trim(VolumeId volume_id, Sequence sequence, RootVersion anchor) override {
+    const TrimPoint stored{volume_id, get_trim_sequence(volume_id), get_anchor(volume_id)};
+    if (!state_->device_status.is_ok() ||
+        (sequence <= stored.sequence && stored.anchor.satisfies_anchor(anchor))) {
       return Future<Status>::make_ready(state_->device_status);
     }
-    if (const Status status = validate_trim(volume_id, sequence); !status.is_ok()) {
+    const TrimPoint raised{volume_id, std::max(sequence, stored.sequence),
+                           merge_anchors(anchor, stored.anchor)};
+    if (const Status status = validate_trim(stored, raised); !status.is_ok()) {
       return Future<Status>::make_ready(status);
     }
-    const auto pending = pending_trims_.emplace(std::pair(volume_id, sequence), PendingTrim());
-    LogEntry entry{.key = {volume_id, Epoch{}, sequence}};
-    entry.slot.type = EntryType::kTrim;
-    small_stream_.enqueue_entry(entry, {},
+    const auto pending =
+        pending_trims_.emplace(std::pair(volume_id, raised.sequence), PendingTrim{raised.anchor});
+    small_stream_.enqueue_entry(make_trim_entry(raised), {},
                                 std::bind_front(&SegmentedWriteLog::complete_trim_entry, this));
     if (small_stream_.is_waiting_for_segment()) {
       state_->segments.notify_change();
@@ -125,8 +128,9 @@ class SegmentedWriteLog final : public WriteLog {
   void raise_commit_mark(const RecordKey& mark) override {
     if (state_->index.raise_commit_mark(mark) && state_->device_status.is_ok()) {
       // If it finds no space, the next checkpoint has it.
-      small_stream_.enqueue_entry(make_commit_mark_entry(mark), {},
-                                  [](const LogEntry&, const Status&) {});
+      LogEntry entry{.key = mark};
+      entry.slot.type = EntryType::kCommitMark;
+      small_stream_.enqueue_entry(entry, {}, [](const LogEntry&, const Status&) {});
     }
   }
 
@@ -140,11 +144,11 @@ class SegmentedWriteLog final : public WriteLog {
   }
 
   void remove_volume(VolumeId volume_id) override {
-    complete_trims({volume_id, kLastSequence}, Status());
+    end_trims(volume_id, Status());
     state_->index.remove_volume(volume_id);
     appends_.remove_volume(volume_id);
     if (state_->replayed_checkpoint) {
-      request_checkpoint();
+      state_->request_checkpoint();
     }
   }
 
@@ -157,6 +161,14 @@ class SegmentedWriteLog final : public WriteLog {
 
   Sequence get_trim_sequence(VolumeId volume_id) const override {
     return state_->index.get_trim_sequence(volume_id);
+  }
+
+  RootVersion get_anchor(VolumeId volume_id) const override {
+    return state_->index.get_anchor(volume_id);
+  }
+
+  std::vector<std::uint64_t> list_incomplete_writers() const override {
+    return state_->incomplete_writer_ids;
   }
 
   std::vector<FragmentContents> list_fragments(VolumeId volume_id) const override {
@@ -225,15 +237,16 @@ class SegmentedWriteLog final : public WriteLog {
   static constexpr Sequence kLastSequence{std::numeric_limits<std::uint64_t>::max()};
 
   struct PendingTrim {
+    RootVersion anchor;
     Promise<Status> promise;
     bool is_durable = false;  // It completes when its records have been freed.
   };
 
   void complete_trim_entry(const LogEntry& entry, const Status& status) {
     if (status.is_ok()) {
-      accept_durable_trim({entry.key.volume_id, entry.key.sequence});
+      accept_durable_trim(extract_trim_point(entry));
     } else {
-      request_checkpoint();
+      state_->request_checkpoint();
     }
   }
 
@@ -244,7 +257,10 @@ class SegmentedWriteLog final : public WriteLog {
       return;
     }
     for (auto pending = begin; pending != end; ++pending) {
-      pending->second.is_durable = true;
+      if (PendingTrim& trim = pending->second; trim_point.anchor.satisfies_anchor(trim.anchor)) {
+        trim.is_durable = true;
+        state_->index.raise_anchor(trim_point.volume_id, trim.anchor);
+      }
     }
     tasks_.add_task(apply_durable_trims(trim_point.volume_id));
   }
@@ -261,7 +277,9 @@ class SegmentedWriteLog final : public WriteLog {
       const Sequence target = pending->first.second;
       const Sequence step = state_->index.limit_trim(volume_id, target, kTrimSliceRecordCount);
       if (step == target) {
-        complete_trims({volume_id, target}, Status());
+        state_->index.trim_volume(volume_id, target);
+        pending->second.promise.set_value(Status());
+        pending_trims_.erase(pending);
         continue;
       }
       if (std::exchange(has_yielded, true)) {
@@ -271,60 +289,63 @@ class SegmentedWriteLog final : public WriteLog {
     }
   }
 
-  Status validate_trim(VolumeId volume_id, Sequence sequence) const {
-    RETURN_IF_ERROR(validate_record_header({volume_id, Epoch{}, sequence}, {.is_zero = true}));
+  Status validate_trim(const TrimPoint& stored, const TrimPoint& raised) const {
+    const VolumeId volume_id = raised.volume_id;
+    RETURN_IF_ERROR(
+        validate_record_header({volume_id, Epoch{}, raised.sequence}, {.is_zero = true}));
     if (pending_trims_.size() >= kMaxPendingTrimCount) {
       return make_error(ErrorCode::kUnavailable, "pending_trim_count={} is at its limit",
                         pending_trims_.size());
     }
-    // The other half is for commit marks, and for the trim points that replay brings back.
+    // The other half is for anchors, commit marks and the trim points that replay brings back.
     const std::uint64_t max_volume_count = state_->geometry.get_trim_capacity() / 2;
-    if (get_trim_sequence(volume_id) == Sequence{0} &&
-        state_->index.get_volume_count() + pending_trims_.size() >= max_volume_count &&
-        list_trim_points().size() >= max_volume_count) {
+    const bool is_new = stored.sequence == Sequence{0} && !stored.has_anchor();
+    if ((!is_new && stored.has_anchor() == raised.has_anchor()) ||
+        state_->index.get_volume_count() + pending_trims_.size() < max_volume_count) {
+      return {};
+    }
+    const std::vector<TrimPoint> trim_points = list_trim_points();
+    if (is_new ? trim_points.size() >= max_volume_count
+               : count_trim_slots(trim_points) >= 2 * max_volume_count) {
       return make_error(ErrorCode::kNoSpace, "volume_id={} exceeds the limit of {} trim points",
                         volume_id, max_volume_count);
     }
     return {};
   }
 
-  // Completes the volume's pending trims through `trim_point.sequence`.
-  void complete_trims(const TrimPoint& trim_point, const Status& status) {
-    const auto begin = pending_trims_.lower_bound({trim_point.volume_id, Sequence{}});
-    const auto end = pending_trims_.upper_bound({trim_point.volume_id, trim_point.sequence});
+  // Completes all pending trims of the volume without applying them.
+  void end_trims(VolumeId volume_id, const Status& status) {
+    const auto begin = pending_trims_.lower_bound({volume_id, Sequence{}});
+    const auto end = pending_trims_.upper_bound({volume_id, kLastSequence});
     for (auto pending = begin; pending != end; ++pending) {
-      if (status.is_ok()) {
-        state_->index.trim_volume(trim_point.volume_id, pending->first.second);
-      }
       pending->second.promise.set_value(status);
     }
     pending_trims_.erase(begin, end);
   }
 
-  // Returns the highest durable or pending trim point of each volume.
+  // Returns the highest durable or pending trim point and anchor of each volume.
   std::vector<TrimPoint> list_trim_points() const {
-    std::vector<TrimPoint> trim_points = state_->index.list_trim_points();
+    std::vector<TrimPoint> all_points = state_->index.list_trim_points();
     for (const auto& [key, pending] : pending_trims_) {
-      trim_points.push_back({key.first, key.second});
+      all_points.push_back({key.first, key.second, pending.anchor});
     }
-    std::ranges::sort(trim_points, [](const TrimPoint& left, const TrimPoint& right) {
-      return std::pair(left.volume_id, right.sequence) < std::pair(right.volume_id, left.sequence);
-    });
-    const auto duplicates = std::ranges::unique(trim_points, {}, &TrimPoint::volume_id);
-    trim_points.erase(duplicates.begin(), duplicates.end());
-    return trim_points;
-  }
-
-  void request_checkpoint() {
-    is_checkpoint_requested_ = true;
-    state_->segments.notify_change();
+    std::ranges::sort(all_points, {}, &TrimPoint::volume_id);
+    std::vector<TrimPoint> merged;
+    for (const TrimPoint& point : all_points) {
+      if (merged.empty() || merged.back().volume_id != point.volume_id) {
+        merged.push_back(point);
+      }
+      merged.back().sequence = std::max(merged.back().sequence, point.sequence);
+      merged.back().anchor = merge_anchors(merged.back().anchor, point.anchor);
+    }
+    return merged;
   }
 
   // Replay brings back the trim points of any number of removed volumes. Until enough are removed
   // again, the replayed checkpoint stays, and with it the segments that hold them.
   bool exceeds_trim_capacity() const {
     return state_->replayed_checkpoint &&
-           list_trim_points().size() > state_->geometry.get_trim_capacity();
+           count_trim_slots(list_trim_points()) > state_->geometry.get_trim_capacity();
   }
 
   Future<Status> store_checkpoint(Checkpoint& checkpoint, std::uint64_t mark) {
@@ -351,12 +372,14 @@ class SegmentedWriteLog final : public WriteLog {
       std::ignore = co_await store_checkpoint(*state_->replayed_checkpoint, mark);
       co_return;
     }
-    is_checkpoint_requested_ = false;
+    state_->is_checkpoint_requested = false;
     state_->replayed_checkpoint.reset();
     Checkpoint checkpoint{.format_id = state_->format_id,
                           .geometry = state_->geometry,
                           .trim_points = list_trim_points(),
-                          .commit_marks = state_->index.list_commit_marks()};
+                          .commit_marks = state_->index.list_commit_marks(),
+                          .writer_id = writer_id_,
+                          .incomplete_writer_ids = state_->incomplete_writer_ids};
     state_->segments.begin_checkpoint(checkpoint);
     const Status status = co_await store_checkpoint(checkpoint, mark);
     if (status.is_ok()) {
@@ -370,10 +393,19 @@ class SegmentedWriteLog final : public WriteLog {
   // A checkpoint that only prepares segments ahead is background work.
   Future<> wait_until_idle_or_urgent() {
     Future<> idle = state_->loop.yield_to_requests();
-    while (!idle.is_ready() && !is_checkpoint_requested_ &&
+    while (!idle.is_ready() && !state_->is_checkpoint_requested &&
            state_->segments.get_prepared_count() >= kMinIdlePreparedCount) {
       Future<> changed = state_->segments.wait_for_change();
       co_await wait_for_any(idle, changed);
+    }
+  }
+
+  Future<> run_stamping() {
+    while (state_->device_status.is_ok()) {
+      const bool has_stamped = co_await stamp_next_segment(*state_);
+      if (!has_stamped) {
+        co_await state_->segments.wait_for_change();
+      }
     }
   }
 
@@ -382,11 +414,11 @@ class SegmentedWriteLog final : public WriteLog {
       // A checkpoint needs no free segment, so it carries the trims that cannot get one (I12).
       if (small_stream_.is_waiting_for_segment() && small_stream_.drop_queued_trims()) {
         COUNT_PROBE("log.trim_in_checkpoint");
-        request_checkpoint();
+        state_->request_checkpoint();
       }
       if (exceeds_trim_capacity()
               ? required_mark_ > state_->high_water_mark
-              : is_checkpoint_requested_ || state_->segments.needs_checkpoint()) {
+              : state_->is_checkpoint_requested || state_->segments.needs_checkpoint()) {
         co_await wait_until_idle_or_urgent();
         if (state_->device_status.is_ok()) {
           co_await take_checkpoint();
@@ -398,14 +430,14 @@ class SegmentedWriteLog final : public WriteLog {
     }
     checkpoint_ended_.notify_all();
     while (!pending_trims_.empty()) {
-      complete_trims({pending_trims_.begin()->first.first, kLastSequence}, state_->device_status);
+      end_trims(pending_trims_.begin()->first.first, state_->device_status);
     }
   }
 
   const std::unique_ptr<LogState> state_;
+  const std::uint64_t writer_id_;
   PendingAppends appends_;
   std::multimap<std::pair<VolumeId, Sequence>, PendingTrim> pending_trims_;
-  bool is_checkpoint_requested_ = false;
   std::uint64_t required_mark_ = 0;
   Condition checkpoint_ended_;
   CommitStream small_stream_;
@@ -422,7 +454,9 @@ Future<Result<std::unique_ptr<WriteLog>>> open_write_log(EventLoop& loop, Device
   Result<std::unique_ptr<log_internal::LogState>> state =
       co_await log_internal::replay_log(loop, device, options.segment_size_bytes);
   CO_RETURN_IF_ERROR(state);
-  auto write_log = std::make_unique<log_internal::SegmentedWriteLog>(*std::move(state));
+  (*state)->has_atomic_sectors = device.has_atomic_sectors();
+  auto write_log =
+      std::make_unique<log_internal::SegmentedWriteLog>(*std::move(state), options.writer_id);
   const Status status = co_await write_log->start(options.initial_limit_bytes);
   CO_RETURN_IF_ERROR(status);
   co_return std::move(write_log);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/future.h"
+#include "base/root_version.h"
 #include "base/status.h"
 #include "io/device.h"
 #include "io/event_loop.h"
@@ -61,22 +62,29 @@ class WriteLog {
 
   // Durably raises the volume's trim point and only then frees its records through `sequence`, in
   // all epochs. It succeeds even if the log is full. A shard holds at least 240 trim points (4,000
-  // from 256 MiB on); one more volume gets kNoSpace.
-  virtual Future<Status> trim(VolumeId volume_id, Sequence sequence) = 0;
+  // from 256 MiB on); one more volume gets kNoSpace. `anchor` (B5) is merged into the volume's and
+  // becomes durable with the trim point, even if that does not rise.
+  virtual Future<Status> trim(VolumeId volume_id, Sequence sequence, RootVersion anchor = {}) = 0;
   // Stores evidence that the records of the key's volume and epoch through its sequence were
-  // committed. Replay then lists such a record as damaged if its data is corrupt, and does not drop
-  // it as torn. It is durable after the next batch, if the log has space.
+  // committed. Replay then lists such a record as damaged even if it seems torn.
+  // It is durable after the next batch, if the log has space.
   virtual void raise_commit_mark(const RecordKey& mark) = 0;
   // The volume's latest mark, unless it is trimmed.
   virtual std::optional<RecordKey> find_commit_mark(VolumeId volume_id) const = 0;
   // Frees the records of one epoch above `last_kept`. They may reappear after a restart.
   virtual void discard_records(VolumeId volume_id, Epoch epoch, Sequence last_kept) = 0;
-  // Frees the volume's records, trim point and commit mark. Each may reappear after a restart.
+  // Frees the volume's records, trim point, anchor and commit mark. Each may reappear after a
+  // restart.
   virtual void remove_volume(VolumeId volume_id) = 0;
 
-  // Sorted; includes volumes that have only a trim point or a commit mark.
+  // Sorted; includes volumes that have only a trim point, an anchor or a commit mark.
   virtual std::vector<VolumeId> list_volumes() const = 0;
   virtual Sequence get_trim_sequence(VolumeId volume_id) const = 0;
+  virtual RootVersion get_anchor(VolumeId volume_id) const = 0;
+  // The last few earlier writers of which replay found a corrupt batch header. Unknown records that
+  // they acknowledged may be absent. A record of any other writer is absent only if it was never
+  // acknowledged or has been freed, or if the device has undone a synced write.
+  virtual std::vector<std::uint64_t> list_incomplete_writers() const = 0;
   virtual bool has_pending_trim(VolumeId volume_id) const = 0;
   // Sorted by epoch. The time is proportional to the size of the result.
   virtual std::vector<FragmentContents> list_fragments(VolumeId volume_id) const = 0;
@@ -115,6 +123,7 @@ struct WriteLogOptions {
   // Used when formatting: whole blocks, 272 KiB to 1 GiB. Zero selects a size that suits the
   // device.
   std::uint64_t segment_size_bytes = 0;
+  std::uint64_t writer_id = 0;  // Identifies this process in a later list_incomplete_writers().
 };
 
 // Formats a blank device or replays an existing log. Replayed records are durable when it returns.

@@ -155,6 +155,36 @@ TEST_F(WriteLogTest, TrimFreesAllEpochsOnlyWhenDurable) {
   EXPECT_EQ(log->get_total_cost_bytes(), 0U);
 }
 
+TEST_F(WriteLogTest, AnchorsMergeAndAreDurableWithoutAHigherTrimPoint) {
+  const RootVersion expected{Epoch{5}, 1UL << 40};
+  Future<Status> first = log->trim(kVolume, Sequence{0}, {Epoch{5}, 2});
+  Future<Status> second = log->trim(kVolume, Sequence{0}, {Epoch{4}, 1UL << 40});
+  EXPECT_EQ(log->get_anchor(kVolume), RootVersion());
+  ASSERT_TRUE(is_ok(simulator.run_until_ready(first)));
+  ASSERT_TRUE(is_ok(simulator.run_until_ready(second)));
+  // The first restart reads the batch, and the second one a checkpoint.
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    EXPECT_EQ(log->get_anchor(kVolume), expected);
+    EXPECT_THAT(log->list_volumes(), ElementsAre(kVolume));
+    ASSERT_TRUE(is_ok(restart()));
+  }
+  ASSERT_TRUE(is_ok(trim_volume(1, 3)));
+  EXPECT_EQ(log->get_anchor(kVolume), expected);
+  log->remove_volume(kVolume);
+  EXPECT_THAT(log->list_volumes(), IsEmpty());
+}
+
+TEST_F(WriteLogTest, KeyIdSurvivesRestartsAndDistinguishesRecords) {
+  Record record = make_record(make_key(1, 1));
+  record.header.key_id = UINT32_MAX;
+  ASSERT_TRUE(is_ok(simulator.run_until_ready(log->append(record))));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(is_ok(restart()));
+    EXPECT_EQ(log->find_header(record.key)->key_id, UINT32_MAX);
+  }
+  EXPECT_TRUE(has_code(append_record(record.key), ErrorCode::kAlreadyExists));
+}
+
 TEST_F(WriteLogTest, TrimPointsBeyondTheCheckpointCapacityAreRefused) {
   std::uint64_t volume = 1;
   while (trim_volume(volume, 1).is_ok()) {

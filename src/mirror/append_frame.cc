@@ -22,8 +22,9 @@ struct AppendBody {
   little_uint32_t first_block;
   little_uint32_t block_count;
   std::uint8_t is_zero;
+  little_uint32_t key_id;
 };
-static_assert(sizeof(AppendBody) == 49);
+static_assert(sizeof(AppendBody) == 53);
 
 }  // namespace
 
@@ -38,7 +39,8 @@ rpc::EncodedFrame encode_append(const AppendRequest& request, const BlockData& d
                         request.stage_id,
                         static_cast<std::uint32_t>(request.header.range.first),
                         static_cast<std::uint32_t>(request.header.range.count),
-                        request.header.is_zero};
+                        request.header.is_zero,
+                        request.header.key_id};
   std::byte* output = frame.get_body().data();
   std::memcpy(output, &body, sizeof(body));
   for (std::size_t index = 0; index < block_count; ++index) {
@@ -61,11 +63,12 @@ Result<AppendRequest> decode_append(rpc::Frame& frame, BlockData& data) {
                       sizeof(body));
   }
   std::memcpy(&body, bytes.data(), sizeof(body));
-  const AppendRequest request{{VolumeId{body.volume_id.value()}, Epoch{body.epoch.value()},
-                               Sequence{body.sequence.value()}},
-                              {{body.first_block, body.block_count}, body.is_zero != 0},
-                              body.incarnation,
-                              body.stage_id};
+  const AppendRequest request{
+      {VolumeId{body.volume_id.value()}, Epoch{body.epoch.value()},
+       Sequence{body.sequence.value()}},
+      {{body.first_block, body.block_count}, body.is_zero != 0, body.key_id},
+      body.incarnation,
+      body.stage_id};
   RETURN_IF_ERROR(validate_record_header(request.header));
   const std::size_t block_count =
       request.header.is_zero || request.stage_id != 0 ? 0 : request.header.range.count;

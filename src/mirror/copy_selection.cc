@@ -45,6 +45,23 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
   return chosen;
 }
 
+// Prefers a partner that answered with a working device, and then one in a third rack.
+std::string choose_witness(const CopyClient& client, const std::vector<proto::Copy>& copies,
+                           const CopyReports& reports) {
+  const HostDirectory& directory = client.get_directory();
+  std::vector<std::string> hosts = directory.get_partners();
+  std::erase_if(hosts, [&](const std::string& host) {
+    return std::ranges::count(copies, host, &proto::Copy::host) > 0;
+  });
+  const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
+    const auto report = reports.find(host);
+    return std::pair(report != reports.end() && !report->second.body.is_device_failed(),
+                     directory.are_in_different_racks(host, copies[0].host()) &&
+                         directory.are_in_different_racks(host, copies[1].host()));
+  });
+  return best == hosts.end() ? std::string() : *best;
+}
+
 }  // namespace
 
 bool is_draining_mirror(const CopyClient& client, const std::string& host) {
@@ -64,6 +81,8 @@ std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelec
   }
   if (copies.size() != 2) {
     copies.clear();
+  } else if (selection.retained_hosts.empty()) {
+    copies.back().set_witness_host(choose_witness(client, copies, reports));
   }
   return copies;
 }

@@ -40,6 +40,17 @@ Sequence infer_committed_sequence(const WriteLog& log, RecordKey last, Sequence 
   return std::max(last.sequence, known_committed);
 }
 
+void describe_commit_mark(const WriteLog& log, VolumeId volume_id, proto::CopyReport& report) {
+  if (const std::optional<RecordKey> mark = log.find_commit_mark(volume_id)) {
+    auto& fragments = *report.mutable_fragments();
+    const auto listed = std::ranges::find(fragments, to_integer(mark->epoch),
+                                          &proto::CopyReport::FragmentContents::epoch);
+    auto& fragment = listed != fragments.end() ? *listed : *fragments.Add();
+    fragment.set_epoch(to_integer(mark->epoch));
+    fragment.set_committed_sequence(to_integer(mark->sequence));
+  }
+}
+
 }  // namespace
 
 CopyService::CopyService(EventLoop& loop, Result<WriteLog*> log, CopyServiceOptions options)
@@ -61,6 +72,7 @@ void CopyService::register_methods(RpcServer& server) {
   server.register_method<proto::ListRecordsRequest, proto::ListRecordsResponse>(roles, handler);
   server.register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(roles, handler);
   server.register_method<proto::TrimLogRequest, proto::EmptyResponse>(roles, handler);
+  server.register_method<proto::WitnessCommitRequest, proto::EmptyResponse>(roles, handler);
 }
 
 Status CopyService::get_device_status() const {
@@ -316,8 +328,12 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   if (log_.is_ok()) {
     report.set_trim_sequence(to_integer((*log_)->get_trim_sequence(volume_id)));
     report.set_has_pending_trim((*log_)->has_pending_trim(volume_id));
+    encode_root_anchor((*log_)->get_anchor(volume_id), report);
   }
   if (request.body.lease_epoch() == 0) {
+    if (log_.is_ok()) {
+      describe_commit_mark(**log_, volume_id, report);
+    }
     co_return response;
   }
 
@@ -358,12 +374,9 @@ void CopyService::describe_contents(VolumeId volume_id, proto::CopyReport& repor
   }
   auto& fragments = *report.mutable_fragments();
   proto::CopyReport::FragmentContents* newest = fragments.empty() ? nullptr : &*fragments.rbegin();
-  if (const std::optional<RecordKey> mark = (*log_)->find_commit_mark(volume_id)) {
-    const auto listed = std::ranges::find(fragments, to_integer(mark->epoch),
-                                          &proto::CopyReport::FragmentContents::epoch);
-    auto& fragment = listed != fragments.end() ? *listed : *fragments.Add();
-    fragment.set_epoch(to_integer(mark->epoch));
-    fragment.set_committed_sequence(to_integer(mark->sequence));
+  describe_commit_mark(**log_, volume_id, report);
+  for (const std::uint64_t incarnation : (*log_)->list_incomplete_writers()) {
+    report.add_incomplete_incarnations(incarnation);
   }
   if (newest != nullptr) {
     const RecordKey last{volume_id, Epoch{newest->epoch()},
@@ -387,6 +400,7 @@ CopyService::Reply<proto::ListRecordsResponse> CopyService::handle_request(
     response.body.add_first_blocks(header->range.first);
     response.body.add_block_counts(header->range.count);
     response.body.add_zero_flags(header->is_zero);
+    response.body.add_key_ids(header->key_id);
     ++key.sequence;
   }
   if (response.body.first_blocks().empty()) {
@@ -425,14 +439,28 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
           : validate_open_fragment(volume_id, lease_epoch, request.body.incarnation()));
   CO_RETURN_IF_ERROR(log_);
   const Sequence sequence{request.body.sequence()};
-  const Status status = co_await (*log_)->trim(volume_id, sequence);
+  const RootVersion anchor = decode_root_anchor(request.body);
+  const Status status = co_await (*log_)->trim(volume_id, sequence, anchor);
   CO_RETURN_IF_ERROR(status);
   // free_obsolete_records() removes a volume without records, including its pending trims.
-  if ((*log_)->get_trim_sequence(volume_id) < sequence) {
+  if ((*log_)->get_trim_sequence(volume_id) < sequence ||
+      !(*log_)->get_anchor(volume_id).satisfies_anchor(anchor)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "volume_id={} was removed during the trim to sequence={}", volume_id,
                          sequence);
   }
+  co_return Message<proto::EmptyResponse>();
+}
+
+CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
+    Message<proto::WitnessCommitRequest> request) {
+  const RecordKey mark = get_record_key(request.body);
+  CO_RETURN_IF_ERROR(get_device_status());
+  if (mark.volume_id == VolumeId{0}) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a commit mark cannot have volume_id=0");
+  }
+  CO_RETURN_IF_ERROR(validate_epoch(mark.volume_id, mark.epoch));
+  (*log_)->raise_commit_mark(mark);
   co_return Message<proto::EmptyResponse>();
 }
 
@@ -463,11 +491,14 @@ void CopyService::free_obsolete_records(const proto::VolumeRecord& record) {
       mark->epoch >= Epoch{open != nullptr ? open->epoch() : record.epoch() + 1};
   const bool needs_trim_point =
       open != nullptr && log.get_trim_sequence(volume_id) >= Sequence{open->first_sequence()};
-  if (log.get_cost_bytes(volume_id) == 0 && log.get_trim_sequence(volume_id) <= trim_sequence &&
-      !needs_mark && !needs_trim_point) {
+  const RootVersion anchor = decode_root_anchor(record);
+  const bool has_records = log.get_cost_bytes(volume_id) > 0;
+  const bool is_witness_only = !has_records && log.get_trim_sequence(volume_id) == Sequence{0};
+  if (!has_records && log.get_trim_sequence(volume_id) <= trim_sequence &&
+      anchor.satisfies_anchor(log.get_anchor(volume_id)) && !needs_mark && !needs_trim_point) {
     log.remove_volume(volume_id);
-  } else if (log.get_trim_sequence(volume_id) < trim_sequence) {
-    std::ignore = log.trim(volume_id, trim_sequence);
+  } else if (!is_witness_only && log.get_trim_sequence(volume_id) < trim_sequence) {
+    std::ignore = log.trim(volume_id, trim_sequence, anchor);
   }
 }
 

@@ -71,6 +71,7 @@ class CopyService {
   Reply<proto::ListRecordsResponse> handle_request(Message<proto::ListRecordsRequest> request);
   Reply<proto::ReadRecordResponse> handle_request(Message<proto::ReadRecordRequest> request);
   Reply<proto::EmptyResponse> handle_request(Message<proto::TrimLogRequest> request);
+  Reply<proto::EmptyResponse> handle_request(Message<proto::WitnessCommitRequest> request);
 
   // An append of verified data has two steps, so that it needs no coroutine. The record counts as
   // stored only if finish_append(), called with the value of the Future, succeeds.

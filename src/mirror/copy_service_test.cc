@@ -240,6 +240,21 @@ TEST_F(CopyServiceTest, OutdatedRecordDoesNotEraseTrimPoint) {
   EXPECT_EQ(append_record(2, 9), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(CopyServiceTest, AnchorIsReportedUntilTheRecordHasIt) {
+  const RootVersion anchor{Epoch{3}, 8};
+  Message<proto::TrimLogRequest> request;
+  request.body.set_volume_id(to_integer(kVolumeId));
+  encode_root_anchor(anchor, request.body);
+  ASSERT_TRUE(simulator_.run_until_ready(service_.handle_request(request)).is_ok());
+  proto::VolumeRecord record;
+  record.set_id(to_integer(kVolumeId));
+  service_.free_obsolete_records(record);
+  EXPECT_EQ(decode_root_anchor(fence_copy(1)), anchor);
+  encode_root_anchor(anchor, record);
+  service_.free_obsolete_records(record);
+  EXPECT_TRUE(log_->list_volumes().empty());
+}
+
 TEST_F(CopyServiceTest, TrimThatOutdatedRecordCancelsIsNotAcknowledged) {
   Message<proto::TrimLogRequest> request;
   request.body.set_volume_id(to_integer(kVolumeId));

@@ -59,7 +59,8 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
       options_(std::move(options)),
       copies_{{{{client, get_fragment_copy(fragment, 0), epoch_}},
                {{client, get_fragment_copy(fragment, 1), epoch_}}}},
-      next_sequence_(Sequence{fragment.first_sequence()}) {
+      next_sequence_(Sequence{fragment.first_sequence()}),
+      witness_(client, fragment) {
   for (std::size_t index = 0; index < kCopyCount; ++index) {
     tasks_.add_task(renew_lease_periodically(index));
   }
@@ -162,6 +163,7 @@ void FragmentWriter::commit_synced_records() {
         ++copies_[index].lagging_record_count;
       }
     }
+    witness_.record_commit(pending_.front().sequence);
     pending_.pop_front();
     options_.on_commit();
   }

@@ -10,6 +10,7 @@
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "log/record.h"
+#include "mirror/commit_witness.h"
 #include "mirror/copy_appender.h"
 #include "mirror/copy_delays.h"
 #include "proto/metadata.pb.h"
@@ -149,6 +150,7 @@ class FragmentWriter {
   FragmentWriterOptions options_;
   std::array<CopyState, kCopyCount> copies_;
   Sequence next_sequence_;
+  WitnessSender witness_;
   std::uint64_t last_stage_id_ = 0;
   std::list<PendingRecord, PoolAllocator<PendingRecord>> pending_;
   TimePoint last_commit_time_;

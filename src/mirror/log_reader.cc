@@ -160,14 +160,16 @@ Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange 
   const proto::ListRecordsResponse& body = response->body;
   const int count = body.first_blocks_size();
   if (count == 0 || static_cast<std::uint64_t>(count) > record_count ||
-      body.block_counts_size() != count || body.zero_flags_size() != count) {
+      body.block_counts_size() != count || body.zero_flags_size() != count ||
+      body.key_ids_size() != count) {
     co_return make_error(ErrorCode::kInvalidArgument, "malformed list of record_count={}", count);
   }
   std::vector<RecordHeader> headers;
   headers.reserve(static_cast<std::size_t>(count));
   for (int index = 0; index < count; ++index) {
-    headers.push_back(
-        {{body.first_blocks(index), body.block_counts(index)}, body.zero_flags(index)});
+    headers.push_back({{body.first_blocks(index), body.block_counts(index)},
+                       body.zero_flags(index),
+                       body.key_ids(index)});
     CO_RETURN_IF_ERROR(validate_record_header(headers.back()));
   }
   co_return headers;

@@ -21,6 +21,7 @@ Message<proto::RepairRecordRequest> encode_record(const Record& record, Epoch le
   message.body.set_first_block(record.header.range.first);
   message.body.set_block_count(record.header.range.count);
   message.body.set_is_zero(record.header.is_zero);
+  message.body.set_key_id(record.header.key_id);
   if (!record.header.is_zero) {
     message.body.mutable_checksums()->Add(record.data.checksums.begin(),
                                           record.data.checksums.end());
@@ -31,7 +32,8 @@ Message<proto::RepairRecordRequest> encode_record(const Record& record, Epoch le
 
 Result<Record> decode_record(const Message<proto::RepairRecordRequest>& message) {
   const proto::RepairRecordRequest& body = message.body;
-  const RecordHeader header{{body.first_block(), body.block_count()}, body.is_zero()};
+  const RecordHeader header{
+      {body.first_block(), body.block_count()}, body.is_zero(), body.key_id()};
   RETURN_IF_ERROR(validate_record_header(header));
   Result<BlockData> data =
       decode_block_data(body.checksums(), message.payload, header.is_zero ? 0 : header.range.count);

@@ -61,11 +61,58 @@ Status make_rollback_refusal(const proto::VolumeRecord& record, Sequence end, Se
       record.name(), last.epoch(), end, fmt::join(list_copy_hosts(last), " and "), committed);
 }
 
+Status make_corruption_refusal(const proto::VolumeRecord& record, Sequence end) {
+  const proto::Fragment& last = *record.fragments().rbegin();
+  return make_error(
+      ErrorCode::kRefused,
+      "volume {0} is refused because its log of epoch {1} may continue after "
+      "sequence={2} in a batch header that is corrupt on {3}. `twinblk volume salvage "
+      "{0}` copies the destaged data",
+      record.name(), last.epoch(), end, fmt::join(list_copy_hosts(last), " and "));
+}
+
+// I9. True if the copy shows that it never acknowledged the record.
+bool proves_absence(const proto::Copy& copy, Epoch epoch, Sequence sequence,
+                    const CopyReports& reports) {
+  const CopyReport* report = find_same_device_report(reports, copy);
+  return report != nullptr &&
+         std::ranges::count(report->body.incomplete_incarnations(), copy.incarnation()) == 0 &&
+         !boost::icl::contains(report->get_stored_records(epoch), to_integer(sequence));
+}
+
+bool may_drop_record(const proto::Fragment& fragment, Sequence sequence,
+                     const CopyReports& reports) {
+  return fragment.is_rollback_risk_accepted() ||
+         (fragment.has_observed_last_sequence() &&
+          sequence > Sequence{fragment.observed_last_sequence()}) ||
+         std::ranges::any_of(fragment.copies(), [&](const proto::Copy& copy) {
+           return proves_absence(copy, Epoch{fragment.epoch()}, sequence, reports);
+         });
+}
+
+// The end of `stored`, before the first record that no copy can read and that was not acknowledged.
+Sequence find_kept_end(const proto::Fragment& fragment, const SequenceSet& stored,
+                       SequenceRange committed, const CopyReports& reports) {
+  const Sequence end = find_prefix_end(stored, committed.first - 1);
+  SequenceSet damaged = make_sequence_set({std::max(committed.first, committed.last + 1), end});
+  for (const proto::Copy& copy : fragment.copies()) {
+    if (const CopyReport* report = find_same_device_report(reports, copy)) {
+      damaged -= report->get_intact_records(Epoch{fragment.epoch()});
+    }
+  }
+  for (auto sequence = elements_begin(damaged); sequence != elements_end(damaged); ++sequence) {
+    if (may_drop_record(fragment, Sequence{*sequence}, reports)) {
+      return Sequence{*sequence} - 1;
+    }
+  }
+  return end;
+}
+
 // I9. A process that has run since the fragment opened holds every acknowledged record. A restarted
 // one may run on a rolled-back or corrupt device, so it is believed only together with the other,
 // or if it ends where both together did before.
 std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, Sequence start,
-                                               const CopyReports& reports) {
+                                               Sequence committed, const CopyReports& reports) {
   std::optional<Sequence> trusted_end;
   SequenceSet all_records;
   int same_device_count = 0;
@@ -82,8 +129,9 @@ std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, 
     const SequenceSet records = report->get_stored_records(Epoch{fragment.epoch()});
     all_records += records;
     const Sequence end = find_prefix_end(records, start);
-    has_believed_copy |=
-        fragment.has_observed_last_sequence() && end == Sequence{fragment.observed_last_sequence()};
+    has_believed_copy |= fragment.has_observed_last_sequence() &&
+                         find_kept_end(fragment, records, {start + 1, committed}, reports) ==
+                             Sequence{fragment.observed_last_sequence()};
     if (report->body.incarnation() == copy.incarnation()) {
       trusted_end = std::min(trusted_end.value_or(end), end);
     }
@@ -92,7 +140,7 @@ std::optional<Sequence> find_open_fragment_end(const proto::Fragment& fragment, 
     return trusted_end;
   }
   if (has_believed_copy || same_device_count == fragment.copies_size()) {
-    return find_prefix_end(all_records, start);
+    return find_kept_end(fragment, all_records, {start + 1, committed}, reports);
   }
   return std::nullopt;
 }
@@ -301,12 +349,12 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
   plan.anchor = find_highest_anchor(record, reports);
   plan.last_sequence = get_last_sealed_sequence(record);
   if (const proto::Fragment* open = find_open_fragment(record)) {
-    const std::optional<Sequence> end =
-        find_open_fragment_end(*open, std::max(plan.last_sequence, plan.trim_sequence), reports);
+    const Sequence committed = std::max(known_committed, find_committed_sequence(*open, reports));
+    const std::optional<Sequence> end = find_open_fragment_end(
+        *open, std::max(plan.last_sequence, plan.trim_sequence), committed, reports);
     if (!end) {
       return make_refusal(record, *open, reports);
     }
-    const Sequence committed = std::max(known_committed, find_committed_sequence(*open, reports));
     if (*end < committed) {
       return make_rollback_refusal(record, *end, committed);
     }
@@ -315,6 +363,9 @@ Result<RecoveryPlan> plan_recovery(const proto::VolumeRecord& record, const Copy
       const CopyReport* report = find_same_device_report(reports, copy);
       return report != nullptr && report->body.incarnation() == copy.incarnation();
     });
+    if (plan.may_be_rolled_back && !may_drop_record(*open, *end + 1, reports)) {
+      return make_corruption_refusal(record, *end);
+    }
     plan.earliest_seal_time = find_lease_end(*open, reports);
   }
   plan.trim_sequence = std::min(plan.trim_sequence, plan.last_sequence);

@@ -56,6 +56,26 @@ TEST_F(RecoveryPlanTest, LiveMirrorAloneSealsAtFirstGapAfterLeaseExpiry) {
   EXPECT_EQ(create_plan()->earliest_seal_time, TimePoint(milliseconds(700)));
 }
 
+TEST_F(RecoveryPlanTest, CorruptLastRecordIsDroppedOnlyIfACopyProvesItAbsent) {
+  add_report("owner", kRestartedProcess, {{1, 9}}).mutable_fragments(0)->add_damaged(9);
+  proto::CopyReport& mirror = add_report("mirror", kRestartedProcess, {{1, 8}});
+  EXPECT_EQ(create_plan()->last_sequence, Sequence{8});
+  mirror.add_incomplete_incarnations(kSameProcess);
+  EXPECT_EQ(create_plan().get_status().get_code(), ErrorCode::kRefused);
+  mirror.mutable_fragments(0)->mutable_ranges(0)->set_last(9);
+  mirror.mutable_fragments(0)->add_damaged(9);
+  EXPECT_EQ(create_plan()->last_sequence, Sequence{9});
+}
+
+TEST_F(RecoveryPlanTest, CorruptHeadersRefuseOnlyIfBothAreOfTheFragmentsProcesses) {
+  add_report("owner", kRestartedProcess, {{1, 9}}).add_incomplete_incarnations(kSameProcess);
+  proto::CopyReport& mirror = add_report("mirror", kRestartedProcess, {{1, 9}});
+  mirror.add_incomplete_incarnations(kSameProcess - 1);
+  EXPECT_EQ(create_plan()->last_sequence, Sequence{9});
+  mirror.add_incomplete_incarnations(kSameProcess);
+  EXPECT_EQ(create_plan().get_status().get_code(), ErrorCode::kRefused);
+}
+
 TEST_F(RecoveryPlanTest, AnswerFromOwnerEndsLeaseAtOnce) {
   add_report("owner", kRestartedProcess, {{1, 3}});
   add_report("mirror", kSameProcess, {{1, 9}});

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/witness_host.h"
 #include "simulation/scripted_fixture.h"
-#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -54,14 +54,35 @@ TEST_F(LogCorruptionTest, CorruptLastRecordFailsItsReadsUntilItIsOverwritten) {
   ASSERT_OK(wait_for_full_health());
 }
 
-// The devices equal those after a power loss that tore the record on both.
 TEST_F(LogCorruptionTest, CorruptRecordWithoutCommitMarkIsNotServedStale) {
   start_cluster();
   ASSERT_OK(write_block(*owner, 0, kMarkedValue));
   corrupt_marked_record(Page::kData);
   restart_both_hosts();
-  expect_at_most("stale_read_count", get_read_error(0) == ErrorCode::kOk ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
+  EXPECT_NE(get_read_error(0), ErrorCode::kOk);
+}
+
+TEST_F(LogCorruptionTest, CorruptRecordIsDetectedWithoutAWitness) {
+  options.host_count = 2;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 1, 1));
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  corrupt_marked_record(Page::kData);
+  restart_both_hosts();
+  EXPECT_EQ(get_read_error(0), ErrorCode::kCorruption);
+  EXPECT_EQ(read_block(*owner, 1), 1);
+}
+
+TEST_F(LogCorruptionTest, CorruptBatchHeaderIsDetectedWithoutAWitness) {
+  options.host_count = 2;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  corrupt_marked_record(Page::kBatchHeader);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_both_hosts();
+    ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  }
+  EXPECT_THAT(read_record().refusal(), testing::HasSubstr("batch header that is corrupt"));
 }
 
 TEST_F(LogCorruptionTest, CorruptMiddleRecordKeepsLaterWrites) {
@@ -102,6 +123,7 @@ class JointRollbackTest : public LogCorruptionTest {
   // The snapshots hold a record that is overwritten afterwards.
   void start_and_overwrite_after_snapshots() {
     start_cluster();
+    witness = &cluster->get_node(get_witness_host(read_record().fragments(0)));
     ASSERT_OK(write_block(*owner, 0, 1));
     for (SimulatedNode* host : {owner, mirror}) {
       snapshots[host->name] = host->devices.front()->take_snapshot();
@@ -111,6 +133,9 @@ class JointRollbackTest : public LogCorruptionTest {
 
   // A restarted manager has forgotten the high-water marks that it had not stored.
   void roll_back_both_hosts(bool should_restart_managers) {
+    if (should_lose_witness) {
+      cluster->wipe_node(*witness);
+    }
     for (SimulatedNode* node : cluster->list_nodes()) {
       if (snapshots.contains(node->name)) {
         cluster->crash_node(*node, CrashMode::kPowerLoss);
@@ -131,6 +156,8 @@ class JointRollbackTest : public LogCorruptionTest {
   }
 
   std::map<std::string, SimulatedDevice::Snapshot> snapshots;
+  SimulatedNode* witness = nullptr;
+  bool should_lose_witness = true;  // It would hide the absence of the other evidence.
 };
 
 TEST_F(JointRollbackTest, DataOfDestageCommandIsServed) {
@@ -273,13 +300,44 @@ TEST_F(JointRollbackTest, CurrentDeviceThatReturnsWhileStorageIsSilentKeepsItsRe
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
-// The remaining state equals that after a power loss at the time of the snapshots.
-TEST_F(JointRollbackTest, WriteWithoutAnyWitnessIsNotServedStale) {
+// Only the fragment's witness knows of the second write, once one message has arrived.
+TEST_F(JointRollbackTest, WriteThatOnlyTheWitnessSawIsNotServedStale) {
+  should_lose_witness = false;
   start_and_overwrite_after_snapshots();
+  simulator->run_for(1ms);
   roll_back_both_hosts(/*should_restart_managers=*/true);
   const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_FALSE(value.is_ok() && *value != 2);
+}
+
+TEST_F(JointRollbackTest, WitnessKeepsCoalescedCommitsThroughItsPowerLoss) {
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(write_block(*owner, 1, count));
+  }
+  simulator->run_for(25ms);
+  cluster->crash_node(*witness, CrashMode::kDiscardUnsyncedWrites);
+  for (SimulatedNode* host : {owner, mirror}) {
+    cluster->crash_node(*host, CrashMode::kPowerLoss);
+  }
+  cluster->start_node(*witness);
+  simulator->run_for(200ms);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  EXPECT_THAT(read_record().refusal(), testing::HasSubstr("committed_sequence=102"));
+}
+
+TEST_F(JointRollbackTest, SilentWitnessStopsNeitherWritesNorRecovery) {
+  start_cluster();
+  cluster->get_fabric().set_isolated(get_witness_host(read_record().fragments(0)), true);
+  const Duration start_time = simulator->get_elapsed_time();
+  for (int count = 1; count <= 10; ++count) {
+    ASSERT_OK(write_block(*owner, 0, count));
+  }
+  EXPECT_LT(simulator->get_elapsed_time() - start_time, 50ms);
+  restart_both_hosts();
+  EXPECT_EQ(read_block(*owner, 0), 10);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "log/log_format.h"
+#include "log/batch_header.h"
 #include "metadata/lease_transitions.h"
 #include "simulation/fault_injector.h"
 #include "simulation/volume_records.h"
@@ -41,8 +41,7 @@ std::vector<LogEntry> list_log_entries(const SimulatedDevice& device) {
 bool has_intact_data(const SimulatedDevice& device, const log_internal::RecordSlot& slot) {
   return slot.type == EntryType::kData &&
          log_internal::verify_digest(
-             device.get_contents(slot.page * kBlockSize, slot.block_count * kBlockSize),
-             slot.digest);
+             device.get_contents(slot.page * kBlockSize, slot.block_count * kBlockSize), slot);
 }
 
 // Corrupts the records that a commit mark covers and whose sequence is a multiple of `stride`.
@@ -50,9 +49,9 @@ void corrupt_committed_records(SimulatedDevice& device, std::uint64_t stride) {
   const std::vector<LogEntry> entries = list_log_entries(device);
   std::map<std::pair<VolumeId, Epoch>, Sequence> marks;
   for (const LogEntry& entry : entries) {
-    if (entry.slot.type == EntryType::kTrim) {
+    if (entry.slot.type == EntryType::kCommitMark) {
       Sequence& mark = marks[{entry.key.volume_id, entry.key.epoch}];
-      mark = std::max(mark, extract_commit_mark(entry).sequence);
+      mark = std::max(mark, entry.key.sequence);
     }
   }
   for (const auto& [key, slot] : entries) {

@@ -37,15 +37,12 @@ TEST_P(RandomScenarioTest, SeedRepeatsItsEventsExactly) {
   }
 }
 
-// journal/bug-bad-sectors-fail-cache.md. Another schedule may not reach the bug.
+// journal/bug-bad-sectors-fail-cache.md. Another schedule may not reach the bug, so
+// HungReadTest.UnreadableCheckpointsAreRewritten has its cause.
 TEST(DamagedCacheTest, HealthRecoversWithoutARestart) {
   spdlog::set_level(spdlog::level::off);
   const Status status = run_random_scenario(/*seed=*/2165791).status;
-  if (!status.is_ok()) {
-    ASSERT_THAT(status.get_message(), testing::HasSubstr("the device completed no read"));
-  }
-  expect_at_most("bad_sectors_fail_cache", status.is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
+  EXPECT_TRUE(status.is_ok()) << status.get_message();
 }
 
 TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {

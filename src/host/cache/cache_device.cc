@@ -37,8 +37,10 @@ std::uint64_t get_min_limit(std::uint64_t size_bytes) {
 }  // namespace
 
 Future<std::unique_ptr<CacheDevice>> CacheDevice::open_device(
-    EventLoop& loop, Device& device, const std::function<void()>& on_recovery) {
-  const WriteLogOptions options{.initial_limit_bytes = get_min_limit(device.get_size_bytes())};
+    EventLoop& loop, Device& device, const std::function<void()>& on_recovery,
+    std::uint64_t incarnation) {
+  const WriteLogOptions options{.initial_limit_bytes = get_min_limit(device.get_size_bytes()),
+                                .writer_id = incarnation};
   auto startup_device = std::make_unique<StartupDevice>(loop, device, on_recovery);
   Result<std::unique_ptr<WriteLog>> log = co_await open_write_log(loop, *startup_device, options);
   if (!startup_device->get_failure().is_ok()) {
@@ -76,6 +78,8 @@ Future<> CacheDevice::load_read_cache() {
   if (!status.is_ok()) {
     spdlog::warn("the saved read cache is not fully loaded: {}", status);
   }
+  // The saved cache may reach below the log's limit, and must leave before either is used.
+  co_await read_cache_->set_start_offset(limit_bytes_);
 }
 
 Future<> CacheDevice::save_read_cache() {
@@ -128,7 +132,6 @@ Future<> CacheDevice::reserve_space(std::uint64_t cost_bytes) {
 
 Future<> CacheDevice::move_boundary_continuously() {
   WriteLog& log = **log_;
-  co_await read_cache_->set_start_offset(limit_bytes_);
   std::array<std::uint64_t, kPeakCount> peaks{};
   while (true) {
     if (const std::uint64_t limit = compute_limit(peak_cost_bytes_); limit > limit_bytes_) {

@@ -20,7 +20,8 @@ class CacheDevice {
   // A device that hangs or cannot be read gives an object whose log is an error and whose cache is
   // empty.
   static Future<std::unique_ptr<CacheDevice>> open_device(
-      EventLoop& loop, Device& device, const std::function<void()>& on_recovery = {});
+      EventLoop& loop, Device& device, const std::function<void()>& on_recovery = {},
+      std::uint64_t incarnation = 0);
 
   CacheDevice(EventLoop& loop, std::unique_ptr<StartupDevice> device,
               Result<std::unique_ptr<WriteLog>> log);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cache/model_backend.h"
 #include "simulation/simulated_device.h"
 #include "simulation/simulator.h"
 
@@ -41,6 +42,39 @@ TEST_F(CacheBoundaryTest, RepeatedBurstsKeepTheLimit) {
     EXPECT_EQ(cache->get_log_limit_bytes(), raised_limit);
     reserve_burst();
   }
+}
+
+// The erasure of the saved index is lost, and the log then grows into that cache's space.
+TEST_F(CacheBoundaryTest, OutdatedSavedCacheLeavesTheLogBeforeTheDeviceIsOpen) {
+  const auto restart = [&] {
+    cache.reset();
+    device.crash(CrashMode::kProcessKill);
+    cache = simulator.run_until_ready(CacheDevice::open_device(loop, device));
+  };
+  ModelVolume volume{.id = 1};
+  ReadStatistics statistics;
+  auto view = cache->get_read_cache().wrap_volume(std::make_unique<ModelBackend>(loop, volume),
+                                                  kGiB, statistics);
+  ASSERT_TRUE(simulator.run_until_ready(view->read({0, 1})).is_ok());
+  simulator.run_for(seconds(1));
+  view->keep_blocks({.object_id = 1}, {});
+  view.reset();
+  simulator.run_until_ready(cache->save_read_cache());
+  const Buffer root_page = device.get_contents(kDeviceBytes - kBlockSize, kBlockSize);
+  restart();
+  reserve_burst();
+  const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(64 * kBlockSize));
+  for (std::uint64_t sequence = 1; sequence <= 400; ++sequence) {
+    const Record record{{VolumeId{1}, Epoch{1}, Sequence{sequence}}, {{0, 64}}, data};
+    ASSERT_TRUE(simulator.run_until_ready((*cache->get_log())->append(record)).is_ok());
+  }
+  ASSERT_TRUE(simulator
+                  .run_until_ready(
+                      device.write(kDeviceBytes - kBlockSize, {root_page}, Durability::kSynced))
+                  .is_ok());
+  restart();
+  ASSERT_GT(cache->get_log_limit_bytes(), kDeviceBytes / 3);
+  EXPECT_TRUE(cache->get_read_cache().set_start_offset(cache->get_log_limit_bytes()).is_ready());
 }
 
 TEST(CacheDeviceTest, HungDeviceOpensWithoutLogAndSlowDeviceWithIt) {

@@ -8,6 +8,7 @@
 #include "host/recovery/backend_evidence.h"
 #include "host/recovery/tail_replication.h"
 #include "metadata/lease_transitions.h"
+#include "mirror/commit_witness.h"
 #include "mirror/recovery_plan.h"
 
 namespace twinblk {
@@ -330,7 +331,12 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
-    const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
+    Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
+    if (plan.is_ok() && plan->may_be_rolled_back) {
+      const Sequence witnessed = co_await query_witness(scope.copies, *find_open_fragment(record));
+      known_committed = std::max(known_committed, witnessed);
+      plan = plan_recovery(record, reports, known_committed);
+    }
     scope.metadata.raise_root_anchor(find_highest_anchor(record, reports));
     const Status availability =
         plan.is_ok() && acquisition ? acquisition->get_refusal() : plan.get_status();

@@ -48,7 +48,8 @@ void CommitQueue::remove_superseded_blocks() {
     later_ranges = merge_ranges(std::move(later_ranges));
     if ((parts.size() == 1 && parts.front() == range) ||
         (parts.size() > 1 &&
-         queued.size() + entries_.size() + parts.size() > kMaxUncommittedRecords)) {
+         queued.size() + entries_.size() + blocked_record_count_ + parts.size() >
+             kMaxUncommittedRecords)) {
       entries_.push_front(std::move(entry));
       continue;
     }

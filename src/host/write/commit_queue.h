@@ -66,15 +66,19 @@ class CommitQueue {
   void notify_progress() { progress_.notify_all(); }
   Future<> wait_for_progress() { return progress_.wait(); }
 
- private:
+  // The admitted pieces that will be pushed later. They count towards kMaxUncommittedRecords.
+  void set_blocked_record_count(std::size_t record_count) { blocked_record_count_ = record_count; }
+  // Requires that there is no writer. set_writer() calls it.
   void remove_superseded_blocks();
 
+ private:
   VolumeAdmission& admission_;
   Entries entries_;
   // Without data. They complete when all records that were sent again have committed.
   std::vector<Entry> superseded_;
   std::uint64_t cost_bytes_ = 0;
   std::size_t resent_count_ = 0;
+  std::size_t blocked_record_count_ = 0;
   FragmentWriter* writer_ = nullptr;
   Condition progress_;
 };

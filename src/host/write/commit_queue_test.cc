@@ -21,5 +21,23 @@ TEST(CommitQueueTest, OnlyGuestRecordsRemainForTheNextWriter) {
   EXPECT_EQ(queue.get_data_bytes(), kBlockSize);
 }
 
+TEST(CommitQueueTest, SplitForAResendLeavesRoomForBlockedPieces) {
+  constexpr std::size_t kBlockedCount = 100;
+  Simulator simulator;
+  SimulatedEventLoop loop{simulator};
+  VolumeAdmission admission{loop};
+  CommitQueue queue{admission};
+  queue.push_record({.header = {{0, kMaxRecordZeroBlocks}, true}}, {}, loop.get_time());
+  for (std::uint64_t block = 1; block < kMaxUncommittedRecords - 2; block += 2) {
+    queue.push_record({.header = {{block, 1}, true}}, {}, loop.get_time());
+  }
+  queue.set_blocked_record_count(kBlockedCount);
+  queue.remove_superseded_blocks();
+  EXPECT_LE(queue.get_record_count() + kBlockedCount, kMaxUncommittedRecords);
+  queue.set_blocked_record_count(0);
+  queue.remove_superseded_blocks();
+  EXPECT_EQ(queue.get_record_count(), kMaxUncommittedRecords - 1);
+}
+
 }  // namespace
 }  // namespace twinblk

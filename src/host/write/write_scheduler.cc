@@ -371,6 +371,7 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   const RecordHeader header{piece.get_blocks(), piece.data.is_empty()};
   const auto position = blocked_ranges_.insert(blocked_ranges_.end(),
                                                {.range = header.range, .origin = piece.origin});
+  commit_queue_.set_blocked_record_count(blocked_ranges_.size());
   blocked_cost_bytes_ += header.get_cost_bytes();
   const std::uint64_t initial_failure_count = failure_count_;
   Status status;
@@ -405,6 +406,7 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   piece.is_abandoned = position->is_cancelled;
   position->unblocked.notify_all();
   blocked_ranges_.erase(position);
+  commit_queue_.set_blocked_record_count(blocked_ranges_.size());
   blocked_cost_bytes_ -= header.get_cost_bytes();
   if (status.is_ok()) {
     submit_piece(piece, std::move(data), ticket, loop_.get_time());

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "log/log_format.h"
+#include "log/batch_header.h"
 #include "log/write_log.h"
 #include "simulation/simulated_device.h"
 #include "simulation/simulator.h"
@@ -59,6 +59,7 @@ class InterceptingDevice final : public Device {
   explicit InterceptingDevice(SimulatedDevice& device) : device_(device) {}
 
   std::uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
+  bool has_atomic_sectors() const override { return is_sector_atomic; }
   Future<Status> sync() override {
     return is_sync_dropped ? Future<Status>::make_ready() : device_.sync();
   }
@@ -87,6 +88,7 @@ class InterceptingDevice final : public Device {
   std::set<std::uint64_t> hung_pages;  // A read of one waits for `reads_released`.
   Condition reads_released;
   bool is_sync_dropped = false;
+  bool is_sector_atomic = true;
 
  private:
   Future<Result<Buffer>> read_after_release(std::uint64_t offset, std::uint64_t size_bytes) {
@@ -110,6 +112,8 @@ struct LogHarness {
         simulator.run_until_ready(open_write_log(loop, interceptor, options));
     RETURN_IF_ERROR(opened);
     log = *std::move(opened);
+    // The first segments are stamped in the background.
+    simulator.run_for(40 * device.get_options().max_latency);
     return {};
   }
   void crash(CrashMode mode = CrashMode::kDiscardUnsyncedWrites) {

@@ -205,10 +205,10 @@ class LogModel {
         frame.is_ok()) {
       const SegmentIdentity identity{frame->header.format_id, frame->header.generation, 0,
                                      1U << 30};
-      const Result<EntryList> header =
+      const Result<BatchHeader> header =
           decode_batch_header(bytes.get_bytes(), identity, frame->header.page);
       for (const LogEntry& entry : header->entries) {
-        if (entry.slot.type != EntryType::kTrim) {
+        if (entry.slot.is_record()) {
           records_.at(to_tuple(entry.key)).is_corrupted = true;
         }
       }
@@ -273,6 +273,9 @@ class LogModel {
       harness_.crash(random_.choose_element(kModes));
     }
     RETURN_IF_ERROR(harness_.open_log());
+    if (!has_corruption_ && !get_log().list_incomplete_writers().empty()) {
+      return make_error(ErrorCode::kInternal, "replay took a crash for a corrupt batch header");
+    }
     limit_bytes_ = std::max(limit_bytes_, get_log().get_used_end());
     get_log().set_space_limit(limit_bytes_);
     if (format_id_ != 0 && get_log().get_format_id() != format_id_) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/lease_transitions.h"
+#include "metadata/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -59,7 +60,7 @@ Future<Result<proto::VolumeView>> RecordStore::read_view(std::uint64_t volume_id
                                                          std::set<std::string> extra_hosts) {
   Result<proto::VolumeRecord> volume = co_await read_volume(volume_id);
   CO_RETURN_IF_ERROR(volume);
-  std::set<std::string> hosts = list_volume_hosts(*volume);
+  std::set<std::string> hosts = list_contacted_hosts(*volume);
   hosts.merge(extra_hosts);
   std::vector<Future<Result<proto::NodeRecord>>> node_reads;
   node_reads.reserve(hosts.size());
