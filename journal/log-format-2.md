@@ -30,7 +30,6 @@ A corrupt header hides whose records it had. The checkpoint therefore names the 
 | Version 2 | 3,576, 3,496, 3,395 | 7,331, 7,471, 7,752 |
 
 That includes the second write of the header page, which only a mapping needs. The parts were not measured separately.
-STAMP_TEXT
 
 ## What failed
 
