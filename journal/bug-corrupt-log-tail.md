@@ -17,8 +17,9 @@ value of the sector is one that no power loss produces, because sectors are atom
 One rule was tried then: a record with a header and bad data on both copies fails its reads. Within 1,500 random seeds, a power loss of
 the whole cluster made a block unreadable that had no corruption, so it was not kept.
 
-[Format 2](log-format-2.md) stores a fingerprint of each sector's earlier contents, which closes the case. What remains is the lost write,
-a [joint rollback](bug-joint-log-rollback.md).
+[Format 2](log-format-2.md) stores a fingerprint of each sector's earlier contents, which closes most of the case. Two parts remain. One is the lost write,
+a [joint rollback](bug-joint-log-rollback.md). The other is a corrupt header after a batch that was never written, whose position replay does not know.
+That is not impossible to fix, and `CorruptHeaderAfterAnUnwrittenBatchIsReported` is an expected failure.
 
 ## Test
 

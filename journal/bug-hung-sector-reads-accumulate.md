@@ -15,5 +15,5 @@ That left up to 10 pending reads in 30 reuses, down from 25, against a target of
 would have kept the log from shrinking, and the relocator would have waited for it without end. A log that would otherwise fail its appends
 does reuse it, because compaction may have spent the reserve on that very segment (I12). The first fix bounds the reads in that case.
 
-**Test.** `HungReadTest.SegmentIsReusedOnlyAfterItsHungReadEnds` allows one failed read in 1,000 records. It replaces `ReuseOfHungSectorLeavesFewReadsPending`,
-which needed 30 reuses. `SuccessiveRecordsOnOneSectorAreOneLocation` now fills the log to get its reuse. The script was not run again.
+**Test.** `HungReadTest.SegmentIsReusedOnlyAfterItsHungReadEnds` allows one failed read in 1,000 records. `ReuseOfHungSectorLeavesFewReadsPending`
+and `SuccessiveRecordsOnOneSectorAreOneLocation` now fill the log to get their reuses. The former has exactly its limit of 4 with that workload; in a full log the bound is still only logarithmic. The script was not run again.

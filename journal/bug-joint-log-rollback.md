@@ -51,6 +51,7 @@ the committed sequence without waiting, and it stores a commit mark in its own l
 | Recovery waits 0.5 s | It waits for the answer | The loss of a third machine must not stop a volume whose two copies are intact |
 
 So a witness that starts more than 0.5 s after the recovery is not heard, a lost one is replaced only with the next fragment, and two hosts have none.
+That is a choice of availability and no impossibility, so `WriteThatOnlyALateWitnessSawIsNotServedStale` is an expected failure.
 Its answer becomes a commit mark on the recovering host, so a refusal does not end when the witness goes down.
 
 ## What remains

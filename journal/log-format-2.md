@@ -31,6 +31,10 @@ A corrupt header hides whose records it had. The checkpoint therefore names the 
 
 That includes the second write of the header page, which only a mapping needs. The parts were not measured separately.
 
+`log_benchmark` on a new file, where nearly every segment is stamped, ran once for each version while tests saturated the same CPUs.
+A record of 256 KiB took 96 µs of CPU time before and 164 µs after, and one of 4 KiB at depth 1,024 took 2.2 and 3.2 µs.
+At 70,000 records a second the p50 was 7 µs before and 30 ms after. The first use of a log needs a measurement on an idle machine.
+
 ## What failed
 
 - **Completing batches in order.** A torn batch would then end the acknowledged records, even if a later header is corrupt. But one hung write

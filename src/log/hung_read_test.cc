@@ -110,6 +110,33 @@ TEST_F(HungReadTest, SegmentIsReusedOnlyAfterItsHungReadEnds) {
   EXPECT_EQ(failure_count, 2);
 }
 
+// Only a full log reuses the segment.
+TEST_F(HungReadTest, ReuseOfHungSectorLeavesFewReadsPending) {
+  interceptor.hung_pages = {find_data_page(make_key(1, 2)) + kBlockCount / 2};
+  ASSERT_TRUE(is_ok(trim_volume(1, 20)));
+  int failure_count = 0;
+  const std::uint64_t initial_count = get_probe_count("log.hung_read_abandoned");
+  std::minstd_rand random(1);
+  for (std::uint64_t sequence = 1; failure_count < 30; ++sequence) {
+    ASSERT_LT(sequence, 20000U) << failure_count;
+    const std::uint64_t block_count = 1 + random() % kBlockCount;
+    // It waits if a record that must be relocated is on the hung sector.
+    Future<Status> append = log->append(make_record(make_key(2, sequence), block_count));
+    if (!simulator.run_until([&] { return append.is_ready(); }, 1s) ||
+        !append.get_value().is_ok()) {
+      ASSERT_TRUE(is_ok(trim_volume(2, sequence - 1)));
+      ASSERT_TRUE(is_ok(append_record(make_key(2, sequence), block_count)));
+    }
+    if (!verify_record(make_key(2, sequence), block_count).is_ok()) {
+      ++failure_count;
+      // A relocation would wait for the record's repair.
+      ASSERT_TRUE(is_ok(trim_volume(2, sequence)));
+    }
+  }
+  const std::uint64_t hung_count = get_probe_count("log.hung_read_abandoned") - initial_count;
+  EXPECT_LE(hung_count, 4U);
+}
+
 TEST_F(HungReadTest, UnreadableCheckpointsAreRewritten) {
   simulator.run_for(1s);
   for (const std::uint64_t page :

@@ -244,7 +244,7 @@ Buffer encode_checkpoint(const Checkpoint& checkpoint, std::uint64_t page) {
   body.write_uint64(checkpoint.writer_id);
   std::vector<TrimPoint> trim_points = checkpoint.trim_points;
   const std::size_t anchor_count =
-      std::ranges::stable_partition(trim_points, std::not_fn(&TrimPoint::has_anchor)).size();
+      std::ranges::partition(trim_points, std::not_fn(&TrimPoint::has_anchor)).size();
   for (const std::size_t count :
        {checkpoint.incomplete_writer_ids.size(), checkpoint.segments.size(),
         trim_points.size() - anchor_count, anchor_count}) {

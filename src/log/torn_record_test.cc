@@ -2,6 +2,7 @@
 
 #include "log/testing/assertions.h"
 #include "log/testing/log_harness.h"
+#include "targets/target_check.h"
 
 namespace twinblk::log_internal {
 namespace {
@@ -120,6 +121,15 @@ INSTANTIATE_TEST_SUITE_P(NewAndReusedSpace, TornRecordTest, testing::Values(0, 3
 class StampingTest : public testing::Test, protected LogHarness {
  protected:
   void SetUp() override { ASSERT_TRUE(is_ok(open_log())); }
+
+  void append_behind_pending_batch() {
+    device.get_options() = {.sync_latency = std::chrono::seconds(1)};
+    const Future<Status> first = log->append(make_record(make_key(1, 1)));
+    simulator.run_for(std::chrono::milliseconds(1));
+    device.get_options().sync_latency = {};
+    ASSERT_TRUE(is_ok(append_record(make_key(2, 1))));
+    ASSERT_FALSE(first.is_ready());
+  }
 };
 
 TEST_F(StampingTest, ReusedSegmentsAreNotStampedAgain) {
@@ -145,16 +155,19 @@ TEST_F(StampingTest, SpaceThatReturnsFromTheReadCacheIsNoCorruption) {
 }
 
 TEST_F(StampingTest, CorruptRecordAfterAnUnwrittenBatchIsDamaged) {
-  device.get_options() = {.sync_latency = std::chrono::seconds(1)};
-  const Future<Status> first = log->append(make_record(make_key(1, 1)));
-  simulator.run_for(std::chrono::milliseconds(1));
-  device.get_options().sync_latency = {};
-  ASSERT_TRUE(is_ok(append_record(make_key(2, 1))));
-  ASSERT_FALSE(first.is_ready());
+  append_behind_pending_batch();
   corrupt_page(find_data_page(make_key(2, 1)));
   ASSERT_TRUE(is_ok(restart()));
   EXPECT_FALSE(log->find_header(make_key(1, 1)));
   EXPECT_TRUE(log->is_damaged(make_key(2, 1)));
+}
+
+TEST_F(StampingTest, CorruptHeaderAfterAnUnwrittenBatchIsReported) {
+  append_behind_pending_batch();
+  corrupt_page(find_data_page(make_key(2, 1)) - 1);
+  ASSERT_TRUE(is_ok(restart()));
+  expect_at_most("unreported_header_count", log->list_incomplete_writers().empty() ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

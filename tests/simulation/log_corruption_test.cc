@@ -6,6 +6,7 @@
 
 #include "metadata/witness_host.h"
 #include "simulation/scripted_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -308,6 +309,18 @@ TEST_F(JointRollbackTest, WriteThatOnlyTheWitnessSawIsNotServedStale) {
   roll_back_both_hosts(/*should_restart_managers=*/true);
   const Result<int> value = run_operation(get_guest(*owner).read_block(0));
   EXPECT_FALSE(value.is_ok() && *value != 2);
+}
+
+// Recovery cannot tell a late witness from a lost one, and waits for neither.
+TEST_F(JointRollbackTest, WriteThatOnlyALateWitnessSawIsNotServedStale) {
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1ms);
+  cluster->get_fabric().set_isolated(witness->name, true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(JointRollbackTest, WitnessKeepsCoalescedCommitsThroughItsPowerLoss) {
