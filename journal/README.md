@@ -40,6 +40,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [short-log-path](short-log-path.md) | The write log's and the frontends' cost for each request |
 | [background-work](background-work.md) | Slices and CPU time of reads, the read cache and destage |
 | [write-log](write-log.md) | Trim points, checksums and the index of the log |
+| [log-format-2](log-format-2.md) | Telling torn from corrupt records, packed headers, anchors and key ids |
 | [block-checksum](block-checksum.md) | Why guest data has a hash and not a CRC |
 | [log-segment-sharing](log-segment-sharing.md) | Shared against per-volume log segments |
 | [commit-pipeline](commit-pipeline.md) | Commits in flight, the sync method and latency on a disk |
