@@ -287,6 +287,7 @@ Future<Status> ReplicaQuorum::poll_write_quorum(bool needs_sync) {
     Result<KeyValue> current_entry = co_await read_keepers_entry(context_.store, revision);
     CO_RETURN_IF_ERROR(current_entry);
     const bool has_changed = current_entry->revision != entry.revision;
+    lacks_write_quorum_ = !poll.has_updating_write_quorum() && !has_quorum;
     if (has_quorum && !has_changed) {
       co_return Status();
     }
@@ -305,6 +306,10 @@ Future<Status> ReplicaQuorum::poll_write_quorum(bool needs_sync) {
       co_await context_.loop.sleep_for(kPollInterval);
     }
   }
+}
+
+Future<Status> ReplicaQuorum::check_write_quorum() {
+  return lacks_write_quorum_ ? quorum_check_.request_read() : Future<Status>::make_ready();
 }
 
 Future<Status> ReplicaQuorum::check_recent_term() {

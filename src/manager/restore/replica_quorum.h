@@ -33,8 +33,9 @@ class ReplicaQuorum {
   Future<Status> check_recent_term();
   // These two surround the commit that opens a fragment (I1). They wait for a write quorum and no
   // further keeper, and fail with kUnavailable, naming the others, if there is none. The first
-  // checks only the keepers' positions, and the second makes them sync the latest revision.
-  Future<Status> check_write_quorum() { return quorum_check_.request_read(); }
+  // checks the keepers' positions if the last poll had no quorum, and the second makes them sync
+  // the latest revision.
+  Future<Status> check_write_quorum();
   Future<Status> sync_write_quorum() { return quorum_sync_.request_read(); }
   // Describes each keeper that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
@@ -56,6 +57,7 @@ class ReplicaQuorum {
   CoalescedRead round_{[this] { return run_round(); }};
   std::uint64_t polled_term_id_ = 0;  // Of the latest complete poll_positions().
   CoalescedRead position_poll_{[this] { return poll_positions(); }};
+  bool lacks_write_quorum_ = false;  // In the latest poll_write_quorum().
   CoalescedRead quorum_check_{[this] { return poll_write_quorum(/*needs_sync=*/false); }};
   CoalescedRead quorum_sync_{[this] { return poll_write_quorum(/*needs_sync=*/true); }};
 };
