@@ -14,7 +14,7 @@ import re
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
@@ -41,7 +41,7 @@ class CostMeter:
         self.figures: Figures = {}
 
     def read_totals(self) -> dict[str, float]:
-        totals: dict[str, float] = Counter()
+        totals: dict[str, float] = defaultdict(float)
         for path in self.counter_paths:
             counters = read_device_counters(path)
             totals["device_operations"] += counters["reads"] + counters["writes"]
@@ -63,10 +63,10 @@ class CostMeter:
         run_phase()
         self.volume.destage()
         duration_seconds = time.monotonic() - start_time
-        self.record_figures(name, {
-            "mb_per_second": round(size_bytes / 1e6 / duration_seconds),
-            **{key: round((value - initial[key]) * BLOCK_BYTES / size_bytes, 2)
-               for key, value in self.read_totals().items()}})
+        figures = {key: round((value - initial[key]) * BLOCK_BYTES / size_bytes, 2)
+                   for key, value in self.read_totals().items()}
+        figures["mb_per_second"] = round(size_bytes / 1e6 / duration_seconds)
+        self.record_figures(name, figures)
 
     def get_allocated_bytes(self) -> int:
         return sum(self.cluster.get_storage_figures("allocated_bytes").values())
@@ -88,7 +88,8 @@ def measure_costs(meter: CostMeter, arguments: argparse.Namespace) -> None:
     empty_bytes = meter.get_allocated_bytes()
 
     def record_space(name: str) -> None:
-        meter.record_figures(name, round((meter.get_allocated_bytes() - empty_bytes) / size_bytes, 2))
+        raw_bytes = meter.get_allocated_bytes() - empty_bytes
+        meter.record_figures(name, round(raw_bytes / size_bytes, 2))
 
     meter.measure_phase("sequential_write", size_bytes,
                         lambda: meter.run_fio("--rw=write", "--bs=1M", "--iodepth=8"))
@@ -127,8 +128,8 @@ def main() -> None:
         contextlib.redirect_stdout(sys.stderr),
         LocalCluster(Path(directory) / "cluster") as cluster,
     ):
-        cluster.start("--storage-nodes", 11, "--racks", 6, "--storage-shards", 1, "--host-shards", 1,
-                      "--storage-size", f"{2 * arguments.size_mib}MiB",
+        cluster.start("--storage-nodes", 11, "--racks", 6, "--storage-shards", 1,
+                      "--host-shards", 1, "--storage-size", f"{2 * arguments.size_mib}MiB",
                       "--cache-size", f"{max(arguments.size_mib // 4, 256)}MiB",
                       *arguments.cluster_options.split())
         devices = [path for node in cluster.get_nodes("storage").values()

@@ -57,6 +57,12 @@ dirty. That commit then waited for ever, and so did the discards behind it.
 | Subtract the host's own writes from the last share | Stops a host for good during a long outage of the managers, although deletions free space |
 | Subtract what the drives' write responses show as used since the report | Chosen (`SpaceEstimate`). It sees other hosts' writes and deletions too, and needs no manager |
 
+A tester then reached the same state with 0.6 MB/s: a node died in a cluster that was 85% full, and repair took the
+free pages that admission had promised to 0.6 MiB of dirty data. Letting that data use a reserve would break the
+rule that destage never does, so repair now leaves a margin instead. The margin is a bound, not a proof: more
+admitted data than it holds, or a restart that forgets how much of its reserve repair has used, can still leave
+a commit without space.
+
 The write pacer admits one record into an empty log whatever the budget, so a budget of zero was no stop either.
 `admits_only_discards` is.
 

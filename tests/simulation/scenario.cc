@@ -10,6 +10,8 @@
 #include <set>
 #include <tuple>
 
+#include "base/probe.h"
+
 namespace twinblk {
 namespace {
 
@@ -166,6 +168,26 @@ void Scenario::replace_unusable_devices() {
   }
 }
 
+// A stripe server keeps running with a drive whose metadata is damaged beyond its copies. The
+// operator replaces the drives of the node that `status` names, if their damage was injected.
+void Scenario::replace_failed_drives() {
+  for (SimulatedNode* node : cluster_.list_nodes(NodeType::kStorage)) {
+    if (!node->has_corrupt_device) {
+      continue;
+    }
+    const std::string problems(
+        simulator_.run_until_ready(cluster_.wait_for_health("ok", kProgressTimeout)).get_message());
+    if (absl::StrContains(problems, node->name + " runs but has no registered shard") ||
+        (absl::StrContains(problems, "storage node " + node->name + " ") &&
+         (absl::StrContains(problems, "cannot be loaded") ||
+          absl::StrContains(problems, " has failed: ")))) {
+      COUNT_PROBE("fault.failed_drive_replaced");
+      cluster_.wipe_node(*node);
+      cluster_.start_node(*node);
+    }
+  }
+}
+
 Status Scenario::verify_recovery() {
   // I1: a write needs cache devices in two racks.
   std::set<std::string> intact_racks;
@@ -187,6 +209,9 @@ Status Scenario::verify_recovery() {
   }
   // With two intact racks, guests must not need the replacement; only health does.
   replace_unusable_devices();
+  if (cluster_.get_options().stripes) {
+    replace_failed_drives();
+  }
   RETURN_IF_ERROR(
       run_step("health after faults", cluster_.wait_for_health("ok", kProgressTimeout)));
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {

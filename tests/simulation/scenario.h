@@ -68,6 +68,7 @@ class Scenario {
 
  private:
   void replace_unusable_devices();
+  void replace_failed_drives();
   Status attach_elsewhere(VolumeWorkload& volume);
   Future<Status> wait_for_clean_check(VolumeWorkload& volume);
   Status read_whole_volume(VolumeWorkload& volume);

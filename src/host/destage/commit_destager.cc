@@ -17,7 +17,7 @@ namespace {
 constexpr std::uint64_t kCreditDivisor = 5;
 // Bounds a commit's memory, and what a crash makes the next holder write again.
 constexpr std::uint64_t kMaxSpanCostBytes = kGiB;
-constexpr std::uint64_t kMaxSpanRecordCount = 128 * 1024;
+constexpr std::uint64_t kMaxSpanRecordCount = 1 << 17;
 // Keeps the commits of a small budget from becoming smaller than one record.
 constexpr std::uint64_t kMinSpanCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMaxRoundBlockCount = 1024;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "stripe/types.h"
 
@@ -15,6 +16,7 @@ struct DriveSpace {
 
 // Divides a drive's free pages among the space classes (B8). Every class first uses the pages above
 // both reserves, and then only its own reserve. Freed pages refill the reserve of kReserved first.
+// Repair also leaves a margin of those pages, for the dirty data that hosts have already admitted.
 class SpacePolicy {
  public:
   // It holds several of the largest units even on a small drive.
@@ -25,17 +27,21 @@ class SpacePolicy {
     return std::max(total_count / 32, std::min(total_count / 16, 32 * kMiB / kBlockSize));
   }
 
+  static std::uint64_t count_destage_margin(std::uint64_t total_count) {
+    return count_repair_reserve(total_count);
+  }
+
   // The pages that a write of `space_class` may use.
   std::uint64_t count_usable_pages(SpaceClass space_class, DriveSpace space) const {
     const std::uint64_t repair_count =
         count_repair_reserve(space.total_count) - count_used_repair_pages(space);
     const std::uint64_t unreserved_count =
-        space.free_count - std::min(space.free_count, count_reserves(space));
+        subtract_count(space.free_count, count_commit_reserve(space.total_count) + repair_count);
     switch (space_class) {
       case SpaceClass::kReserved:
-        return space.free_count - std::min(space.free_count, repair_count);
+        return subtract_count(space.free_count, repair_count);
       case SpaceClass::kRepair:
-        return unreserved_count + std::min(space.free_count, repair_count);
+        return count_shared_pages(space) + std::min(space.free_count, repair_count);
       case SpaceClass::kDestage:
         break;
     }
@@ -49,25 +55,36 @@ class SpacePolicy {
       return false;
     }
     if (space_class == SpaceClass::kRepair) {
-      used_repair_count_ +=
-          page_count - std::min(page_count, count_usable_pages(SpaceClass::kDestage, space));
+      *used_repair_count_ += subtract_count(page_count, count_shared_pages(space));
     }
     return true;
   }
 
  private:
+  static std::uint64_t subtract_count(std::uint64_t count, std::uint64_t subtrahend) {
+    return count - std::min(count, subtrahend);
+  }
+
   static std::uint64_t count_reserves(DriveSpace space) {
     return count_commit_reserve(space.total_count) + count_repair_reserve(space.total_count);
   }
 
+  // The pages above both reserves and the margin.
+  static std::uint64_t count_shared_pages(DriveSpace space) {
+    return subtract_count(space.free_count,
+                          count_reserves(space) + count_destage_margin(space.total_count));
+  }
+
   std::uint64_t count_used_repair_pages(DriveSpace space) const {
-    const std::uint64_t missing_count =
-        count_reserves(space) - std::min(count_reserves(space), space.free_count);
-    return std::min({used_repair_count_, missing_count, count_repair_reserve(space.total_count)});
+    const std::uint64_t missing_count = subtract_count(count_reserves(space), space.free_count);
+    const std::uint64_t unfilled_count = subtract_count(
+        count_reserves(space) + count_destage_margin(space.total_count), space.free_count);
+    return std::min({used_repair_count_.value_or(missing_count), unfilled_count,
+                     count_repair_reserve(space.total_count)});
   }
 
   // It is not stored. After a start, repair counts as the first user of the missing pages.
-  std::uint64_t used_repair_count_ = UINT64_MAX;
+  std::optional<std::uint64_t> used_repair_count_;
 };
 
 }  // namespace twinblk::stripe
