@@ -42,8 +42,8 @@ class Device {
   }
   // Returns nothing if every block can be written.
   virtual std::optional<BackingSpace> get_backing_space() const { return std::nullopt; }
-  // If false, the end of the process can interrupt a write inside a sector. Its aligned 8-byte words
-  // remain atomic, and the first one of a write is stored before any other.
+  // If false, the end of the process can interrupt a write inside a sector. Its aligned 8-byte
+  // words remain atomic, and the first one of a write is stored before any other.
   virtual bool has_atomic_sectors() const { return true; }
 };
 

@@ -68,8 +68,7 @@ TEST_F(ClusterSweepTest, CheckpointDeletesOnlyStripesOfEarlierWriters) {
   const VolumeOptions options{kVolumeId, Epoch{2}, {}, create_map_memory(64 * kMiB)};
   const auto volume = *run(open_stripe_volume(host_->loop, *store, *root_register_, options));
   const Future<> anchoring = anchor_commits(*volume);
-  ASSERT_TRUE(run(volume->stage_extents(Sequence{1}, {Extent{{0, 1}, make_block('a')}}))
-                  .is_ok());
+  ASSERT_TRUE(run(volume->stage_extents(Sequence{1}, {Extent{{0, 1}, make_block('a')}})).is_ok());
   ASSERT_TRUE(run(volume->commit_extents(Sequence{1}, Sequence{1})).is_ok());
   ASSERT_TRUE(run(volume->collect_before_release()).is_ok());
   const StripeId successor_id = write_uncommitted_stripe(3);
