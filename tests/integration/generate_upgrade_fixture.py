@@ -26,7 +26,8 @@ from volume_state import has_only_owner_and_mirror, wait_for_report
 
 CLUSTER_OPTIONS = [
     "--hosts", 4, "--host-shards", 2, "--cache-size", "128MiB", "--storage-shards", 2,
-    "--storage-nodes", 3, "--storage-size", "256MiB", "--chunk-size", "1MiB", "--destage-delay", "1h",
+    "--storage-nodes", 3, "--storage-size", "256MiB", "--chunk-size", "1MiB",
+    "--destage-delay", "1h",
 ]
 # The test's nodes connect to the recorded addresses until their peers have registered new ones.
 # No local cluster listens on this loopback address, so those connections are refused.
