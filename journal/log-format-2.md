@@ -31,9 +31,16 @@ A corrupt header hides whose records it had. The checkpoint therefore names the 
 
 That includes the second write of the header page, which only a mapping needs. The parts were not measured separately.
 
-`log_benchmark` on a new file, where nearly every segment is stamped, ran once for each version while tests saturated the same CPUs.
-A record of 256 KiB took 96 µs of CPU time before and 164 µs after, and one of 4 KiB at depth 1,024 took 2.2 and 3.2 µs.
-At 70,000 records a second the p50 was 7 µs before and 30 ms after. The first use of a log needs a measurement on an idle machine.
+`log_benchmark` on a new tmpfs file without a mapping, so it includes the stamping pass and its page faults. Two alternating runs on otherwise idle CPUs:
+
+| Workload | Version 1 | Version 2 |
+|---|---|---|
+| The first 5,000 records of 4 KiB, at depth 1, records/s | 234,000, 315,000 | 100,000, 76,000 |
+| 70,000 records/s, p99 in µs | 37, 37 | 37, 41 |
+| Records of 256 KiB at depth 32, records/s | 10,700, 13,900 | 8,100, 5,600 |
+| 8 GiB of new space, 4 KiB at depth 1,024, records/s | 485,000, 674,000 | 455,000, 323,000 |
+
+While tests saturated the same CPUs, one run at 70,000 records/s had a p50 of 30 ms, against 7 µs with version 1. No real drive was measured.
 
 ## What failed
 
