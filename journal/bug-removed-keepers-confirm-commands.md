@@ -8,9 +8,9 @@ confirm commands. etcd is then rolled back past the removal, and only the remove
 A removal no longer stands in for a keeper's answer. Only `--accept-metadata-loss` does, and the failure model assumes that such a node
 does not return to a rolled-back etcd. Dropping the replacement altogether was tried: a lost quorum then stops commands for good.
 
-With the flag no rule can help. In one run storage1 and storage2 are stopped, etcd is copied, storage1 is removed, the others confirm a
-command and are destroyed with the hosts, and etcd returns to the copy. In the other, the same machines are destroyed right after the copy.
-etcd, storage1 and storage2 have identical bytes. The second run has lost one rack of keepers and must confirm commands; the first must not.
+With the flag no rule can help. In both runs the hosts, storage1 and storage2 are stopped, and etcd is copied. In the first, storage1 is removed,
+and storage0, storage3 and the added nodes confirm a command. Then, in both, those nodes are destroyed and etcd returns to the copy. All survivors
+have identical bytes. The first run must refuse, since a confirmed command is missing. The second has lost one rack of keepers and must answer.
 
 ## Test
 

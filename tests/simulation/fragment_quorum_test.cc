@@ -4,6 +4,7 @@
 
 #include "metadata/lease_transitions.h"
 #include "simulation/scripted_fixture.h"
+#include "simulation/simulated_journal_file.h"
 
 namespace twinblk {
 namespace {
@@ -28,6 +29,32 @@ TEST_F(FragmentQuorumTest, WithoutAQuorumTheFragmentIsSealedAndWritesWait) {
   set_storage_paused(false);
   ASSERT_OK(run_operation(std::move(write), 5s));
   EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(FragmentQuorumTest, ReplicasThatAnswerButCannotSyncConfirmNoFragment) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+    node->journals = {std::string(SimulatedJournalFile::kUnwritableContents)};
+    cluster->start_node(*node);
+  }
+  simulator->run_for(1s);
+  cluster->crash_node(*mirror, CrashMode::kProcessKill);
+  const Future<Status> write = get_guest(*owner).write_blocks({1, 1}, 2);
+  simulator->run_for(20s);
+  EXPECT_FALSE(write.is_ready());
+}
+
+TEST_F(FragmentQuorumTest, ForcedAttachWithoutAnyReplicaServesNothing) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  const SimulatedNode& new_owner = find_spare_host();
+  set_storage_paused(true);
+  cluster->get_fabric().set_isolated(owner->name, true);
+  EXPECT_FALSE(run_operation(attach_volume(new_owner)).is_ok());
+  ASSERT_EQ(read_record().attachment().host(), new_owner.name);
+  EXPECT_FALSE(run_operation(get_guest(new_owner).write_blocks({1, 1}, 2), 20s).is_ok());
 }
 
 // The parameter is a rack whose storage nodes are silent. rack0 has half of the replicas.
