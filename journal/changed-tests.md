@@ -229,7 +229,7 @@ The 487 directed simulations that take under a second also passed with `TWINBLK_
 
 ## Tests that changed with the quorum for fragments
 
-These have had no second reader yet.
+[The review after 1e356d5](#review-of-the-changes-after-1e356d5) has the verdicts.
 
 | Test | Change |
 |---|---|
@@ -246,3 +246,39 @@ These have had no second reader yet.
 - An `ExpectedFailure` with `is_deterministic = false` is not reported when it has become unnecessary.
 - The real-process fault tests stop the client of an ended export when its host is attached again.
   `test_ended_exports.py` and the simulator cover such clients.
+
+## Review of the changes after 1e356d5
+
+A second reader, a model that wrote none of these changes, compared each changed or deleted test with its version in 1e356d5.
+It built and ran nothing, so every verdict is from reading.
+
+| Test | Verdict | Reason or repair |
+|---|---|---|
+| `test_resumed_guest_survives_later_restarts` | Weakened, repaired | The holder survived the last kill, so no test showed the hang. One more kill of both processes restores the expected failure |
+| `test_migration_does_not_complete_after_*` | Weakened, repaired | Its successor shows a refused disk, but the guest's memory can still be stale. The test and its known issue are back |
+| `ReuseOfHungSector*` | Weakened, repaired | A full log still reuses the sector. The test is back and asserts the limit of 4. It no longer checks that only records on that sector fail |
+| `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` | Weakened alone | It needs only the keepers' answers, not their sync, and no longer attaches without a keeper. `ReplicasThatAnswerButCannotSync*` and `ForcedAttachWithoutAnyReplica*` add both |
+| `WriteWithoutAnyWitness*` | Changed promise | Its successor cuts the power 1 ms later. `WriteThatOnlyALateWitnessSaw*` shows what the argument below does not cover |
+| `RemovedKeeperThatReturns*`, and the uses of `--accept-metadata-loss` | Changed promise | The successor covers a removal without the flag. With it, the case is an assumption |
+| `HostBranchRestoreTest`, `RestoreTest` and `AddedNodeRestoreTest` with temporary replicas | Changed promise | A fragment needs a quorum. The rolled-back journals give the restore the same sources, and the assertions are unchanged |
+| Simulations that partition the storage nodes from the hosts instead of pausing them | Changed promise | Destage is blocked as before, with the same limits. They no longer show a failover without any storage node |
+| `WriteCompletesWithoutUndrain`, `LossOfTheOtherCopyNeedsNoOperator` | Changed promise | The wait and the refusal are asserted, and are in the failure model |
+| `OldKeeperTest`, `ReplicaTransferTest`, `EarlierRelease*`, the old peers in `FragmentTailTest` and `UnmergedShard*` | Changed promise | The handshake refuses those peers (`FrameOfVersion2IsRefused*`) |
+| `SocketPathTest`, `StaleSocketTest`, the exports of 0.1.0 in `test_upgrade.py` | Changed promise | Those paths must now be absent |
+| `MachineHistoryTest`; the upgrade tests' machine and the simulated hosts, which gained an adapter | Changed promise | A boot without adapters is another machine. No upgrade test now has a host without one |
+| `test_connection_holder.py`, the rest of `test_paused_guest.py`, `LostInflightRegionTest` | As strict | The old faults remain as cases with `should_kill_holder`. No test now sends `SET_MEM_TABLE` or `SET_LOG_BASE` to a holder by itself |
+| `RecordWithCrc32cChecksums*`, `StalePage*`, `SuccessiveRecordsOnOneSector*`, the other cases of `JointRollbackTest` | As strict | `Version1Test` has the old checksums, and the wiped witness hides no other evidence |
+| `DamagedCacheTest`, `RemovalOfAMemberThatHung*` | As strict, with successors | Neither may reach its trigger now. `UnreadableCheckpointsAreRewritten` and `StoppedLeaderMovesTheLeadership*` test the causes |
+| `CorruptRecordWithoutCommitMark*`, `NodeOfTheRestoredBranch*`, `LaterEpochOfTheRestoredBranch*`, `test_guest_fenced_by_first_release_*`, `test_disk_continues_after_*` | Stricter | Expected failures became assertions |
+
+A case is impossible only if two runs leave every surviving machine with identical bytes and need different answers.
+
+| Argument | Result |
+|---|---|
+| [A joint rollback of both logs](bug-joint-log-rollback.md) | Holds only for a commit that never left the two hosts. A late witness has other bytes, so that is a known issue |
+| [A corrupt last record](bug-corrupt-log-tail.md) | Holds for a sector that returns to its earlier contents. A corrupt header after an unwritten batch is a known issue |
+| [Removed keepers that return](bug-removed-keepers-confirm-commands.md) | Holds if the hosts are stopped before the copy of etcd. The first version destroyed them, which is more than one rack's loss |
+| [The exports of 0.1.0](bug-k7-fenced-guest-regains-disk.md) | Holds while the attached guest must keep its path |
+| [A drained last mirror](bug-k13-drained-last-mirror.md) | The wait follows from I2 and the promise of `node drain` |
+| [A copy that missed a drop](bug-dropped-tail-ignores-mirror-trim.md) | The refusal is safe, but not shown to be necessary: the entry has no two runs, and names a design without an operator |
+| An etcd member that waits for every other one | Safe, but not necessary: the keepers have each confirmed commit, so the survivors differ |
