@@ -257,7 +257,9 @@ It built and ran nothing, so every verdict is from reading.
 | `test_resumed_guest_survives_later_restarts` | Weakened, repaired | The holder survived the last kill, so no test showed the hang. One more kill of both processes restores the expected failure |
 | `test_migration_does_not_complete_after_*` | Weakened, repaired | Its successor shows a refused disk, but the guest's memory can still be stale. The test and its known issue are back |
 | `ReuseOfHungSector*` | Weakened, repaired | A full log still reuses the sector. The test is back and asserts the limit of 4. It no longer checks that only records on that sector fail |
-| `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` | Weakened alone | It needs only the keepers' answers, not their sync, and no longer attaches without a keeper. `ReplicasThatAnswerButCannotSync*` and `ForcedAttachWithoutAnyReplica*` add both |
+| `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` | Weakened, repaired | It did not show that the keepers must sync, and no longer attaches without a keeper. `ReplicasThatAnswerButCannotSync*` and `ForcedAttachWithoutAnyReplica*` add both |
+| `RestartCompletesAlthoughTheManagersAreOverloaded`, `AttachBurstSharesEtcdCalls` | **Weakened** | Both passed, and became expected failures with the quorum for fragments: 116 s against 60, and 427 reads against 400. The tests are right, and the regression is open |
+| `AddedNodeRestoreTest::expect_restore_to_wait` | **Slightly weaker** as one call | Only a preceding series of calls shows that a repeated restore still waits |
 | `WriteWithoutAnyWitness*` | Changed promise | Its successor cuts the power 1 ms later. `WriteThatOnlyALateWitnessSaw*` shows what the argument below does not cover |
 | `RemovedKeeperThatReturns*`, and the uses of `--accept-metadata-loss` | Changed promise | The successor covers a removal without the flag. With it, the case is an assumption |
 | `HostBranchRestoreTest`, `RestoreTest` and `AddedNodeRestoreTest` with temporary replicas | Changed promise | A fragment needs a quorum. The rolled-back journals give the restore the same sources, and the assertions are unchanged |
