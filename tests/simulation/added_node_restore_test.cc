@@ -59,9 +59,15 @@ class AddedNodeRestoreTest : public RestoreTest {
     start_named_nodes({"storage0"});
   }
 
+  // One call, since the short last one of a series may end before its manager has the reports.
   void expect_restore_to_wait(const std::string& message,
-                              std::vector<std::string> lost_nodes = {}) {
-    EXPECT_THAT(std::string(restore_backup(std::move(lost_nodes)).get_status().get_message()),
+                              const std::vector<std::string>& lost_nodes = {}) {
+    admin::v1::RestoreMetadataRequest request;
+    request.set_contents(backup);
+    request.mutable_lost_nodes()->Add(lost_nodes.begin(), lost_nodes.end());
+    request.set_accept_metadata_loss(true);
+    auto restore = cluster.call_manager(&Manager::restore_metadata, request, 60s);
+    EXPECT_THAT(std::string(simulator.run_until_ready(restore).get_status().get_message()),
                 testing::HasSubstr(message));
   }
 
