@@ -90,7 +90,7 @@ TEST_F(FleetTest, RestartCompletesAlthoughTheManagersAreOverloaded) {
   options.manager_event_us = 2500;
   EXPECT_THAT(run_scenario("restart"), Each(HasSubstr("max_serving_s")));
   expect_at_most("max_serving_s", fleet->get_figures().at("restart.max_serving_s"), 60,
-                 ExpectedFailure{.regression_limit = 180, .is_deterministic = false});
+                 ExpectedFailure{.regression_limit = 140});
 }
 
 // Several hosts fail together, and most targets of re-mirroring are also its sources.

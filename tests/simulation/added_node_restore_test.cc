@@ -59,9 +59,11 @@ class AddedNodeRestoreTest : public RestoreTest {
     start_named_nodes({"storage0"});
   }
 
-  // One call, since the short last one of a series may end before its manager has the reports.
+  // The short last call of a series may end before its manager has the reports, so a long one
+  // follows.
   void expect_restore_to_wait(const std::string& message,
                               const std::vector<std::string>& lost_nodes = {}) {
+    ASSERT_FALSE(restore_backup(lost_nodes).is_ok());
     admin::v1::RestoreMetadataRequest request;
     request.set_contents(backup);
     request.mutable_lost_nodes()->Add(lost_nodes.begin(), lost_nodes.end());
