@@ -78,18 +78,22 @@ Future<> fail_over_volumes(Fleet& fleet, Fleet::Volumes owned, Fleet::Volumes mi
   fleet.require_at_most("mirrored_writable_s", get_quantile(write_durations, 1), 5);
 }
 
-void set_backend_paused(Fleet& fleet, bool is_paused) {
-  for (SimulatedNode* node : fleet.get_cluster().list_nodes(NodeType::kStorage)) {
-    fleet.get_cluster().set_paused(*node, is_paused);
+// The managers still reach the storage nodes, whose metadata replicas a failover needs (I1).
+void set_backend_partitioned(Fleet& fleet, bool is_partitioned) {
+  SimulatedCluster& cluster = fleet.get_cluster();
+  for (const SimulatedNode* host : cluster.list_nodes(NodeType::kHost)) {
+    for (const SimulatedNode* storage : cluster.list_nodes(NodeType::kStorage)) {
+      cluster.get_fabric().set_partitioned(host->name, storage->name, is_partitioned);
+    }
   }
 }
 
-// Stops the backend and writes rack_dirty_bytes. Returns each volume's part.
+// Stops destage and writes rack_dirty_bytes. Returns each volume's part.
 std::uint64_t fill_logs(Fleet& fleet, const RackUsage& usage) {
   const std::uint64_t volume_bytes =
       kRecordBytes * divide_rounding_up(fleet.get_options().rack_dirty_bytes,
                                         kRecordBytes * usage.affected_volumes.size());
-  set_backend_paused(fleet, true);
+  set_backend_partitioned(fleet, true);
   fleet.run_actions(usage.affected_volumes, [&](FleetVolume& volume) {
     return transfer_bytes(volume, volume_bytes, kRecordBytes, /*is_write=*/true);
   });
@@ -253,7 +257,7 @@ void run_rack_loss(Fleet& fleet) {
   const std::vector<Duration> later_moves = fleet.run_actions(
       select_restarted_volumes(usage, 1), std::bind_front(move_and_write, std::ref(fleet)));
   fleet.require_at_most("writable_after_takeover_s", get_quantile(later_moves, 1), 5);
-  set_backend_paused(fleet, false);
+  set_backend_partitioned(fleet, false);
   const Duration start_time = fleet.get_time();
   fleet.get_status();
   fleet.require_at_most("status_s", to_seconds(fleet.get_time() - start_time), 2);
@@ -278,7 +282,7 @@ void run_rack_flapping(Fleet& fleet) {
   for (int cut = 1; cut <= kCutCount; ++cut) {
     const double start_epoch_sum = sum_epochs(fleet, usage);
     set_rack_isolated(fleet, usage, true);
-    set_backend_paused(fleet, false);
+    set_backend_partitioned(fleet, false);
     Future<> failover = cut > 1 ? Future<>::make_ready()
                                 : fail_over_volumes(fleet, select_restarted_volumes(usage, 0),
                                                     usage.mirrored_volumes);
