@@ -82,6 +82,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [paid-rate-at-the-guest](paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
 | [stripe-drive](stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
 | [stripe-groups](stripe-groups.md) | The table of drives and groups, its controller, and when the health may be `ok` |
+| [bug-remirror-targets-collide](bug-remirror-targets-collide.md) | The volumes of lost hosts all copied to the same few partners |
 | [bug-unmounted-stripe-drives](bug-unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |
 | [stripe-roots](stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
 | [stripe-map](stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |

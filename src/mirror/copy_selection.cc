@@ -9,26 +9,58 @@ namespace {
 constexpr Duration kProbeGracePeriod = std::chrono::milliseconds(20);
 // Volumes that choose at the same moment see the same loads; this spreads them.
 constexpr std::uint64_t kLoadJitterIops = 1000;
+// Above this many candidates, a volume compares the loads of only a random sample. Otherwise the
+// volumes of a lost host all copy to the same few (journal/bug-remirror-targets-collide.md).
+constexpr std::size_t kMaxFullComparisonCount = 8;
+constexpr std::size_t kSampleSize = 3;
+
+struct Candidate {
+  std::tuple<bool, bool, bool, bool, bool> penalties;  // The most important one is first.
+  std::uint64_t random_key = 0;
+  std::size_t sample_index = 0;  // Loads are compared only within a sample.
+  std::uint64_t load_iops = 0;
+  std::string host;
+};
+
+void assign_samples(std::vector<Candidate>& candidates) {
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tie(candidate.penalties, candidate.random_key);
+  });
+  std::size_t rank = 0;  // Among the candidates with equal penalties.
+  for (std::size_t index = 1; index < candidates.size(); ++index) {
+    rank = candidates[index].penalties == candidates[index - 1].penalties ? rank + 1 : 0;
+    candidates[index].sample_index = rank / kSampleSize;
+  }
+}
 
 std::vector<std::string> rank_hosts(const CopyClient& client, const CopySelection& selection,
                                     const CopyReports& reports) {
-  std::vector<std::tuple<bool, bool, bool, bool, bool, std::uint64_t, std::string>> candidates;
+  std::vector<Candidate> candidates;
   for (const auto& [host, report] : reports) {
     const bool is_stopping_mirror = report.body.is_stopping() && host != client.get_local_host();
     if (!report.body.is_device_failed() && !is_stopping_mirror &&
         Sequence{report.body.trim_sequence()} <= selection.destaged_sequence) {
-      const std::uint64_t jitter = client.get_loop().generate_random() % kLoadJitterIops;
-      candidates.emplace_back(selection.avoided_hosts.contains(host), report.body.is_full(),
-                              is_draining_mirror(client, host), host != client.get_local_host(),
-                              !selection.preferred_hosts.contains(host),
-                              report.body.mirrored_iops() + jitter, host);
+      const std::uint64_t random_key = client.get_loop().generate_random();
+      candidates.push_back(
+          {.penalties = {selection.avoided_hosts.contains(host), report.body.is_full(),
+                         is_draining_mirror(client, host), host != client.get_local_host(),
+                         !selection.preferred_hosts.contains(host)},
+           .random_key = random_key,
+           .load_iops = report.body.mirrored_iops() + random_key % kLoadJitterIops,
+           .host = host});
     }
   }
-  std::ranges::sort(candidates);
+  if (candidates.size() > kMaxFullComparisonCount) {
+    assign_samples(candidates);
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tie(candidate.penalties, candidate.sample_index, candidate.load_iops,
+                    candidate.host);
+  });
   std::vector<std::string> hosts;
   hosts.reserve(candidates.size());
-  for (auto& candidate : candidates) {
-    hosts.push_back(std::move(std::get<std::string>(candidate)));
+  for (Candidate& candidate : candidates) {
+    hosts.push_back(std::move(candidate.host));
   }
   return hosts;
 }

@@ -25,7 +25,8 @@ struct CopySelection {
 bool is_draining_mirror(const CopyClient& client, const std::string& host);
 
 // Returns two copies in different racks: the retained ones, then this host, then its partners with
-// free space and the least load. Returns an empty list if not enough hosts answer.
+// free space and the least load (of a random sample, if there are many). Returns an empty list if
+// not enough hosts answer.
 Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection);
 // The same choice among the hosts of earlier reports.
 std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
