@@ -19,7 +19,7 @@ see the same loads. A trace of each link showed about 15 senders and 8 targets, 
 | Jitter of 1,000 plus the load | 0.58, 0.68, 0.73 |
 | Jitter of 1,000 plus 10 times the load | 0.68, no result in 30 s, 0.80 |
 | Less loaded of two random partners | 0.78, 0.80, 0.76, 0.80, 0.76, 0.71 |
-| **Least loaded of three** | 0.731, 0.773, 0.649, 0.728 |
+| **Least loaded of three** | 0.73, 0.77, 0.649, no result in 30 s, 0.73 |
 | Least loaded of four | 0.67 |
 | Two, but only for a sealed fragment's copy | 0.58 |
 
@@ -31,3 +31,5 @@ That test also gave no result in 100 s with the old selection. Three was chosen 
 With samples of two, seed 1 has `write_p99_ratio=2.05` for a limit of 2.
 
 **Wrong guesses.** That the quorum's round trip slowed the copies, and then that the pause was the only cause.
+
+**Open.** Seed 2 is just below the regression limit. Seed 3 was not traced, and may also stall while it fills the logs.
