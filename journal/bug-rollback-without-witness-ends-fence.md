@@ -39,3 +39,18 @@ its unanswered request and polls of 5 s changed nothing, and trusting a position
 
 `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` was an expected failure; its fence now needs a quorum too. `SilentReplicaRackTest` bounds the
 delay, `FragmentQuorumTest` checks the wait, and `RefusesTheVolumesIfTheEmptyStorageNodesJoinTheRestoredBranch` the race.
+
+## The race under other seeds
+
+`RefusesTheVolumesIfTheStorageNodesAreEmpty` also refused no volume in three builds that lacked this fix and differed only in the write log's
+timing. One guess was a setup that missed its trigger. It was the race: both emptied nodes reported a position of the rolled-back etcd, and a
+read after the restore returned a block that an acknowledged zeroing had replaced. The change to `has_journal` alone fixed the one build that was examined.
+
+`RestoreTest` had a constant seed, and now reads `TWINBLK_TEST_SEED`. Both tests now also read the volumes and check the histories.
+
+| `has_journal` | Seeds | Failures of `...StorageNodesAreEmpty` | Failures of `...JoinTheRestoredBranch` |
+|---|---|---|---|
+| Without the fix | 1 to 20 | 6, each with a history violation | 20, each with a history violation |
+| With the fix | 1 to 100 | 0 | 0 |
+
+The other six tests of `AddedNodeRestoreTest` pass with these 100 seeds too.

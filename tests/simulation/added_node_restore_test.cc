@@ -79,6 +79,12 @@ class AddedNodeRestoreTest : public RestoreTest {
     read_surviving_data();
     ASSERT_OK(check_histories());
   }
+
+  void expect_every_volume_refused() {
+    EXPECT_EQ(restore_backup()->refused_volumes_size(), 3);
+    read_surviving_data();
+    ASSERT_OK(check_histories());
+  }
 };
 
 TEST_F(AddedNodeRestoreTest, WaitsForStorageNodesThatAReplicaLists) {
@@ -99,7 +105,7 @@ TEST_F(AddedNodeRestoreTest, RefusesTheVolumesIfTheStorageNodesAreEmpty) {
   cluster.wipe_node(cluster.get_node("storage4"));
   cluster.wipe_node(cluster.get_node("storage5"));
   start_nodes(NodeType::kStorage);
-  EXPECT_EQ(restore_backup()->refused_volumes_size(), 3);
+  expect_every_volume_refused();
 }
 
 TEST_F(AddedNodeRestoreTest, RefusesTheVolumesIfTheEmptyStorageNodesJoinTheRestoredBranch) {
@@ -111,7 +117,7 @@ TEST_F(AddedNodeRestoreTest, RefusesTheVolumesIfTheEmptyStorageNodesJoinTheResto
   simulator.run_for(3s);
   start_nodes(NodeType::kStorage);
   start_nodes(NodeType::kHost);
-  EXPECT_EQ(restore_backup()->refused_volumes_size(), 3);
+  expect_every_volume_refused();
 }
 
 TEST_F(AddedNodeRestoreTest, WaitsForHostsAndRefusesTheirVolumeIfTheyAreLost) {

@@ -35,7 +35,7 @@ inline void expect_seeds_pass(Status (*run_seed)(std::uint64_t)) {
 // Volumes 0 and 1 are attached to host0 and host1 when the backups are taken.
 class RestoreTest : public testing::Test, public RestoreScenario {
  protected:
-  RestoreTest() : RestoreScenario(1, make_options()) {
+  RestoreTest() : RestoreScenario(get_test_seed(), make_options()) {
     CHECK(start_volumes().is_ok());
     simulator.run_for(1s);
     take_backups();
