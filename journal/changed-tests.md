@@ -258,8 +258,8 @@ It built and ran nothing, so every verdict is from reading.
 | `test_migration_does_not_complete_after_*` | Weakened, repaired | Its successor shows a refused disk, but the guest's memory can still be stale. The test and its known issue are back |
 | `ReuseOfHungSector*` | Weakened, repaired | A full log still reuses the sector. The test is back and asserts the limit of 4. It no longer checks that only records on that sector fail |
 | `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` | Weakened, repaired | It did not show that the keepers must sync, and no longer attaches without a keeper. `ReplicasThatAnswerButCannotSync*` and `ForcedAttachWithoutAnyReplica*` add both |
-| `RestartCompletesAlthoughTheManagersAreOverloaded`, `AttachBurstSharesEtcdCalls` | **Weakened** | Both passed, and became expected failures with the quorum for fragments: 116 s against 60, and 427 reads against 400. The tests are right, and the regression is open |
-| `AddedNodeRestoreTest::expect_restore_to_wait` | **Slightly weaker** as one call | Only a preceding series of calls shows that a repeated restore still waits |
+| `RestartCompletesAlthoughTheManagersAreOverloaded`, `AttachBurstSharesEtcdCalls` | **Weakened** | Both passed, and became expected failures with the quorum for fragments: 116 s against 60, and 427 reads against 400. They now fail above 140 s and 500 reads. The targets are right, and the regression is open |
+| `AddedNodeRestoreTest::expect_restore_to_wait` | Weakened, repaired | As one call it did not show that a repeated restore still waits. A series must now fail, and a further call must give the message |
 | `WriteWithoutAnyWitness*` | Changed promise | Its successor cuts the power 1 ms later. `WriteThatOnlyALateWitnessSaw*` shows what the argument below does not cover |
 | `RemovedKeeperThatReturns*`, and the uses of `--accept-metadata-loss` | Changed promise | The successor covers a removal without the flag. With it, the case is an assumption |
 | `HostBranchRestoreTest`, `RestoreTest` and `AddedNodeRestoreTest` with temporary replicas | Changed promise | A fragment needs a quorum. The rolled-back journals give the restore the same sources, and the assertions are unchanged |
@@ -284,3 +284,32 @@ A case is impossible only if two runs leave every surviving machine with identic
 | [A drained last mirror](bug-k13-drained-last-mirror.md) | The wait follows from I2 and the promise of `node drain` |
 | [A copy that missed a drop](bug-dropped-tail-ignores-mirror-trim.md) | The refusal is safe, but not shown to be necessary: the entry has no two runs, and names a design without an operator |
 | An etcd member that waits for every other one | Safe, but not necessary: the keepers have each confirmed commit, so the survivors differ |
+
+## Review of the stripe backend's tests, and of the changes after e46d756
+
+Another model, which wrote none of these changes, read them up to f6a2239. It built and ran nothing, and repaired no test.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `test_data_survives_a_lost_rack_and_one_more_stopped_server` | **Weakened** | It erased the additional server too, and now only stops it. Erasing it can leave a replicated group with one member, whose repair waits for `node abandon`. An equally strict test would erase it, require that report, abandon the nodes and verify every block. Only `TwoEmptiedReplicasAreNamed*` does so, on three servers and without a volume |
+| `RepairLeavesAMarginForDestage*` | **Weakened** | It gained the assertion of the margin, but also fills that margin before the restart. By `SpacePolicy`'s arithmetic the old steps would fail: after a restart, repair gets its reserve again and takes the margin. The reserve of commits is still checked. [The limit](stripe-destage.md) has no expected failure |
+| `RootRandomFaultsTest`, `wait_for_recovery` | **Weaker** for progress | After 60 s, a group with one surviving in-sync replica gets an abandonment and 60 s more. The wait for an operator is by design, but the exemption requires neither a destroyed drive nor the survivor's restart, and nothing counts its uses. The history checker is unchanged |
+| `RootRandomFaultsTest`, `lose_data` | Narrower, accepted | The next loss also waits until no destroyed drive is an in-sync or joining member. Two overlapping losses exceed the test's stated fault model. That recovery must finish in time |
+| `Scenario::replace_failed_drives` | **Weaker** than the stripe scenario without it | It needs injected damage and a report that names the node, and the guests must progress first. But it does not check that the damage exceeds the one metadata page that a drive must survive. It also matches the cause in any node's problem, wipes the node's intact drives, and gives health a second timeout |
+| `StripeVolumeModelTest`, `roll_back_root` | Narrower, accepted | It cancels the anchors of fenced holders. A late anchor of a dropped root must refuse the volume (B5), which `RolledBackRootIsRefused*` tests for an ordinary anchor |
+| `StripeVolumeModelTest`, the last sweep | Accepted | Fenced holders stop before it, since one could write a stripe afterward. The exact comparisons of bytes remain |
+| `scripts/test` | Accepted | ASan omits `StripeCostTest`, which is new and counts operations. The release build runs it, and the model test collects under ASan |
+| `rack_scenarios.cc` | Changed promise | After a failure, a partition from the hosts replaced the pause of the storage nodes, because a failover needs their metadata quorum (I1). Limits and seeds are unchanged |
+| The two `FleetTest.Remirroring*` tests | Unchanged, but **their passes prove little** | [The fix's sample size](bug-remirror-targets-collide.md) was chosen because both pass with their default seeds. Of five seeds, one is below the regression limit and one gave no result |
+| `StorageCpuOverloadTest.LargeMixedRequestsKeepTheirPaidRates` | Unchanged | Its default seed passes with log format 2 because the random sequence shifted. The bug is open, and `*WithOtherSeeds` shows it |
+| `StripeKnownIssuesTest` (new) | Accepted | The setups are asserted. Its expected failures have `is_deterministic = false`, so none reports that its bug is fixed |
+
+The random scenarios omit these faults on stripes. The chunk backend's draws are unchanged.
+
+| Omitted | Verdict |
+|---|---|
+| Images | Accepted: the backend has none |
+| `run_storage_destruction` | **A gap.** Its comment says that stripes have no `node abandon`, which is no longer true |
+| `exchange_storage_devices` | **A gap.** It is the kind of fault in the open `RemountOfRebuiltNodes*`. Only directed tests exchange drives |
+| A drive of another cluster | **A gap.** Simulated drives have no label, and this reader found no real-process test of it on stripes |
+| `inject_restore_faults` | **A gap.** `test_stripe_groups.py` has one directed restore |
