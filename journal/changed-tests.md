@@ -287,7 +287,7 @@ A case is impossible only if two runs leave every surviving machine with identic
 
 ## Review of the stripe backend's tests, and of the changes after e46d756
 
-Another model, which wrote none of these changes, read them up to f6a2239. It built and ran nothing, and repaired no test.
+Another model, which wrote none of these changes, read them up to afd63f1. It built and ran nothing, and repaired no test.
 
 | Test | Verdict | Reason |
 |---|---|---|
@@ -303,6 +303,7 @@ Another model, which wrote none of these changes, read them up to f6a2239. It bu
 | The two `FleetTest.Remirroring*` tests | Unchanged, but **their passes prove little** | [The fix's sample size](bug-remirror-targets-collide.md) was chosen because both pass with their default seeds. Of five seeds, one is below the regression limit and one gave no result |
 | `StorageCpuOverloadTest.LargeMixedRequestsKeepTheirPaidRates` | Unchanged | Its default seed passes with log format 2 because the random sequence shifted. The bug is open, and `*WithOtherSeeds` shows it |
 | `StripeKnownIssuesTest` (new) | Accepted | The setups are asserted. Its expected failures have `is_deterministic = false`, so none reports that its bug is fixed |
+| `RestoreTest`, `RefusesTheVolumesIf*` | Stricter | The seed follows `TWINBLK_TEST_SEED`, with the same default. Both refusal tests also check the histories |
 
 The random scenarios omit these faults on stripes. The chunk backend's draws are unchanged.
 
