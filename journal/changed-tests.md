@@ -314,3 +314,13 @@ The random scenarios omit these faults on stripes. The chunk backend's draws are
 | `exchange_storage_devices` | **A gap.** It is the kind of fault in the open `RemountOfRebuiltNodes*`. Only directed tests exchange drives |
 | A drive of another cluster | **A gap.** Simulated drives have no label, and this reader found no real-process test of it on stripes |
 | `inject_restore_faults` | **A gap.** `test_stripe_groups.py` has one directed restore |
+
+## Repairs after the second reading of the stripe tests
+
+These had no further reader.
+
+- The rack test erases all three servers again, runs the `node abandon` that `status` advises, and verifies every block.
+- `RepairLeavesTheMarginAfterARestart` shows the bug that filling the margin first had hidden.
+- `replace_failed_drives` waits 3 s, as for a host, instead of a second timeout. It still accepts any injected damage as the cause.
+- `test_other_versions_are_refused_and_kept` gives the write log version 3, because 2 is now supported.
+- The exemption in `RootRandomFaultsTest` is unchanged.

@@ -1,6 +1,7 @@
 """Recorded clients on the stripe backend, while its servers and the hosts fail."""
 
 import random
+import re
 
 import pytest
 
@@ -34,20 +35,31 @@ def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int
     check_volumes(scenario)
 
 
-def test_data_survives_a_lost_rack_and_one_more_stopped_server(scenario: FaultScenario) -> None:
+def test_data_survives_the_loss_of_a_rack_and_one_more_server(scenario: FaultScenario) -> None:
     cluster = scenario.cluster
     scenario.start(*STRIPE_OPTIONS, "--storage-nodes", 11, "--racks", 6, "--cache-size", "256MiB")
     scenario.destage_to_cold_hosts()
     cluster.wait_until_healthy()
     servers = cluster.get_nodes("storage")
     rack = [name for name, node in servers.items() if node["rack"] == servers["storage0"]["rack"]]
-    scenario.kill_nodes([*rack, "storage1"])
+    lost_servers = [*rack, "storage1"]
+    scenario.kill_nodes(lost_servers)
     scenario.volumes[0].scan_blocks()
     scenario.assert_status_names("storage0")
-    # With a third drive gone for good, no member could rule out a write that only two of them had.
-    for name in rack:
+    for name in lost_servers:
         cluster.erase_data_directory(name)
+    scenario.restore_nodes()
     scenario.volumes[0].start_load()
+
+    # A replicated group that lost two members cannot rule out a write that only those had.
+    def follow_advice_of_status() -> bool:
+        status = cluster.run_json("status")
+        if advice := re.search(r"`twinblk (node abandon [^`]+)`", " ".join(status["problems"])):
+            assert set(re.findall(r"storage\d+", advice[1])) <= set(lost_servers), status
+            cluster.run(*advice[1].split())
+        return bool(status["health"] == "ok")
+
+    wait_until(follow_advice_of_status, "health is ok")
     scenario.verify_recovery()
     check_volumes(scenario)
 

@@ -85,7 +85,7 @@ def test_other_versions_are_refused_and_kept(
         wait_until(lambda: find_file(name, pattern).stat().st_size, f"{name} has written {pattern}")
         stop_node(name)
         path = find_file(name, pattern)
-        unsupported_version = {"label": 3, "chunk_store": 4}.get(format_name, 2)
+        unsupported_version = {"label": 3, "log": 3, "chunk_store": 4}.get(format_name, 2)
         write_version(path, format_name, unsupported_version)
         digest = compute_digest(path)
         if format_name == "log":
@@ -94,7 +94,7 @@ def test_other_versions_are_refused_and_kept(
             verify_bytes(volume.nbd_uri, data)
             write_bytes(volume.nbd_uri, data)
             wait_until(
-                lambda: "version=2 is not supported, expected 1" in cluster.run("status").stdout,
+                lambda: "version=3 is not supported, expected 1" in cluster.run("status").stdout,
                 "status names both versions",
             )
             stop_node(name)
@@ -104,7 +104,7 @@ def test_other_versions_are_refused_and_kept(
             ).stderr
             assert f"version={unsupported_version}" in error and "expected 1" in error, format_name
         assert compute_digest(path) == digest, format_name
-        write_version(path, format_name, 1)
+        write_version(path, format_name, 2 if format_name == "log" else 1)
         cluster.start_node(name)
         cluster.wait_until_healthy()
 

@@ -76,7 +76,7 @@ void FaultInjector::start_data_faults() {
         &FaultInjector::run_unbounded_corruption, &FaultInjector::run_destructive_faults,
         &FaultInjector::run_storage_destruction};
     Fault fault = random_.choose_element(kFaults);
-    // The stripe backend has no `node abandon` yet.
+    // Without salvage, a stripe volume that has lost its map cannot destage again.
     if (fault == &FaultInjector::run_storage_destruction && cluster_.get_options().stripes) {
       fault = &FaultInjector::run_unbounded_wipes;
     }

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
 #include "simulation/random_scenario.h"
+#include "targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -30,6 +30,18 @@ TEST_P(RandomStripeScenarioTest, SeedRepeatsItsEventsExactly) {
   const SeedResult second = run_random_stripe_scenario(GetParam());
   EXPECT_EQ(first.trace_hash, second.trace_hash);
   EXPECT_NE(first.trace_hash, other.trace_hash);
+}
+
+// The cause is not traced. Another schedule may not reach the bug.
+TEST(StripeSweepTest, EveryExcludedUnitIsDeletedWithinAMinute) {
+  spdlog::set_level(spdlog::level::off);
+  const Status status = run_random_stripe_scenario(/*seed=*/10413).status;
+  if (!status.is_ok()) {
+    ASSERT_THAT(status.get_message(), testing::HasSubstr("is_consistent: true"));
+    ASSERT_THAT(status.get_message(), testing::HasSubstr("deletable_bytes"));
+  }
+  expect_at_most("unswept_volume_count", status.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomStripeScenarioTest,

@@ -176,7 +176,7 @@ void Scenario::replace_failed_drives() {
       continue;
     }
     const std::string problems(
-        simulator_.run_until_ready(cluster_.wait_for_health("ok", kProgressTimeout)).get_message());
+        simulator_.run_until_ready(cluster_.wait_for_health("ok", 3s)).get_message());
     if (absl::StrContains(problems, node->name + " runs but has no registered shard") ||
         (absl::StrContains(problems, "storage node " + node->name + " ") &&
          (absl::StrContains(problems, "cannot be loaded") ||

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "stripe_node/scrub.h"
 #include "stripe_node/store/device_store_fixture.h"
+#include "targets/target_check.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -149,6 +150,14 @@ TEST_F(DeviceStoreTest, RepairLeavesAMarginForDestageAndTheReserveOfCommits) {
   fill_drive(1, SpaceClass::kDestage);
   ASSERT_TRUE(restart_store().is_ok());
   EXPECT_EQ(fill_drive(4, SpaceClass::kRepair), 0);
+  EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kReserved)), 3580 / 8.0, 8);
+}
+
+TEST_F(DeviceStoreTest, RepairLeavesTheMarginAfterARestart) {
+  fill_drive(4, SpaceClass::kRepair);
+  ASSERT_TRUE(restart_store().is_ok());
+  expect_at_most("repaired_page_count", static_cast<double>(fill_drive(4, SpaceClass::kRepair)), 0,
+                 ExpectedFailure{.regression_limit = 3580 / 16.0 + 8});
   EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kReserved)), 3580 / 8.0, 8);
 }
 
