@@ -32,16 +32,27 @@ TEST_P(RandomStripeScenarioTest, SeedRepeatsItsEventsExactly) {
   EXPECT_NE(first.trace_hash, other.trace_hash);
 }
 
-// The cause is not traced. Another schedule may not reach the bug.
-TEST(StripeSweepTest, EveryExcludedUnitIsDeletedWithinAMinute) {
+// The causes of these are not traced. Another schedule may not reach the bug.
+void expect_open_bug(std::uint64_t seed, const char* error_pattern) {
   spdlog::set_level(spdlog::level::off);
-  const Status status = run_random_stripe_scenario(/*seed=*/10413).status;
+  const Status status = run_random_stripe_scenario(seed).status;
   if (!status.is_ok()) {
-    ASSERT_THAT(status.get_message(), testing::HasSubstr("is_consistent: true"));
-    ASSERT_THAT(status.get_message(), testing::HasSubstr("deletable_bytes"));
+    ASSERT_THAT(std::string(status.get_message()), testing::ContainsRegex(error_pattern));
   }
-  expect_at_most("unswept_volume_count", status.is_ok() ? 0 : 1, 0,
+  expect_at_most("failed_seed_count", status.is_ok() ? 0 : 1, 0,
                  ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
+}
+
+TEST(RareStripeSeedTest, EveryExcludedUnitIsDeletedWithinAMinute) {
+  expect_open_bug(/*seed=*/10413, "is_consistent: true.*deletable_bytes");
+}
+
+TEST(RareStripeSeedTest, GroupsRecoverWithoutAnOperator) {
+  expect_open_bug(/*seed=*/11230, "^health after faults.*node abandon");
+}
+
+TEST(RareStripeSeedTest, DrainCompletesAfterANodeWasAdded) {
+  expect_open_bug(/*seed=*/12306, "^decommissioning.*is draining");
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomStripeScenarioTest,
