@@ -87,6 +87,8 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [stripe-roots](stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
 | [stripe-map](stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
 | [stripe-collection](stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
+| [stripe-comparison](stripe-comparison.md) | The costs and throughput of stripes against three replicas |
+| [log-format-cost](log-format-cost.md) | A full host's latency with write log format 2 and the witness |
 | [stripe-destage](stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |
 | [stripe-client-and-repair](stripe-client-and-repair.md) | When a stripe write ends, hedged reads, and how members find missing units |
 
