@@ -12,7 +12,7 @@ include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 
 add_subdirectory(proto)
-file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB_RECURSE component_files CONFIGURE_DEPENDS src/CMakeLists.txt tests/CMakeLists.txt)
 foreach(component_file IN LISTS component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

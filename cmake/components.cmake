@@ -8,11 +8,19 @@ target_compile_options(twinblk_options INTERFACE
 include(cmake/precompiled_headers.cmake)
 
 # Defines the library twinblk_<name> from the sources below the current directory, and the test
-# program <name>_test from its *_test.cc files. Files named *_main.cc belong to neither.
+# program <name>_test from its *_test.cc files. Files named *_main.cc belong to neither. A
+# subdirectory with a CMakeLists.txt is a separate component.
 function(add_component name)
   cmake_parse_arguments(argument "" "" "LIBRARIES;TEST_LIBRARIES" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE nested_files */CMakeLists.txt)
+  foreach(nested_file IN LISTS nested_files)
+    cmake_path(GET nested_file PARENT_PATH nested_directory)
+    file(GLOB_RECURSE nested_sources ${nested_directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
   if(sources)
     add_library(twinblk_${name} STATIC ${sources})

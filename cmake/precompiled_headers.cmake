@@ -1,5 +1,5 @@
 # Two precompiled headers that all components share: one for libraries and one for tests. They hold
-# only other projects' headers, so no edit here invalidates them. journal/ci-time.md has the gain.
+# only other projects' headers, so no edit here invalidates them. journal/decisions/ci-time.md has the gain.
 set(library_headers
   <absl/container/btree_map.h> <absl/container/flat_hash_map.h> <absl/container/inlined_vector.h>
   <boost/intrusive/list.hpp> <fmt/format.h> <google/protobuf/generated_message_reflection.h>

@@ -4,128 +4,128 @@ Each entry records one design decision: the problem, the options with their meas
 guesses and the choice. Its figures date from that decision; [docs](../docs) has the current ones.
 
 Each `bug-NAME.md` records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
-its cost. The tables omit most of them. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](fix-costs.md) has what
+its cost. The tables omit most of them. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](decisions/fix-costs.md) has what
 the fixes cost together, and how the fixes themselves went wrong.
 
 ## Overall design
 
 | Entry | Subject |
 |---|---|
-| [published-designs](published-designs.md) | What was taken from other systems, and what was not |
-| [concurrency-model](concurrency-model.md) | Eager coroutines that are cancelled by destruction |
-| [lease-protocol](lease-protocol.md) | Corrections to the lease and recovery protocol |
-| [migration](migration.md) | The handover, the return to the source and the hot set |
-| [export-identity](export-identity.md) | Socket paths that no later export reuses |
-| [manager](manager.md) | How stateless managers cache and update etcd |
-| [etcd-member-startup](etcd-member-startup.md) | Starting an etcd member whose disk may be old |
-| [foreign-state](foreign-state.md) | Nodes and devices of other clusters, and stale reads from etcd |
-| [manager-visibility](manager-visibility.md) | Telling dead hosts from a manager that is cut off |
-| [metadata-restore](metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
-| [lift-by-merging](lift-by-merging.md) | Lifting a restore's refusals by merging two histories |
-| [capabilities](capabilities.md) | Limiting a host to its own volumes, and rotating certificates |
-| [operations](operations.md) | Drains, planned stops, a full backend and the log scrub |
-| [fleet-scale](fleet-scale.md) | What broke first in a simulated fleet |
-| [partner-selection](partner-selection.md) | Choosing the hosts to mirror to |
-| [upgrade](upgrade.md) | The order of restarts across a protocol change, and the fixture of released data |
-| [local-cluster](local-cluster.md) | Process liveness, ports and readiness of a local cluster |
+| [published-designs](decisions/published-designs.md) | What was taken from other systems, and what was not |
+| [concurrency-model](decisions/concurrency-model.md) | Eager coroutines that are cancelled by destruction |
+| [lease-protocol](decisions/lease-protocol.md) | Corrections to the lease and recovery protocol |
+| [migration](decisions/migration.md) | The handover, the return to the source and the hot set |
+| [export-identity](decisions/export-identity.md) | Socket paths that no later export reuses |
+| [manager](decisions/manager.md) | How stateless managers cache and update etcd |
+| [etcd-member-startup](decisions/etcd-member-startup.md) | Starting an etcd member whose disk may be old |
+| [foreign-state](decisions/foreign-state.md) | Nodes and devices of other clusters, and stale reads from etcd |
+| [manager-visibility](decisions/manager-visibility.md) | Telling dead hosts from a manager that is cut off |
+| [metadata-restore](decisions/metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
+| [lift-by-merging](decisions/lift-by-merging.md) | Lifting a restore's refusals by merging two histories |
+| [capabilities](decisions/capabilities.md) | Limiting a host to its own volumes, and rotating certificates |
+| [operations](decisions/operations.md) | Drains, planned stops, a full backend and the log scrub |
+| [fleet-scale](decisions/fleet-scale.md) | What broke first in a simulated fleet |
+| [partner-selection](decisions/partner-selection.md) | Choosing the hosts to mirror to |
+| [upgrade](decisions/upgrade.md) | The order of restarts across a protocol change, and the fixture of released data |
+| [local-cluster](decisions/local-cluster.md) | Process liveness, ports and readiness of a local cluster |
 
 ## Host
 
 | Entry | Subject |
 |---|---|
-| [host-threads](host-threads.md) | The baseline, and what it took to hold the full-host rate |
-| [shard-scheduling](shard-scheduling.md) | The roofline of a full host, and what a shard runs first |
-| [write-path](write-path.md) | The short path for small writes, staged large ones and strict priorities |
-| [order-of-work](order-of-work.md) | Which small work a shard does first, from a trace of each write's latency |
-| [short-log-path](short-log-path.md) | The write log's and the frontends' cost for each request |
-| [background-work](background-work.md) | Slices and CPU time of reads, the read cache and destage |
-| [write-log](write-log.md) | Trim points, checksums and the index of the log |
-| [log-format-2](log-format-2.md) | Telling torn from corrupt records, packed headers, anchors and key ids |
-| [block-checksum](block-checksum.md) | Why guest data has a hash and not a CRC |
-| [log-segment-sharing](log-segment-sharing.md) | Shared against per-volume log segments |
-| [commit-pipeline](commit-pipeline.md) | Commits in flight, the sync method and latency on a disk |
-| [bulk-throughput](bulk-throughput.md) | Sequential writes, deep queues, huge pages for the disk, and the memory of the indexes |
-| [destage-delay](destage-delay.md) | How long a write stays in the log |
-| [read-cache](read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
-| [images](images.md) | Copies against layers, the cut, sharing between shards and striping |
-| [warm-restart](warm-restart.md) | Keeping the read cache across a planned stop |
-| [planned-stop](planned-stop.md) | Sealing fragments before a host exits, and why a rollback of both copies cannot be refused |
-| [partial-writes](partial-writes.md) | Partial writes, the hole cache and block status |
-| [partial-records](partial-records.md) | Logging sectors without reading their block: built, and removed for a way to lose data |
-| [host-isolation](host-isolation.md) | Windows and read pacing for volumes that share a shard |
-| [overload](overload.md) | Why small volumes starved, and one window rule for reads and writes |
-| [vhost-user](vhost-user.md) | Own code against DPDK, polled rings, and guest memory that changes in flight |
-| [connection-handover](connection-handover.md) | Keeping QEMU's connection across a host's end, and refusing a guest whose dirty log was lost |
-| [nbd-server](nbd-server.md) | Writes of closed connections, the server's cost, and the full host over NBD |
-| [closed-connections](closed-connections.md) | Dropping the writes of a closed connection |
-| [budget-after-moves](budget-after-moves.md) | Dirty budgets after a move |
+| [host-threads](decisions/host-threads.md) | The baseline, and what it took to hold the full-host rate |
+| [shard-scheduling](decisions/shard-scheduling.md) | The roofline of a full host, and what a shard runs first |
+| [write-path](decisions/write-path.md) | The short path for small writes, staged large ones and strict priorities |
+| [order-of-work](decisions/order-of-work.md) | Which small work a shard does first, from a trace of each write's latency |
+| [short-log-path](decisions/short-log-path.md) | The write log's and the frontends' cost for each request |
+| [background-work](decisions/background-work.md) | Slices and CPU time of reads, the read cache and destage |
+| [write-log](decisions/write-log.md) | Trim points, checksums and the index of the log |
+| [log-format-2](decisions/log-format-2.md) | Telling torn from corrupt records, packed headers, anchors and key ids |
+| [block-checksum](decisions/block-checksum.md) | Why guest data has a hash and not a CRC |
+| [log-segment-sharing](decisions/log-segment-sharing.md) | Shared against per-volume log segments |
+| [commit-pipeline](decisions/commit-pipeline.md) | Commits in flight, the sync method and latency on a disk |
+| [bulk-throughput](decisions/bulk-throughput.md) | Sequential writes, deep queues, huge pages for the disk, and the memory of the indexes |
+| [destage-delay](decisions/destage-delay.md) | How long a write stays in the log |
+| [read-cache](decisions/read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
+| [images](decisions/images.md) | Copies against layers, the cut, sharing between shards and striping |
+| [warm-restart](decisions/warm-restart.md) | Keeping the read cache across a planned stop |
+| [planned-stop](decisions/planned-stop.md) | Sealing fragments before a host exits, and why a rollback of both copies cannot be refused |
+| [partial-writes](decisions/partial-writes.md) | Partial writes, the hole cache and block status |
+| [partial-records](decisions/partial-records.md) | Logging sectors without reading their block: built, and removed for a way to lose data |
+| [host-isolation](decisions/host-isolation.md) | Windows and read pacing for volumes that share a shard |
+| [overload](decisions/overload.md) | Why small volumes starved, and one window rule for reads and writes |
+| [vhost-user](decisions/vhost-user.md) | Own code against DPDK, polled rings, and guest memory that changes in flight |
+| [connection-handover](decisions/connection-handover.md) | Keeping QEMU's connection across a host's end, and refusing a guest whose dirty log was lost |
+| [nbd-server](decisions/nbd-server.md) | Writes of closed connections, the server's cost, and the full host over NBD |
+| [closed-connections](decisions/closed-connections.md) | Dropping the writes of a closed connection |
+| [budget-after-moves](decisions/budget-after-moves.md) | Dirty budgets after a move |
 
 ## Backend
 
 | Entry | Subject |
 |---|---|
-| [backend-replication](backend-replication.md) | A version for each block |
-| [chunk-store](chunk-store.md) | Data in place, metadata in a journal |
-| [discard-records](discard-records.md) | Discarded chunks share zero ranges, which a caught-up replica joins |
-| [destage-replication](destage-replication.md) | Host fan-out against chain replication |
-| [destage-pipeline](destage-pipeline.md) | Several rounds in flight, self-inflicted prices, lost forwarding, and 64 storage nodes |
-| [destage-for-the-host](destage-for-the-host.md) | The back thread, forwarding, the common send time and the send window |
-| [interrupted-storage-writes](interrupted-storage-writes.md) | False reports of corruption after a restart, and salvage of torn blocks |
-| [replica-devices](replica-devices.md) | Storage devices that are absent and return |
-| [accepted-group-loss](accepted-group-loss.md) | Giving up a placement group whose devices are destroyed |
-| [backend-overload](backend-overload.md) | Telling a slow storage node from an overloaded one |
-| [failure-detection](failure-detection.md) | Telling a failed copy from a busy one, and where a re-acquired fragment is sealed |
-| [suspension-evidence](suspension-evidence.md) | What it takes to suspend a storage node |
-| [rebuild-space](rebuild-space.md) | A rebuild that does not fit |
-| [rate-controller](rate-controller.md) | Prices against dmClock, and the admission curve |
-| [rate-control-bottlenecks](rate-control-bottlenecks.md) | Floors on disks with a quota and behind saturated links |
-| [paid-rate-at-the-guest](paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
-| [stripe-drive](stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
-| [stripe-groups](stripe-groups.md) | The table of drives and groups, its controller, and when the health may be `ok` |
-| [bug-remirror-targets-collide](bug-remirror-targets-collide.md) | The volumes of lost hosts all copied to the same few partners |
-| [bug-unmounted-stripe-drives](bug-unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |
-| [stripe-roots](stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
-| [stripe-map](stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
-| [stripe-collection](stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
-| [stripe-comparison](stripe-comparison.md) | The costs and throughput of stripes against three replicas |
-| [log-format-cost](log-format-cost.md) | A full host's latency with write log format 2 and the witness |
-| [stripe-destage](stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |
-| [stripe-client-and-repair](stripe-client-and-repair.md) | When a stripe write ends, hedged reads, and how members find missing units |
+| [backend-replication](decisions/backend-replication.md) | A version for each block |
+| [chunk-store](decisions/chunk-store.md) | Data in place, metadata in a journal |
+| [discard-records](decisions/discard-records.md) | Discarded chunks share zero ranges, which a caught-up replica joins |
+| [destage-replication](decisions/destage-replication.md) | Host fan-out against chain replication |
+| [destage-pipeline](decisions/destage-pipeline.md) | Several rounds in flight, self-inflicted prices, lost forwarding, and 64 storage nodes |
+| [destage-for-the-host](decisions/destage-for-the-host.md) | The back thread, forwarding, the common send time and the send window |
+| [interrupted-storage-writes](decisions/interrupted-storage-writes.md) | False reports of corruption after a restart, and salvage of torn blocks |
+| [replica-devices](decisions/replica-devices.md) | Storage devices that are absent and return |
+| [accepted-group-loss](decisions/accepted-group-loss.md) | Giving up a placement group whose devices are destroyed |
+| [backend-overload](decisions/backend-overload.md) | Telling a slow storage node from an overloaded one |
+| [failure-detection](decisions/failure-detection.md) | Telling a failed copy from a busy one, and where a re-acquired fragment is sealed |
+| [suspension-evidence](decisions/suspension-evidence.md) | What it takes to suspend a storage node |
+| [rebuild-space](decisions/rebuild-space.md) | A rebuild that does not fit |
+| [rate-controller](decisions/rate-controller.md) | Prices against dmClock, and the admission curve |
+| [rate-control-bottlenecks](decisions/rate-control-bottlenecks.md) | Floors on disks with a quota and behind saturated links |
+| [paid-rate-at-the-guest](decisions/paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
+| [stripe-drive](decisions/stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
+| [stripe-groups](decisions/stripe-groups.md) | The table of drives and groups, its controller, and when the health may be `ok` |
+| [bug-remirror-targets-collide](bugs/remirror-targets-collide.md) | The volumes of lost hosts all copied to the same few partners |
+| [bug-unmounted-stripe-drives](bugs/unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |
+| [stripe-roots](decisions/stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
+| [stripe-map](decisions/stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
+| [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
+| [stripe-comparison](decisions/stripe-comparison.md) | The costs and throughput of stripes against three replicas |
+| [log-format-cost](decisions/log-format-cost.md) | A full host's latency with write log format 2 and the witness |
+| [stripe-destage](decisions/stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |
+| [stripe-client-and-repair](decisions/stripe-client-and-repair.md) | When a stripe write ends, hedged reads, and how members find missing units |
 
 ## I/O and transport
 
 | Entry | Subject |
 |---|---|
-| [event-loop](event-loop.md) | epoll, timers and the polling policy |
-| [device-path](device-path.md) | io_uring's workers, huge pages, what queues on a disk, and the running cache against its simulation |
-| [device-submission](device-submission.md) | io_uring, AIO and inline writes |
-| [rpc-protocol](rpc-protocol.md) | Framing, connection failures and cost per call |
-| [tls-stream](tls-stream.md) | TLS over memory buffers, in slices |
-| [tls-cipher](tls-cipher.md) | A faster AES-GCM |
-| [tls-record-layer](tls-record-layer.md) | TLS records without libssl |
-| [tls-handshakes](tls-handshakes.md) | TLS handshakes on worker threads |
-| [transport-tuning](transport-tuning.md) | Congestion control, copies, scheduling and the allocator |
+| [event-loop](decisions/event-loop.md) | epoll, timers and the polling policy |
+| [device-path](decisions/device-path.md) | io_uring's workers, huge pages, what queues on a disk, and the running cache against its simulation |
+| [device-submission](decisions/device-submission.md) | io_uring, AIO and inline writes |
+| [rpc-protocol](decisions/rpc-protocol.md) | Framing, connection failures and cost per call |
+| [tls-stream](decisions/tls-stream.md) | TLS over memory buffers, in slices |
+| [tls-cipher](decisions/tls-cipher.md) | A faster AES-GCM |
+| [tls-record-layer](decisions/tls-record-layer.md) | TLS records without libssl |
+| [tls-handshakes](decisions/tls-handshakes.md) | TLS handshakes on worker threads |
+| [transport-tuning](decisions/transport-tuning.md) | Congestion control, copies, scheduling and the allocator |
 
 ## Testing
 
 | Entry | Subject |
 |---|---|
-| [simulation](simulation.md) | The history checker, and the bugs that the simulator found |
-| [fleet-runs](fleet-runs.md) | What broke with 2,400 real hosts on separate machines |
-| [fault-checks](fault-checks.md) | Each promise checked against real processes under faults |
-| [invariant-mutations](invariant-mutations.md) | A failing test for each broken invariant |
-| [request-monitoring](request-monitoring.md) | Latency histograms, the stage of a slow request, and scrapes without locks |
-| [protocol-review](protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
-| [node-identity](node-identity.md) | Duplicate processes, and cache devices that disappear and return |
-| [specification-check](specification-check.md) | The NBD and vhost-user servers compared with their specifications, and a second audit of changed tests |
-| [reported-faults](reported-faults.md) | Faults reported for other systems, as tests |
-| [protocol-fuzzing](protocol-fuzzing.md) | Fuzzing the protocols and the storage device |
-| [load-generator](load-generator.md) | Open-loop load that verifies overlapping requests |
-| [ci-time](ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
-| [flaky-tests](flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
-| [storage-fix-mutations](storage-fix-mutations.md) | Whether the tests of the storage fixes fail without them |
-| [error-oracle](error-oracle.md) | Which errors a fault excuses, and the faults that the injector lacked |
-| [random-machine-loss](random-machine-loss.md) | Losing a machine for good at any step of a recovery |
-| [changed-tests](changed-tests.md) | Whether the tests that changed after 0.1.0 are as strict as before |
-| [data-path-review](data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
-| [real-process-faults](real-process-faults.md) | Power loss, disk faults and partitions on one machine |
+| [simulation](decisions/simulation.md) | The history checker, and the bugs that the simulator found |
+| [fleet-runs](decisions/fleet-runs.md) | What broke with 2,400 real hosts on separate machines |
+| [fault-checks](decisions/fault-checks.md) | Each promise checked against real processes under faults |
+| [invariant-mutations](decisions/invariant-mutations.md) | A failing test for each broken invariant |
+| [request-monitoring](decisions/request-monitoring.md) | Latency histograms, the stage of a slow request, and scrapes without locks |
+| [protocol-review](decisions/protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
+| [node-identity](decisions/node-identity.md) | Duplicate processes, and cache devices that disappear and return |
+| [specification-check](decisions/specification-check.md) | The NBD and vhost-user servers compared with their specifications, and a second audit of changed tests |
+| [reported-faults](decisions/reported-faults.md) | Faults reported for other systems, as tests |
+| [protocol-fuzzing](decisions/protocol-fuzzing.md) | Fuzzing the protocols and the storage device |
+| [load-generator](decisions/load-generator.md) | Open-loop load that verifies overlapping requests |
+| [ci-time](decisions/ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
+| [flaky-tests](decisions/flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
+| [storage-fix-mutations](decisions/storage-fix-mutations.md) | Whether the tests of the storage fixes fail without them |
+| [error-oracle](decisions/error-oracle.md) | Which errors a fault excuses, and the faults that the injector lacked |
+| [random-machine-loss](decisions/random-machine-loss.md) | Losing a machine for good at any step of a recovery |
+| [changed-tests](decisions/changed-tests.md) | Whether the tests that changed after 0.1.0 are as strict as before |
+| [data-path-review](decisions/data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
+| [real-process-faults](decisions/real-process-faults.md) | Power loss, disk faults and partitions on one machine |

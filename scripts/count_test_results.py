@@ -3,7 +3,7 @@
 
 The first line has the counts of passed tests, failed tests and expected failures. Each further line
 starts with its type:
-  expected  a missed target of tests/targets/target_check.h, or pytest's xfail
+  expected  a missed target of tests/support/checkers/targets/target_check.h, or pytest's xfail
   failed    the name and duration of a failed test
   error     one of the first error lines of that test
 """
@@ -15,7 +15,7 @@ from xml.etree import ElementTree
 MAX_ERROR_LINE_COUNT = 8
 MAX_LINE_LENGTH = 400
 EXPECTED_FAILURE_PATTERN = re.compile(r"^EXPECTED FAILURE: (.*)", re.MULTILINE)
-PYTEST_FRAME_PATTERN = re.compile(r"^(?:tests/\w+/)(\S+\.py:\d+): in ", re.MULTILINE)
+PYTEST_FRAME_PATTERN = re.compile(r"^(?:tests/[\w/]+/)(\S+\.py:\d+): in ", re.MULTILINE)
 NATIVE_ERROR_PATTERN = re.compile(
     r"^.*(?:: Failure$|CHECK|Sanitizer|runtime error:|terminate called)", re.MULTILINE)
 

@@ -3,7 +3,7 @@
 
 Runs clang-tidy on concatenations of each component's sources, because most of its time goes to
 the headers that they share. A concatenation that fails is checked again file by file, so every
-reported finding is one that clang-tidy reports for that file alone. See journal/ci-time.md.
+reported finding is one that clang-tidy reports for that file alone. See journal/decisions/ci-time.md.
 """
 
 import json
@@ -33,7 +33,7 @@ class SourceGroup:
 
 
 def get_component(source: Path) -> Path:
-    return Path(*source.parts[:2])
+    return next(parent for parent in source.parents if (parent / "CMakeLists.txt").exists())
 
 
 def needs_own_group(text: str) -> bool:

@@ -1,4 +1,4 @@
-# Prometheus alert rules for a scrape job named twinblk. docs/monitoring.md has the runbook.
+# Prometheus alert rules for a scrape job named twinblk. docs/guide/monitoring.md has the runbook.
 groups:
   - name: twinblk
     rules:

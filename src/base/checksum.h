@@ -15,8 +15,8 @@ namespace twinblk {
 std::uint32_t compute_crc32c(std::span<const std::byte> bytes, std::uint32_t previous = 0);
 
 // A block's checksum is the low half of its XXH3-64. A CRC is unsuitable for guest data: all blocks
-// that end in their own CRC have the same one (journal/block-checksum.md). Stored blocks do not say
-// which function they use, and those written with format version 1 have kCrc32c.
+// that end in their own CRC have the same one (journal/decisions/block-checksum.md). Stored blocks
+// do not say which function they use, and those written with format version 1 have kCrc32c.
 enum class BlockChecksumType : std::uint8_t { kXxh3, kCrc32c };
 inline constexpr BlockChecksumType kBlockChecksumTypes[] = {BlockChecksumType::kXxh3,
                                                             BlockChecksumType::kCrc32c};

@@ -1,7 +1,8 @@
 #pragma once
 
 // Per-thread free lists for the small objects of the request path. Unlike free(), a release needs
-// no lookup of the size, which usually misses the processor's cache (journal/write-path.md).
+// no lookup of the size, which usually misses the processor's cache
+// (journal/decisions/write-path.md).
 
 #include <array>
 #include <cstddef>

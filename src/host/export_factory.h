@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "frontend/block_volume.h"
+#include "host/frontend/block_volume.h"
 
 namespace twinblk {
 

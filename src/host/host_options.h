@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "base/types.h"
-#include "io/network.h"
+#include "io/net/network.h"
 #include "metadata/shard_options.h"
 
 namespace twinblk {

@@ -5,11 +5,11 @@
 #include <optional>
 #include <tuple>
 
-#include "host/cache/cache_device.h"
-#include "host/volume_registry.h"
-#include "metadata/capability_fetcher.h"
+#include "host/device/cache_device.h"
+#include "host/mirror/log_scrubber.h"
+#include "host/volume/volume_registry.h"
+#include "metadata/lease/capability_fetcher.h"
 #include "metadata/shard_registration.h"
-#include "mirror/log_scrubber.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {

@@ -2,14 +2,14 @@
 
 #include <memory>
 
-#include "backend/committing_volume.h"
+#include "backend/api/committing_volume.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "host/export_factory.h"
 #include "host/host_options.h"
-#include "io/device.h"
-#include "io/event_loop.h"
-#include "io/network.h"
+#include "io/device/device.h"
+#include "io/loop/event_loop.h"
+#include "io/net/network.h"
 
 namespace twinblk {
 

@@ -8,10 +8,10 @@
 #include <random>
 #include <string_view>
 
-#include "cache/cache_index.h"
 #include "host/host_shard.h"
-#include "host/state/dirty_index.h"
-#include "log/record_index.h"
+#include "host/log/record_index.h"
+#include "host/read_cache/cache_index.h"
+#include "host/volume/dirty_index.h"
 #include "qos/admission/admission.h"
 
 namespace twinblk {

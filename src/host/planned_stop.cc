@@ -6,8 +6,8 @@
 #include <limits>
 
 #include "base/probe.h"
-#include "metadata/lease_transitions.h"
-#include "mirror/copy_report.h"
+#include "host/mirror/copy_report.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

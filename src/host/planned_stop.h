@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "host/volume_controller.h"
+#include "host/volume/volume_controller.h"
 
 namespace twinblk {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 // Transparent huge pages for memory that the request path touches at random. Under nested paging a
-// TLB miss costs about as much as copying a block (journal/device-path.md). Where the kernel
-// provides none, these functions leave ordinary pages.
+// TLB miss costs about as much as copying a block (journal/decisions/device-path.md). Where the
+// kernel provides none, these functions leave ordinary pages.
 
 #include <cstddef>
 #include <cstdint>

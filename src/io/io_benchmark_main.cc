@@ -4,8 +4,8 @@
 #include <thread>
 #include <vector>
 
-#include "io/file_device.h"
-#include "io/tls_test_fixture.h"
+#include "io/device/file_device.h"
+#include "io/tls/tls_test_fixture.h"
 
 namespace twinblk {
 namespace {

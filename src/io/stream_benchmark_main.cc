@@ -4,9 +4,9 @@
 
 #include <ctime>
 
-#include "io/stream_reader.h"
-#include "io/tls_test_fixture.h"
-#include "io/unix_socket.h"
+#include "io/net/stream_reader.h"
+#include "io/net/unix_socket.h"
+#include "io/tls/tls_test_fixture.h"
 
 namespace twinblk {
 namespace {

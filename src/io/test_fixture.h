@@ -9,9 +9,9 @@
 #include <random>
 #include <string>
 
-#include "io/network.h"
-#include "io/tcp_socket.h"
-#include "io/uring_event_loop.h"
+#include "io/loop/uring_event_loop.h"
+#include "io/net/network.h"
+#include "io/net/tcp_socket.h"
 
 namespace twinblk {
 

@@ -4,5 +4,5 @@ add_component(manager
   TEST_LIBRARIES twinblk_simulation twinblk_storage twinblk_stripe_node)
 
 # g++ 12 reports a false overflow in std::string's move constructor.
-set_source_files_properties(commands/cluster_status.cc PROPERTIES
+set_source_files_properties(status/cluster_status.cc PROPERTIES
   COMPILE_OPTIONS "-Wno-array-bounds;-Wno-stringop-overread")

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/types.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "manager/restore/replica_quorum.h"
 #include "manager/store/guarded_store.h"
 #include "manager/store/metadata_cache.h"

@@ -4,13 +4,13 @@
 #include <memory>
 #include <string>
 
+#include "backend/chunk/placement/placement_controller.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "base/types.h"
-#include "io/event_loop.h"
-#include "io/network.h"
+#include "io/loop/event_loop.h"
+#include "io/net/network.h"
 #include "metadata/metadata_store.h"
-#include "placement/placement_controller.h"
 #include "proto/admin.pb.h"
 #include "proto/admin_backup.pb.h"
 

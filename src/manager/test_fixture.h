@@ -8,15 +8,15 @@
 #include <string>
 #include <vector>
 
+#include "backend/chunk/node/storage_shard.h"
 #include "manager/manager.h"
 #include "manager/store/records.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
-#include "simulation/simulated_device.h"
-#include "simulation/simulated_metadata_store.h"
-#include "simulation/simulated_network.h"
-#include "storage/storage_shard.h"
+#include "support/simulator/simulated_device.h"
+#include "support/simulator/simulated_metadata_store.h"
+#include "support/simulator/simulated_network.h"
 
 namespace twinblk {
 

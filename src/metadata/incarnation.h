@@ -1,6 +1,7 @@
 #pragma once
 
-// An incarnation identifies one start of a process (I25). docs/formats/metadata.md has the layout.
+// An incarnation identifies one start of a process (I25). docs/reference/formats/metadata.md has
+// the layout.
 
 #include <algorithm>
 #include <cstdint>

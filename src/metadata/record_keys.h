@@ -1,6 +1,6 @@
 #pragma once
 
-// The etcd keys that hosts and storage nodes know too; see docs/formats/metadata.md.
+// The etcd keys that hosts and storage nodes know too; see docs/reference/formats/metadata.md.
 
 #include <fmt/format.h>
 

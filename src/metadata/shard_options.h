@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/network.h"
+#include "io/net/network.h"
 
 namespace twinblk {
 

@@ -6,7 +6,7 @@
 #include <list>
 #include <utility>
 
-#include "io/socket_listener.h"
+#include "io/net/socket_listener.h"
 
 namespace twinblk {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "io/tcp_socket.h"
+#include "io/net/tcp_socket.h"
 #include "metrics/http_server.h"
 
 namespace twinblk {

@@ -8,8 +8,8 @@
 
 #include "base/future.h"
 #include "base/status.h"
-#include "io/network.h"
-#include "io/uring_event_loop.h"
+#include "io/loop/uring_event_loop.h"
+#include "io/net/network.h"
 #include "metrics/node_metrics.h"
 
 namespace twinblk {

@@ -1,10 +1,10 @@
 #pragma once
 
-// Names every metric. docs/monitoring.md lists them.
+// Names every metric. docs/guide/monitoring.md lists them.
 
 #include <chrono>
 
-#include "host/host_metrics.h"
+#include "host/monitoring/host_metrics.h"
 #include "metrics/metric_set.h"
 #include "proto/admin.pb.h"
 #include "proto/placement.pb.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/simulated_device.h"
+#include "support/simulator/simulated_device.h"
 
 namespace twinblk::qos {
 namespace {

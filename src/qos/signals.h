@@ -1,6 +1,7 @@
 #pragma once
 
-// What the two halves of the rate controller exchange. docs/rate-control.md has the control laws.
+// What the two halves of the rate controller exchange. docs/design/rate-control.md has the control
+// laws.
 
 #include <algorithm>
 #include <chrono>

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/synchronization.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "qos/floor_monitor.h"
 #include "qos/rate_meter.h"
 #include "qos/signals.h"

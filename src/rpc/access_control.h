@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "io/network.h"
+#include "io/net/network.h"
 #include "proto/security.pb.h"
 
 namespace twinblk {

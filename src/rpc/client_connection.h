@@ -9,8 +9,8 @@
 
 #include "base/future.h"
 #include "base/synchronization.h"
-#include "io/event_loop.h"
-#include "io/network.h"
+#include "io/loop/event_loop.h"
+#include "io/net/network.h"
 #include "rpc/access_control.h"
 #include "rpc/frame.h"
 

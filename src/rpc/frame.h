@@ -1,6 +1,6 @@
 #pragma once
 
-// The wire format of the node RPC protocol; see docs/formats/rpc.md.
+// The wire format of the node RPC protocol; see docs/reference/formats/rpc.md.
 
 #include <google/protobuf/message_lite.h>
 
@@ -12,7 +12,7 @@
 #include "base/future.h"
 #include "base/status.h"
 #include "base/types.h"
-#include "io/network.h"
+#include "io/net/network.h"
 
 namespace twinblk {
 
@@ -26,7 +26,7 @@ inline constexpr std::uint16_t kFrameVersion = 3;
 // For the errors that a peer with another version causes.
 inline constexpr std::string_view kUpgradeAdvice =
     "to upgrade, stop every manager, restart every storage node and host with the new release, and "
-    "then start the managers (see Upgrade in docs/operations.md)";
+    "then start the managers (see Upgrade in docs/guide/operations.md)";
 
 enum class FrameKind : std::uint8_t { kRequest = 1, kResponse = 2 };
 

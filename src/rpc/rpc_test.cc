@@ -8,7 +8,7 @@
 #include "proto/control.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
-#include "simulation/simulated_network.h"
+#include "support/simulator/simulated_network.h"
 
 namespace twinblk {
 namespace {

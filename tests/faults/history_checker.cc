@@ -7,7 +7,7 @@
 #include <set>
 #include <tuple>
 
-#include "history/volume_history.h"
+#include "support/checkers/history/volume_history.h"
 
 namespace twinblk {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The text files that a recorder or an operator's script writes; docs/formats/history.md.
+// The text files that a recorder or an operator's script writes; docs/reference/formats/history.md.
 
 #include <cstdint>
 #include <istream>
@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "history/write_contents.h"
+#include "support/checkers/history/write_contents.h"
 
 namespace twinblk {
 

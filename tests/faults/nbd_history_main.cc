@@ -1,4 +1,4 @@
-// Records and checks the histories of NBD clients; docs/fault-tests.md.
+// Records and checks the histories of NBD clients; docs/design/fault-tests.md.
 
 #include <CLI/CLI.hpp>
 #include <csignal>

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "faults/history_connection.h"
-#include "frontend/vhost_user/client.h"
+#include "host/frontend/vhost_user/client.h"
 
 namespace twinblk {
 namespace {

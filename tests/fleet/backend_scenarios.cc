@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <set>
 
+#include "backend/chunk/placement/placement_map.h"
 #include "fleet/meters.h"
 #include "fleet/scenarios.h"
-#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {

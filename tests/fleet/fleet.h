@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "fleet/fleet_volume.h"
-#include "simulation/scenario.h"
+#include "support/cluster/scenario.h"
 
 namespace twinblk {
 
-// The defaults are the full fleet. docs/scaling.md explains the modelled rates.
+// The defaults are the full fleet. docs/reference/scaling.md explains the modelled rates.
 struct FleetOptions {
   std::uint64_t seed = 1;
   std::size_t host_count = 2400;

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/scenarios.h"
-#include "targets/target_check.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -100,7 +100,7 @@ TEST_F(FleetTest, RemirroringOfTwoLostHostsSparesOtherVolumes) {
   options.rack_dirty_bytes = 400 * kMiB;
   options.rate_divisor = 10;
   EXPECT_THAT(run_scenario("rack-loss"), Each(HasSubstr("sending_device_busy=")));
-  // Some seeds reach the target; see journal/specification-check.md.
+  // Some seeds reach the target; see journal/decisions/specification-check.md.
   expect_at_least("sending_device_busy", fleet->get_figures().at("rack-loss.sending_device_busy"),
                   0.7, ExpectedFailure{.regression_limit = 0.65, .is_deterministic = false});
 }

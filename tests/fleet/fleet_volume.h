@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/task_set.h"
-#include "frontend/block_volume.h"
-#include "history/volume_history.h"
-#include "simulation/simulator.h"
+#include "host/frontend/block_volume.h"
+#include "support/checkers/history/volume_history.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 

@@ -7,7 +7,7 @@
 #include "fleet/fleet.h"
 
 // Each scenario takes a started, healthy fleet, records its figures and missed targets in it, and
-// leaves it running. docs/scaling.md describes them.
+// leaves it running. docs/reference/scaling.md describes them.
 
 namespace twinblk {
 

@@ -57,7 +57,8 @@ int run_simulation(int argument_count, char** argument_values) {
   FleetOptions options{.is_printing = true};
   std::vector<std::string> scenarios;
   int verbosity = 0;
-  CLI::App app("Runs the production code at fleet size in virtual time. See docs/scaling.md.");
+  CLI::App app(
+      "Runs the production code at fleet size in virtual time. See docs/reference/scaling.md.");
   app.option_defaults()->always_capture_default();
   app.add_option("scenario", scenarios, "They run in this order")
       ->required()

@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <ctime>
 
+#include "backend/chunk/node/store_loader.h"
 #include "fleet/meters.h"
 #include "fleet/scenarios.h"
-#include "storage/store_loader.h"
 
 namespace twinblk {
 namespace {

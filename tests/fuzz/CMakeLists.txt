@@ -2,7 +2,7 @@ add_component(fuzz LIBRARIES
   twinblk_frontend twinblk_mirror twinblk_rpc twinblk_simulation twinblk_storage
   twinblk_stripe_fakes twinblk_stripe_volume)
 
-# Configure with clang and -fsanitize=fuzzer-no-link; journal/protocol-fuzzing.md has the commands.
+# Configure with clang and -fsanitize=fuzzer-no-link; journal/decisions/protocol-fuzzing.md has the commands.
 if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
   add_executable(libfuzzer libfuzzer_main.cc)
   target_link_libraries(libfuzzer PRIVATE twinblk_fuzz)

@@ -1,8 +1,8 @@
 #include "fuzz_targets.h"
+#include "host/mirror/record_messages.h"
+#include "host/mirror/test_link.h"
 #include "message_script.h"
-#include "mirror/record_messages.h"
-#include "mirror/test_link.h"
-#include "simulation/simulated_device.h"
+#include "support/simulator/simulated_device.h"
 
 namespace twinblk {
 namespace {

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "fuzz_targets.h"
-#include "simulation/random_source.h"
+#include "support/simulator/random_source.h"
 
 namespace twinblk {
 namespace {

@@ -1,9 +1,9 @@
-#include "frontend/memory_volume.h"
-#include "frontend/nbd/nbd_server.h"
-#include "frontend/nbd/protocol.h"
 #include "fuzz_targets.h"
+#include "host/frontend/memory_volume.h"
+#include "host/frontend/nbd/nbd_server.h"
+#include "host/frontend/nbd/protocol.h"
 #include "scripted_network.h"
-#include "simulation/simulator.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 namespace {

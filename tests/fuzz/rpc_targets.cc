@@ -9,7 +9,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "scripted_network.h"
-#include "simulation/simulator.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 namespace {

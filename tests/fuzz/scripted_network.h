@@ -6,7 +6,7 @@
 #include <string_view>
 #include <utility>
 
-#include "io/network.h"
+#include "io/net/network.h"
 
 namespace twinblk {
 

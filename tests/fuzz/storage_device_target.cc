@@ -1,9 +1,9 @@
 // Edits the metadata of a storage device, recomputes the checksums, and then loads and uses it.
 
+#include "backend/chunk/node/chunk_reader.h"
+#include "backend/chunk/node/commit_round.h"
 #include "fuzz_targets.h"
-#include "simulation/simulated_device.h"
-#include "storage/chunk_reader.h"
-#include "storage/commit_round.h"
+#include "support/simulator/simulated_device.h"
 
 namespace twinblk::storage {
 namespace {

@@ -1,16 +1,16 @@
+#include "backend/chunk/node/storage_shard.h"
+#include "backend/chunk/placement/placement_map.h"
+#include "backend/chunk/placement/redundancy.h"
+#include "backend/chunk/placement/replica_planner.h"
 #include "base/checksum.h"
 #include "fuzz_targets.h"
 #include "message_script.h"
-#include "placement/placement_map.h"
-#include "placement/redundancy.h"
-#include "placement/replica_planner.h"
 #include "proto/control.pb.h"
 #include "proto/storage.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
-#include "simulation/simulated_device.h"
-#include "simulation/simulated_network.h"
-#include "storage/storage_shard.h"
+#include "support/simulator/simulated_device.h"
+#include "support/simulator/simulated_network.h"
 
 namespace twinblk {
 namespace {

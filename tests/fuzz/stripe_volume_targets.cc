@@ -1,11 +1,11 @@
 #include <algorithm>
 #include <span>
 
+#include "backend/volume/format/stripe_reader.h"
+#include "backend/volume/volume_checker.h"
 #include "fuzz_targets.h"
-#include "simulation/simulator.h"
-#include "stripe_fakes/fake_storage.h"
-#include "stripe_volume/format/stripe_reader.h"
-#include "stripe_volume/volume_checker.h"
+#include "support/fake_storage/fake_storage.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 namespace stripe {

@@ -4,10 +4,10 @@
 #include <array>
 #include <tuple>
 
-#include "frontend/vhost_user/inflight_tracker.h"
-#include "frontend/vhost_user/test_server.h"
-#include "frontend/vhost_user/unserved_connection.h"
 #include "fuzz_targets.h"
+#include "host/frontend/vhost_user/holder/unserved_connection.h"
+#include "host/frontend/vhost_user/ring/inflight_tracker.h"
+#include "host/frontend/vhost_user/test_server.h"
 
 namespace twinblk {
 namespace {

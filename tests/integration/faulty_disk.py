@@ -19,7 +19,7 @@ OPERATIONS = ("read", "write", "sync", "fallocate")
 
 
 class FaultyDisk:
-    """One tests/faulty_disk process. Its file system has no subdirectories."""
+    """One tests/support/faulty_disk process. Its file system has no subdirectories."""
 
     def __init__(self, mount_point: Path, seed: int) -> None:
         self._process = subprocess.Popen(

@@ -21,7 +21,7 @@ import local_cluster
 from local_cluster import COMMAND_TIMEOUT_SECONDS, GIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest
 
-# docs/operations.md#upgrade gives the reason for this order.
+# docs/guide/operations.md#upgrade gives the reason for this order.
 DOCUMENTED_STEPS = [
     "restart:etcd", "stop:manager", "restart:storage", "restart:host", "start:manager",
 ]

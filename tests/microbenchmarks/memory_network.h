@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "io/network.h"
+#include "io/net/network.h"
 
 namespace twinblk {
 

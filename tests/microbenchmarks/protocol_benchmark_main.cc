@@ -7,11 +7,11 @@
 
 #include <ctime>
 
-#include "frontend/memory_volume.h"
-#include "frontend/nbd/nbd_server.h"
-#include "frontend/nbd/protocol.h"
-#include "io/stream_reader.h"
-#include "io/unix_socket.h"
+#include "host/frontend/memory_volume.h"
+#include "host/frontend/nbd/nbd_server.h"
+#include "host/frontend/nbd/protocol.h"
+#include "io/net/stream_reader.h"
+#include "io/net/unix_socket.h"
 #include "memory_network.h"
 #include "proto/control.pb.h"
 #include "rpc/rpc_client.h"

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "simulation/scenario_fixture.h"
+#include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
 namespace {

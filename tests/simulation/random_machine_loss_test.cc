@@ -8,11 +8,11 @@
 #include <tuple>
 #include <utility>
 
-#include "metadata/lease_transitions.h"
-#include "simulation/restore_fixture.h"
-#include "simulation/scenario.h"
-#include "simulation/simulated_migration.h"
-#include "simulation/volume_records.h"
+#include "metadata/lease/lease_transitions.h"
+#include "support/cluster/restore_fixture.h"
+#include "support/cluster/scenario.h"
+#include "support/cluster/simulated_migration.h"
+#include "support/cluster/volume_records.h"
 
 namespace twinblk {
 namespace {

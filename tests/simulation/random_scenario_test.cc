@@ -1,11 +1,11 @@
-#include "simulation/random_scenario.h"
+#include "support/cluster/random_scenario.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "targets/target_check.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -37,7 +37,7 @@ TEST_P(RandomScenarioTest, SeedRepeatsItsEventsExactly) {
   }
 }
 
-// journal/bug-bad-sectors-fail-cache.md. Another schedule may not reach the bug, so
+// journal/bugs/bad-sectors-fail-cache.md. Another schedule may not reach the bug, so
 // HungReadTest.UnreadableCheckpointsAreRewritten has its cause.
 TEST(DamagedCacheTest, HealthRecoversWithoutARestart) {
   spdlog::set_level(spdlog::level::off);

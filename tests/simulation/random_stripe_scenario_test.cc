@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "simulation/random_scenario.h"
-#include "targets/target_check.h"
+#include "support/checkers/targets/target_check.h"
+#include "support/cluster/random_scenario.h"
 
 namespace twinblk {
 namespace {

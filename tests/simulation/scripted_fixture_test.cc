@@ -1,10 +1,10 @@
-#include "simulation/scripted_fixture.h"
+#include "support/cluster/scripted_fixture.h"
 
 #include <algorithm>
 
-#include "backend/replicated_backend.h"
+#include "backend/chunk/client/replicated_backend.h"
 #include "manager/store/records.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 #include "proto/mirror.pb.h"
 
 namespace twinblk {

@@ -3,11 +3,11 @@
 if(CMAKE_CXX_FLAGS MATCHES "sanitize=thread")
   set(source_directory ${CMAKE_SOURCE_DIR}/src)
   add_executable(thread_test
-    ${source_directory}/daemon/worker_thread.cc ${source_directory}/daemon/worker_thread_test.cc
-    ${source_directory}/daemon/ring_channel.cc ${source_directory}/daemon/ring_channel_test.cc
-    ${source_directory}/daemon/threaded_network.cc
-    ${source_directory}/daemon/threaded_network_test.cc
-    ${source_directory}/io/tls_network_test.cc ${source_directory}/io/tls_worker_pool_test.cc
-    ${source_directory}/io/uring_event_loop_test.cc)
+    ${source_directory}/app/daemon/threads/worker_thread.cc ${source_directory}/app/daemon/threads/worker_thread_test.cc
+    ${source_directory}/app/daemon/threads/ring_channel.cc ${source_directory}/app/daemon/threads/ring_channel_test.cc
+    ${source_directory}/app/daemon/threads/threaded_network.cc
+    ${source_directory}/app/daemon/threads/threaded_network_test.cc
+    ${source_directory}/io/tls/tls_network_test.cc ${source_directory}/io/tls/tls_worker_pool_test.cc
+    ${source_directory}/io/loop/uring_event_loop_test.cc)
   target_link_libraries(thread_test PRIVATE twinblk_io GTest::gmock_main)
 endif()

@@ -3,8 +3,8 @@
 #include <utility>
 #include <vector>
 
-#include "host/cache/hole_cache.h"
-#include "image/clone_volume.h"
+#include "backend/chunk/image/clone_volume.h"
+#include "host/destage/hole_cache.h"
 
 namespace twinblk {
 namespace {

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "host/destage/gated_volume.h"
-#include "host/state/dirty_index.h"
-#include "host/state/shard_context.h"
+#include "host/volume/dirty_index.h"
+#include "host/volume/shard_context.h"
 #include "host/write/commit_queue.h"
 
 namespace twinblk {

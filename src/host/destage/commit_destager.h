@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "backend/committing_volume.h"
+#include "backend/api/committing_volume.h"
 #include "base/interval_map.h"
 #include "host/destage/destager.h"
 
@@ -10,7 +10,8 @@ namespace twinblk {
 
 // Destages to the stripe backend. Each commit takes a span of the oldest records, and writes the
 // last version within that span of each of their blocks, in address order. So a root describes the
-// volume exactly as of its destaged sequence (B3). journal/stripe-destage.md has the reasons.
+// volume exactly as of its destaged sequence (B3). journal/decisions/stripe-destage.md has the
+// reasons.
 class CommitDestager final : public Destager {
  public:
   // `volume` is the lowest layer of the backend of `contents`, and has acquired `root`.

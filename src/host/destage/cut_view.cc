@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "backend/extents.h"
+#include "backend/api/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "backend/chunk/image/read_only_volume.h"
 #include "base/interval_map.h"
-#include "host/state/volume_contents.h"
-#include "image/read_only_volume.h"
+#include "host/volume/volume_contents.h"
 
 namespace twinblk {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "host/state/lease_scope.h"
-#include "host/state/volume_contents.h"
+#include "host/volume/lease_scope.h"
+#include "host/volume/volume_contents.h"
 #include "qos/admission/admission.h"
 
 namespace twinblk {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "host/state/volume_contents.h"
+#include "host/volume/volume_contents.h"
 
 namespace twinblk {
 

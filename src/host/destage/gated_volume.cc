@@ -1,6 +1,6 @@
 #include "host/destage/gated_volume.h"
 
-#include "backend/extents.h"
+#include "backend/api/extents.h"
 
 namespace twinblk {
 

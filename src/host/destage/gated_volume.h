@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "backend/backend.h"
+#include "backend/api/backend.h"
 #include "base/synchronization.h"
 
 namespace twinblk {

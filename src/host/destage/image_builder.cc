@@ -5,12 +5,12 @@
 #include <optional>
 #include <utility>
 
+#include "backend/chunk/image/clone_volume.h"
+#include "backend/chunk/image/image_copier.h"
+#include "backend/chunk/image/image_layout.h"
 #include "base/paid_io.h"
 #include "base/probe.h"
 #include "host/destage/cut_view.h"
-#include "image/clone_volume.h"
-#include "image/image_copier.h"
-#include "image/image_layout.h"
 
 namespace twinblk {
 namespace {

@@ -7,15 +7,15 @@
 
 #include "host/destage/destager.h"
 #include "host/destage/gated_volume.h"
-#include "host/state/lease_scope.h"
-#include "host/state/volume_contents.h"
+#include "host/volume/lease_scope.h"
+#include "host/volume/volume_contents.h"
 #include "proto/image.pb.h"
 
 namespace twinblk {
 
 // Builds the images of one volume under one lease, one at a time, while the volume is in use.
 // Nothing about a cut outlives the lease: the manager publishes an image only if the lease has not
-// changed, and otherwise starts again with a new id and a new cut (journal/images.md).
+// changed, and otherwise starts again with a new id and a new cut (journal/decisions/images.md).
 class ImageBuilder {
  public:
   // `backend` is the one that `contents` writes to. The arguments outlive the builder.

@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

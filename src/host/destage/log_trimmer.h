@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/task_set.h"
-#include "host/state/lease_scope.h"
-#include "host/state/volume_contents.h"
+#include "host/volume/lease_scope.h"
+#include "host/volume/volume_contents.h"
 
 namespace twinblk {
 

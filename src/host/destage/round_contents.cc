@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/paid_io.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/interval_map.h"
-#include "host/state/lease_scope.h"
-#include "host/state/volume_contents.h"
+#include "host/volume/lease_scope.h"
+#include "host/volume/volume_contents.h"
 
 namespace twinblk {
 

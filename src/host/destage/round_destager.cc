@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "backend/extents.h"
+#include "backend/api/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "host/destage/dropped_blocks.h"

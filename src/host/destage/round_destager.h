@@ -11,7 +11,7 @@ namespace twinblk {
 
 // Destages to the chunk backend, oldest first, in rounds. With a backlog it prepares further rounds
 // meanwhile, and writes each as soon as it has no block in common with one in flight. Records are
-// marked as destaged in order (journal/destage-pipeline.md).
+// marked as destaged in order (journal/decisions/destage-pipeline.md).
 //
 // While the backend is full, the rounds are repeated and later discards are written ahead of it.
 class RoundDestager final : public Destager {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "backend/chunk/placement/discard_cost.h"
 #include "base/paid_io.h"
 #include "base/probe.h"
-#include "placement/discard_cost.h"
 
 namespace twinblk {
 namespace {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "cache/hot_set.h"
-#include "host/state/volume_contents.h"
+#include "host/read_cache/hot_set.h"
+#include "host/volume/volume_contents.h"
 #include "proto/migration.pb.h"
 
 namespace twinblk {

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/task_set.h"
-#include "host/state/volume_metadata.h"
+#include "host/volume/volume_metadata.h"
 
 namespace twinblk {
 

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "host/migration/hot_set_sender.h"
-#include "host/state/lease_scope.h"
-#include "host/state/volume_contents.h"
+#include "host/volume/lease_scope.h"
+#include "host/volume/volume_contents.h"
 #include "proto/migration.pb.h"
 
 namespace twinblk {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "host/state/volume_metadata.h"
+#include "host/volume/volume_metadata.h"
 #include "proto/migration.pb.h"
 
 namespace twinblk {

@@ -7,9 +7,9 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
-#include "metadata/lease_transitions.h"
-#include "mirror/copy_selection.h"
-#include "mirror/record_messages.h"
+#include "host/mirror/copy_selection.h"
+#include "host/mirror/record_messages.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

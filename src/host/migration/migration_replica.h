@@ -11,8 +11,8 @@
 
 #include "host/migration/image_prefetcher.h"
 #include "host/migration/migration_link.h"
-#include "host/state/dirty_index.h"
-#include "mirror/copy_client.h"
+#include "host/mirror/copy_client.h"
+#include "host/volume/dirty_index.h"
 
 namespace twinblk {
 

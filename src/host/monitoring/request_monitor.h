@@ -2,7 +2,7 @@
 
 // Measures guest requests and logs the slow ones. A request costs a list insertion and two
 // histogram increments. Its stage is not recorded as it proceeds: a timer samples the requests in
-// progress (journal/request-monitoring.md).
+// progress (journal/decisions/request-monitoring.md).
 
 #include <array>
 #include <functional>
@@ -10,10 +10,10 @@
 #include <string>
 
 #include "base/synchronization.h"
-#include "cache/read_cache.h"
-#include "frontend/block_volume.h"
+#include "host/frontend/block_volume.h"
 #include "host/monitoring/request_statistics.h"
-#include "io/event_loop.h"
+#include "host/read_cache/read_cache.h"
+#include "io/loop/event_loop.h"
 #include "proto/control.pb.h"
 
 namespace twinblk {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "host/attached_volume.h"
+#include "host/volume/attached_volume.h"
 
 namespace twinblk {
 namespace {

@@ -12,7 +12,7 @@ namespace twinblk {
 enum class RequestType : std::uint8_t { kRead, kWrite };
 inline constexpr std::array<std::string_view, 2> kRequestTypeNames{"read", "write"};
 
-// What a guest request waits for. docs/monitoring.md describes each.
+// What a guest request waits for. docs/guide/monitoring.md describes each.
 enum class RequestStage : std::uint8_t {
   kEventLoop,  // The request was never sampled, because the shard's thread did not run.
   kLimit,

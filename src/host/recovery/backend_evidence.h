@@ -1,8 +1,8 @@
 #pragma once
 
-#include "backend/backend.h"
-#include "host/state/dirty_index.h"
-#include "io/event_loop.h"
+#include "backend/api/backend.h"
+#include "host/volume/dirty_index.h"
+#include "io/loop/event_loop.h"
 
 namespace twinblk {
 

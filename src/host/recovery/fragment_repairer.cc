@@ -6,10 +6,10 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "host/mirror/copy_selection.h"
+#include "host/mirror/recovery_plan.h"
 #include "host/recovery/tail_replication.h"
-#include "metadata/lease_transitions.h"
-#include "mirror/copy_selection.h"
-#include "mirror/recovery_plan.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

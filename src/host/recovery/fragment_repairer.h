@@ -4,10 +4,10 @@
 #include <set>
 #include <string>
 
+#include "host/mirror/copy_selection.h"
 #include "host/recovery/refusal_tracker.h"
-#include "host/state/dirty_index.h"
-#include "host/state/lease_scope.h"
-#include "mirror/copy_selection.h"
+#include "host/volume/dirty_index.h"
+#include "host/volume/lease_scope.h"
 
 namespace twinblk {
 

@@ -5,10 +5,10 @@
 #include <memory>
 #include <string>
 
-#include "host/state/dirty_index.h"
-#include "host/state/lease_scope.h"
+#include "host/mirror/copy_selection.h"
+#include "host/volume/dirty_index.h"
+#include "host/volume/lease_scope.h"
 #include "host/write/commit_queue.h"
-#include "mirror/copy_selection.h"
 
 namespace twinblk {
 

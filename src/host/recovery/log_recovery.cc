@@ -5,11 +5,11 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "host/mirror/commit_witness.h"
+#include "host/mirror/recovery_plan.h"
 #include "host/recovery/backend_evidence.h"
 #include "host/recovery/tail_replication.h"
-#include "metadata/lease_transitions.h"
-#include "mirror/commit_witness.h"
-#include "mirror/recovery_plan.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

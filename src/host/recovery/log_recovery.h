@@ -4,8 +4,8 @@
 
 #include "host/recovery/refusal_tracker.h"
 #include "host/recovery/root_acquisition.h"
-#include "host/state/dirty_index.h"
-#include "host/state/lease_scope.h"
+#include "host/volume/dirty_index.h"
+#include "host/volume/lease_scope.h"
 
 namespace twinblk {
 

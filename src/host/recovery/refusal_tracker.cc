@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 #include "rpc/client_connection.h"
 
 namespace twinblk {

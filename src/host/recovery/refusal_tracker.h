@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/state/lease_scope.h"
+#include "host/volume/lease_scope.h"
 
 namespace twinblk {
 

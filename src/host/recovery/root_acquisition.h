@@ -3,9 +3,9 @@
 #include <memory>
 #include <optional>
 
-#include "backend/committing_volume.h"
-#include "host/state/dirty_index.h"
-#include "host/state/lease_scope.h"
+#include "backend/api/committing_volume.h"
+#include "host/volume/dirty_index.h"
+#include "host/volume/lease_scope.h"
 
 namespace twinblk {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "metadata/migration_transitions.h"
+#include "metadata/lease/migration_transitions.h"
 
 namespace twinblk {
 namespace {

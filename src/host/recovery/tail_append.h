@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "host/state/lease_scope.h"
-#include "host/state/volume_contents.h"
+#include "host/volume/lease_scope.h"
+#include "host/volume/volume_contents.h"
 #include "host/write/commit_queue.h"
 
 namespace twinblk {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "host/state/lease_scope.h"
-#include "mirror/copy_selection.h"
+#include "host/mirror/copy_selection.h"
+#include "host/volume/lease_scope.h"
 
 namespace twinblk {
 

@@ -3,9 +3,9 @@
 #include <ranges>
 #include <utility>
 
+#include "backend/chunk/placement/discard_cost.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
-#include "placement/discard_cost.h"
 
 namespace twinblk {
 

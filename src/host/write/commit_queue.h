@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "frontend/block_volume.h"
+#include "host/frontend/block_volume.h"
+#include "host/log/format/record.h"
+#include "host/mirror/fragment_writer.h"
 #include "host/monitoring/request_monitor.h"
-#include "log/record.h"
-#include "mirror/fragment_writer.h"
 #include "qos/admission/volume_admission.h"
 
 namespace twinblk {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/simulator.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 namespace {

@@ -4,10 +4,10 @@
 #include <utility>
 #include <vector>
 
+#include "backend/chunk/placement/discard_cost.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
-#include "io/sliced_checksums.h"
-#include "placement/discard_cost.h"
+#include "io/loop/sliced_checksums.h"
 
 namespace twinblk {
 namespace {

@@ -7,9 +7,9 @@
 #include <optional>
 
 #include "base/task_set.h"
-#include "frontend/block_volume.h"
+#include "host/frontend/block_volume.h"
 #include "host/write/commit_queue.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "qos/admission/volume_admission.h"
 
 namespace twinblk {
@@ -19,7 +19,8 @@ namespace twinblk {
 //
 // A record waits for all earlier ones of its volume (I2). So a large one takes its sequence only
 // after its checksums are computed and, while the volume also has small writes, after its data has
-// reached the mirror. Writes that do not overlap it pass it until then (journal/write-path.md).
+// reached the mirror. Writes that do not overlap it pass it until then
+// (journal/decisions/write-path.md).
 //
 // While the backend is full, a discard passes the waiting writes that it does not overlap, because
 // they may be waiting for the space that it frees.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "simulation/simulator.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 namespace {

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "metadata/metadata_replica.h"
+#include "metadata/replica/metadata_replica.h"
 #include "proto/security.pb.h"
 
 namespace twinblk {

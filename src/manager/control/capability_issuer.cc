@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/probe.h"
-#include "metadata/migration_transitions.h"
+#include "metadata/lease/migration_transitions.h"
 #include "proto/image.pb.h"
 #include "rpc/access_control.h"
 

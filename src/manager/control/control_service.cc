@@ -7,8 +7,8 @@
 
 #include "manager/control/capability_issuer.h"
 #include "manager/control/lease_updater.h"
-#include "manager/control/stop_registration.h"
-#include "metadata/lease_transitions.h"
+#include "manager/nodes/stop_registration.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "manager/context.h"
 #include "manager/control/access_version_index.h"
-#include "manager/control/node_registry.h"
+#include "manager/nodes/node_registry.h"
 #include "proto/control.pb.h"
 #include "rpc/rpc_server.h"
 

@@ -1,4 +1,4 @@
-#include "manager/control/device_history.h"
+#include "manager/nodes/device_history.h"
 #include "manager/test_fixture.h"
 
 namespace twinblk {

@@ -9,7 +9,7 @@
 
 #include "base/probe.h"
 #include "metadata/incarnation.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

@@ -9,10 +9,10 @@
 #include <string>
 #include <utility>
 
+#include "backend/chunk/placement/placement_map.h"
 #include "base/probe.h"
 #include "manager/restore/map_merger.h"
 #include "manager/restore/node_merger.h"
-#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {

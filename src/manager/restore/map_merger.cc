@@ -6,10 +6,10 @@
 #include <utility>
 #include <vector>
 
+#include "backend/chunk/placement/group_holders.h"
+#include "backend/chunk/placement/placement_map.h"
+#include "backend/chunk/placement/shard_devices.h"
 #include "base/probe.h"
-#include "placement/group_holders.h"
-#include "placement/placement_map.h"
-#include "placement/shard_devices.h"
 
 namespace twinblk {
 namespace {

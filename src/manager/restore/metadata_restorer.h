@@ -12,7 +12,8 @@
 
 namespace twinblk {
 
-// Backs up and restores the metadata, and serves the nodes' journals. docs/backup.md describes it.
+// Backs up and restores the metadata, and serves the nodes' journals. docs/guide/backup.md
+// describes it.
 class MetadataRestorer {
  public:
   explicit MetadataRestorer(ManagerContext& context) : context_(context), store_(context.store) {}

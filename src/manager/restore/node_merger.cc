@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "manager/control/device_history.h"
+#include "manager/nodes/device_history.h"
 
 namespace twinblk {
 namespace {

@@ -7,19 +7,19 @@
 #include <optional>
 #include <ranges>
 
+#include "backend/chunk/placement/group_holders.h"
+#include "backend/chunk/placement/placement_map.h"
 #include "base/probe.h"
+#include "manager/placement/table_store.h"
 #include "manager/restore/history_merger.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
 #include "metadata/incarnation.h"
-#include "metadata/lease_transitions.h"
-#include "metadata/metadata_replica.h"
-#include "placement/group_holders.h"
-#include "placement/placement_map.h"
+#include "metadata/lease/lease_transitions.h"
+#include "metadata/replica/metadata_replica.h"
 #include "proto/image.pb.h"
 #include "proto/placement.pb.h"
-#include "stripe_placement/table_store.h"
 
 namespace twinblk {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "manager/store/records.h"
 #include "manager/store/replica_keepers.h"
-#include "metadata/metadata_replica.h"
+#include "metadata/replica/metadata_replica.h"
 
 namespace twinblk {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "manager/restore/plan_values.h"
-#include "metadata/metadata_replica.h"
+#include "metadata/replica/metadata_replica.h"
 
 namespace twinblk {
 namespace {

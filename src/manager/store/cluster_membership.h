@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 #include "manager/store/metadata_history.h"
-#include "metadata/metadata_replica.h"
+#include "metadata/replica/metadata_replica.h"
 
 namespace twinblk {
 

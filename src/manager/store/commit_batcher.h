@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/task_set.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "manager/store/metadata_cache.h"
 #include "metadata/metadata_store.h"
 

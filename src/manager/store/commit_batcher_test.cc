@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/simulated_metadata_store.h"
+#include "support/simulator/simulated_metadata_store.h"
 
 namespace twinblk {
 namespace {

@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "manager/store/cluster_membership.h"
 #include "manager/store/metadata_history.h"
 #include "manager/store/position_signer.h"
 #include "manager/store/verified_store.h"
-#include "metadata/metadata_replica.h"
 #include "metadata/metadata_store.h"
+#include "metadata/replica/metadata_replica.h"
 
 namespace twinblk {
 

@@ -6,7 +6,7 @@
 #include <chrono>
 
 #include "base/probe.h"
-#include "metadata/lease_transitions.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "manager/store/image_table.h"
 #include "manager/store/partner_selector.h"
 #include "manager/store/records.h"

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "manager/store/records.h"
-#include "metadata/legacy_refusal.h"
-#include "metadata/metadata_replica.h"
+#include "metadata/lease/legacy_refusal.h"
+#include "metadata/replica/metadata_replica.h"
 
 namespace twinblk {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "io/network.h"
+#include "io/net/network.h"
 #include "proto/restore.pb.h"
 
 namespace twinblk {

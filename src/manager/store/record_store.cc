@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "metadata/lease_transitions.h"
-#include "metadata/witness_host.h"
+#include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {

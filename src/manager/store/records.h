@@ -1,6 +1,6 @@
 #pragma once
 
-// The keys and the encoding of the managers' records; see docs/formats/metadata.md.
+// The keys and the encoding of the managers' records; see docs/reference/formats/metadata.md.
 
 #include <cstddef>
 #include <cstdint>
@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "io/network.h"
+#include "io/net/network.h"
 #include "metadata/metadata_store.h"
 #include "metadata/record_keys.h"
 #include "proto/manager.pb.h"

@@ -5,8 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "backend/chunk/placement/placement_map.h"
 #include "manager/store/records.h"
-#include "placement/placement_map.h"
 
 namespace twinblk {
 namespace {

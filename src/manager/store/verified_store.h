@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
 

@@ -15,7 +15,8 @@ std::uint64_t shrink_limit(std::uint64_t limit, std::uint64_t usage, std::uint64
 // The shard's own volumes share one pool and the volumes that it mirrors another.
 //
 // A volume that holds more than its share, after a move or the arrival of a neighbour, keeps a
-// larger budget that falls only as destage frees its records (journal/budget-after-moves.md).
+// larger budget that falls only as destage frees its records
+// (journal/decisions/budget-after-moves.md).
 class BudgetAllocator {
  public:
   struct Claim {

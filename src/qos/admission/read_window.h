@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <deque>
 
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "qos/admission/fair_share.h"
 
 namespace twinblk {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/synchronization.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 #include "proto/control.pb.h"
 #include "qos/admission/admission.h"
 #include "qos/admission/fair_share.h"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "simulation/simulator.h"
+#include "support/simulator/simulator.h"
 
 namespace twinblk {
 namespace {

@@ -9,7 +9,7 @@
 namespace twinblk {
 
 // Divides one shard's device, links and CPU among the volumes that exceed their paid rates, as a
-// window of bytes in flight for each. journal/host-isolation.md has the measurements.
+// window of bytes in flight for each. journal/decisions/host-isolation.md has the measurements.
 class WindowAllocator {
  public:
   // The sums of all windows, with and without a volume that is within its paid rate.

@@ -1,0 +1,76 @@
+# Two rolled-back logs replaced newer data on the backend
+
+The documents already had this limit. The script is `joint_log_rollback.py`. Both hosts restarted on images
+from 3 s earlier, and destaged an old record over the new contents.
+
+## Cause
+
+Recovery consulted only the copies and etcd, which learned of progress every 10 s.
+
+## Fix
+
+Three witnesses now count. `volume destage` stores its trim point in etcd before it succeeds. A registration
+also compares the high-water mark that its manager has received but not stored, which is at most 1 s old. And
+a batch number includes the committed sequence: if every copy has restarted, recovery reads the versions of
+the dirty chunks, and refuses a log that ends before them.
+
+Only a dirty record can hide or replace data on the backend. Asking about the whole volume would cost a call
+to every storage shard for each volume after a power loss.
+
+Storing the trim point at first let the copies forget their own, which a restore of the metadata could still
+need. They now keep it while their fragment is open.
+
+## Test
+
+`JointRollbackTest` has a case for each witness.
+
+## Silent storage nodes
+
+The first version went on without storage nodes that did not answer, and served old data although they held
+the evidence. Recovery now waits for them. So does the seal, and with it a detach;
+[sealing first lost data](unverified-seal-discards-log.md).
+After a crash of both hosts, a volume with dirty data also needs the placement groups of that data.
+
+No rule serves earlier and is safe. While the storage nodes are silent, a power loss looks the same as a destaged write
+followed by a rollback of both logs. Reads of dirty blocks could be stale, clean ones need those nodes anyway, and a write
+needs the seal. So G7 holds only together with G3: the volume also depends on its placement groups.
+
+Removing the timeout changed nothing at first: the query for block status reports success when no replica
+answers. The check now has [its own query](scattered-dirty-blocks-delay-recovery.md).
+
+## A third host
+
+Those three left 1 to 10 s. Each new fragment now names a witness: a partner that has no copy, preferably in a third rack. The owner sends it
+the committed sequence without waiting, and it stores a commit mark in its own log. If only restarted copies end the fragment, recovery asks it.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A host | A manager or a storage node | Its log already stores, reports and frees commit marks, and checks capabilities |
+| Named in the fragment | A hash over the hosts | A host knows only its own partners, and another host may recover |
+| Four messages at once, then one every 10 ms | One for each commit | A send is the largest cost of a write. A busy volume adds 100 messages a second, and at most as many log entries |
+| Recovery waits 0.5 s | It waits for the answer | The loss of a third machine must not stop a volume whose two copies are intact |
+
+So a witness that starts more than 0.5 s after the recovery is not heard, a lost one is replaced only with the next fragment, and two hosts have none.
+That is a choice of availability and no impossibility, so `WriteThatOnlyALateWitnessSawIsNotServedStale` is an expected failure.
+Its answer becomes a commit mark on the recovering host, so a refusal does not end when the witness goes down.
+
+## What remains
+
+Take two runs that are equal until images of both caches are taken. In the first, both hosts lose power at that moment. In the second, one more
+write is acknowledged, the power fails before any message about it has left the two hosts, and the images are restored.
+Every surviving machine then has the same bytes in both runs. Recovery must serve the first (G7), and so it serves the second.
+Only a third machine in the path of every write would tell them apart. The guarantees state this as an assumption about devices.
+
+The expected failure `WriteWithoutAnyWitnessIsNotServedStale` cut the power at the instant of the acknowledgement, and still failed with a witness.
+Its successor `WriteThatOnlyTheWitnessSawIsNotServedStale` cuts it 1 ms later. The other cases of `JointRollbackTest` wipe the witness, so that each still tests its own evidence.
+
+Two weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
+parts to it later. A manager does not know the unstored marks of the others.
+
+## Costs
+
+One etcd commit for each `volume destage`, and one query of each storage shard with a dirty chunk after both hosts have crashed.
+
+The script's control, in which both hosts crash and only one is rolled back, is now refused. The manager
+detects that rollback after 1 s instead of 10 s, which makes it [a loss with a crash](loss-and-crash-refuse.md).
+Ignoring the unstored mark would serve it, but also a joint rollback of writes that were not destaged.

@@ -1,81 +1,0 @@
-# What the fixes after commit 200f777 cost
-
-## Write latency
-
-`bench/performance.py --protocol vhost-user SCENARIO --medium MEDIUM`, for 8 s (`full-host`) or 3 s, alternately on a
-32-core AMD EPYC virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long the virtual CPUs waited
-for the hypervisor.
-
-| Commit | `full-host`, tmpfs | `depth-1`, tmpfs | `depth-1`, disk | Wait |
-|---|---|---|---|---|
-| 200f777 | 1,518,338 / 6,274,679 | 110 / 3,097 | 469 / 3,162 | 240 s |
-| 1dfcd47 | 78 / 250 | 94 / 171 | 362 / 766 | 72 s |
-| 200f777 | 77 / 9,765 | 103 / 198 | 371 / 537 | 31 s |
-| 1dfcd47 | 96 / 3,637 | 83 / 163 | 362 / 709 | 21 s |
-| 200f777 | 77 / 506 | 79 / 155 | 350 / 627 | 8 s |
-| 1dfcd47 | 65 / 206 | 77 / 153 | 313 / 578 | 0.4 s |
-
-The ranges overlap, so no cost is visible. The noise would hide one of a fifth in the median, and any in the p99.
-An earlier series of `full-host` with 816e01f had waits of 45 to 342 s, and a p99 of 5 ms to 10 s across both versions.
-
-## Availability
-
-| Cost | Reason |
-|---|---|
-| A planned stop has no fixed limit while its seals make progress | [planned-stop-misses-seal](bug-planned-stop-misses-seal.md) |
-| After both hosts crash, a volume with dirty data waits for its storage nodes | [joint-log-rollback](bug-joint-log-rollback.md) |
-| Reads of a tail with one copy wait until a second host or the backend has it | [lost-pending-tail-needs-operator](bug-lost-pending-tail-needs-operator.md) |
-| Without a write quorum of metadata replicas, a command that no host confirms times out | [restore-undoes-confirmed-commands](bug-restore-undoes-confirmed-commands.md) |
-| With a small dirty budget on a saturated backend, writes above the paid rate are delayed before half of the budget | [k14-small-budget-storage-failure](bug-k14-small-budget-storage-failure.md) |
-| `node remove` of a stopped storage node can need `--accept-rollback-risk` | [drain-ignores-retained-copy](bug-drain-ignores-retained-copy.md) |
-| A read stays at a storage node for 10 s or more while that node completes other reads | [read-retry-livelock](bug-read-retry-livelock.md) |
-| A short rollback of one log, with a crash of both hosts, refuses the volume | [joint-log-rollback](bug-joint-log-rollback.md) |
-| A host limits the mappings of all frontends together | [frontend-exhausts-address-space](bug-frontend-exhausts-address-space.md) |
-| A manager runs no command while its standard error is blocked | [blocked-log-loses-audit-lines](bug-blocked-log-loses-audit-lines.md) |
-| A command takes three more round trips and a sync on the metadata replicas | [abandoned-delete-hits-new-volume](bug-abandoned-delete-hits-new-volume.md), [restore-undoes-confirmed-commands](bug-restore-undoes-confirmed-commands.md) |
-| A source host's restart stalls a migrating vhost-user disk for the rest of the memory copy | [host-end-loses-dirty-log](bug-host-end-loses-dirty-log.md) |
-| A read of a block that is bad everywhere, and so a salvage, waits for a stopped holder | [rebuilt-bad-block-fails-reads](bug-rebuilt-bad-block-fails-reads.md) |
-| Added storage nodes confirm no command while most earlier replicas are down | [added-keepers-split-write-quorum](bug-added-keepers-split-write-quorum.md) |
-| After both hosts crash, dirty data in a group without devices makes the whole volume wait | [absent-group-hides-newer-data](bug-absent-group-hides-newer-data.md) |
-| Discards beyond half of the dirty budget take as long as their destage | [waiting-discard-stalls-writes](bug-waiting-discard-stalls-writes.md) |
-| Overwrites take 8% (4 KiB) to 33% (16 KiB and more) more storage device operations, by arithmetic | [torn-block-on-every-replica](bug-torn-block-on-every-replica.md) |
-| A failover within 2.5 s of a manager's start or an etcd outage takes another round trip, or 300 ms without a quorum of metadata replicas | [fenced-host-precedes-witness](bug-fenced-host-precedes-witness.md) |
-| A restore waits for nodes that joined in a discarded history, and for the upgrade of old storage nodes | [restore-skips-added-nodes](bug-restore-skips-added-nodes.md), [restore-during-upgrade-loses-writes](bug-restore-during-upgrade-loses-writes.md) |
-| After a restore with a lost storage node, reads of uncompared groups wait for any other silent node | [lost-plus-paused-node-serves-stale](bug-lost-plus-paused-node-serves-stale.md) |
-| While a group is lost, moved groups keep a fourth replica | [temporary-devices-leave-groups-unreadable](bug-temporary-devices-leave-groups-unreadable.md) |
-| A half-closed NBD client of a migration's source gets errors for writes that had not committed at the move | [closed-source-write-aborts-migration](bug-closed-source-write-aborts-migration.md) |
-| Checkpoints and the catch-up of scattered blocks take longer on a saturated device, the latter by 19% in its test | [checkpoint-takes-paid-rate](bug-checkpoint-takes-paid-rate.md) |
-
-## Promises with a new condition
-
-A second reader (a model) compared the documents with those of 200f777. Besides the waits above and the README's known issues:
-
-| At 200f777 | Now |
-|---|---|
-| Deleting an absent volume succeeds | Not an unlisted name while a restore's refusal is open |
-| `volume salvage` can be repeated | It fails if the earlier copy differs or was attached |
-| A drain returns when the node can be switched off | It also waits for a stopped node that may have a block's only intact copy |
-| A migration's source retakes a released lease after 2 s | After 3 s if the destination runs but reaches no manager |
-| A closed connection's writes have 2 s to be admitted | They have no fixed time, and can fail in a migration |
-| A frontend can map 8 TiB | Within the host's budgets |
-| A stream gets read-ahead | Not while it skips more than a block in 16 |
-| A host exits without its device; `--check` runs anywhere | It starts without it; `--check` needs the node's machine |
-| The target for a pause in a mass migration is 100 ms on one page and 106 ms on another | 100 ms and two round trips |
-
-## Bugs in the fixes
-
-Independent testers (models) read each batch of fixes and attacked it on real processes. Every batch had passed its
-own tests, and random faults found nothing in it. Reading found four fixes that lost data or answered wrongly:
-[dropped-record-zeroes-image](bug-dropped-record-zeroes-image.md),
-[stale-size-padding-erases-write](bug-stale-size-padding-erases-write.md),
-[half-closed-nbd-overwrites-reconnect](bug-half-closed-nbd-overwrites-reconnect.md) and
-[lifted-clone-reads-zeroes](bug-lifted-clone-reads-zeroes.md). The middle two came from fixes of minor errors, so a
-small fix needs a second reader as much as a large one.
-
-Later batches repeated this. [lift-drops-new-placement-map](bug-lift-drops-new-placement-map.md) read zeroes although a
-random model test covered the lift, and [unverified-seal-discards-log](bug-unverified-seal-discards-log.md) lost a write
-after a rollback had been detected. Fixes that make something wait for evidence most often added a stall elsewhere.
-[rebuilt-bad-block-fails-reads](bug-rebuilt-bad-block-fails-reads.md) turned one error into a wait, and caused three such bugs.
-
-In the last batch, testers found seven regressions in about 30 fixes. Six were corrected, and the fix of
-[busy-slow-mirror-is-kept](bug-busy-slow-mirror-is-kept.md) was reverted. Five of the seven showed only on a slow link or device.

@@ -1,0 +1,99 @@
+#include <filesystem>
+
+#include "app/cli/commands.h"
+#include "app/cli/output.h"
+#include "app/daemon/config/config.h"
+
+namespace twinblk {
+namespace {
+
+struct CertificateArguments {
+  std::string directory = ".";
+  std::string name;
+  std::string role;
+  std::vector<std::string> hosts;
+  std::uint64_t validity_days = 3650;
+};
+
+CertificatePaths make_paths(const CertificateArguments& arguments, const std::string& stem) {
+  const std::filesystem::path directory = std::filesystem::absolute(arguments.directory);
+  return {(directory / (stem + ".crt")).lexically_normal(),
+          (directory / (stem + ".key")).lexically_normal()};
+}
+
+Status print_paths(const Invocation& invocation, const CertificatePaths& paths) {
+  const Json value{{"certificate", paths.certificate_path.string()},
+                   {"private_key", paths.private_key_path.string()}};
+  return print_result(invocation, value, format_fields(value));
+}
+
+Status create_authority(const Invocation& invocation, const CertificateArguments& arguments) {
+  std::filesystem::create_directories(arguments.directory);
+  const CertificatePaths paths = make_paths(arguments, "ca");
+  const Status status =
+      create_certificate_authority(paths, static_cast<int>(arguments.validity_days));
+  // A repeated command keeps the existing authority.
+  if (status.get_code() != ErrorCode::kAlreadyExists) {
+    RETURN_IF_ERROR(status);
+  }
+  return print_paths(invocation, paths);
+}
+
+Status issue_node_certificate(const Invocation& invocation, const CertificateArguments& arguments) {
+  const CertificatePaths authority = make_paths(arguments, "ca");
+  if (arguments.name == "ca") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "NAME 'ca' would replace the authority's files; choose another name");
+  }
+  if (!std::filesystem::exists(authority.private_key_path)) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} does not exist; run `twinblk certificate create-ca` or pass --directory",
+                      authority.private_key_path.string());
+  }
+  if (arguments.role == "etcd" && arguments.hosts.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--role etcd requires --address with the member's IP address or host name");
+  }
+  CertificateRequest request =
+      make_certificate_request(arguments.name, arguments.role, arguments.hosts);
+  request.validity_days = static_cast<int>(arguments.validity_days);
+  const CertificatePaths paths = make_paths(arguments, arguments.name);
+  RETURN_IF_ERROR(issue_certificate(authority, request, paths));
+  return print_paths(invocation, paths);
+}
+
+}  // namespace
+
+void add_certificate_commands(Command root) {
+  const Command group =
+      root.add_group({"certificate", "Create certificates for a cluster on separate machines",
+                      "certificate create-ca --directory pki"});
+  const auto arguments = std::make_shared<CertificateArguments>();
+  const auto add_command = [&](const CommandSpecification& specification, auto run) {
+    const Command command = group.add_command(
+        specification, [=](const Invocation& invocation) { return run(invocation, *arguments); });
+    command.add_text({"--directory", "DIR", "Holds the authority and the results (default: .)"},
+                     arguments->directory);
+    command.add_value({"--days", "N", "The period of validity (default: 3650)"},
+                      make_integer_parser(1, 36500), arguments->validity_days);
+    return command;
+  };
+  add_command({"create-ca", "Create ca.crt and ca.key, unless they exist",
+               "certificate create-ca --directory pki"},
+              create_authority);
+  const Command issue =
+      add_command({"issue", "Create or replace NAME.crt and NAME.key",
+                   "certificate issue etcd0 --role etcd --address 192.0.2.10 --directory pki"},
+                  issue_node_certificate);
+  issue.add_value({"NAME", "", "The name of the node or operator"}, parse_name, arguments->name)
+      .set_required();
+  issue
+      .add_value({"--role", "ROLE", "One of host, storage, manager, etcd and admin"},
+                 make_choice_parser({"host", "storage", "manager", "etcd", "admin"}),
+                 arguments->role)
+      .set_required();
+  issue.add_text_list({"--address", "HOST", "An IP address or host name of an etcd member"},
+                      arguments->hosts);
+}
+
+}  // namespace twinblk

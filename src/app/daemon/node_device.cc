@@ -1,0 +1,222 @@
+#include "app/daemon/node_device.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "app/daemon/process_restart.h"
+#include "app/daemon/threads/detached_thread.h"
+#include "base/checksum.h"
+#include "io/device/startup_device.h"
+#include "io/file_descriptor.h"
+
+namespace twinblk {
+namespace {
+
+class FailedDevice final : public Device {
+ public:
+  explicit FailedDevice(Status error) : error_(std::move(error)) {}
+
+  std::uint64_t get_size_bytes() const override { return kMinDeviceBytesPerShard; }
+  Future<Result<Buffer>> read(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) override {
+    return Future<Result<Buffer>>::make_ready(error_);
+  }
+  Future<Status> write(std::uint64_t /*offset*/, BufferList /*data*/, Durability) override {
+    return sync();
+  }
+  Future<Status> sync() override { return Future<Status>::make_ready(error_); }
+
+ private:
+  Status error_;
+};
+
+class LabelBinding final : public ClusterBinding {
+ public:
+  LabelBinding(std::unique_ptr<Device> whole_device, std::uint64_t cluster_id,
+               std::atomic<std::uint32_t>& unconfirmed_shard_count)
+      : whole_device_(std::move(whole_device)),
+        cluster_id_(cluster_id),
+        unconfirmed_shard_count_(unconfirmed_shard_count) {}
+
+  std::uint64_t get_cluster_id() const override { return cluster_id_; }
+
+  void confirm_cluster(std::uint64_t cluster_id) override {
+    if (cluster_id_ == 0 && --unconfirmed_shard_count_ == 0) {
+      write_ = write_cluster_id(cluster_id);
+    }
+  }
+
+ private:
+  // After a failure the managers judge the device by its contents, and the next start tries again.
+  Future<> write_cluster_id(std::uint64_t cluster_id) {
+    const Status status = co_await bind_device_label(*whole_device_, cluster_id);
+    if (status.is_ok()) {
+      spdlog::info("labelled the device with cluster_id={:x}", cluster_id);
+    } else {
+      spdlog::error("cannot label the device with cluster_id={:x}: {}", cluster_id, status);
+    }
+  }
+
+  std::unique_ptr<Device> whole_device_;
+  std::uint64_t cluster_id_;
+  std::atomic<std::uint32_t>& unconfirmed_shard_count_;
+  Future<> write_;
+};
+
+Result<DeviceFile> open_device_file(DeviceFileOptions options) {
+  const std::filesystem::path directory = options.path.parent_path();
+  std::error_code error;
+  if (is_device_node_path(options.path)) {
+    if (std::filesystem::status(options.path, error).type() ==
+        std::filesystem::file_type::not_found) {
+      return Status(ErrorCode::kNotFound, "it does not exist, and no file is created under /dev");
+    }
+    options.size_bytes = 0;
+  }
+  std::filesystem::create_directories(directory, error);
+  if (error) {
+    return make_file_error("create", directory.native(), error.value());
+  }
+  options.lock_timeout = std::chrono::seconds(4);
+  return DeviceFile::open(options);
+}
+
+// An inode number is not reused while a process has the file open.
+std::optional<std::uint64_t> compute_lock_id(const std::string& path) {
+  std::string boot_id;
+  struct stat attributes{};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) ||
+      ::stat(path.c_str(), &attributes) != 0) {
+    return std::nullopt;
+  }
+  const std::string text = fmt::format("{} {} {}", boot_id, attributes.st_dev, attributes.st_ino);
+  return compute_crc32c(std::as_bytes(std::span(text)));
+}
+
+Result<DeviceLayout> read_layout(UringEventLoop& loop, const Result<DeviceFile>& file,
+                                 const DeviceLabelRequest& request) {
+  RETURN_IF_ERROR(file);
+  if (file->get_size_bytes() == 0) {
+    return make_error(ErrorCode::kIoError, "it has size_bytes=0");
+  }
+  const std::unique_ptr<Device> whole_device = file->create_device(loop, 0, file->get_size_bytes());
+  StartupDevice device(loop, *whole_device);
+  // Recovery treats what it reads as durable, which a killed process's last writes may not be.
+  const Status status = loop.run_until_ready(device.sync());
+  Result<DeviceLayout> layout = status.is_ok()
+                                    ? loop.run_until_ready(open_device_layout(device, request))
+                                    : Result<DeviceLayout>(status);
+  if (!device.get_failure().is_ok()) {
+    return make_error(ErrorCode::kTimeout, "{}", device.get_failure());
+  }
+  return layout;
+}
+
+// The abandoned operations keep the device's lock, so no attempt adds to them.
+void restart_when_device_opens(const DeviceFileOptions& options,
+                               const DeviceLabelRequest& request) {
+  while (true) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    const auto loop = UringEventLoop::create();
+    const Result<DeviceFile> file = DeviceFile::open({.path = options.path, .lock_timeout = {}});
+    if (loop.is_ok() && read_layout(**loop, file, request).is_ok()) {
+      break;
+    }
+  }
+  restart_for_recovered_device();
+}
+
+// The other errors mean that the configuration names a device that belongs to someone else.
+bool is_device_failure(ErrorCode code) {
+  return code == ErrorCode::kIoError || code == ErrorCode::kCorruption ||
+         code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace || code == ErrorCode::kTimeout;
+}
+
+// The managers accept only the label's shard count, so a start without the label needs a copy.
+std::filesystem::path get_shard_count_path(const ShardedNodeConfig& config) {
+  return config.state_directory / "cache-shard-count";
+}
+
+std::optional<std::uint32_t> load_shard_count(const ShardedNodeConfig& config) {
+  std::uint32_t shard_count = 0;
+  std::ifstream(get_shard_count_path(config)) >> shard_count;
+  return shard_count > 0 && shard_count <= kMaxShardCount ? std::optional(shard_count)
+                                                          : std::nullopt;
+}
+
+void save_shard_count(const ShardedNodeConfig& config, std::size_t shard_count) {
+  std::error_code ignored_error;
+  std::filesystem::create_directories(config.state_directory, ignored_error);
+  if (load_shard_count(config) != shard_count &&
+      !(std::ofstream(get_shard_count_path(config)) << shard_count << '\n'
+                                                    << std::flush)) {
+    spdlog::warn("{}", make_file_error("write", get_shard_count_path(config).native()));
+  }
+}
+
+}  // namespace
+
+bool is_device_node_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error);
+  const std::string text = (error ? path.lexically_normal() : resolved).string();
+  return text.starts_with("/dev/") && !text.starts_with("/dev/shm/");
+}
+
+Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole role) {
+  const std::string path = config.device.path.string();
+  const auto loop = UringEventLoop::create();
+  RETURN_IF_ERROR(loop);
+  Result<DeviceFile> file = open_device_file(config.device);
+  const DeviceLabelRequest request{role, config.name, config.shard_count};
+  Result<DeviceLayout> layout = read_layout(**loop, file, request);
+  if (!layout.is_ok()) {
+    const ErrorCode code = layout.get_status().get_code();
+    const std::string message = fmt::format("cannot use device {}: {}", path, layout.get_status());
+    if (role == DeviceRole::kCache && is_device_failure(code)) {
+      if (code == ErrorCode::kTimeout) {
+        start_detached_thread(std::bind_front(restart_when_device_opens, config.device, request));
+      }
+      const std::uint32_t shard_count = load_shard_count(config).value_or(config.shard_count);
+      return NodeDevice(Status(ErrorCode::kIoError, message),
+                        {std::vector<ShardExtent>(shard_count)}, std::nullopt);
+    }
+    if (!config.drives.empty() && is_device_failure(code)) {
+      return NodeDevice(Status(ErrorCode::kIoError, message), {std::vector<ShardExtent>(1)},
+                        std::nullopt);
+    }
+    return Status(ErrorCode::kFailedPrecondition, message);
+  }
+  spdlog::info("opened device={} size_bytes={} shard_count={}", path, file->get_size_bytes(),
+               layout->shards.size());
+  if (layout->shards.size() != config.shard_count) {
+    spdlog::warn("shards={} has no effect on a labelled device", config.shard_count);
+  }
+  if (role == DeviceRole::kCache) {
+    save_shard_count(config, layout->shards.size());
+  }
+  if (file->is_memory_backed()) {
+    spdlog::warn("the device is in memory and does not survive a power loss");
+  }
+  return NodeDevice(std::move(file), *std::move(layout), compute_lock_id(path));
+}
+
+std::unique_ptr<Device> NodeDevice::create_shard_device(UringEventLoop& loop,
+                                                        std::uint32_t shard_index) const {
+  if (!file_.is_ok()) {
+    return std::make_unique<FailedDevice>(file_.get_status());
+  }
+  const ShardExtent& extent = layout_.shards[shard_index];
+  return file_->create_device(loop, extent.offset, extent.size_bytes);
+}
+
+std::unique_ptr<ClusterBinding> NodeDevice::create_cluster_binding(UringEventLoop& loop) const {
+  if (!file_.is_ok()) {
+    return nullptr;
+  }
+  return std::make_unique<LabelBinding>(file_->create_device(loop, 0, layout_.shards[0].offset),
+                                        layout_.cluster_id, *unconfirmed_shard_count_);
+}
+
+}  // namespace twinblk

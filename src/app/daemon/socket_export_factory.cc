@@ -1,0 +1,96 @@
+#include "app/daemon/socket_export_factory.h"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "app/daemon/config/value_parsers.h"
+#include "host/frontend/export_socket.h"
+#include "host/frontend/nbd/nbd_server.h"
+#include "host/frontend/vhost_user/holder/frontend_record.h"
+#include "host/frontend/vhost_user/vhost_user_server.h"
+#include "io/net/unix_socket.h"
+
+namespace twinblk {
+namespace {
+
+struct CombinedExport final : Export {
+  bool has_connections() const override { return nbd->has_connections(); }
+  std::string describe_guest_problem() const override {
+    return vhost_user->describe_guest_problem();
+  }
+  bool may_peer_access(ByteRange range) override {
+    return connections->may_access_range(range, nullptr);
+  }
+  void notify_end() override { vhost_user->notify_end(); }
+
+  std::shared_ptr<ConnectionGroup> connections;
+  std::unique_ptr<Export> nbd;
+  std::unique_ptr<Export> vhost_user;
+};
+
+}  // namespace
+
+std::string make_socket_path(const std::filesystem::path& directory, const ExportName& name,
+                             std::string_view suffix) {
+  constexpr std::size_t kMaxPathBytes = 107;
+  constexpr std::size_t kHashBytes = 12;
+  static_assert(kMaxSocketDirectoryBytes + 2 * kHashBytes + std::string_view("/.nbd").size() <=
+                kMaxPathBytes);
+  std::string path = directory / fmt::format("{}.{}{}", name.volume_name, name.instance, suffix);
+  if (path.size() <= kMaxPathBytes && parse_name(name.volume_name).is_ok()) {
+    return path;
+  }
+  // The managers accept no volume name with a slash.
+  const std::string key = name.volume_name + "/" + name.instance;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  ::SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(), hash.data());
+  return directory /
+         fmt::format("{:02x}{}", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""), suffix);
+}
+
+void remove_stale_export_sockets(const std::filesystem::path& directory) {
+  constexpr std::array kSuffixes{kNbdSuffix, kVhostUserSuffix};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (std::ranges::count(kSuffixes, entry->path().extension().native()) != 0) {
+      // A file that remains is in use or harmless.
+      std::ignore = remove_stale_socket(entry->path());
+    } else if (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
+               std::ranges::count(kSuffixes, entry->path().stem().extension().native()) != 0 &&
+               !vhost_user::load_frontend_record(entry->path())) {
+      unlink(entry->path().c_str());
+    }
+  }
+}
+
+Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportName& name,
+                                                                   BlockVolume& volume) {
+  auto listener = listen_on_export_socket(loop_, get_nbd_socket_path(name), group_);
+  RETURN_IF_ERROR(listener);
+  const auto connections = std::make_shared<ConnectionGroup>();
+  auto vhost_user = create_vhost_user_server(loop_, get_vhost_user_socket_path(name),
+                                             name.volume_name, volume, connections, group_);
+  RETURN_IF_ERROR(vhost_user);
+  auto result = std::make_unique<CombinedExport>();
+  result->connections = connections;
+  result->nbd =
+      create_nbd_server(loop_, *std::move(listener), name.volume_name, volume, connections);
+  result->vhost_user = *std::move(vhost_user);
+  return result;
+}
+
+std::string SocketExportFactory::get_vhost_user_socket_path(const ExportName& name) const {
+  return make_socket_path(directory_, name, kVhostUserSuffix);
+}
+
+std::string SocketExportFactory::get_nbd_socket_path(const ExportName& name) const {
+  return make_socket_path(directory_, name);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(stripe LIBRARIES twinblk_qos twinblk_rpc PkgConfig::isal)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "backend/api/backend.h"
+#include "base/root_version.h"
+
+namespace twinblk {
+
+// What a volume's last completed commit states, and how much may be written on top of it.
+struct RootState {
+  RootVersion version;
+  Sequence destaged_sequence{};
+  // No intact log of the volume ends before this record.
+  Sequence acknowledged_sequence{};
+  // The dirty data that this host may admit for all of its volumes (B8).
+  std::uint64_t host_share_bytes = 0;
+};
+
+// A lease holder's access to a volume on the stripe backend. Reads reflect a completed write() at
+// once, but it is durable only after the next commit_writes().
+//
+// Every other method requires that acquire_root() has succeeded.
+class CommittingVolume : public BackendVolume {
+ public:
+  // Fences the earlier holders and adopts their root (B4). Fails with kRefused if the root is
+  // missing, or older than `anchor` or `trim_sequence` (B5); the call may then be repeated. Any
+  // other error of this interface, except from a read, ends the holder's commits.
+  virtual Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) = 0;
+
+  // The following writes belong to a commit that ends at `sequence`. If it is called again before
+  // that commit, the caller writes every block of the earlier writes again.
+  virtual void begin_commit(Sequence sequence) = 0;
+  // Atomically publishes the completed writes (B3).
+  virtual Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence) = 0;
+  // Completes when the version or the share differs from `known`. Collection commits too.
+  virtual Future<Result<RootState>> wait_for_change(RootState known) = 0;
+  // States that `version` is stored with the volume's trim point, which allows deletions (B7).
+  virtual void record_anchor(RootVersion version) = 0;
+  // Frees the garbage of a volume that will have no holder. The caller keeps recording anchors.
+  virtual Future<Status> collect_before_release() = 0;
+};
+
+// A host's view of both kinds of storage nodes.
+class HostBackend : public Backend {
+ public:
+  // Call at most once for each epoch. It sends nothing. The HostBackend outlives the result.
+  virtual std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
+                                                               std::uint64_t root_group_id) = 0;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+
+#include "backend/api/types.h"
+#include "base/future.h"
+#include "base/status.h"
+#include "proto/stripe_root.pb.h"
+
+namespace twinblk::stripe {
+
+inline constexpr std::uint32_t kRootFormatVersion = 1;
+
+inline RootVersion get_root_version(const proto::Root& root) {
+  return {Epoch{root.epoch()}, root.commit_number()};
+}
+
+// What a root must show to be current (B5).
+struct RootRequirement {
+  RootVersion anchor;
+  Sequence trim_sequence{};  // The root's destaged sequence is at least this.
+};
+
+// One volume's root, used by one thread. Operations retry through node failures for as long as it
+// takes. It outlives its Futures.
+class RootRegister {
+ public:
+  virtual ~RootRegister() = default;
+
+  // Stores the empty root of a new volume, unless it has a root.
+  virtual Future<Status> create_root() = 0;
+
+  // Fences every in-sync replica with `epoch` and a new writer id, adopts the highest root, and
+  // returns it once it is written back under that epoch and writer id (B4). Call it once.
+  //
+  // Fails with kFenced after another writer's fence of the same or a higher epoch. Fails with
+  // kRefused, without writing back, if the root is missing or does not meet `requirement`.
+  virtual Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) = 0;
+
+  // Sets the epoch, the writer id and the next commit number of `root`, and returns it once it is
+  // synced on every in-sync and joining replica. It waits while they all lack the previous root.
+  // One call is outstanding at a time. It fails only with kFenced. After a failed or abandoned
+  // call, the caller commits and deletes nothing more.
+  virtual Future<Result<proto::Root>> commit_root(proto::Root root) = 0;
+
+  // Before a commit is sent to replicas that may have restarted, it awaits `check`, and fails with
+  // its error. Their drives may have been rolled back, with stripes that no root names yet.
+  virtual void set_commit_check(std::function<Future<Status>()> /*check*/) {}
+
+  // Returns a root that is at least as new as every commit that completed before the call. It
+  // fences nothing. Fails with kRefused if the root is missing.
+  virtual Future<Result<proto::Root>> read_root() = 0;
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "backend/api/types.h"
+#include "base/checksum.h"
+#include "base/future.h"
+#include "base/status.h"
+
+namespace twinblk::stripe {
+
+// Consecutive pages of a stripe, with the compute_block_checksum() that each must have (B1).
+struct PageRun {
+  std::uint32_t first_page = 0;
+  BlockChecksums checksums;
+};
+
+// Who waits for a request. All of them are paced with the volume that causes them (B12).
+enum class Traffic : std::uint8_t {
+  kGuestRead,  // Blocks and map pages that a guest waits for.
+  kDestage,
+  kBackground,  // Collection, checkpoints and checks.
+};
+
+struct StripeWriteOptions {
+  SpaceClass space_class = SpaceClass::kDestage;
+  Traffic traffic = Traffic::kDestage;
+};
+
+struct StoredStripe {
+  StripePointer pointer;
+  ErasureCode code;
+};
+
+// What a writer needs to know to size its stripes and to decide on collection.
+struct StorePolicy {
+  ErasureCode usual_code;                  // Of a full stripe that is written now.
+  std::uint32_t min_coded_page_count = 0;  // Smaller stripes are replicated.
+  double garbage_allowance = 0.5;          // Dead pages for each live page of a busy volume.
+};
+
+enum class UnitState : std::uint8_t { kIntact, kMissing, kDamaged, kUnreachable };
+
+struct StripeHealth {
+  ErasureCode code;
+  std::vector<UnitState> units;  // By unit index.
+};
+
+struct ListedStripe {
+  StripeId id;
+  GroupId group_id{};
+  std::uint32_t unit_count = 0;  // That the drives store.
+  std::uint64_t raw_bytes = 0;
+};
+
+struct StripeListing {
+  std::vector<ListedStripe> stripes;  // Sorted by id.
+  std::uint32_t unreachable_drive_count = 0;
+};
+
+// One volume's immutable stripes, used by one thread. It outlives its Futures, and destroying a
+// Future abandons the operation.
+class StripeStore {
+ public:
+  virtual ~StripeStore() = default;
+
+  // Chooses a group and completes once the stripe survives the loss of any one more rack (B2).
+  // `pages` has from 1 to kMaxStripePageCount pages. It waits while no group qualifies.
+  //
+  // It makes one attempt. After an error the caller never uses `id` again and never commits it,
+  // and may repeat the write at once under a new id, unless the error is kFenced.
+  virtual Future<Result<StoredStripe>> write_stripe(StripeId id, std::vector<BlockData> pages,
+                                                    StripeWriteOptions options) = 0;
+
+  // Returns the verified pages of each of the sorted, disjoint `runs`. It decodes those whose unit
+  // is slow, missing or damaged, and waits while unreachable drives may hold what it needs. Fails
+  // with kNotFound if every member answers and none has a unit, and otherwise with kCorruption.
+  virtual Future<Result<std::vector<Buffer>>> read_pages(StripePointer stripe,
+                                                         std::vector<PageRun> runs,
+                                                         Traffic traffic) = 0;
+
+  // The caller has positive evidence (B7). It makes one attempt; a drive that misses it deletes
+  // its units by a later checkpoint.
+  virtual Future<> delete_stripes(std::vector<StripePointer> stripes) = 0;
+
+  virtual StorePolicy get_policy() const = 0;
+
+  // For the checker. Neither waits for unreachable drives.
+  virtual Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) = 0;
+  virtual Future<Result<StripeListing>> list_stripes() = 0;
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,166 @@
+#include "backend/api/threaded_backend.h"
+
+#include <utility>
+
+namespace twinblk {
+namespace {
+
+Future<Status> open_into_slot(Backend& backend, VolumeId volume_id, Epoch epoch,
+                              std::unique_ptr<BackendVolume>* slot) {
+  *slot = co_await backend.open_volume(volume_id, epoch);
+  co_return Status();
+}
+
+// `Volume` is BackendVolume or an extension of it.
+template <typename Volume>
+class ThreadedVolume : public Volume {
+ public:
+  explicit ThreadedVolume(CallChannel& channel) : channel_(channel), volume_(channel) {}
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    return channel_.call<Result<std::vector<Extent>>>(
+        [range, slot = volume_.get_slot()] { return (*slot)->read(range); });
+  }
+
+  Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    return channel_.call<Result<std::vector<Extent>>>([range, payer, slot = volume_.get_slot()] {
+      return (*slot)->read_for_payer(range, payer);
+    });
+  }
+
+  void charge_image_reads(std::uint64_t paid_io_count) override {
+    channel_.post(
+        [paid_io_count, slot = volume_.get_slot()] { (*slot)->charge_image_reads(paid_io_count); });
+  }
+
+  void record_split_reads(std::uint64_t paid_io_count) override {
+    channel_.post(
+        [paid_io_count, slot = volume_.get_slot()] { (*slot)->record_split_reads(paid_io_count); });
+  }
+
+  Future<Status> write(std::vector<Extent> extents) override {
+    return channel_.call<Status>(
+        [extents = std::move(extents), slot = volume_.get_slot()]() mutable {
+          return (*slot)->write(std::move(extents));
+        });
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    return channel_.call<Result<std::vector<BlockRange>>>(
+        [range, slot = volume_.get_slot()] { return (*slot)->find_allocated_ranges(range); });
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(
+      BlockRange range, ReadPayer payer) override {
+    return channel_.call<Result<std::vector<BlockRange>>>(
+        [range, payer, slot = volume_.get_slot()] {
+          return (*slot)->find_allocated_ranges_for_payer(range, payer);
+        });
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return channel_.call<Result<WrittenRanges>>(
+        [range, slot = volume_.get_slot()] { return (*slot)->find_written_ranges(range); });
+  }
+
+  Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> ranges) override {
+    return channel_.call<CommitEvidence>([ranges = std::move(ranges), slot = volume_.get_slot()] {
+      return (*slot)->find_latest_commit(ranges);
+    });
+  }
+
+  void set_image_size(std::uint64_t block_count) override {
+    channel_.post(
+        [block_count, slot = volume_.get_slot()] { (*slot)->set_image_size(block_count); });
+  }
+
+  void set_rate(const VolumeRate& rate) override {
+    if (std::exchange(rate_, rate) != rate) {
+      channel_.post([rate, slot = volume_.get_slot()] { (*slot)->set_rate(rate); });
+    }
+  }
+
+  Future<BackendThrottling> wait_for_throttling() override {
+    return channel_.call<BackendThrottling>(
+        [slot = volume_.get_slot()] { return (*slot)->wait_for_throttling(); });
+  }
+
+  CallChannel& get_channel() const { return channel_; }
+  std::unique_ptr<Volume>* get_slot() const { return volume_.get_slot(); }
+
+ private:
+  CallChannel& channel_;
+  WorkerObject<std::unique_ptr<Volume>> volume_;
+  VolumeRate rate_;
+};
+
+class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
+ public:
+  using ThreadedVolume::ThreadedVolume;
+
+  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
+    return get_channel().call<Result<RootState>>(
+        [=, slot = get_slot()] { return (*slot)->acquire_root(anchor, trim_sequence); });
+  }
+
+  void begin_commit(Sequence sequence) override {
+    get_channel().post([sequence, slot = get_slot()] { (*slot)->begin_commit(sequence); });
+  }
+
+  Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence) override {
+    return get_channel().call<Result<RootState>>(
+        [=, slot = get_slot()] { return (*slot)->commit_writes(acknowledged_sequence); });
+  }
+
+  Future<Result<RootState>> wait_for_change(RootState known) override {
+    return get_channel().call<Result<RootState>>(
+        [known, slot = get_slot()] { return (*slot)->wait_for_change(known); });
+  }
+
+  void record_anchor(RootVersion version) override {
+    get_channel().post([version, slot = get_slot()] { (*slot)->record_anchor(version); });
+  }
+
+  Future<Status> collect_before_release() override {
+    return get_channel().call<Status>(
+        [slot = get_slot()] { return (*slot)->collect_before_release(); });
+  }
+};
+
+class ThreadedBackend final : public HostBackend {
+ public:
+  ThreadedBackend(std::unique_ptr<CallChannel> channel, HostBackend& backend)
+      : channel_(std::move(channel)), backend_(backend) {}
+
+  Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
+    auto volume = std::make_unique<ThreadedVolume<BackendVolume>>(*channel_);
+    Future<Status> opened =
+        channel_->call<Status>([=, backend = &backend_, slot = volume->get_slot()] {
+          return open_into_slot(*backend, volume_id, epoch, slot);
+        });
+    co_await wait_for_any(opened);
+    co_return std::move(volume);
+  }
+
+  std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
+                                                       std::uint64_t root_group_id) override {
+    auto volume = std::make_unique<ThreadedCommittingVolume>(*channel_);
+    channel_->post([=, backend = &backend_, slot = volume->get_slot()] {
+      *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id);
+    });
+    return volume;
+  }
+
+ private:
+  std::unique_ptr<CallChannel> channel_;
+  HostBackend& backend_;
+};
+
+}  // namespace
+
+std::unique_ptr<HostBackend> create_threaded_backend(std::unique_ptr<CallChannel> channel,
+                                                     HostBackend& backend) {
+  return std::make_unique<ThreadedBackend>(std::move(channel), backend);
+}
+
+}  // namespace twinblk

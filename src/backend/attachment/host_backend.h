@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "backend/api/committing_volume.h"
+#include "backend/chunk/client/replicated_backend.h"
+
+namespace twinblk {
+
+struct StripeBackendOptions {
+  // For the maps, overlays and stripe buffers of this thread's volumes.
+  std::uint64_t map_memory_bytes = kGiB;
+  // Simulations lower it, to reach collection and checkpoints with little data.
+  std::uint32_t stripe_data_page_count = 1024;
+};
+
+// Returns one thread's client of the storage nodes, with RPC and manager clients of its own. It
+// sends nothing before a volume is opened.
+std::shared_ptr<HostBackend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
+                                                std::vector<Endpoint> managers,
+                                                BackendOptions chunk_options = {},
+                                                StripeBackendOptions stripe_options = {});
+
+}  // namespace twinblk

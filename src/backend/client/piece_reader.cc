@@ -1,0 +1,410 @@
+#include "backend/client/piece_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <bit>
+
+#include "backend/client/unit_requests.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Two hedges in a row stay below 50 ms.
+constexpr Duration kMinGuestHedgeDelay = 15ms;
+// For reads that no guest waits for, and while a hedge would only wait in other queues.
+constexpr Duration kMinQueuedHedgeDelay = 250ms;
+constexpr int kHedgeLatencyFactor = 4;
+constexpr Duration kMinRetryDelay = 25ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kGroupRefreshTimeout = 2s;
+
+class PieceRead {
+ public:
+  PieceRead(StoreContext& store, const StripeId& stripe_id, const UnitGroup& group,
+            const ReadPiece& piece, Traffic traffic)
+      : store_(store),
+        client_(store.client),
+        stripe_id_(stripe_id),
+        group_id_(group.id),
+        code_(group.code),
+        piece_(piece),
+        is_guest_read_(traffic == Traffic::kGuestRead),
+        cost_(std::max(count_paid_ios(piece.row_count * kBlockSize), piece.ranges.size())),
+        decoder_(group.code, piece) {
+    set_members(group);
+  }
+
+  Future<Result<Buffer>> read_rows();
+
+ private:
+  enum class State : std::uint8_t {
+    kIdle,
+    kPending,
+    kLate,  // Pending, but others are asked as if it had failed.
+    kReceived,
+    kMissing,
+    kDamaged,
+    kUnreachable,
+  };
+  struct Source {
+    UnitHolder holder;
+    State state = State::kIdle;
+    Future<> call;
+
+    bool is_pending() const { return state == State::kPending || state == State::kLate; }
+  };
+
+  bool is_direct(const Source& source) const {
+    return source.holder.unit_index == piece_.unit_index || code_.data_count == 1;
+  }
+  bool is_avoided(const Source& source) const {
+    const DriveId id = source.holder.drive_id;
+    return client_.drives.is_suspect(id) ||
+           client_.loop.get_time() < client_.drives.get_history(id).read_avoidance_deadline;
+  }
+  MedianLatency& get_median_latency() const {
+    return is_guest_read_ ? client_.guest_read_latency : client_.background_read_latency;
+  }
+  void set_members(const UnitGroup& group);
+  // Returns true if the group had changed.
+  bool reload_members();
+  Source* find_idle_source(bool needs_direct, UnitMask excluded_units);
+  // Starts the fewest calls that can complete the piece. Returns false if too few are possible.
+  bool start_calls();
+  void start_call(Source& source);
+  Future<> read_source(std::size_t source_index, qos::RequestTag tag);
+  void record_error(Source& source, const Status& error);
+  Duration compute_hedge_delay() const;
+  bool is_unrecoverable() const;
+  Future<bool> refresh_members();
+  void release_window() { store_.pacer.release_read_window(std::exchange(window_cost_, 0)); }
+  void report_outcome();
+  Status make_loss_error() const;
+
+  StoreContext& store_;
+  StripeClientContext& client_;
+  const StripeId& stripe_id_;
+  GroupId group_id_;
+  std::uint64_t group_version_ = 0;
+  ErasureCode code_;
+  const ReadPiece& piece_;
+  bool is_guest_read_;
+  std::uint64_t cost_;  // Of each call, in paid I/Os.
+  std::uint64_t window_cost_ = 0;
+  std::optional<qos::RequestTag> prepaid_tag_;
+  int hedge_count_ = 0;
+  TimePoint hedge_time_;
+  PieceDecoder decoder_;
+  Promise<void> progress_;
+  absl::InlinedVector<Source, kMaxDataCount + kMaxParityCount + 1> sources_;
+};
+
+void PieceRead::set_members(const UnitGroup& group) {
+  group_version_ = group.version;
+  sources_.clear();
+  for (const UnitHolder& member : group.members) {
+    sources_.push_back({member});
+  }
+}
+
+bool PieceRead::reload_members() {
+  const Result<UnitGroup> group = load_unit_group(client_.groups, group_id_);
+  if (!group.is_ok() || group->version == group_version_ || group->code != code_) {
+    return false;
+  }
+  set_members(*group);
+  return true;
+}
+
+// An outgoing member has the older units, and its replacement the newer ones, so either may miss.
+PieceRead::Source* PieceRead::find_idle_source(bool needs_direct, UnitMask excluded_units) {
+  Source* best = nullptr;
+  std::tuple<bool, double, std::size_t> best_rank;
+  const std::size_t rotation = stripe_id_.counter + piece_.ranges.front().first_row;
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    Source& source = sources_[index];
+    if (source.state != State::kIdle || is_direct(source) != needs_direct ||
+        (excluded_units >> source.holder.unit_index & 1) != 0) {
+      continue;
+    }
+    const std::tuple rank(is_avoided(source), client_.get_congestion(source.holder.drive_id).price,
+                          (index + rotation) % sources_.size());
+    if (best == nullptr || rank < best_rank) {
+      best = &source;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+bool PieceRead::start_calls() {
+  UnitMask decodable_units = 0;
+  bool has_pending_source = false;
+  for (const Source& source : sources_) {
+    if (source.state == State::kPending && is_direct(source)) {
+      return true;
+    }
+    if (source.state == State::kPending ||
+        (source.state == State::kReceived && !is_direct(source))) {
+      has_pending_source |= source.state == State::kPending;
+      decodable_units |= 1U << source.holder.unit_index;
+    }
+  }
+  // Received units that did not decode include a wrong one, so one more is needed.
+  const auto is_sufficient = [&] {
+    return has_pending_source &&
+           static_cast<std::uint32_t>(std::popcount(decodable_units)) >= code_.data_count;
+  };
+  if (Source* direct = find_idle_source(/*needs_direct=*/true, 0);
+      direct != nullptr && !is_avoided(*direct)) {
+    start_call(*direct);
+    return true;
+  }
+  while (!is_sufficient()) {
+    Source* source = find_idle_source(/*needs_direct=*/false, decodable_units);
+    if (source == nullptr || is_avoided(*source)) {
+      break;
+    }
+    start_call(*source);
+    has_pending_source = true;
+    decodable_units |= 1U << source->holder.unit_index;
+  }
+  if (is_sufficient() && hedge_count_ < 2) {
+    return true;
+  }
+  bool has_started = false;
+  for (Source& source : sources_) {
+    if (source.state == State::kIdle) {
+      start_call(source);
+      has_started = true;
+    }
+  }
+  return has_started || is_sufficient();
+}
+
+// Every call is charged, so a degraded read costs its own volume and no other (B12).
+void PieceRead::start_call(Source& source) {
+  const TimePoint now = client_.loop.get_time();
+  const qos::RequestTag tag =
+      prepaid_tag_
+          ? *std::exchange(prepaid_tag_, std::nullopt)
+          : store_.pacer.charge_request(is_guest_read_ ? qos::Traffic::kRead : qos::Traffic::kWrite,
+                                        static_cast<double>(cost_),
+                                        client_.get_congestion(source.holder.drive_id), now);
+  hedge_time_ = now + compute_hedge_delay();
+  source.state = State::kPending;
+  source.call = read_source(static_cast<std::size_t>(&source - sources_.data()), tag);
+}
+
+Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
+  Source& source = sources_[source_index];
+  DriveHistory& history = client_.drives.get_history(source.holder.drive_id);
+  const TimePoint start_time = client_.loop.get_time();
+  const auto cost = static_cast<double>(cost_);
+  auto request = make_unit_request<proto::ReadUnitRequest>(stripe_id_, source.holder);
+  for (const ReadPiece::RowRange& range : piece_.ranges) {
+    request.add_first_pages(range.first_row);
+    request.add_page_counts(range.row_count);
+  }
+  client_.congestion.complete_tag(history.congestion_index, cost, tag, start_time).encode(request);
+  auto call = call_drive<proto::ReadUnitResponse>(
+      client_.rpc_client, client_.groups, request,
+      make_queued_call_options(is_guest_read_ ? Channel::kControl : Channel::kStreaming));
+  if (call.is_ready()) {
+    co_await client_.loop.yield();  // start_calls() expects no result.
+  }
+  const Result<Message<proto::ReadUnitResponse>> response = co_await call;
+  progress_.set_value();
+  if (!response.is_ok()) {
+    record_error(source, response.get_status());
+    co_return;
+  }
+  const TimePoint now = client_.loop.get_time();
+  get_median_latency().record_sample(now - start_time);
+  client_.drives.record_success(source.holder.drive_id);
+  if (source.state == State::kPending) {
+    history.read_backoff.reset_delay();
+  }
+  if (is_guest_read_) {
+    client_.congestion.record_response(
+        {history.congestion_index, qos::Congestion::decode(response->body), qos::Traffic::kRead,
+         cost, now - start_time},
+        store_.pacer, now);
+  } else {
+    client_.congestion.record_signal(history.congestion_index,
+                                     qos::Congestion::decode(response->body), now);
+  }
+  const bool is_whole = get_total_size(response->payload) == piece_.row_count * kBlockSize;
+  source.state = is_whole ? State::kReceived : State::kDamaged;
+  if (is_whole && !decoder_.is_complete()) {
+    decoder_.add_source(source.holder, concatenate_buffers(response->payload));
+  }
+}
+
+void PieceRead::record_error(Source& source, const Status& error) {
+  switch (error.get_code()) {
+    case ErrorCode::kNotFound:
+      source.state = State::kMissing;
+      return;
+    case ErrorCode::kCorruption:
+    case ErrorCode::kInvalidArgument:  // The stored unit has another index or size.
+      source.state = State::kDamaged;
+      start_verification(client_, stripe_id_, source.holder);
+      return;
+    case ErrorCode::kFenced:
+    case ErrorCode::kPermissionDenied:
+      break;
+    default:
+      client_.drives.record_failure(source.holder.drive_id);
+  }
+  source.state = State::kUnreachable;
+}
+
+Duration PieceRead::compute_hedge_delay() const {
+  const auto congested_count = std::ranges::count_if(sources_, [this](const Source& source) {
+    return client_.get_congestion(source.holder.drive_id).price > 0;
+  });
+  const bool is_urgent = is_guest_read_ && 2 * congested_count <= std::ssize(sources_);
+  return std::max(is_urgent ? kMinGuestHedgeDelay : kMinQueuedHedgeDelay,
+                  kHedgeLatencyFactor * get_median_latency().get_latency());
+}
+
+// True if no answer of the drives that have not answered can complete the piece.
+bool PieceRead::is_unrecoverable() const {
+  UnitMask possible_units = 0;
+  bool has_unanswered_source = false;
+  for (const Source& source : sources_) {
+    const bool is_unanswered =
+        source.is_pending() || source.state == State::kIdle || source.state == State::kUnreachable;
+    if (is_unanswered && is_direct(source)) {
+      return false;
+    }
+    has_unanswered_source |= is_unanswered;
+    if (is_unanswered || (source.state == State::kReceived && !is_direct(source))) {
+      possible_units |= 1U << source.holder.unit_index;
+    }
+  }
+  return !has_unanswered_source ||
+         static_cast<std::uint32_t>(std::popcount(possible_units)) < code_.data_count;
+}
+
+// The units may have moved. Their former drives know that even while no manager answers.
+Future<bool> PieceRead::refresh_members() {
+  for (const Source& source : sources_) {
+    if (source.state == State::kMissing) {
+      client_.groups.request_refresh_from(source.holder.drive_id);
+    }
+  }
+  co_await wait_at_most(client_.loop, kGroupRefreshTimeout, client_.groups.read_current_groups());
+  co_return reload_members();
+}
+
+void PieceRead::report_outcome() {
+  const TimePoint now = client_.loop.get_time();
+  for (const Source& source : sources_) {
+    if (source.state != State::kLate || !decoder_.is_complete()) {
+      continue;
+    }
+    COUNT_PROBE("stripe.hedged_read_won");
+    DriveHistory& history = client_.drives.get_history(source.holder.drive_id);
+    if (now >= history.read_avoidance_deadline) {
+      history.read_avoidance_deadline = now + history.read_backoff.take_delay();
+    }
+  }
+  for (const UnitHolder& holder : decoder_.list_suspects()) {
+    start_verification(client_, stripe_id_, holder);
+  }
+}
+
+Status PieceRead::make_loss_error() const {
+  const auto found_count = std::ranges::count_if(sources_, [](const Source& source) {
+    return source.state == State::kReceived || source.state == State::kDamaged;
+  });
+  if (found_count == 0) {
+    return make_error(ErrorCode::kNotFound, "no drive of group_id={:x} has stripe_id={}",
+                      to_integer(group_id_), stripe_id_);
+  }
+  COUNT_PROBE("stripe.piece_lost");
+  return make_error(ErrorCode::kCorruption,
+                    "unit_index={} first_page={} of stripe_id={} cannot be decoded from the "
+                    "unit_count={} that group_id={:x} has",
+                    piece_.unit_index, piece_.ranges.front().first_row, stripe_id_, found_count,
+                    to_integer(group_id_));
+}
+
+Future<Result<Buffer>> PieceRead::read_rows() {
+  if (is_guest_read_) {
+    const qos::VolumePacer::Turn turn = co_await store_.pacer.acquire_turn(qos::Traffic::kRead);
+    window_cost_ = cost_;
+    store_.pacer.occupy_read_window(window_cost_);
+    store_.pacer.start_read();
+    start_calls();
+  } else {
+    prepaid_tag_ = co_await store_.prepay_transfer(
+        static_cast<double>(cost_),
+        client_.get_congestion(sources_[piece_.unit_index].holder.drive_id));
+  }
+  const absl::Cleanup end_read = [this] {
+    if (is_guest_read_) {
+      release_window();
+      store_.pacer.finish_read();
+    }
+  };
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
+  TimePoint retry_time = TimePoint::max();
+  while (!decoder_.is_complete()) {
+    if (is_unrecoverable()) {
+      const bool has_changed = co_await refresh_members();
+      if (!has_changed && !decoder_.is_complete()) {
+        report_outcome();
+        co_return make_loss_error();
+      }
+      continue;
+    }
+    if (!start_calls() && retry_time == TimePoint::max()) {
+      // An unavailable group must not block the volume's reads of other groups.
+      release_window();
+      retry_time = client_.loop.get_time() + backoff.take_delay();
+    }
+    Future<> progress = progress_.get_future();
+    Future<> timer = client_.loop.sleep_until(std::min(hedge_time_, retry_time));
+    co_await wait_for_any(progress, timer);
+    if (progress.is_ready()) {
+      continue;
+    }
+    const TimePoint now = client_.loop.get_time();
+    const bool is_hedge = now >= hedge_time_;
+    const bool is_retry = now >= retry_time;
+    for (Source& source : sources_) {
+      if (is_hedge && source.state == State::kPending) {
+        source.state = State::kLate;
+      } else if (is_retry && source.state == State::kUnreachable) {
+        source.state = State::kIdle;
+      }
+    }
+    if (is_hedge) {
+      ++hedge_count_;
+      hedge_time_ = TimePoint::max();
+    }
+    if (is_retry) {
+      retry_time = TimePoint::max();
+      client_.groups.request_refresh();
+      reload_members();
+    }
+  }
+  report_outcome();
+  co_return decoder_.take_rows();
+}
+
+}  // namespace
+
+Future<Result<Buffer>> read_piece(StoreContext& store, const StripeId& stripe_id,
+                                  const UnitGroup& group, const ReadPiece& piece, Traffic traffic) {
+  PieceRead read(store, stripe_id, group, piece, traffic);
+  co_return co_await read.read_rows();
+}
+
+}  // namespace twinblk::stripe

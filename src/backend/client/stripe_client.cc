@@ -1,0 +1,229 @@
+#include "backend/client/stripe_client.h"
+
+#include <deque>
+#include <map>
+
+#include "backend/api/volume_rate.h"
+#include "backend/client/group_selection.h"
+#include "backend/client/piece_reader.h"
+#include "backend/client/read_plan.h"
+#include "backend/client/stripe_writer.h"
+#include "backend/client/unit_requests.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of a store that is never given a rate, such as a checker's.
+constexpr std::uint64_t kDefaultPaidIops = 500;
+// A gap below one paid I/O costs less than another device operation.
+constexpr std::uint32_t kMaxGuestGapPageCount = kPaidIoBytes / kBlockSize - 1;
+constexpr ReadLimits kBackgroundReadLimits{.max_gap_page_count = 8, .max_piece_page_count = 256};
+constexpr std::size_t kMaxConcurrentPieceCount = 32;
+constexpr std::size_t kMaxConcurrentListingCount = 64;
+constexpr std::size_t kMaxDeletionStripeCount = 1024;
+constexpr Duration kGroupRetryDelay = 100ms;
+constexpr Duration kGroupRefreshTimeout = 2s;
+constexpr Duration kPolicyLifetime = 100ms;
+
+class VolumeStore final : public PacedStripeStore {
+ public:
+  VolumeStore(StripeClientContext& client, VolumeId volume_id, Epoch epoch)
+      : client_(client), store_(std::make_shared<StoreContext>(client, volume_id, epoch)) {
+    store_->pacer.set_options(make_pacer_options(kDefaultPaidIops, kDefaultPaidIops));
+  }
+
+  Future<Result<StoredStripe>> write_stripe(StripeId id, std::vector<BlockData> pages,
+                                            StripeWriteOptions options) override {
+    return write_stripe_units(store_, id, std::move(pages), options);
+  }
+
+  Future<Result<std::vector<Buffer>>> read_pages(StripePointer stripe, std::vector<PageRun> runs,
+                                                 Traffic traffic) override;
+  Future<> delete_stripes(std::vector<StripePointer> stripes) override;
+  StorePolicy get_policy() const override;
+  Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
+  Future<Result<StripeListing>> list_stripes() override;
+
+  void set_rate(const VolumeRate& rate) override {
+    apply_volume_rate(rate, guest_write_count_, store_->pacer, client_.loop.get_time());
+  }
+
+  Future<BackendThrottling> wait_for_throttling() override {
+    co_await store_->pacer.wait_for_delay();
+    co_return describe_throttling(store_->pacer, client_.congestion, client_.loop.get_time());
+  }
+
+ private:
+  using StripeTable = std::map<StripeId, ListedStripe>;
+
+  Future<Status> add_drive_units(DriveId drive_id, StripeTable& stripes);
+  Future<> refresh_groups() {
+    return wait_at_most(client_.loop, kGroupRefreshTimeout, client_.groups.read_current_groups());
+  }
+  ReadLimits get_read_limits(Traffic traffic) const;
+
+  StripeClientContext& client_;
+  std::shared_ptr<StoreContext> store_;
+  std::uint64_t guest_write_count_ = 0;
+  mutable ErasureCode present_code_;
+  mutable TimePoint present_code_expiry_;
+};
+
+ReadLimits VolumeStore::get_read_limits(Traffic traffic) const {
+  if (traffic != Traffic::kGuestRead) {
+    return kBackgroundReadLimits;
+  }
+  const std::uint64_t page_count =
+      store_->pacer.get_max_read_cost(client_.loop.get_time()) * kPaidIoBytes / kBlockSize;
+  return {kMaxGuestGapPageCount, static_cast<std::uint32_t>(std::min<std::uint64_t>(
+                                     page_count, kBackgroundReadLimits.max_piece_page_count))};
+}
+
+Future<Result<std::vector<Buffer>>> VolumeStore::read_pages(StripePointer stripe,
+                                                            std::vector<PageRun> runs,
+                                                            Traffic traffic) {
+  Result<UnitGroup> group = load_unit_group(client_.groups, stripe.group_id);
+  while (group.get_status().get_code() == ErrorCode::kUnavailable) {
+    client_.groups.request_refresh();
+    co_await wait_at_most(client_.loop, kGroupRetryDelay, client_.groups.wait_for_change());
+    group = load_unit_group(client_.groups, stripe.group_id);
+  }
+  CO_RETURN_IF_ERROR(group);
+  const Result<std::vector<ReadPiece>> pieces =
+      plan_pieces(stripe, group->code, runs, get_read_limits(traffic));
+  CO_RETURN_IF_ERROR(pieces);
+  absl::InlinedVector<Buffer, 1> piece_rows;
+  std::vector<Future<Result<Buffer>>> reads;
+  reads.reserve(pieces->size());
+  while (piece_rows.size() < pieces->size()) {
+    while (reads.size() < std::min(pieces->size(), piece_rows.size() + kMaxConcurrentPieceCount)) {
+      reads.push_back(read_piece(*store_, stripe.id, *group, (*pieces)[reads.size()], traffic));
+    }
+    Future<Result<Buffer>>& read = reads[piece_rows.size()];
+    Result<Buffer> rows = co_await read;
+    CO_RETURN_IF_ERROR(rows);
+    piece_rows.push_back(*std::move(rows));
+  }
+  co_return assemble_runs(runs, *pieces, piece_rows);
+}
+
+Future<> VolumeStore::delete_stripes(std::vector<StripePointer> stripes) {
+  if (store_->epoch == Epoch{0}) {
+    co_return;
+  }
+  for (std::span<const StripePointer> rest = stripes; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), kMaxDeletionStripeCount);
+    std::map<DriveId, std::vector<StripeId>> stripe_ids;
+    for (const StripePointer& stripe : rest.first(count)) {
+      if (const Result<UnitGroup> group = load_unit_group(client_.groups, stripe.group_id);
+          group.is_ok()) {
+        for (const UnitHolder& member : group->members) {
+          stripe_ids[member.drive_id].push_back(stripe.id);
+        }
+      }
+    }
+    rest = rest.subspan(count);
+    std::vector<Future<>> calls;
+    for (const auto& [drive_id, ids] : stripe_ids) {
+      Future<> call = request_deletion(*store_, drive_id, ids);
+      if (client_.drives.is_suspect(drive_id)) {
+        client_.background_tasks.add_task(std::move(call));
+      } else {
+        calls.push_back(std::move(call));
+      }
+    }
+    for (Future<>& call : calls) {
+      co_await call;
+    }
+  }
+}
+
+StorePolicy VolumeStore::get_policy() const {
+  const ErasureCode usual_code = client_.groups.get_usual_code();
+  if (const TimePoint now = client_.loop.get_time(); now >= present_code_expiry_) {
+    const std::optional<UnitGroup> group =
+        choose_write_group(client_, {kMaxStripePageCount, SpaceClass::kReserved});
+    present_code_ = group ? group->code : usual_code;
+    present_code_expiry_ = now + kPolicyLifetime;
+  }
+  return {present_code_, get_min_coded_page_count(usual_code),
+          client_.groups.get_space().garbage_allowance};
+}
+
+Future<Result<StripeHealth>> VolumeStore::verify_stripe(StripePointer stripe) {
+  if (client_.groups.find_group(stripe.group_id) == nullptr) {
+    co_await refresh_groups();
+  }
+  const Result<UnitGroup> group = load_unit_group(client_.groups, stripe.group_id);
+  CO_RETURN_IF_ERROR(group);
+  std::vector<Future<UnitState>> calls;
+  for (const UnitHolder& member : group->members) {
+    calls.push_back(verify_unit(client_, stripe.id, member));
+  }
+  StripeHealth health{group->code, std::vector(group->code.get_unit_count(), UnitState::kMissing)};
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const UnitState state = co_await calls[index];
+    // Of an index's two members, the one that may be more useful counts.
+    UnitState& best = health.units[group->members[index].unit_index];
+    if (best != UnitState::kIntact) {
+      best = state == UnitState::kIntact ? state : std::max(best, state);
+    }
+  }
+  co_return std::move(health);
+}
+
+Future<Status> VolumeStore::add_drive_units(DriveId drive_id, StripeTable& stripes) {
+  proto::ListVolumeUnitsRequest request;
+  request.set_volume_id(to_integer(store_->volume_id));
+  request.set_drive_id(to_integer(drive_id));
+  while (true) {
+    const Result<proto::UnitListing> page =
+        co_await list_next_units(client_.loop, client_.rpc_client, client_.groups, request);
+    CO_RETURN_IF_ERROR(page);
+    for (const proto::UnitEntry& unit : page->units()) {
+      const StripeId id = decode_stripe_id(unit.stripe_id());
+      ListedStripe& stripe =
+          stripes.try_emplace(id, ListedStripe{id, GroupId{unit.group_id()}}).first->second;
+      ++stripe.unit_count;
+      stripe.raw_bytes += unit.unit_page_count() * kBlockSize;
+    }
+    if (!page->has_more()) {
+      co_return Status();
+    }
+  }
+}
+
+Future<Result<StripeListing>> VolumeStore::list_stripes() {
+  co_await refresh_groups();
+  StripeListing listing;
+  StripeTable stripes;
+  std::vector<DriveId> drive_ids = client_.groups.list_drives();
+  std::deque<Future<Status>> calls;
+  while (!drive_ids.empty() || !calls.empty()) {
+    for (; !drive_ids.empty() && calls.size() < kMaxConcurrentListingCount; drive_ids.pop_back()) {
+      calls.push_back(add_drive_units(drive_ids.back(), stripes));
+    }
+    const Status status = co_await calls.front();
+    calls.pop_front();
+    listing.unreachable_drive_count += status.is_ok() ? 0 : 1;
+  }
+  for (const auto& [id, stripe] : stripes) {
+    listing.stripes.push_back(stripe);
+  }
+  co_return std::move(listing);
+}
+
+}  // namespace
+
+StripeClient::StripeClient(EventLoop& loop, RpcClient& rpc_client, GroupDirectory& groups)
+    : context_(std::make_unique<StripeClientContext>(loop, rpc_client, groups)) {}
+
+StripeClient::~StripeClient() = default;
+
+std::unique_ptr<PacedStripeStore> StripeClient::open_store(VolumeId volume_id, Epoch epoch) {
+  return std::make_unique<VolumeStore>(*context_, volume_id, epoch);
+}
+
+}  // namespace twinblk::stripe

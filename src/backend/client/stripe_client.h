@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "backend/api/backend.h"
+#include "backend/api/group_directory.h"
+#include "backend/api/stripe_store.h"
+#include "io/loop/event_loop.h"
+#include "rpc/rpc_client.h"
+
+namespace twinblk::stripe {
+
+struct StripeClientContext;
+
+// A StripeStore whose requests are paced with its volume (B12).
+class PacedStripeStore : public StripeStore {
+ public:
+  // As in BackendVolume.
+  virtual void set_rate(const VolumeRate& rate) = 0;
+  virtual Future<BackendThrottling> wait_for_throttling() = 0;
+};
+
+// One thread's client of the storage servers. Its stores share what it learns about the drives, and
+// its limits on memory. The arguments outlive it, and it outlives its stores.
+class StripeClient {
+ public:
+  StripeClient(EventLoop& loop, RpcClient& rpc_client, GroupDirectory& groups);
+  StripeClient(const StripeClient&) = delete;
+  StripeClient& operator=(const StripeClient&) = delete;
+  ~StripeClient();
+
+  // It sends nothing. With epoch zero the store is read-only. On a host, the caller obtains the
+  // volume's capability. The caller also starts the directory, with read_current_groups().
+  std::unique_ptr<PacedStripeStore> open_store(VolumeId volume_id, Epoch epoch);
+
+ private:
+  std::unique_ptr<StripeClientContext> context_;
+};
+
+}  // namespace twinblk::stripe

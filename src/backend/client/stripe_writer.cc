@@ -1,0 +1,397 @@
+#include "backend/client/stripe_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "backend/client/group_selection.h"
+#include "backend/client/unit_requests.h"
+#include "base/probe.h"
+#include "proto/stripe_unit.pb.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using namespace std::chrono_literals;
+
+// About 50 microseconds of 8+3.
+constexpr std::uint32_t kEncodingSliceRowCount = 8;
+// Units up to this size use their own connection, so that a commit record passes queued stripes.
+constexpr std::uint64_t kMaxSmallUnitBytes = 32 * kKiB;
+// A write that meets B2 waits for its other units as long again as it has taken, within these.
+constexpr Duration kMinStragglerDelay = 25ms;
+constexpr Duration kMaxStragglerDelay = 100ms;
+constexpr int kLateLatencyFactor = 4;
+constexpr Duration kProgressCheckInterval = 50ms;
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kFullDuration = 1s;
+constexpr Duration kWarningDelay = 5s;
+constexpr Duration kWarningInterval = 30s;
+
+// One attempt to write a stripe under one version of its group (I16). Its unit writes continue
+// after it has ended: cancelling a call would not unsend it, and would probe its connection.
+class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
+ public:
+  WriteAttempt(std::shared_ptr<StoreContext> store, StripeId id, UnitGroup group,
+               GroupRequest request)
+      : store_(std::move(store)),
+        client_(store_->client),
+        id_(id),
+        group_(std::move(group)),
+        rule_(client_.groups, group_),
+        request_(request),
+        unit_bytes_(group_.code.get_unit_page_count(request.page_count) * kBlockSize) {}
+
+  // The caller keeps the attempt alive.
+  Future<Status> write_units(std::vector<EncodedUnit> units, qos::RequestTag tag);
+
+ private:
+  using Response = Result<Message<proto::WriteUnitResponse>>;
+
+  static bool contains(UnitMask units, const UnitHolder& member) {
+    return (units >> member.unit_index & 1) != 0;
+  }
+  DriveHistory& get_history(const UnitHolder& member) const {
+    return client_.drives.get_history(member.drive_id);
+  }
+  Future<> write_unit(std::shared_ptr<WriteAttempt> self, UnitHolder member, EncodedUnit unit);
+  Future<Response> send_unit(UnitHolder member, const EncodedUnit& unit);
+  void record_acknowledgement(const UnitHolder& member, const proto::WriteUnitResponse& response);
+  void record_error(const UnitHolder& member, const Status& error);
+  // Adds the pending units to the stragglers, or removes them.
+  void count_stragglers(UnitMask units, bool is_added);
+  UnitMask find_late_units() const;
+  bool should_give_up();
+  void end_attempt();
+  void delete_unit(const UnitHolder& member);
+
+  std::shared_ptr<StoreContext> store_;
+  StripeClientContext& client_;
+  StripeId id_;
+  UnitGroup group_;
+  DurabilityRule rule_;
+  GroupRequest request_;
+  std::uint64_t unit_bytes_;
+  qos::RequestTag tag_;
+  TimePoint start_time_;
+  Duration latest_latency_{};  // Of the latest acknowledgement.
+  UnitMask pending_units_ = 0;
+  UnitMask synced_units_ = 0;
+  UnitMask expected_units_ = 0;  // Those on drives that worked at the start.
+  Status last_error_;
+  bool is_refused_ = false;  // last_error_ ends the attempt, whatever the other drives answer.
+  bool has_ended_ = false;
+  bool has_succeeded_ = false;
+  Condition progress_;
+  Condition cancellation_;
+};
+
+Future<Status> WriteAttempt::write_units(std::vector<EncodedUnit> units, qos::RequestTag tag) {
+  const absl::Cleanup end = [this] { end_attempt(); };
+  tag_ = tag;
+  start_time_ = client_.loop.get_time();
+  last_error_ = make_error(ErrorCode::kUnavailable, "its drives have too many unanswered writes");
+  for (const UnitHolder& member : group_.get_current_members()) {
+    const DriveHistory& history = get_history(member);
+    if (history.straggler_bytes == 0 && !client_.drives.is_suspect(member.drive_id)) {
+      expected_units_ |= 1U << member.unit_index;
+    }
+    // Suspect drives get their units too, which shows their recovery and saves a repair.
+    if (accepts_unit(client_, history)) {
+      client_.background_tasks.add_task(
+          write_unit(shared_from_this(), member, std::move(units[member.unit_index])));
+    }
+  }
+  units.clear();
+  while (!is_refused_ && !rule_.is_satisfied_by(synced_units_) &&
+         rule_.is_satisfied_by(synced_units_ | pending_units_) && !should_give_up()) {
+    co_await wait_at_most(client_.loop, kProgressCheckInterval, progress_.wait());
+  }
+  Future<> timer =
+      client_.loop.sleep_for(std::clamp(latest_latency_, kMinStragglerDelay, kMaxStragglerDelay));
+  while (!is_refused_ && rule_.is_satisfied_by(synced_units_) &&
+         (pending_units_ & expected_units_) != 0 && !timer.is_ready()) {
+    Future<> progress = progress_.wait();
+    co_await wait_for_any(progress, timer);
+  }
+  if (is_refused_ || !rule_.is_satisfied_by(synced_units_)) {
+    COUNT_PROBE("stripe.write_failed");
+    co_return make_error(last_error_.get_code(), "stripe_id={} was not stored in group_id={:x}: {}",
+                         id_, to_integer(group_.id), last_error_);
+  }
+  client_.late_write_backoff.reset_delay();
+  has_succeeded_ = true;
+  co_return Status();
+}
+
+// Without any acknowledgement the cause may be this host or its link, so time alone shows nothing.
+UnitMask WriteAttempt::find_late_units() const {
+  const Duration timeout =
+      std::max(client_.late_write_backoff.get_delay(), kLateLatencyFactor * latest_latency_);
+  UnitMask late_units = 0;
+  for (const UnitHolder& member : group_.get_current_members()) {
+    const TimePoint progress_time = std::max(start_time_, get_history(member).acknowledgement_time);
+    if (contains(pending_units_, member) && client_.loop.get_time() >= progress_time + timeout &&
+        (synced_units_ != 0 || client_.drives.is_suspect(member.drive_id))) {
+      late_units |= 1U << member.unit_index;
+    }
+  }
+  return late_units;
+}
+
+// True if the write needs late drives, and another group does not.
+bool WriteAttempt::should_give_up() {
+  const UnitMask late_units = find_late_units();
+  if (rule_.is_satisfied_by((synced_units_ | pending_units_) & ~late_units)) {
+    return false;
+  }
+  count_stragglers(late_units, /*is_added=*/true);
+  const bool has_alternative = choose_working_group(client_, request_).has_value();
+  count_stragglers(late_units, /*is_added=*/false);
+  if (has_alternative) {
+    COUNT_PROBE("stripe.late_write_abandoned");
+    last_error_ = make_error(ErrorCode::kTimeout, "unit_mask={:#x} is not synced", late_units);
+    // Writes that were in flight together share one cause.
+    if (start_time_ >= client_.late_write_time) {
+      client_.late_write_time = client_.loop.get_time();
+      client_.late_write_backoff.take_delay();
+    }
+  }
+  return has_alternative;
+}
+
+void WriteAttempt::count_stragglers(UnitMask units, bool is_added) {
+  const std::uint64_t change = is_added ? unit_bytes_ : -unit_bytes_;
+  for (const UnitHolder& member : group_.get_current_members()) {
+    if (contains(units, member)) {
+      get_history(member).straggler_bytes += change;
+      client_.straggler_bytes += change;
+    }
+  }
+}
+
+void WriteAttempt::end_attempt() {
+  has_ended_ = true;
+  count_stragglers(pending_units_, /*is_added=*/true);
+  if (client_.straggler_bytes > kMaxStragglerBytes) {
+    cancellation_.notify_all();
+  }
+  for (const UnitHolder& member : group_.get_current_members()) {
+    if (!has_succeeded_ && !contains(pending_units_, member)) {
+      delete_unit(member);
+    }
+  }
+}
+
+// The caller has no pointer to a failed stripe, so no commit can add it (B7). Left on the drives,
+// it would look like a loss until the next checkpoint.
+void WriteAttempt::delete_unit(const UnitHolder& member) {
+  client_.background_tasks.add_task(request_deletion(*store_, member.drive_id, {id_}));
+}
+
+Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHolder member,
+                                  EncodedUnit unit) {
+  DriveHistory& history = get_history(member);
+  const UnitMask bit = 1U << member.unit_index;
+  pending_units_ |= bit;
+  history.outstanding_write_bytes += unit_bytes_;
+  Future<Response> call = send_unit(member, unit);
+  Future<> cancellation = cancellation_.wait();
+  co_await wait_for_any(call, cancellation);
+  pending_units_ &= ~bit;
+  history.outstanding_write_bytes -= unit_bytes_;
+  if (!call.is_ready()) {
+    COUNT_PROBE("stripe.straggler_cancelled");
+  } else if (call.get_value().is_ok()) {
+    record_acknowledgement(member, call.get_value()->body);
+  } else {
+    record_error(member, call.get_value().get_status());
+  }
+  if (has_ended_) {
+    count_stragglers(bit, /*is_added=*/false);
+    if (!has_succeeded_) {
+      delete_unit(member);
+    }
+  }
+  progress_.notify_all();
+}
+
+Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitHolder member, const EncodedUnit& unit) {
+  proto::WriteUnitRequest request;
+  request.set_volume_id(to_integer(id_.volume_id));
+  request.set_lease_epoch(to_integer(store_->epoch));
+  request.set_drive_id(to_integer(member.drive_id));
+  request.set_group_id(to_integer(group_.id));
+  request.set_group_version(group_.version);
+  encode_stripe_id(id_, *request.mutable_stripe_id());
+  request.set_unit_index(member.unit_index);
+  request.set_stripe_page_count(request_.page_count);
+  request.mutable_checksums()->Assign(unit.checksums.begin(), unit.checksums.end());
+  request.set_space_class(to_integer(request_.space_class));
+  client_.congestion
+      .complete_tag(get_history(member).congestion_index,
+                    static_cast<double>(count_paid_ios(unit_bytes_)), tag_, start_time_)
+      .encode(request);
+  const CallOptions options{
+      .timeout = Duration::max(),
+      .channel = unit_bytes_ <= kMaxSmallUnitBytes ? Channel::kSmallWrites : Channel::kBulk};
+  // The second call replaces a connection that an earlier process of the server had accepted.
+  for (bool is_repeated = client_.drives.has_failed(member.drive_id);; is_repeated = true) {
+    const Result<Endpoint> endpoint = find_endpoint(client_.groups, member.drive_id);
+    CO_RETURN_IF_ERROR(endpoint);
+    Future<Response> call =
+        client_.rpc_client.call<proto::WriteUnitResponse>(*endpoint, request, options, unit.pages);
+    Future<> silence = client_.drives.wait_for_silence(*endpoint, options.channel);
+    co_await wait_for_any(call, silence);
+    if (!call.is_ready()) {
+      co_return make_error(ErrorCode::kUnavailable, "node={} answers no ping", endpoint->name);
+    }
+    if (is_repeated || call.get_value().get_status().get_code() != ErrorCode::kUnavailable) {
+      co_return call.take_value();
+    }
+  }
+}
+
+void WriteAttempt::record_acknowledgement(const UnitHolder& member,
+                                          const proto::WriteUnitResponse& response) {
+  const TimePoint now = client_.loop.get_time();
+  synced_units_ |= 1U << member.unit_index;
+  latest_latency_ = now - start_time_;
+  DriveHistory& history = get_history(member);
+  history.acknowledgement_time = now;
+  history.write_latency = latest_latency_;
+  history.available_bytes = response.available_bytes();
+  client_.groups.record_available_bytes(member.drive_id, response.available_bytes());
+  client_.drives.record_success(member.drive_id);
+  if (!has_ended_) {
+    client_.congestion.record_response({history.congestion_index, qos::Congestion::decode(response),
+                                        qos::Traffic::kWrite, store_->write_cost, latest_latency_},
+                                       store_->pacer, now);
+  }
+}
+
+void WriteAttempt::record_error(const UnitHolder& member, const Status& error) {
+  const ErrorCode code = error.get_code();
+  if (code == ErrorCode::kNoSpace) {
+    get_history(member).full_deadlines[to_integer(request_.space_class)] =
+        client_.loop.get_time() + kFullDuration;
+  } else if (code == ErrorCode::kConflict) {
+    client_.groups.request_refresh_from(member.drive_id);
+  } else if (code != ErrorCode::kFenced && code != ErrorCode::kPermissionDenied) {
+    client_.drives.record_failure(member.drive_id);
+  }
+  if (is_refused_) {
+    return;
+  }
+  is_refused_ = code == ErrorCode::kFenced ||
+                (code == ErrorCode::kNoSpace && request_.space_class == SpaceClass::kDestage);
+  // The pages were verified, so a drive's other errors do not make a new attempt futile.
+  last_error_ = make_error(is_refused_ ? code : ErrorCode::kUnavailable, "drive_id={:x}: {}",
+                           to_integer(member.drive_id), error);
+}
+
+Result<std::uint32_t> validate_stripe(const StoreContext& store, const StripeId& id,
+                                      const std::vector<BlockData>& pages,
+                                      StripeWriteOptions options) {
+  std::size_t page_count = 0;
+  bool is_valid = store.epoch != Epoch{0} && id.volume_id == store.volume_id &&
+                  options.space_class != SpaceClass::kRepair;
+  for (const BlockData& part : pages) {
+    page_count += part.checksums.size();
+    is_valid &= part.bytes.get_size() == part.checksums.size() * kBlockSize;
+  }
+  if (!is_valid || page_count == 0 || page_count > kMaxStripePageCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume_id={} epoch={} cannot write stripe_id={} with page_count={}",
+                      store.volume_id, store.epoch, id, page_count);
+  }
+  return static_cast<std::uint32_t>(page_count);
+}
+
+Future<UnitGroup> wait_for_group(StoreContext& store, GroupRequest request) {
+  StripeClientContext& client = store.client;
+  TimePoint warning_time = client.loop.get_time() + kWarningDelay;
+  while (true) {
+    if (std::optional<UnitGroup> group = choose_write_group(client, request)) {
+      co_return *std::move(group);
+    }
+    if (client.loop.get_time() >= warning_time) {
+      warning_time += kWarningInterval;
+      spdlog::warn("destage of volume_id={} waits: too many drives are full or unreachable",
+                   store.volume_id);
+    }
+    client.groups.request_refresh();
+    co_await wait_at_most(client.loop, kProgressCheckInterval, client.groups.wait_for_change());
+  }
+}
+
+// What one paid I/O of a stripe costs on the drives that share it.
+qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& group) {
+  qos::Congestion total;
+  for (const UnitHolder& member : group.get_current_members()) {
+    const qos::Congestion congestion = client.get_congestion(member.drive_id);
+    total.price += congestion.price / group.code.data_count;
+    total.floor_divisor += (congestion.floor_divisor - 1) / group.code.get_unit_count();
+  }
+  return total;
+}
+
+Future<Result<std::vector<EncodedUnit>>> encode_stripe(EventLoop& loop, ErasureCode code,
+                                                       const std::vector<BlockData>& pages) {
+  StripeEncoder encoder(code, pages);
+  while (true) {
+    CO_RETURN_IF_ERROR(
+        encoder.encode_rows(kEncodingSliceRowCount * kMaxDataCount / code.data_count));
+    if (encoder.is_finished()) {
+      co_return encoder.take_units();
+    }
+    co_await loop.yield_to_requests();
+  }
+}
+
+}  // namespace
+
+Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> store, StripeId id,
+                                                std::vector<BlockData> pages,
+                                                StripeWriteOptions options) {
+  StripeClientContext& client = store->client;
+  const Result<std::uint32_t> page_count = validate_stripe(*store, id, pages, options);
+  CO_RETURN_IF_ERROR(page_count);
+  std::erase_if(pages, [](const BlockData& part) { return part.checksums.empty(); });
+  const GroupRequest request{*page_count, options.space_class};
+  const auto cost = static_cast<double>(count_paid_ios(*page_count * kBlockSize));
+  store->pacer.start_batch(client.loop.get_time());
+  ++store->write_count;
+  store->write_cost += cost;
+  const absl::Cleanup end_write = [&] {
+    store->write_cost -= cost;
+    if (--store->write_count == 0) {
+      store->pacer.finish_batch(client.loop.get_time());
+    }
+  };
+
+  UnitGroup group = co_await wait_for_group(*store, request);
+  const qos::RequestTag tag = co_await store->prepay_transfer(cost, sum_congestion(client, group));
+  // The code is not known yet, and replicas are the largest.
+  const Semaphore::Permit permit =
+      co_await client.writing_bytes.acquire(kReplicatedCode.get_raw_bytes(*page_count));
+  // The waits above may be long. Encoding is short, but the group must outlast it too.
+  Result<std::vector<EncodedUnit>> units = std::vector<EncodedUnit>();
+  for (bool is_current = false; !is_current;) {
+    group = co_await wait_for_group(*store, request);
+    units = co_await encode_stripe(client.loop, group.code, pages);
+    CO_RETURN_IF_ERROR(units);
+    const Result<UnitGroup> current = load_unit_group(client.groups, group.id);
+    is_current = current.is_ok() && current->version == group.version;
+  }
+  const StoredStripe stripe{{id, group.id, *page_count, pages.back().checksums.back()}, group.code};
+  const auto attempt = std::make_shared<WriteAttempt>(store, id, std::move(group), request);
+  Future<Status> write = attempt->write_units(*std::move(units), tag);
+  const Status status = co_await write;
+  if (status.is_ok()) {
+    co_return stripe;
+  }
+  co_await client.loop.sleep_for(kRetryDelay);
+  co_return status;
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,314 @@
+#include "backend/node/repair/member_repair.h"
+
+#include <bit>
+
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The units of a stripe arrive, and are deleted, at slightly different times.
+constexpr Duration kArrivalTimeout = 400ms;
+// A stripe with too few units is nearly always a write in progress. Had it been completed, the
+// members that lost their units would report them.
+constexpr Duration kIncompleteStripeTimeout = 60s;
+constexpr Duration kLossDelay = 2s;
+constexpr Duration kMinExclusionInterval = 1s;
+constexpr Duration kMaxExclusionInterval = 30s;
+constexpr std::size_t kExclusionBatchSize = 256;
+// Under load a group's digests often differ, so listing may take only a small share of the time.
+constexpr Duration kListingIntervalPerEntry = 20us;
+
+}  // namespace
+
+GroupSummary get_group_summary(const DriveStore& drive, GroupId group_id) {
+  const auto summary = drive.get_group_summaries().find(group_id);
+  return summary == drive.get_group_summaries().end() ? GroupSummary() : summary->second;
+}
+
+MemberRepair::MemberRepair(DriveRepairContext& context, UnitGroup group)
+    : context_(context),
+      group_(std::move(group)),
+      own_index_(group_.find_member(context.drive.get_drive_id())->unit_index),
+      known_differences_(group_.members.size()) {}
+
+bool MemberRepair::needs_fenced_listing() const {
+  return std::ranges::any_of(group_.members, [this](const UnitHolder& member) {
+    return member.unit_index == own_index_ && member.state != proto::GroupMember::IN_SYNC;
+  });
+}
+
+bool MemberRepair::needs_listing(const Digests& digests) const {
+  const GroupSummary own = get_group_summary(context_.drive, group_.id);
+  const bool has_new_member = (answering_members_ & ~listed_members_) != 0;
+  if (is_listing_outdated_ || own.damaged_unit_count != known_damaged_count_ ||
+      (has_new_member && (needs_fenced_listing() || !entries_.empty()))) {
+    return true;
+  }
+  // Joining and outgoing members always differ, so they count only if the others are too few.
+  MemberMask members = 0;
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    const bool is_in_sync = group_.members[index].state == proto::GroupMember::IN_SYNC;
+    members |= is_in_sync || index == own_index_ ? MemberMask{1} << index : 0;
+  }
+  members &= answering_members_;
+  if (!covers_completed_writes(group_, members)) {
+    members = answering_members_;
+  }
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if (index == own_index_ || (members >> index & 1) == 0) {
+      continue;
+    }
+    const std::uint64_t difference = *digests[index] - own.digest;
+    if (difference != known_differences_[index] && (difference != 0 || !entries_.empty())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void MemberRepair::compare_digests(const Digests& digests) {
+  answering_members_ = MemberMask{1} << own_index_;
+  for (std::size_t index = 0; index < digests.size(); ++index) {
+    answering_members_ |= digests[index] ? MemberMask{1} << index : 0;
+  }
+  const bool is_covered = covers_completed_writes(group_, answering_members_);
+  is_compared_ &= is_covered;
+  if (update_.is_pending()) {
+    return;
+  }
+  for (auto entry = entries_.begin(); queue_.empty() && entry != entries_.end();) {
+    erase_if_resolved(entry++);
+  }
+  const bool is_different = needs_listing(digests);
+  is_compared_ |= is_covered && !is_different;
+  // The queued rebuilds finish first, unless a source has failed.
+  const bool is_due = (context_.server.loop.get_time() >= next_listing_time_ &&
+                       (queue_.empty() || is_listing_outdated_)) ||
+                      (is_covered && !is_compared_);
+  update_ = update_missing_units(is_different && is_due);
+}
+
+Future<> MemberRepair::update_missing_units(bool lists_members) {
+  if (lists_members) {
+    const Semaphore::Permit permit = co_await context_.listings.acquire();
+    COUNT_PROBE("repair.group_listed");
+    is_listing_outdated_ = false;
+    auto call = list_group(context_.server, group_, own_index_, answering_members_);
+    Result<GroupListing> listing = co_await call;
+    if (!listing.is_ok()) {
+      is_listing_outdated_ = true;
+      co_return;
+    }
+    apply_listing(*std::move(listing));
+  }
+  co_await check_exclusions();
+}
+
+void MemberRepair::apply_listing(GroupListing listing) {
+  const TimePoint now = context_.server.loop.get_time();
+  next_listing_time_ =
+      now + kListingIntervalPerEntry * static_cast<std::int64_t>(listing.entry_count);
+  listed_members_ = listing.listed_members;
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    const bool is_listed = (listed_members_ >> index & 1) != 0;
+    known_differences_[index] =
+        is_listed ? listing.digests[index] - listing.digests[own_index_] : 0;
+  }
+  Entries previous_entries = std::exchange(entries_, {});
+  queue_.clear();
+  known_damaged_count_ = 0;
+  for (const auto& [id, unit] : listing.missing_units) {
+    known_damaged_count_ += unit.is_damaged ? 1 : 0;
+    auto previous = previous_entries.extract(id);
+    Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now};
+    if (entry.stage == Stage::kQueued || (unit.sources & ~entry.unit.sources) != 0) {
+      entry.next_check_time = now;
+    }
+    entry.stage = entry.stage == Stage::kQueued ? Stage::kNeeded : entry.stage;
+    entry.unit = unit;
+    entry.is_overdue |= !is_compared_ || unit.is_damaged;
+    erase_if_resolved(entries_.emplace_hint(entries_.end(), id, entry));
+  }
+  // A rebuilt unit is listed before it is read back.
+  for (const auto& [id, entry] : previous_entries) {
+    if (entry.stage == Stage::kRebuilding) {
+      entries_.emplace(id, entry);
+    }
+  }
+  is_compared_ = covers_completed_writes(group_, listed_members_);
+}
+
+bool MemberRepair::erase_if_resolved(Entries::iterator entry) {
+  const StripeId id = entry->first;
+  const std::optional<UnitDescriptor> stored = context_.drive.find_unit(id);
+  const bool is_stored = stored && !stored->is_damaged && stored->group_id == group_.id &&
+                         stored->unit_index == own_index_;
+  if (entry->second.stage == Stage::kRebuilding ||
+      (!is_stored && !context_.drive.was_recently_deleted(id))) {
+    return false;
+  }
+  if (is_stored) {
+    for (std::uint64_t& difference : known_differences_) {
+      difference -= hash_stripe_id(id);
+    }
+    known_damaged_count_ -= entry->second.unit.is_damaged ? 1 : 0;
+  }
+  entries_.erase(entry);
+  return true;
+}
+
+int MemberRepair::compute_margin(const MissingUnit& unit) const {
+  const UnitMask units = get_member_units(group_, unit.sources & answering_members_);
+  const int margin = std::popcount(units) - static_cast<int>(group_.code.data_count);
+  return (units >> own_index_ & 1) != 0 ? std::max(margin, 0) : margin;
+}
+
+// A member that missed a deletion, or a writer that was fenced, leaves what looks like a loss (B7).
+Future<> MemberRepair::check_exclusions() {
+  EventLoop& loop = context_.server.loop;
+  const TimePoint start_time = loop.get_time();
+  std::vector<std::pair<int, StripeId>> candidates;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.stage <= Stage::kNeeded && start_time >= entry.next_check_time &&
+        (entry.is_overdue || start_time >= entry.discovery_time + kArrivalTimeout)) {
+      candidates.emplace_back(compute_margin(entry.unit), id);
+    }
+  }
+  std::ranges::sort(candidates, {},
+                    [](const auto& entry) { return std::pair(entry.first < 0, entry); });
+  for (std::size_t first = 0; first < candidates.size(); first += kExclusionBatchSize) {
+    std::vector<StripeId> ids;
+    for (std::size_t index = first; index < candidates.size() && ids.size() < kExclusionBatchSize;
+         ++index) {
+      ids.push_back(candidates[index].second);
+    }
+    const std::vector<StripeId> excluded_ids =
+        co_await context_.exclusions.find_excluded_stripes(ids);
+    for (const StripeId& id : excluded_ids) {
+      COUNT_PROBE("repair.excluded_stripe_ignored");
+      entries_.erase(id);
+    }
+    co_await check_references(ids);
+    const TimePoint now = loop.get_time();
+    for (const StripeId& id : ids) {
+      const auto entry = entries_.find(id);
+      if (entry == entries_.end() || erase_if_resolved(entry)) {
+        continue;
+      }
+      const int margin = compute_margin(entry->second.unit);
+      entry->second.stage = margin >= 0 ? Stage::kQueued : Stage::kNeeded;
+      entry->second.next_check_time =
+          now + std::clamp((now - entry->second.discovery_time) / 4, kMinExclusionInterval,
+                           kMaxExclusionInterval);
+      if (margin >= 0) {
+        queue_.emplace(margin, id);
+      }
+    }
+    context_.work_added.notify_all();
+  }
+}
+
+// An interrupted write or deletion leaves too few units, and only a later checkpoint excludes it.
+// An idle volume has none, so the root decides whether such a stripe is a loss.
+Future<> MemberRepair::check_references(std::vector<StripeId> ids) {
+  const TimePoint now = context_.server.loop.get_time();
+  std::erase_if(ids, [&](const StripeId& id) {
+    const auto entry = entries_.find(id);
+    return entry == entries_.end() || compute_margin(entry->second.unit) >= 0 ||
+           (!entry->second.is_overdue &&
+            now < entry->second.discovery_time + kIncompleteStripeTimeout / 2);
+  });
+  const std::vector<StripeId> unreferenced_ids =
+      co_await context_.exclusions.find_unreferenced_stripes(ids);
+  for (const StripeId& id : ids) {
+    if (const auto entry = entries_.find(id); entry != entries_.end()) {
+      entry->second.is_unreferenced = std::ranges::count(unreferenced_ids, id) != 0;
+    }
+  }
+}
+
+bool MemberRepair::are_silent_members_in_one_rack() const {
+  std::set<std::string> racks;
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if (((listed_members_ & answering_members_) >> index & 1) == 0) {
+      const proto::Drive* drive = context_.server.groups.find_drive(group_.members[index].drive_id);
+      racks.insert(drive != nullptr ? drive->rack() : std::string());
+    }
+  }
+  return racks.size() <= 1;
+}
+
+std::optional<int> MemberRepair::get_next_margin() const {
+  return queue_.empty() ? std::nullopt : std::optional(queue_.begin()->first);
+}
+
+std::optional<RebuildRequest> MemberRepair::take_rebuild() {
+  const StripeId id = queue_.extract(queue_.begin()).value().second;
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || erase_if_resolved(entry)) {
+    return std::nullopt;
+  }
+  const MissingUnit& unit = entry->second.unit;
+  if (compute_margin(unit) < 0) {
+    entry->second.stage = Stage::kNeeded;
+    return std::nullopt;
+  }
+  entry->second.stage = Stage::kRebuilding;
+  RebuildRequest request{
+      .unit = {id, group_.id, static_cast<std::uint32_t>(own_index_), unit.stripe_page_count,
+               group_.code.get_unit_page_count(unit.stripe_page_count)},
+      .code = group_.code,
+      .verifies_result = needs_fenced_listing()};
+  // The rotation spreads the reads over all members.
+  for (std::size_t offset = 0; offset < group_.members.size(); ++offset) {
+    const std::size_t index = (hash_stripe_id(id) / 2 + offset) % group_.members.size();
+    if (((unit.sources & answering_members_) >> index & 1) != 0) {
+      request.sources.push_back(group_.members[index]);
+    }
+  }
+  return request;
+}
+
+void MemberRepair::finish_rebuild(const StripeId& stripe_id, bool has_succeeded) {
+  is_listing_outdated_ |= !has_succeeded;
+  if (const auto entry = entries_.find(stripe_id); entry != entries_.end()) {
+    entry->second.stage = Stage::kNeeded;
+    erase_if_resolved(entry);
+  }
+}
+
+void MemberRepair::describe_member(proto::GroupStatus& status) const {
+  const TimePoint now = context_.server.loop.get_time();
+  const std::uint64_t damaged_count =
+      get_group_summary(context_.drive, group_.id).damaged_unit_count;
+  std::uint64_t missing_count = damaged_count - std::min(damaged_count, known_damaged_count_);
+  std::uint64_t lost_count = 0;
+  bool has_unchecked_entry = false;
+  // Otherwise an unreferenced stripe may be a completed write whose commit is yet to come (B7).
+  const bool ignores_unreferenced = !entries_.empty() && are_silent_members_in_one_rack();
+  for (const auto& [id, entry] : entries_) {
+    const Duration age = now - entry.discovery_time;
+    if (entry.stage == Stage::kFound) {
+      // The check for an exclusion can take long, and the stripe may be committed meanwhile.
+      has_unchecked_entry |=
+          entry.is_overdue ||
+          (age >= kArrivalTimeout && compute_margin(entry.unit) >= 0 &&
+           !context_.drive.find_unit(id) && !context_.drive.was_recently_deleted(id));
+    } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
+      ++missing_count;
+    } else if (entry.is_unreferenced && ignores_unreferenced) {
+      COUNT_PROBE("repair.unreferenced_stripe_ignored");
+    } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
+      ++missing_count;
+      lost_count += age >= kLossDelay ? 1 : 0;
+    }
+  }
+  status.set_is_caught_up(is_compared_ && !has_unchecked_entry && missing_count == 0);
+  status.set_missing_unit_count(missing_count);
+  status.set_lost_unit_count(lost_count);
+}
+
+}  // namespace twinblk::stripe

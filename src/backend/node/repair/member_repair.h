@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "backend/api/exclusion_checker.h"
+#include "backend/node/repair/group_listing.h"
+#include "backend/node/repair/unit_rebuild.h"
+#include "base/synchronization.h"
+
+namespace twinblk::stripe {
+
+// It is empty for a group without units.
+GroupSummary get_group_summary(const DriveStore& drive, GroupId group_id);
+
+// What the members on one drive share.
+struct DriveRepairContext {
+  ServerContext& server;
+  ExclusionChecker& exclusions;
+  Semaphore& listings;  // Of the whole shard.
+  DriveStore& drive;
+  Condition work_added;
+  std::uint64_t rebuilt_bytes = 0;
+};
+
+// Finds the units that one current member lacks under one version of its group.
+class MemberRepair {
+ public:
+  // By member. A member that did not answer has none.
+  using Digests = std::vector<std::optional<std::uint64_t>>;
+
+  // `group` has `context.drive` as a current member.
+  MemberRepair(DriveRepairContext& context, UnitGroup group);
+
+  const UnitGroup& get_group() const { return group_; }
+
+  // Starts a listing if the members' digests show a difference that the previous one did not.
+  void compare_digests(const Digests& digests);
+  // After a pause, this member may have been skipped for long.
+  void require_comparison() { is_compared_ = false; }
+
+  // True for a replacement, on whose report the managers promote or release a member.
+  bool needs_fenced_listing() const;
+
+  // The number of source units beyond those that decoding needs, for the next rebuild.
+  std::optional<int> get_next_margin() const;
+  // Requires get_next_margin(). Returns nothing if that unit needs no rebuild any more.
+  std::optional<RebuildRequest> take_rebuild();
+  void finish_rebuild(const StripeId& stripe_id, bool has_succeeded);
+
+  void describe_member(proto::GroupStatus& status) const;
+
+ private:
+  enum class Stage : std::uint8_t {
+    kFound,   // It may be garbage, or still in transit.
+    kNeeded,  // No evidence excluded it.
+    kQueued,
+    kRebuilding,
+  };
+  struct Entry {
+    MissingUnit unit;
+    TimePoint discovery_time;
+    TimePoint next_check_time;  // When to ask for its exclusion.
+    Stage stage = Stage::kFound;
+    // It was missing when this member could not assume that it had all earlier writes.
+    bool is_overdue = false;
+    bool is_unreferenced = false;  // At its latest check.
+  };
+  using Entries = std::map<StripeId, Entry>;
+
+  bool needs_listing(const Digests& digests) const;
+  // Negative if the unit cannot be obtained from the members that answer.
+  int compute_margin(const MissingUnit& unit) const;
+  // True if every completed write that has lost no unit can be decoded from the listed members.
+  bool are_silent_members_in_one_rack() const;
+  // Erases the entry, and returns true, if the unit has arrived or its stripe was deleted.
+  bool erase_if_resolved(Entries::iterator entry);
+  Future<> update_missing_units(bool lists_members);
+  void apply_listing(GroupListing listing);
+  Future<> check_exclusions();
+  Future<> check_references(std::vector<StripeId> ids);
+
+  DriveRepairContext& context_;
+  UnitGroup group_;
+  std::size_t own_index_;
+  MemberMask answering_members_ = 0;
+  // Since it last could have been skipped, it has compared itself with enough members.
+  bool is_compared_ = false;
+
+  // These describe the latest listing.
+  MemberMask listed_members_ = 0;
+  // By member: its digest minus this member's. Writes and deletions on both do not change that.
+  std::vector<std::uint64_t> known_differences_;
+  std::uint64_t known_damaged_count_ = 0;
+  bool is_listing_outdated_ = false;
+  TimePoint next_listing_time_;
+
+  Entries entries_;
+  std::set<std::pair<int, StripeId>> queue_;  // With the margin.
+  Future<> update_;
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "backend/node/store/device_store.h"
+
+namespace twinblk::stripe {
+
+// Verifies every unit once in `interval`, at background priority, which marks the damaged ones, and
+// then has the metadata rewritten. It runs until it is cancelled. The arguments outlive it.
+Future<> scrub_drive(EventLoop& loop, DeviceStore& store, Duration interval);
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,198 @@
+#include "backend/node/stripe_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "backend/node/common/cluster_member.h"
+#include "backend/node/repair/repair_service.h"
+#include "backend/node/scrub.h"
+#include "backend/node/sweep/sweep_service.h"
+#include "backend/node/unit_service.h"
+#include "backend/root/root_service.h"
+#include "metadata/placement/directory_service.h"
+
+namespace twinblk::stripe {
+namespace {
+
+// A drive's last unit of a group may be erased without a change of the groups.
+constexpr Duration kGroupCheckInterval = std::chrono::seconds(5);
+
+class RunningServer final : public StripeServer {
+ public:
+  RunningServer(EventLoop& loop, Network& network, StripeServerOptions options)
+      : options_(std::move(options)),
+        member_(loop, network, options_.shard, options_.requires_capabilities,
+                [this] { return describe_drives(); }),
+        groups_(
+            create_group_directory(loop, member_.get_rpc_client(), member_.get_manager_client())),
+        context_{loop, member_.get_rpc_client(),     member_.get_rpc_server(), *groups_,
+                 {},   &member_.get_manager_client()},
+        units_(context_, drives_) {}
+  ~RunningServer() override { stop_serving(); }
+
+  Future<Status> open_drives(std::vector<Device*> devices);
+  void start_serving(std::unique_ptr<Listener> listener);
+
+  proto::StripeServerStatus create_status() override;
+  DriveStore* find_drive(DriveId drive_id) override {
+    return context_.drives.contains(drive_id) ? context_.drives.at(drive_id) : nullptr;
+  }
+  Future<Status> wait_for_rejection() override { return member_.wait_for_rejection(); }
+
+ private:
+  proto::DeviceOrigin describe_drives() const;
+  Result<Message<proto::StripeServerStatus>> report_status(
+      const proto::GetStripeServerStatusRequest& request);
+  Future<> join_cluster();
+  void start_services();
+  Future<> follow_groups(ServedDrive& drive);
+  Future<> stop_after_rejection();
+  void stop_serving();
+
+  StripeServerOptions options_;
+  ServedDrives drives_;
+  std::vector<Status> load_errors_;
+  storage::ClusterMember member_;
+  std::unique_ptr<GroupCache> groups_;
+  ServerContext context_;
+  UnitService units_;
+  std::unique_ptr<ExclusionChecker> sweep_;
+  std::vector<std::unique_ptr<ServerService>> services_;
+  TaskSet tasks_;
+  Future<> rejection_;
+};
+
+Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
+  std::vector<Future<Result<std::unique_ptr<DeviceStore>>>> openings;
+  openings.reserve(devices.size());
+  for (Device* device : devices) {
+    openings.push_back(DeviceStore::open_store(context_.loop, *device));
+  }
+  for (auto& opening : openings) {
+    Result<std::unique_ptr<DeviceStore>> store = co_await opening;
+    if (store.get_status().get_code() == ErrorCode::kFailedPrecondition) {
+      co_return store.get_status();
+    }
+    if (!store.is_ok()) {
+      spdlog::error("a drive cannot serve: {}", store.get_status());
+      load_errors_.push_back(store.get_status());
+      continue;
+    }
+    const DriveId drive_id = (*store)->get_drive_id();
+    if (!context_.drives.try_emplace(drive_id, store->get()).second) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "two devices have drive_id={:x}; remove the copy", to_integer(drive_id));
+    }
+    spdlog::info("loaded drive_id={:x} with unit_count={}", to_integer(drive_id),
+                 (*store)->get_index().get_unit_count());
+    drives_.try_emplace(drive_id, *std::move(store));
+  }
+  co_return Status();
+}
+
+proto::DeviceOrigin RunningServer::describe_drives() const {
+  proto::DeviceOrigin origin;
+  origin.set_format_id(drives_.empty() ? 0 : to_integer(drives_.begin()->first));
+  return origin;
+}
+
+void RunningServer::start_serving(std::unique_ptr<Listener> listener) {
+  using Reply = Result<Message<proto::StripeServerStatus>>;
+  context_.rpc_server
+      .register_method<proto::GetStripeServerStatusRequest, proto::StripeServerStatus>(
+          {"manager"}, [this](const PeerIdentity&, const auto& request) {
+            return Future<Reply>::make_ready(report_status(request.body));
+          });
+  member_.start_serving(std::move(listener));
+  tasks_.add_task(join_cluster());
+  rejection_ = stop_after_rejection();
+}
+
+Result<Message<proto::StripeServerStatus>> RunningServer::report_status(
+    const proto::GetStripeServerStatusRequest& request) {
+  RETURN_IF_ERROR(member_.accept_poll());
+  if (services_.empty()) {
+    return make_error(ErrorCode::kUnavailable, "storage node={} has not read the groups yet",
+                      options_.shard.node_name);
+  }
+  Message<proto::StripeServerStatus> response{create_status()};
+  omit_known_groups(request, response.body);
+  return response;
+}
+
+proto::StripeServerStatus RunningServer::create_status() {
+  proto::StripeServerStatus status;
+  for (const auto& [drive_id, drive] : drives_) {
+    proto::DriveStatus& drive_status = *status.add_drives();
+    drive_status.set_id(to_integer(drive_id));
+    for (const std::unique_ptr<ServerService>& service : services_) {
+      service->describe_drive(drive_status);
+    }
+    drive.fill_status(drive_status);
+  }
+  for (const Status& error : load_errors_) {
+    status.add_drives()->set_error(std::string(error.get_message()));
+  }
+  return status;
+}
+
+// The linearizable read replaces the stored versions, which a rolled-back drive has forgotten. The
+// managers learn the drives from their polls, so the registration names no device.
+Future<> RunningServer::join_cluster() {
+  const Status status = co_await member_.join_cluster(/*format_id=*/0);
+  if (!status.is_ok()) {
+    co_return;
+  }
+  co_await groups_->read_current_groups();
+  start_services();
+  for (auto& [drive_id, drive] : drives_) {
+    tasks_.add_task(follow_groups(drive));
+    tasks_.add_task(scrub_drive(context_.loop, drive.get_store(), options_.scrub_interval));
+  }
+}
+
+void RunningServer::start_services() {
+  units_.start_serving();
+  services_.push_back(start_directory_service(context_, *groups_));
+  services_.push_back(start_root_service(context_));
+  sweep_ = start_sweep_service(context_);
+  services_.push_back(start_repair_service(context_, *sweep_));
+}
+
+Future<> RunningServer::follow_groups(ServedDrive& drive) {
+  while (true) {
+    Future<> change = wait_at_most(context_.loop, kGroupCheckInterval, groups_->wait_for_change());
+    co_await drive.persist_changed_groups(*groups_);
+    co_await change;
+  }
+}
+
+Future<> RunningServer::stop_after_rejection() {
+  std::ignore = co_await member_.wait_for_rejection();
+  stop_serving();
+}
+
+void RunningServer::stop_serving() {
+  tasks_.cancel_all();
+  member_.stop_serving();
+  while (!services_.empty()) {
+    services_.pop_back();
+  }
+  sweep_.reset();
+}
+
+}  // namespace
+
+Future<Result<std::unique_ptr<StripeServer>>> start_stripe_server(EventLoop& loop, Network& network,
+                                                                  std::vector<Device*> devices,
+                                                                  StripeServerOptions options) {
+  const std::string listen_address = options.shard.listen_address;
+  auto server = std::make_unique<RunningServer>(loop, network, std::move(options));
+  const Status status = co_await server->open_drives(std::move(devices));
+  CO_RETURN_IF_ERROR(status);
+  Result<std::unique_ptr<Listener>> listener = network.listen(listen_address);
+  CO_RETURN_IF_ERROR(listener);
+  server->start_serving(*std::move(listener));
+  co_return std::move(server);
+}
+
+}  // namespace twinblk::stripe

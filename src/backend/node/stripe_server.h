@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <vector>
+
+#include "backend/api/server_context.h"
+#include "base/future.h"
+#include "base/status.h"
+#include "io/device/device.h"
+#include "io/loop/event_loop.h"
+#include "io/net/network.h"
+#include "metadata/shard_options.h"
+#include "proto/stripe_placement.pb.h"
+
+namespace twinblk::stripe {
+
+struct StripeServerOptions {
+  ShardOptions shard;
+  // Every unit is read and verified once in this period.
+  Duration scrub_interval = std::chrono::hours(7 * 24);
+  // Only tests without a complete manager clear it. No configuration key does.
+  bool requires_capabilities = true;
+};
+
+// One thread's part of a storage server, with some whole drives. It runs until it is destroyed.
+// Destruction at any moment is as safe as a crash.
+class StripeServer {
+ public:
+  virtual ~StripeServer() = default;
+
+  virtual proto::StripeServerStatus create_status() = 0;
+  // Null for a drive that is not among those that opened.
+  virtual DriveStore* find_drive(DriveId drive_id) = 0;
+  // Completes with the cause when the shard has stopped answering for good, because another process
+  // has the node's name (I25).
+  virtual Future<Status> wait_for_rejection() = 0;
+};
+
+// Returns once the drives are loaded and the shard listens; it registers in the background. Each
+// device is one drive of at least 8 MiB, and is formatted if it starts with zeroes. A drive that
+// cannot be loaded is reported in the status, and the others serve. A device of the replicated
+// backend fails the start. The arguments outlive the result.
+Future<Result<std::unique_ptr<StripeServer>>> start_stripe_server(EventLoop& loop, Network& network,
+                                                                  std::vector<Device*> devices,
+                                                                  StripeServerOptions options);
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,375 @@
+#include "backend/node/sweep/sweep_service.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "backend/client/stripe_client.h"
+#include "backend/root/replica_calls.h"
+#include "backend/root/root_client.h"
+#include "backend/root/root_slot.h"
+#include "backend/volume/checker/catalog.h"
+#include "base/probe.h"
+#include "base/synchronization.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Each step is followed by a delay, so a larger cluster has longer passes at the same rate.
+constexpr Duration kPassDelay = seconds(3);
+constexpr Duration kRootPageDelay = milliseconds(100);
+constexpr Duration kUrgentRootPageDelay = milliseconds(5);
+constexpr Duration kCheckpointDelay = milliseconds(20);
+constexpr Duration kLiveStripeDelay = microseconds(4);
+constexpr Duration kUnitDelay = microseconds(10);
+constexpr Duration kStepTimeout = seconds(5);
+constexpr Duration kCheckpointTimeout = seconds(60);
+constexpr std::size_t kUnitPageSize = 256;
+constexpr std::size_t kMaxCachedStripeCount = 1 << 19;
+
+struct RootEvidence : DeletionEvidence {
+  StripeId checkpoint_id;
+};
+using Evidence = std::shared_ptr<const RootEvidence>;
+
+Evidence make_tombstone_evidence(VolumeId volume_id) {
+  return std::make_shared<RootEvidence>(
+      RootEvidence{{.volume_id = volume_id, .is_tombstone = true}, {}});
+}
+
+class SweepService final : public ExclusionChecker {
+ public:
+  SweepService(ServerContext& context, std::shared_ptr<RootReader> reader)
+      : context_(context), reader_(std::move(reader)) {
+    listing_task_ = list_roots_periodically();
+    checkpoint_task_ = apply_checkpoints_periodically();
+  }
+
+  Future<std::vector<StripeId>> find_excluded_stripes(std::vector<StripeId> stripe_ids) override {
+    return select_stripes(std::move(stripe_ids), &SweepService::select_excluded);
+  }
+  Future<std::vector<StripeId>> find_unreferenced_stripes(
+      std::vector<StripeId> stripe_ids) override {
+    return select_stripes(std::move(stripe_ids), &SweepService::select_unreferenced);
+  }
+
+ private:
+  struct Volume {
+    GroupId root_group_id{};
+    bool is_deleted = false;
+    StripeId checkpoint_id;  // The anchored one of the latest listing, if any.
+    // The checkpoint of the latest sweep, and the digest of the covered units that it kept.
+    StripeId swept_checkpoint_id;
+    Watermark swept_watermark;
+    std::uint64_t swept_digest = 0;
+  };
+
+  // It takes stripes of one volume, and returns some of them.
+  using Selector = Future<std::set<StripeId>> (SweepService::*)(std::set<StripeId>);
+
+  Future<std::vector<StripeId>> select_stripes(std::vector<StripeId> stripe_ids, Selector select) {
+    std::map<VolumeId, std::set<StripeId>> ids_by_volume;
+    for (const StripeId& id : stripe_ids) {
+      ids_by_volume[id.volume_id].insert(id);
+    }
+    const TimePoint listing_deadline = context_.loop.get_time() + kStepTimeout;
+    for (auto& [volume_id, ids] : ids_by_volume) {
+      while (!volumes_.contains(volume_id) && context_.loop.get_time() < listing_deadline) {
+        urgent_end_time_ = std::max(urgent_end_time_, listing_deadline);
+        listing_requested_.notify_all();
+        co_await context_.loop.sleep_for(kRootPageDelay);
+      }
+      Future<std::set<StripeId>> selection = (this->*select)(std::move(ids));
+      ids = co_await selection;
+    }
+    std::erase_if(stripe_ids,
+                  [&](const StripeId& id) { return !ids_by_volume[id.volume_id].contains(id); });
+    co_return stripe_ids;
+  }
+
+  Future<std::set<StripeId>> select_excluded(std::set<StripeId> ids) {
+    const Result<Evidence> evidence = co_await read_evidence(ids.begin()->volume_id, kStepTimeout);
+    std::erase_if(ids, [&](const StripeId& id) {
+      return !evidence.is_ok() || !(*evidence)->excludes_stripe(id);
+    });
+    co_return ids;
+  }
+
+  Future<std::set<StripeId>> select_unreferenced(std::set<StripeId> ids) {
+    const Result<proto::Root> root = co_await read_root(ids.begin()->volume_id);
+    if (!root.is_ok()) {
+      co_return std::set<StripeId>();
+    }
+    const Result<std::set<StripeId>> needed_ids =
+        co_await limit_duration(context_.loop, kStepTimeout, reader_->list_needed_stripes(*root));
+    std::erase_if(
+        ids, [&](const StripeId& id) { return !needed_ids.is_ok() || needed_ids->contains(id); });
+    co_return ids;
+  }
+
+  // The root groups themselves say where each volume's root is, so no manager is involved.
+  Future<> list_roots_periodically() {
+    while (true) {
+      std::set<GroupId> group_ids;
+      for (const DriveId drive_id : context_.groups.list_drives()) {
+        for (const GroupId group_id : context_.groups.list_groups_of_drive(drive_id)) {
+          if (context_.groups.find_group(group_id)->kind() == proto::StripeGroup::ROOTS) {
+            group_ids.insert(group_id);
+          }
+        }
+        co_await context_.loop.yield_to_requests();
+      }
+      for (const GroupId group_id : group_ids) {
+        co_await list_group_roots(group_id);
+      }
+      co_await wait_at_most(context_.loop, kPassDelay, listing_requested_.wait());
+    }
+  }
+
+  // Any replica will do: an outdated or uncommitted root has weaker evidence, but none that is
+  // false.
+  Future<> list_group_roots(GroupId group_id) {
+    const proto::StripeGroup* group = context_.groups.find_group(group_id);
+    const std::vector<proto::RootReplicaAddress> replicas =
+        list_replicas(group != nullptr ? *group : proto::StripeGroup::default_instance(),
+                      {proto::GroupMember::IN_SYNC});
+    if (replicas.empty()) {
+      co_return;
+    }
+    const proto::RootReplicaAddress& replica =
+        replicas[context_.loop.generate_random() % replicas.size()];
+    for (std::uint64_t after_volume_id = 0;;) {
+      const bool is_urgent = context_.loop.get_time() < urgent_end_time_;
+      const Duration delay = is_urgent ? kUrgentRootPageDelay : kRootPageDelay;
+      co_await context_.loop.sleep_for(delay);
+      const Result<proto::ListRootsResponse> page = co_await limit_duration(
+          context_.loop, kStepTimeout, caller_.list_slots(replica, after_volume_id));
+      if (!page.is_ok()) {
+        co_return;
+      }
+      for (const proto::RootSlot& slot : page->slots()) {
+        after_volume_id = slot.volume_id();
+        co_await apply_slot(group_id, slot);
+      }
+      if (!page->has_more()) {
+        co_return;
+      }
+    }
+  }
+
+  Future<> apply_slot(GroupId group_id, const proto::RootSlot& slot) {
+    const Result<proto::Root> root = decode_root(slot);
+    if (!root.is_ok()) {
+      co_return;
+    }
+    const VolumeId volume_id{slot.volume_id()};
+    Volume& volume = volumes_[volume_id];
+    volume.root_group_id = group_id;
+    volume.checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
+    volume.is_deleted |= is_committed_tombstone(*root);
+    if (volume.is_deleted) {
+      const Evidence evidence = make_tombstone_evidence(volume_id);
+      std::ignore = co_await sweep_units(*evidence);
+    }
+  }
+
+  Future<> apply_checkpoints_periodically() {
+    while (true) {
+      co_await context_.loop.sleep_for(kPassDelay);
+      for (auto& [volume_id, volume] : volumes_) {
+        if (!volume.is_deleted && volume.checkpoint_id != StripeId()) {
+          co_await apply_checkpoint(volume_id, volume);
+          co_await context_.loop.yield_to_requests();
+        }
+      }
+    }
+  }
+
+  Future<> apply_checkpoint(VolumeId volume_id, Volume& volume) {
+    const bool is_swept = volume.swept_checkpoint_id == volume.checkpoint_id;
+    // A fenced writer or a repair may have stored excluded units since the sweep.
+    const Watermark watermark = is_swept ? volume.swept_watermark : Watermark{kTombstoneEpoch};
+    const std::uint64_t digest = co_await compute_digest(volume_id, watermark);
+    if (digest == (is_swept ? volume.swept_digest : 0)) {
+      co_return;
+    }
+    const Result<Evidence> evidence = co_await read_evidence(volume_id, kCheckpointTimeout);
+    co_await context_.loop.sleep_for(kCheckpointDelay);
+    if (!evidence.is_ok()) {
+      co_return;
+    }
+    const Result<std::uint64_t> kept_digest = co_await sweep_units(**evidence);
+    if (kept_digest.is_ok() && (*evidence)->watermark) {
+      volume.swept_checkpoint_id = (*evidence)->checkpoint_id;
+      volume.swept_watermark = *(*evidence)->watermark;
+      volume.swept_digest = *kept_digest;
+    }
+    co_await context_.loop.sleep_for(kLiveStripeDelay * std::ssize((*evidence)->live_stripes));
+  }
+
+  Future<Result<proto::Root>> read_root(VolumeId volume_id) {
+    const auto volume = volumes_.find(volume_id);
+    if (volume == volumes_.end()) {
+      co_return make_error(ErrorCode::kNotFound, "no root group lists volume_id={}", volume_id);
+    }
+    const std::unique_ptr<RootRegister> root_register =
+        create_root_register(context_.loop, context_.rpc_client, context_.groups, volume_id,
+                             volume->second.root_group_id);
+    Result<proto::Root> root =
+        co_await limit_duration(context_.loop, kStepTimeout, root_register->read_root());
+    CO_RETURN_IF_ERROR(root);
+    root->set_is_tombstone(is_committed_tombstone(*root));
+    co_return root;
+  }
+
+  Future<Result<Evidence>> read_evidence(VolumeId volume_id, Duration load_timeout) {
+    if (const auto volume = volumes_.find(volume_id);
+        volume != volumes_.end() && volume->second.is_deleted) {
+      co_return make_tombstone_evidence(volume_id);
+    }
+    const Result<proto::Root> root = co_await read_root(volume_id);
+    CO_RETURN_IF_ERROR(root);
+    if (root->is_tombstone()) {
+      co_return make_tombstone_evidence(volume_id);
+    }
+    const StripeId checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
+    if (const auto cached = cache_.find(volume_id);
+        cached != cache_.end() && cached->second->checkpoint_id == checkpoint_id) {
+      co_return cached->second;
+    }
+    Result<DeletionEvidence> loaded =
+        co_await limit_duration(context_.loop, load_timeout, reader_->load_evidence(*root));
+    CO_RETURN_IF_ERROR(loaded);
+    COUNT_PROBE("stripe_sweep.evidence_loaded");
+    loaded->volume_id = volume_id;
+    const Evidence evidence =
+        std::make_shared<RootEvidence>(RootEvidence{*std::move(loaded), checkpoint_id});
+    cached_stripe_count_ += evidence->live_stripes.size() + 1;
+    if (cached_stripe_count_ > kMaxCachedStripeCount) {
+      cache_.clear();
+      cached_stripe_count_ = evidence->live_stripes.size();
+    }
+    cache_[volume_id] = evidence;
+    co_return evidence;
+  }
+
+  static bool is_committed_tombstone(const proto::Root& root) {
+    return root.is_tombstone() && Epoch{root.epoch()} == kTombstoneEpoch;
+  }
+
+  // Returns the next units of the volume `after.volume_id`, and advances `after`.
+  Future<std::vector<StripeId>> list_next_units(const DriveStore& drive, StripeId& after) {
+    std::vector<StripeId> stripe_ids;
+    for (const UnitDescriptor& unit : drive.list_units(after, kUnitPageSize)) {
+      if (unit.stripe_id.volume_id == after.volume_id) {
+        stripe_ids.push_back(unit.stripe_id);
+      }
+    }
+    if (!stripe_ids.empty()) {
+      after = stripe_ids.back();
+      co_await context_.loop.sleep_for(kUnitDelay * std::ssize(stripe_ids));
+    }
+    co_return stripe_ids;
+  }
+
+  Future<std::uint64_t> compute_digest(VolumeId volume_id, Watermark watermark) {
+    std::uint64_t digest = 0;
+    for (const auto& [drive_id, drive] : context_.drives) {
+      for (StripeId after{volume_id};;) {
+        const std::vector<StripeId> stripe_ids = co_await list_next_units(*drive, after);
+        if (stripe_ids.empty()) {
+          break;
+        }
+        for (const StripeId& id : stripe_ids) {
+          digest += watermark.covers_stripe(id) ? hash_stripe_id(id) : 0;
+        }
+      }
+    }
+    co_return digest;
+  }
+
+  // Returns the digest of the covered units that remain.
+  Future<Result<std::uint64_t>> sweep_units(const DeletionEvidence& evidence) {
+    std::uint64_t digest = 0;
+    Status error;
+    for (const auto& [drive_id, drive] : context_.drives) {
+      for (StripeId after{evidence.volume_id};;) {
+        std::vector<StripeId> stripe_ids = co_await list_next_units(*drive, after);
+        if (stripe_ids.empty()) {
+          break;
+        }
+        std::vector<StripeId> excluded_ids;
+        for (const StripeId& id : stripe_ids) {
+          if (evidence.excludes_stripe(id)) {
+            excluded_ids.push_back(id);
+          } else if (evidence.watermark && evidence.watermark->covers_stripe(id)) {
+            digest += hash_stripe_id(id);
+          }
+        }
+        if (!excluded_ids.empty()) {
+          COUNT_PROBE("stripe_sweep.units_deleted");
+          const Status status = co_await limit_duration(
+              context_.loop, kStepTimeout, drive->delete_units(std::move(excluded_ids)));
+          if (!status.is_ok()) {
+            error = status;
+            break;
+          }
+        }
+      }
+    }
+    CO_RETURN_IF_ERROR(error);
+    co_return digest;
+  }
+
+  ServerContext& context_;
+  ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups};
+  std::shared_ptr<RootReader> reader_;
+  std::map<VolumeId, Volume> volumes_;  // No entry is ever erased.
+  absl::flat_hash_map<VolumeId, Evidence> cache_;
+  std::size_t cached_stripe_count_ = 0;
+  TimePoint urgent_end_time_;  // Until then, select_stripes() waits for the listing.
+  Condition listing_requested_;
+  Future<> listing_task_;
+  Future<> checkpoint_task_;
+};
+
+class ClientRootReader final : public RootReader {
+ public:
+  explicit ClientRootReader(ServerContext& context)
+      : client_(context.loop, context.rpc_client, context.groups) {}
+
+  Future<Result<DeletionEvidence>> load_evidence(proto::Root root) override {
+    const auto store = client_.open_store(VolumeId{root.volume_id()}, Epoch{0});
+    co_return co_await load_deletion_evidence(*store, std::move(root));
+  }
+
+  Future<Result<std::set<StripeId>>> list_needed_stripes(proto::Root root) override {
+    const auto store = client_.open_store(VolumeId{root.volume_id()}, Epoch{0});
+    Result<Catalog> catalog = co_await load_catalog(*store, std::move(root));
+    CO_RETURN_IF_ERROR(catalog);
+    co_return std::move(catalog->needed_ids);
+  }
+
+ private:
+  StripeClient client_;
+};
+
+}  // namespace
+
+std::unique_ptr<ExclusionChecker> start_sweep_service(ServerContext& context) {
+  return start_sweep_service(context, std::make_shared<ClientRootReader>(context));
+}
+
+std::unique_ptr<ExclusionChecker> start_sweep_service(ServerContext& context,
+                                                      std::shared_ptr<RootReader> reader) {
+  return std::make_unique<SweepService>(context, std::move(reader));
+}
+
+}  // namespace twinblk::stripe

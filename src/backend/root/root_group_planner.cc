@@ -1,0 +1,170 @@
+#include "backend/root/root_group_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinblk::stripe {
+namespace {
+
+using State = proto::GroupMember::State;
+
+// Former members that have not handed over their roots. Beyond this the oldest is forgotten.
+constexpr std::ptrdiff_t kMaxOutgoingCount = 3;
+
+struct Member {
+  DriveId drive_id{};
+  State state = proto::GroupMember::IN_SYNC;
+  std::uint64_t session_id = 0;
+  RootMemberObservation observation;
+  // By a report about the group's current version and this session.
+  bool is_caught_up = false;
+
+  bool is_in_sync() const { return state == proto::GroupMember::IN_SYNC; }
+  bool is_outgoing() const { return state == proto::GroupMember::OUTGOING; }
+  bool is_running() const { return observation.session_id != 0 && !observation.is_suspended; }
+  bool is_kept() const { return !is_outgoing() && !observation.needs_replacement; }
+  bool is_authoritative() const { return is_in_sync() && is_running() && is_caught_up; }
+};
+using Members = std::vector<Member>;
+
+Members observe_members(const proto::StripeGroup& group,
+                        absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive) {
+  Members members;
+  for (const proto::GroupMember& member : group.members()) {
+    const RootMemberObservation observation = observe_drive(DriveId{member.drive_id()});
+    members.push_back({DriveId{member.drive_id()}, member.state(), member.session_id(), observation,
+                       observation.is_caught_up && observation.group_version == group.version() &&
+                           observation.session_id == member.session_id()});
+  }
+  return members;
+}
+
+void store_members(const Members& members, proto::StripeGroup& group) {
+  group.clear_members();
+  for (const Member& member : members) {
+    proto::GroupMember& stored = *group.add_members();
+    stored.set_drive_id(to_integer(member.drive_id));
+    stored.set_state(member.state);
+    stored.set_session_id(member.session_id);
+  }
+}
+
+// A restarted member stays in sync. If it were demoted, a power loss could leave a member that
+// stays down as one of the last two.
+void admit_members(Members& members) {
+  for (Member& member : members) {
+    if (!member.is_running()) {
+      continue;
+    }
+    member.session_id = member.observation.session_id;
+    if (member.state == proto::GroupMember::JOINING && member.is_caught_up) {
+      member.state = proto::GroupMember::IN_SYNC;
+    } else if (member.state == proto::GroupMember::EVICTED && !member.observation.is_abandoned) {
+      member.state = proto::GroupMember::JOINING;
+      member.is_caught_up = false;
+    }
+  }
+}
+
+// An eviction that leaves a stopped member in sync would not let commits continue, and would make
+// the group depend on that member's return.
+void evict_members(Members& members) {
+  const auto running_count = std::ranges::count_if(
+      members, [](const Member& member) { return member.is_in_sync() && member.is_running(); });
+  for (Member& member : members) {
+    const bool is_failed = member.observation.is_suspended ||
+                           (member.observation.is_abandoned && !member.is_running());
+    const auto required_count = member.observation.is_abandoned ? 1 : kMinInSyncRootReplicaCount;
+    if (is_failed && (member.state == proto::GroupMember::JOINING ||
+                      (member.is_in_sync() && running_count >= required_count))) {
+      member.state = proto::GroupMember::EVICTED;
+    }
+  }
+}
+
+void retire_members(Members& members) {
+  std::erase_if(members, [](const Member& member) {
+    return (member.is_outgoing() && member.is_caught_up) ||
+           (member.observation.is_abandoned && !member.is_running() && !member.is_in_sync());
+  });
+  std::ptrdiff_t kept_count = 0;
+  for (const Member& member : members) {
+    kept_count += member.is_kept() && member.is_authoritative() ? 1 : 0;
+  }
+  int retained_count = 0;
+  for (Member& member : members) {
+    const bool is_needed =
+        member.is_kept() && member.is_authoritative() && retained_count++ < kRootReplicaCount;
+    if (kept_count >= kRootReplicaCount && !is_needed) {
+      member.state = proto::GroupMember::OUTGOING;
+    }
+  }
+  if (std::ranges::count_if(members, &Member::is_outgoing) > kMaxOutgoingCount) {
+    members.erase(std::ranges::find_if(members, &Member::is_outgoing));
+  }
+}
+
+void add_replacement(Members& members, const RootGroupEnvironment& environment) {
+  std::vector<DriveId> kept_drive_ids;
+  for (const Member& member : members) {
+    if (member.is_kept()) {
+      kept_drive_ids.push_back(member.drive_id);
+    }
+  }
+  if (std::ssize(kept_drive_ids) >= kRootReplicaCount ||
+      std::ranges::none_of(members, &Member::is_authoritative)) {
+    return;
+  }
+  if (const std::optional<DriveId> drive_id = environment.choose_drive(kept_drive_ids)) {
+    members.push_back(
+        {*drive_id, proto::GroupMember::JOINING, environment.observe_drive(*drive_id).session_id});
+  }
+}
+
+}  // namespace
+
+proto::StripeGroup create_root_group(
+    GroupId group_id, const std::vector<DriveId>& drive_ids,
+    absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive) {
+  proto::StripeGroup group;
+  group.set_id(to_integer(group_id));
+  group.set_version(1);
+  group.set_kind(proto::StripeGroup::ROOTS);
+  group.set_data_count(1);
+  group.set_parity_count(kRootReplicaCount - 1);
+  Members members;
+  for (const DriveId drive_id : drive_ids) {
+    members.push_back({.drive_id = drive_id, .session_id = observe_drive(drive_id).session_id});
+  }
+  store_members(members, group);
+  return group;
+}
+
+std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& group,
+                                                  const RootGroupEnvironment& environment) {
+  Members members = observe_members(group, environment.observe_drive);
+  if (std::ranges::any_of(members, [&group](const Member& member) {
+        return member.observation.group_version > group.version();
+      })) {
+    return std::nullopt;
+  }
+  admit_members(members);
+  evict_members(members);
+  retire_members(members);
+  add_replacement(members, environment);
+  proto::StripeGroup next = group;
+  store_members(members, next);
+  if (next.SerializeAsString() == group.SerializeAsString()) {
+    return std::nullopt;
+  }
+  next.set_version(group.version() + 1);
+  return next;
+}
+
+bool is_root_group_healthy(const proto::StripeGroup& group,
+                           absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive) {
+  return std::ranges::count_if(observe_members(group, observe_drive), &Member::is_authoritative) >=
+         kRootReplicaCount;
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,303 @@
+#include "backend/root/root_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "backend/root/root_group_planner.h"
+#include "backend/root/root_slot.h"
+#include "base/probe.h"
+#include "base/task_set.h"
+#include "proto/control.pb.h"
+
+namespace twinblk::stripe {
+namespace {
+
+// A page ends with the slot that reaches this size. The smallest drive stores it in one update.
+constexpr std::size_t kPageBytes = 6 * kKiB;
+constexpr std::size_t kRecordOverheadBytes = 64;
+constexpr std::size_t kMaxMergeBytes = kPageBytes + kMaxRootBytes + kKiB;
+
+std::string make_slot_key_prefix(GroupId group_id) {
+  return fmt::format("root/{:016x}/", to_integer(group_id));
+}
+
+}  // namespace
+
+std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id) {
+  return fmt::format("{}{:016x}", make_slot_key_prefix(group_id), volume_id);
+}
+
+RootReplica::RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_id)
+    : caller_(caller), drive_(drive), group_id_(group_id) {
+  const std::string prefix = make_slot_key_prefix(group_id);
+  const auto& records = drive.get_records();
+  for (auto record = records.lower_bound(prefix);
+       record != records.end() && record->first.starts_with(prefix); ++record) {
+    proto::RootSlot slot;
+    if (slot.ParseFromString(record->second) && validate_slot(slot).is_ok() &&
+        record->first == make_slot_record_key(group_id, slot.volume_id())) {
+      const std::uint64_t volume_id = slot.volume_id();
+      slots_.emplace(volume_id, std::move(slot));
+    } else {
+      // Catch-up replaces it, as on a rolled-back drive.
+      spdlog::error("drive_id={:x}: the record with key={} is not a valid root",
+                    drive.get_drive_id(), record->first);
+    }
+  }
+}
+
+void RootReplica::apply_group(const proto::StripeGroup& group) {
+  if (group.version() <= group_.version()) {
+    return;
+  }
+  const bool was_active =
+      get_state() == proto::GroupMember::IN_SYNC || get_state() == proto::GroupMember::JOINING;
+  group_ = group;
+  // In any other state it may have missed commits, even under versions that it never saw.
+  if (!was_active || get_state() != proto::GroupMember::IN_SYNC) {
+    caught_up_session_id_ = 0;
+  }
+  version_task_ = {};
+  version_task_ = follow_version();
+}
+
+void RootReplica::describe_replica(proto::DriveStatus& status) const {
+  if (slots_.empty() && find_own_member() == nullptr) {
+    return;
+  }
+  proto::GroupStatus& entry = *status.add_groups();
+  entry.set_group_id(to_integer(group_id_));
+  entry.set_version(persisted_version_);
+  entry.set_is_caught_up(persisted_version_ == group_.version() &&
+                         caught_up_session_id_ == drive_.get_session_id());
+}
+
+const proto::GroupMember* RootReplica::find_own_member() const {
+  const auto member = std::ranges::find(group_.members(), to_integer(drive_.get_drive_id()),
+                                        &proto::GroupMember::drive_id);
+  return member != group_.members().end() ? &*member : nullptr;
+}
+
+proto::GroupMember::State RootReplica::get_state() const {
+  const proto::GroupMember* member = find_own_member();
+  return member != nullptr && member->session_id() == drive_.get_session_id()
+             ? member->state()
+             : proto::GroupMember::UNSPECIFIED;
+}
+
+bool RootReplica::is_authoritative() const {
+  return get_state() == proto::GroupMember::IN_SYNC &&
+         caught_up_session_id_ == drive_.get_session_id();
+}
+
+Status RootReplica::admit_request(const proto::RootReplicaAddress& address) const {
+  RETURN_IF_ERROR(drive_.get_failure());
+  if (address.group_version() < group_.version()) {
+    COUNT_PROBE("stripe_root.older_version_refused");
+    return make_error(ErrorCode::kConflict, "root group_id={:x} has version={}, not {}", group_id_,
+                      group_.version(), address.group_version());
+  }
+  if (address.group_version() > group_.version() ||
+      (get_state() != proto::GroupMember::IN_SYNC && get_state() != proto::GroupMember::JOINING)) {
+    caller_.groups.request_refresh();
+    return make_error(ErrorCode::kUnavailable,
+                      "drive_id={:x} has not joined version={} of root group_id={:x}",
+                      drive_.get_drive_id(), address.group_version(), group_id_);
+  }
+  return {};
+}
+
+Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRootRequest request) {
+  proto::ReadRootRequest read;
+  read.set_volume_id(request.volume_id());
+  *read.mutable_replica() = request.replica();
+  Result<proto::RootSlotResponse> response = read_root(read);
+  CO_RETURN_IF_ERROR(response);
+  CO_RETURN_IF_ERROR(apply_update(*response->mutable_slot(), request));
+  // A repetition is written again, because the first write may be unsynced or may have failed.
+  SlotList slots;
+  *slots.Add() = response->slot();
+  const Status status = co_await merge_slots(slots);
+  CO_RETURN_IF_ERROR(status);
+  co_return response;
+}
+
+Future<Status> RootReplica::merge_roots(proto::MergeRootsRequest request) {
+  CO_RETURN_IF_ERROR(admit_request(request.replica()));
+  if (!is_authoritative()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "drive_id={:x} has not caught up in root group_id={:x}",
+                         drive_.get_drive_id(), group_id_);
+  }
+  if (request.ByteSizeLong() > kMaxMergeBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "size_bytes={} of the roots exceeds {}",
+                         request.ByteSizeLong(), kMaxMergeBytes);
+  }
+  for (const proto::RootSlot& slot : request.slots()) {
+    CO_RETURN_IF_ERROR(validate_slot(slot));
+  }
+  co_return co_await merge_slots(request.slots());
+}
+
+Result<proto::RootSlotResponse> RootReplica::read_root(
+    const proto::ReadRootRequest& request) const {
+  RETURN_IF_ERROR(admit_request(request.replica()));
+  if (request.volume_id() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "volume_id=0 has no root");
+  }
+  proto::RootSlotResponse response;
+  if (const auto slot = slots_.find(request.volume_id()); slot != slots_.end()) {
+    *response.mutable_slot() = slot->second;
+  }
+  response.mutable_slot()->set_volume_id(request.volume_id());
+  response.set_is_authoritative(is_authoritative());
+  return response;
+}
+
+Result<proto::ListRootsResponse> RootReplica::list_roots(
+    const proto::ListRootsRequest& request) const {
+  RETURN_IF_ERROR(admit_request(request.replica()));
+  proto::ListRootsResponse response;
+  response.set_has_more(copy_slots(request.after_volume_id(), *response.mutable_slots()));
+  response.set_is_authoritative(is_authoritative());
+  return response;
+}
+
+bool RootReplica::copy_slots(std::uint64_t after_volume_id, SlotList& slots) const {
+  auto slot = slots_.upper_bound(after_volume_id);
+  for (std::size_t size_bytes = 0; slot != slots_.end() && size_bytes < kPageBytes; ++slot) {
+    *slots.Add() = slot->second;
+    size_bytes += slot->second.ByteSizeLong() + kRecordOverheadBytes;
+  }
+  return slot != slots_.end();
+}
+
+Future<Status> RootReplica::merge_slots(const SlotList& slots) {
+  DriveStore::RecordUpdates updates;
+  for (const proto::RootSlot& other : slots) {
+    proto::RootSlot& slot = slots_[other.volume_id()];
+    merge_slot(slot, other);
+    updates[make_slot_record_key(group_id_, slot.volume_id())] = slot.SerializeAsString();
+  }
+  return updates.empty() ? Future<Status>::make_ready() : drive_.write_records(std::move(updates));
+}
+
+Future<> RootReplica::repeat_record_write(DriveStore::RecordUpdates updates) {
+  Backoff backoff = kReplicaBackoff;
+  while (true) {
+    const Status status = co_await drive_.write_records(updates);
+    if (status.is_ok()) {
+      co_return;
+    }
+    co_await caller_.loop.sleep_for(backoff.take_delay());
+  }
+}
+
+Future<> RootReplica::follow_version() {
+  // Without a hand-over, absence from the group is no reason to erase a root (B7).
+  DriveStore::RecordUpdates updates{{make_group_record_key(group_id_), std::nullopt}};
+  if (!slots_.empty() || find_own_member() != nullptr) {
+    updates.begin()->second = group_.SerializeAsString();
+  }
+  const std::uint64_t session_id = drive_.get_session_id();
+  const proto::GroupMember::State state = get_state();
+  co_await repeat_record_write(std::move(updates));
+  persisted_version_ = group_.version();
+  if (state == proto::GroupMember::OUTGOING) {
+    co_await hand_over_slots();
+  } else if (state != proto::GroupMember::IN_SYNC && state != proto::GroupMember::JOINING) {
+    co_return;
+  } else if (caught_up_session_id_ != session_id) {
+    co_await catch_up();
+  }
+  caught_up_session_id_ = session_id;
+}
+
+Future<> RootReplica::catch_up() {
+  std::vector<proto::RootReplicaAddress> sources =
+      list_replicas(group_, {proto::GroupMember::IN_SYNC});
+  std::erase_if(sources, [this](const proto::RootReplicaAddress& source) {
+    return DriveId{source.drive_id()} == drive_.get_drive_id();
+  });
+  if (sources.empty()) {
+    co_return;
+  }
+  Promise<void> promise;
+  Future<> end = promise.get_future();
+  std::size_t unmerged_count = sources.size();
+  const auto await_merge = [](Future<bool> merge, std::size_t& count,
+                              Promise<void>& end_promise) -> Future<> {
+    const bool was_authoritative = co_await merge;
+    if (was_authoritative || --count == 0) {
+      end_promise.set_value();
+    }
+  };
+  TaskSet merges;
+  for (const proto::RootReplicaAddress& source : sources) {
+    merges.add_task(await_merge(merge_source(source), unmerged_count, promise));
+  }
+  co_await end;
+  COUNT_PROBE("stripe_root.caught_up");
+}
+
+Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
+  Backoff backoff = kReplicaBackoff;
+  bool was_authoritative = false;
+  std::uint64_t after_volume_id = 0;
+  while (true) {
+    const Result<proto::ListRootsResponse> page =
+        co_await caller_.list_slots(source, after_volume_id);
+    Status status = page.get_status();
+    if (status.is_ok()) {
+      status = co_await merge_slots(page->slots());
+    }
+    if (!status.is_ok()) {
+      co_await caller_.loop.sleep_for(backoff.take_delay());
+      continue;
+    }
+    if (after_volume_id == 0) {
+      was_authoritative = page->is_authoritative();
+    }
+    if (!page->has_more()) {
+      co_return was_authoritative;
+    }
+    after_volume_id = page->slots().rbegin()->volume_id();
+  }
+}
+
+// The others may all have been rolled back while this drive was away, so it may have the only
+// current roots.
+Future<> RootReplica::hand_over_slots() {
+  const std::vector<proto::RootReplicaAddress> targets =
+      list_replicas(group_, {proto::GroupMember::IN_SYNC});
+  if (std::ssize(targets) < kMinInSyncRootReplicaCount) {
+    co_await Future<>();
+  }
+  while (!slots_.empty()) {
+    proto::MergeRootsRequest request;
+    std::ignore = copy_slots(0, *request.mutable_slots());
+    for (const proto::RootReplicaAddress& target : targets) {
+      *request.mutable_replica() = target;
+      Backoff backoff = kReplicaBackoff;
+      while (true) {
+        const Result<proto::EmptyResponse> response =
+            co_await caller_.call_replica<proto::EmptyResponse>(request);
+        if (response.is_ok()) {
+          break;
+        }
+        co_await caller_.loop.sleep_for(backoff.take_delay());
+      }
+    }
+    DriveStore::RecordUpdates updates;
+    for (const proto::RootSlot& slot : request.slots()) {
+      slots_.erase(slot.volume_id());
+      updates[make_slot_record_key(group_id_, slot.volume_id())] = std::nullopt;
+    }
+    COUNT_PROBE("stripe_root.slots_handed_over");
+    co_await repeat_record_write(std::move(updates));
+  }
+}
+
+}  // namespace twinblk::stripe

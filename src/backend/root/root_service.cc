@@ -1,0 +1,142 @@
+#include "backend/root/root_service.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "backend/root/root_replica.h"
+#include "proto/control.pb.h"
+
+namespace twinblk::stripe {
+namespace {
+
+class RootService final : public ServerService {
+ public:
+  explicit RootService(ServerContext& context) : context_(context) {
+    for (const auto& [drive_id, drive] : context.drives) {
+      load_groups(*drive);
+    }
+    register_method<proto::UpdateRootRequest, proto::RootSlotResponse>({"host", "manager"});
+    register_method<proto::ReadRootRequest, proto::RootSlotResponse>(
+        {"host", "manager", "storage"});
+    register_method<proto::ListRootsRequest, proto::ListRootsResponse>({"storage"});
+    register_method<proto::MergeRootsRequest, proto::EmptyResponse>({"storage"});
+    directory_task_ = follow_directory();
+  }
+
+  void describe_drive(proto::DriveStatus& status) const override {
+    const DriveId drive_id{status.id()};
+    for (auto replica = replicas_.lower_bound({drive_id, GroupId{}});
+         replica != replicas_.end() && replica->first.first == drive_id; ++replica) {
+      replica->second.describe_replica(status);
+    }
+  }
+
+ private:
+  template <typename Request, typename Response>
+  void register_method(std::vector<std::string> roles) {
+    context_.rpc_server.register_method<Request, Response>(
+        std::move(roles), [this](const PeerIdentity& peer, Message<Request> request) {
+          return serve_request<Response>(peer, std::move(request.body));
+        });
+  }
+
+  template <typename Response, typename Request>
+  Future<Result<Message<Response>>> serve_request(const PeerIdentity& peer, Request request) {
+    const proto::RootReplicaAddress& address = request.replica();
+    const auto entry = replicas_.find({DriveId{address.drive_id()}, GroupId{address.group_id()}});
+    if (entry == replicas_.end()) {
+      context_.groups.request_refresh();
+      co_return make_error(ErrorCode::kUnavailable,
+                           "this shard has no replica of root group_id={:x} on drive_id={:x}",
+                           address.group_id(), address.drive_id());
+    }
+    RootReplica& replica = entry->second;
+    Result<Response> response = Response();
+    if constexpr (std::is_same_v<Request, proto::UpdateRootRequest>) {
+      response = co_await replica.update_root(std::move(request));
+    } else if constexpr (std::is_same_v<Request, proto::ReadRootRequest>) {
+      response = replica.read_root(request);
+    } else if constexpr (std::is_same_v<Request, proto::ListRootsRequest>) {
+      response = replica.list_roots(request);
+    } else {
+      CO_RETURN_IF_ERROR(check_former_member(peer, replica.get_group()));
+      const Status status = co_await replica.merge_roots(std::move(request));
+      CO_RETURN_IF_ERROR(status);
+    }
+    CO_RETURN_IF_ERROR(response);
+    co_return Message<Response>{*std::move(response)};
+  }
+
+  // Otherwise any storage node could store a tombstone for any volume.
+  Status check_former_member(const PeerIdentity& peer, const proto::StripeGroup& group) const {
+    for (const proto::RootReplicaAddress& member :
+         list_replicas(group, {proto::GroupMember::OUTGOING})) {
+      const proto::Drive* drive = context_.groups.find_drive(DriveId{member.drive_id()});
+      if (drive != nullptr && drive->node_name() == peer.name) {
+        return {};
+      }
+    }
+    context_.groups.request_refresh();
+    return make_error(ErrorCode::kPermissionDenied,
+                      "node={} has no outgoing member in version={} of root group_id={:x}",
+                      peer.name, group.version(), group.id());
+  }
+
+  void apply_group(DriveStore& drive, const proto::StripeGroup& group) {
+    if (group.kind() == proto::StripeGroup::ROOTS) {
+      const GroupId group_id{group.id()};
+      const ReplicaCaller caller{context_.loop, context_.rpc_client, context_.groups};
+      replicas_.try_emplace({drive.get_drive_id(), group_id}, caller, drive, group_id)
+          .first->second.apply_group(group);
+    }
+  }
+
+  void load_groups(DriveStore& drive) {
+    std::vector<proto::StripeGroup> groups;
+    const auto& records = drive.get_records();
+    for (auto record = records.lower_bound(kGroupRecordPrefix);
+         record != records.end() && record->first.starts_with(kGroupRecordPrefix); ++record) {
+      proto::StripeGroup group;
+      if (group.ParseFromString(record->second) &&
+          record->first == make_group_record_key(GroupId{group.id()})) {
+        groups.push_back(std::move(group));
+      }
+    }
+    for (const proto::StripeGroup& group : groups) {
+      apply_group(drive, group);
+    }
+  }
+
+  Future<> follow_directory() {
+    while (true) {
+      for (const auto& [drive_id, drive] : context_.drives) {
+        for (const GroupId group_id : context_.groups.list_groups_of_drive(drive_id)) {
+          apply_group(*drive, *context_.groups.find_group(group_id));
+        }
+      }
+      // The directory no longer lists the groups that a drive has left.
+      for (auto& [key, replica] : replicas_) {
+        const proto::StripeGroup* group = context_.groups.find_group(key.second);
+        if (group != nullptr && group->kind() == proto::StripeGroup::ROOTS) {
+          replica.apply_group(*group);
+        }
+      }
+      co_await context_.groups.wait_for_change();
+    }
+  }
+
+  ServerContext& context_;
+  std::map<std::pair<DriveId, GroupId>, RootReplica> replicas_;
+  Future<> directory_task_;
+};
+
+}  // namespace
+
+std::unique_ptr<ServerService> start_root_service(ServerContext& context) {
+  return std::make_unique<RootService>(context);
+}
+
+}  // namespace twinblk::stripe

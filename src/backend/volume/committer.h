@@ -1,0 +1,24 @@
+#pragma once
+
+// Writes commit records. The arguments outlive the Futures.
+
+#include <vector>
+
+#include "backend/volume/stripe_batch.h"
+
+namespace twinblk::stripe {
+
+// Makes `context.sealed`, whose blocks are in `batch`, the volume's state at `destaged_sequence`.
+// It waits for the batch's writes.
+Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
+                                                Sequence destaged_sequence,
+                                                Sequence acknowledged_sequence);
+
+// Commits those of `relocations` whose blocks no commit has changed since the last checkpoint (B6),
+// and removes `removed_stripes`, which then have no live block. It waits for the batch's writes.
+Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
+                                  const Overlay& relocations, std::vector<Ordinal> removed_stripes);
+
+CommitState get_commit_state(const proto::Root& root);
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,258 @@
+#include "backend/volume/format/map_format.h"
+
+#include <algorithm>
+
+namespace twinblk::stripe {
+namespace {
+
+enum class PageType : std::uint8_t { kLeaf = 1, kIndex = 2, kBitmap = 3 };
+
+// The low bits of a run's header. The other bits are its block count.
+constexpr std::uint64_t kHasGap = 1;
+constexpr std::uint64_t kHasNoData = 2;
+constexpr std::uint64_t kHasSequence = 4;
+constexpr int kRunFlagBits = 3;
+// A header, a gap, a location and the terminator of the list.
+constexpr std::size_t kMaxRunOverhead = 5 + 5 + ByteWriter::kMaxVarintSize + 1;
+
+std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 32)) * 0x9e3779b97f4a7c15;
+  value = (value ^ (value >> 29)) * 0xd6e8feb86659fd93;
+  return value ^ (value >> 32);
+}
+
+bool is_valid_page_location(Location location) {
+  return to_integer(get_ordinal(location)) - 1 < kMaxOrdinal;
+}
+
+ByteWriter start_page(PageType type) {
+  ByteWriter writer;
+  writer.write_varint(to_integer(type));
+  return writer;
+}
+
+Buffer finish_page(ByteWriter& writer) {
+  CHECK(writer.get_size() <= kBlockSize, "a map page has size_bytes={}", writer.get_size());
+  return pad_to_pages(writer.take_bytes());
+}
+
+ByteReader open_page(std::span<const std::byte> page, PageType type) {
+  ByteReader reader(page);
+  const std::uint64_t actual_type = reader.read_varint();
+  reader.require_support(actual_type <= to_integer(PageType::kBitmap));
+  reader.require_condition(actual_type == to_integer(type));
+  return reader;
+}
+
+std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_sorted) {
+  std::vector<MapEntry> entries;
+  std::uint64_t next_block = 0;
+  std::uint64_t next_location = 0;
+  for (std::uint64_t header = reader.read_varint(); header != 0; header = reader.read_varint()) {
+    reader.require_support((header & kHasSequence) == 0);
+    const BlockRange run{(header & kHasGap) != 0 ? reader.read_delta(next_block) : next_block,
+                         header >> kRunFlagBits};
+    if (!reader.require_condition(run.count > 0 && run.first < kAllBlocks.count &&
+                                  run.get_end() <= kAllBlocks.count &&
+                                  (!is_sorted || run.first >= next_block))) {
+      break;
+    }
+    next_block = run.get_end();
+    const BlockRange part = run.overlaps(filter) ? run.intersect(filter) : BlockRange{run.first, 0};
+    if ((header & kHasNoData) != 0) {
+      const Location state{reader.read_varint(to_integer(Location::kZeroed))};
+      if (part.count > 0) {
+        entries.push_back({static_cast<std::uint32_t>(part.first),
+                           static_cast<std::uint32_t>(part.count), state});
+      }
+      continue;
+    }
+    const Location first{reader.read_delta(next_location)};
+    next_location = to_integer(first) + run.count;
+    reader.require_condition(is_valid_page_location(first) &&
+                             get_page(first) + run.count <= kMaxDataPageCount);
+    ByteReader checksums(reader.read_bytes(run.count * sizeof(std::uint32_t)));
+    checksums.read_bytes((part.first - run.first) * sizeof(std::uint32_t));
+    for (std::uint64_t block = part.first; block < part.get_end() && reader.is_valid(); ++block) {
+      entries.push_back({static_cast<std::uint32_t>(block), 1,
+                         Location{to_integer(first) + block - run.first},
+                         checksums.read_fixed<std::uint32_t>()});
+    }
+  }
+  return entries;
+}
+
+}  // namespace
+
+std::uint64_t hash_entry(const MapEntry& entry) {
+  if (entry.has_data()) {
+    return mix_bits(mix_bits(std::uint64_t{entry.first_block} << 32 | entry.checksum) +
+                    to_integer(entry.location));
+  }
+  return entry.location == Location::kZeroed
+             ? mix_bits(entry.get_end()) - mix_bits(entry.first_block)
+             : 0;
+}
+
+PageBitmap PageBitmap::create_full(std::uint32_t page_count) {
+  PageBitmap bitmap;
+  std::fill_n(bitmap.words.begin(), page_count / 64, UINT64_MAX);
+  if (page_count % 64 != 0) {
+    bitmap.words.at(page_count / 64) = (std::uint64_t{1} << (page_count % 64)) - 1;
+  }
+  return bitmap;
+}
+
+std::uint32_t PageBitmap::count_pages() const {
+  std::uint32_t count = 0;
+  for (const std::uint64_t word : words) {
+    count += static_cast<std::uint32_t>(std::popcount(word));
+  }
+  return count;
+}
+
+std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
+                          std::size_t size_limit) {
+  std::uint64_t next_block = 0;
+  std::uint64_t next_location = 0;
+  std::size_t index = 0;
+  while (index < entries.size() &&
+         writer.get_size() + kMaxRunOverhead + sizeof(std::uint32_t) <= size_limit) {
+    const MapEntry& first = entries[index];
+    const std::size_t max_count =
+        std::min(entries.size() - index,
+                 (size_limit - writer.get_size() - kMaxRunOverhead) / sizeof(std::uint32_t));
+    std::size_t count = 1;
+    while (count < max_count && entries[index + count].continues_run(entries[index + count - 1])) {
+      ++count;
+    }
+    const std::uint64_t block_count = first.has_data() ? count : first.block_count;
+    const bool has_gap = first.first_block != next_block;
+    writer.write_varint(block_count << kRunFlagBits | (first.has_data() ? 0 : kHasNoData) |
+                        (has_gap ? kHasGap : 0));
+    if (has_gap) {
+      writer.write_delta(first.first_block, next_block);
+    }
+    if (first.has_data()) {
+      writer.write_delta(to_integer(first.location), next_location);
+      next_location = to_integer(first.location) + count;
+      for (const MapEntry& entry : entries.subspan(index, count)) {
+        writer.write_fixed(entry.checksum);
+      }
+    } else {
+      writer.write_varint(to_integer(first.location));
+    }
+    next_block = first.first_block + block_count;
+    index += count;
+  }
+  writer.write_varint(0);
+  return index;
+}
+
+std::vector<MapEntry> read_entries(ByteReader& reader, BlockRange filter) {
+  return read_runs(reader, filter, /*is_sorted=*/false);
+}
+
+std::vector<MapEntry> read_sorted_entries(ByteReader& reader, BlockRange filter) {
+  return read_runs(reader, filter, /*is_sorted=*/true);
+}
+
+void write_references(ByteWriter& writer, std::span<const PageReference> references) {
+  writer.write_varint(references.size());
+  PageReference previous;
+  for (const PageReference& reference : references) {
+    writer.write_varint((reference.first_key - previous.first_key) << 1);
+    writer.write_delta(to_integer(reference.location), to_integer(previous.location));
+    writer.write_fixed(reference.checksum);
+    previous = reference;
+  }
+}
+
+std::vector<PageReference> read_references(ByteReader& reader) {
+  std::vector<PageReference> references(reader.read_count(6));
+  PageReference previous;
+  for (PageReference& reference : references) {
+    const std::uint64_t header = reader.read_varint(kMaxOrdinal << 1 | 1);
+    reader.require_support((header & 1) == 0);  // The key has a sequence.
+    reference.first_key = previous.first_key + (header >> 1);
+    reference.location = Location{reader.read_delta(to_integer(previous.location))};
+    reference.checksum = reader.read_fixed<std::uint32_t>();
+    reader.require_condition((header > 0 || &reference == references.data()) &&
+                             reference.first_key <= kMaxOrdinal &&
+                             is_valid_page_location(reference.location));
+    previous = reference;
+  }
+  return references;
+}
+
+void write_bitmap(ByteWriter& writer, const PageBitmap& bitmap) {
+  for (const std::uint64_t word : bitmap.words) {
+    writer.write_fixed(word);
+  }
+}
+
+PageBitmap read_bitmap(ByteReader& reader) {
+  PageBitmap bitmap;
+  for (std::uint64_t& word : bitmap.words) {
+    word = reader.read_fixed<std::uint64_t>();
+  }
+  return bitmap;
+}
+
+EncodedLeaf encode_leaf(std::span<const MapEntry> entries, std::size_t size_limit) {
+  ByteWriter writer = start_page(PageType::kLeaf);
+  const std::size_t entry_count = write_entries(writer, entries, size_limit);
+  return {finish_page(writer), entry_count};
+}
+
+Buffer encode_index_page(std::span<const PageReference> leaves) {
+  ByteWriter writer = start_page(PageType::kIndex);
+  write_references(writer, leaves);
+  return finish_page(writer);
+}
+
+Buffer encode_bitmap_page(std::span<const LiveBitmap> bitmaps) {
+  ByteWriter writer = start_page(PageType::kBitmap);
+  writer.write_varint(bitmaps.size());
+  for (const LiveBitmap& bitmap : bitmaps) {
+    writer.write_varint(to_integer(bitmap.ordinal));
+    write_bitmap(writer, bitmap.pages);
+  }
+  return finish_page(writer);
+}
+
+Result<std::vector<MapEntry>> decode_leaf(std::span<const std::byte> page, BlockRange filter) {
+  ByteReader reader = open_page(page, PageType::kLeaf);
+  std::vector<MapEntry> entries = read_sorted_entries(reader, filter);
+  RETURN_IF_ERROR(reader.get_status("map leaf"));
+  return entries;
+}
+
+Result<std::vector<PageReference>> decode_index_page(std::span<const std::byte> page) {
+  ByteReader reader = open_page(page, PageType::kIndex);
+  std::vector<PageReference> leaves = read_references(reader);
+  reader.require_condition(!leaves.empty() && leaves.back().first_key < kAllBlocks.count);
+  RETURN_IF_ERROR(reader.get_status("map index page"));
+  return leaves;
+}
+
+Result<std::vector<LiveBitmap>> decode_bitmap_page(std::span<const std::byte> page) {
+  ByteReader reader = open_page(page, PageType::kBitmap);
+  std::vector<LiveBitmap> bitmaps(reader.read_varint(kBitmapPageCapacity));
+  Ordinal previous{0};
+  for (LiveBitmap& bitmap : bitmaps) {
+    bitmap = {Ordinal{reader.read_varint(kMaxOrdinal)}, read_bitmap(reader)};
+    reader.require_condition(bitmap.ordinal > previous);
+    previous = bitmap.ordinal;
+  }
+  RETURN_IF_ERROR(reader.get_status("bitmap page"));
+  return bitmaps;
+}
+
+Buffer pad_to_pages(std::span<const std::byte> bytes) {
+  Buffer pages = Buffer::allocate_zeroed(divide_rounding_up(bytes.size(), kBlockSize) * kBlockSize);
+  std::ranges::copy(bytes, pages.get_mutable_bytes().begin());
+  return pages;
+}
+
+}  // namespace twinblk::stripe

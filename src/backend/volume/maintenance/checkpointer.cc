@@ -1,0 +1,253 @@
+#include "backend/volume/maintenance/checkpointer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "backend/volume/maintenance/leaf_merger.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+constexpr std::size_t kMaxUndersizedMapStripeCount = 3;
+
+using PageCounts = absl::flat_hash_map<Ordinal, std::uint32_t>;
+
+// The sorted items of resident pages: leaf references or live bitmaps.
+struct PagedItems {
+  std::vector<std::uint64_t> keys;
+  std::vector<std::uint64_t> changed_keys;  // Including those of removed items.
+  std::size_t page_capacity = 0;
+  std::function<Buffer(std::size_t first_index, std::size_t count)> encode_page;
+};
+
+class Checkpointer {
+ public:
+  explicit Checkpointer(VolumeContext& context) : context_(context) {}
+
+  Future<Status> write_and_publish() {
+    co_await freeze_overlay();
+    StripeBatch batch(context_, StripeBatch::Contents::kMapPages);
+    co_await choose_sparse_stripes();
+    MergedLeaves merged = co_await merge_leaves(context_, batch, sparse_stripes_);
+    tree_->leaves = std::move(merged.leaves);
+    tree_->deferred = std::move(merged.deferred);
+    co_await write_index_pages(batch, std::move(merged.changed_keys));
+    co_await write_bitmap_pages(batch);
+    batch.close_stripe();
+    co_await batch.wait_for_writes();
+    co_await list_live_stripes(batch);
+    checkpoint_.index_pages = tree_->index_pages;
+    checkpoint_.bitmap_pages = tree_->bitmap_pages;
+    checkpoint_.deferred_entries = tree_->deferred.list_entries(kAllBlocks);
+    Result<std::vector<StoredStripe>> stripes =
+        co_await write_record(context_, encode_checkpoint(checkpoint_), Traffic::kBackground);
+    CO_RETURN_IF_ERROR(stripes);
+    co_return co_await publish_checkpoint(batch, std::move(*stripes));
+  }
+
+ private:
+  Future<> freeze_overlay() {
+    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
+    context_.frozen = std::exchange(context_.committed, {});
+    context_.update_memory_usage();
+    checkpoint_.record_number = context_.get_record_number();
+    checkpoint_.watermark = {Epoch{context_.root.epoch()}, WriterId{context_.root.writer_id()},
+                             context_.open_batch_counters.empty()
+                                 ? context_.next_counter
+                                 : *context_.open_batch_counters.begin()};
+    context_.has_uncovered_stripes = false;
+  }
+
+  Future<PageCounts> count_map_pages(const MapTree& tree) {
+    PageCounts counts;
+    const std::array lists = {&tree.leaves, &tree.index_pages, &tree.bitmap_pages};
+    for (const std::vector<PageReference>* pages : lists) {
+      for (std::size_t index = 0; index < pages->size(); ++index) {
+        ++counts[get_ordinal((*pages)[index].location)];
+        if (index % (16 * kSliceLength) == 0) {
+          co_await context_.loop.yield_to_requests();
+        }
+      }
+    }
+    co_return std::move(counts);
+  }
+
+  // Chooses the map stripes whose remaining pages are copied.
+  Future<> choose_sparse_stripes() {
+    const PageCounts counts = co_await count_map_pages(*context_.tree);
+    std::vector<Ordinal> undersized;
+    for (const auto& [ordinal, count] : counts) {
+      const LiveStripe* stripe = context_.stripes.find_stripe(ordinal);
+      if (stripe != nullptr && 2 * count < stripe->descriptor.stored.pointer.page_count) {
+        sparse_stripes_.insert(ordinal);
+      } else if (context_.stripes.get_undersized_ordinals().contains(ordinal)) {
+        undersized.push_back(ordinal);
+      }
+    }
+    if (undersized.size() >= kMaxUndersizedMapStripeCount) {
+      sparse_stripes_.insert(undersized.begin(), undersized.end());
+    }
+  }
+
+  // Returns the pages that hold `items`. It keeps those of `old_pages` whose items are unchanged.
+  Future<std::vector<PageReference>> rewrite_pages(StripeBatch& batch,
+                                                   const std::vector<PageReference>& old_pages,
+                                                   const PagedItems& items) {
+    std::vector<bool> is_changed(old_pages.size() + 1);
+    for (std::size_t index = 0; index < items.changed_keys.size(); ++index) {
+      is_changed[find_page_index(old_pages, items.changed_keys[index])] = true;
+      if (index % kSliceLength == 0) {
+        co_await context_.loop.yield_to_requests();
+      }
+    }
+    const auto find_item = [&](std::size_t page_index) {
+      const std::uint64_t key =
+          page_index < old_pages.size() ? old_pages[page_index].first_key : UINT64_MAX;
+      return static_cast<std::size_t>(std::ranges::lower_bound(items.keys, key) -
+                                      items.keys.begin());
+    };
+    std::vector<PageReference> pages;
+    std::size_t next_item = 0;  // The first that is in none of `pages`.
+    for (std::size_t index = 0; index <= old_pages.size(); ++index) {
+      const std::size_t end_item = find_item(index);
+      const bool is_old_page = index < old_pages.size();
+      if (is_old_page &&
+          (is_changed[index] || sparse_stripes_.contains(get_ordinal(old_pages[index].location)) ||
+           (end_item > next_item && end_item - next_item < items.page_capacity / 4))) {
+        continue;
+      }
+      while (next_item < end_item) {
+        const std::size_t count = divide_rounding_up(
+            end_item - next_item, divide_rounding_up(end_item - next_item, items.page_capacity));
+        pages.push_back(
+            batch.append_map_page(items.keys[next_item], items.encode_page(next_item, count)));
+        next_item += count;
+        co_await batch.wait_for_capacity();
+        co_await context_.loop.yield_to_requests();
+      }
+      if (is_old_page) {
+        pages.push_back(old_pages[index]);
+        next_item = find_item(index + 1);
+      }
+    }
+    co_return std::move(pages);
+  }
+
+  Future<> write_index_pages(StripeBatch& batch, std::vector<std::uint64_t> changed_keys) {
+    PagedItems items{.changed_keys = std::move(changed_keys), .page_capacity = kIndexPageCapacity};
+    for (const PageReference& leaf : tree_->leaves) {
+      items.keys.push_back(leaf.first_key);
+    }
+    items.encode_page = [this](std::size_t first_index, std::size_t count) {
+      return encode_index_page(std::span(tree_->leaves).subspan(first_index, count));
+    };
+    tree_->index_pages = co_await rewrite_pages(batch, context_.tree->index_pages, items);
+  }
+
+  // A stripe whose pages are all live has no stored bitmap.
+  Future<> write_bitmap_pages(StripeBatch& batch) {
+    const OverlayContents contents = co_await summarize_overlay(context_.loop, context_.frozen);
+    PagedItems items{.page_capacity = kBitmapPageCapacity};
+    for (const Ordinal ordinal : context_.stripes.take_removed_ordinals()) {
+      items.changed_keys.push_back(to_integer(ordinal));
+    }
+    std::vector<const LiveStripe*> stripes;
+    const auto add_stripe = [&](LiveStripe& stripe) {
+      const Ordinal ordinal = stripe.descriptor.ordinal;
+      if (stripe.record_number > checkpoint_.record_number) {
+        return;
+      }
+      const bool is_new = stripe.record_number > context_.checkpoint_record_number;
+      if (is_new) {
+        context_.stripes.set_live_pages(stripe, contents.get_referenced_pages(ordinal));
+      }
+      const bool is_stored =
+          stripe.live_page_count > 0 && stripe.live_page_count < stripe.descriptor.data_page_count;
+      if (std::exchange(stripe.is_bitmap_changed, false) || (is_new && is_stored)) {
+        items.changed_keys.push_back(to_integer(ordinal));
+      }
+      if (is_stored) {
+        items.keys.push_back(to_integer(ordinal));
+        stripes.push_back(&stripe);
+      }
+    };
+    co_await context_.stripes.visit_stripes(context_.loop, add_stripe);
+    items.encode_page = [&stripes](std::size_t first_index, std::size_t count) {
+      std::vector<LiveBitmap> bitmaps;
+      for (const LiveStripe* stripe : std::span(stripes).subspan(first_index, count)) {
+        bitmaps.push_back({stripe->descriptor.ordinal, stripe->live_pages});
+      }
+      return encode_bitmap_page(bitmaps);
+    };
+    tree_->bitmap_pages = co_await rewrite_pages(batch, context_.tree->bitmap_pages, items);
+  }
+
+  Future<> list_live_stripes(const StripeBatch& batch) {
+    const PageCounts map_page_counts = co_await count_map_pages(*tree_);
+    std::vector<StripeDescriptor>& live = checkpoint_.live_stripes;
+    const auto add_stripe = [&](const LiveStripe& stripe) {
+      if (stripe.record_number > checkpoint_.record_number) {
+        return;
+      }
+      if (stripe.live_page_count > 0 || map_page_counts.contains(stripe.descriptor.ordinal)) {
+        live.push_back(stripe.descriptor);
+      } else {
+        dead_stripes_.push_back(stripe.descriptor.ordinal);
+      }
+    };
+    co_await context_.stripes.visit_stripes(context_.loop, add_stripe);
+    // The batch began after the freeze, so its ordinals are higher.
+    live.insert(live.end(), batch.get_written_stripes().begin(), batch.get_written_stripes().end());
+  }
+
+  Future<Status> publish_checkpoint(const StripeBatch& batch, std::vector<StoredStripe> stripes) {
+    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
+    proto::Root root = context_.root;
+    set_checkpoint(root, stripes.back());
+    if (context_.get_record_number() == checkpoint_.record_number) {
+      root.clear_last_commit();
+      root.clear_last_commit_code();
+    } else {
+      COUNT_PROBE("stripe_volume.commit_during_checkpoint");
+    }
+    const Status status = co_await context_.publish_root(std::move(root));
+    CO_RETURN_IF_ERROR(status);
+    for (const StripeDescriptor& stripe : batch.get_written_stripes()) {
+      context_.stripes.add_stripe(stripe, {}, 0);
+    }
+    std::vector<StoredStripe> record_stripes;
+    for (; context_.checkpoint_record_number < checkpoint_.record_number;
+         ++context_.checkpoint_record_number) {
+      std::ranges::copy(context_.records.front().record_stripes,
+                        std::back_inserter(record_stripes));
+      context_.records.pop_front();
+    }
+    context_.tree = std::move(tree_);
+    context_.frozen = {};
+    context_.retire_stripes(dead_stripes_, record_stripes);
+    const StripePointer pointer = stripes.back().pointer;
+    context_.checkpoints.push_back(
+        {get_root_version(context_.root), pointer, std::move(stripes), context_.read_generation});
+    // The new bitmap pages already omit them.
+    context_.stripes.take_removed_ordinals();
+    context_.update_memory_usage();
+    COUNT_PROBE("stripe_volume.checkpoint");
+    co_return Status{};
+  }
+
+  VolumeContext& context_;
+  Checkpoint checkpoint_;
+  std::shared_ptr<MapTree> tree_ = std::make_shared<MapTree>();
+  absl::flat_hash_set<Ordinal> sparse_stripes_;
+  std::vector<Ordinal> dead_stripes_;
+};
+
+}  // namespace
+
+Future<Status> write_checkpoint(VolumeContext& context) {
+  Checkpointer checkpointer(context);
+  co_return co_await checkpointer.write_and_publish();
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,327 @@
+#include "backend/volume/maintenance/collector.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "backend/volume/committer.h"
+#include "backend/volume/maintenance/leaf_merger.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+// journal/decisions/stripe-collection.md has the measurements behind these.
+constexpr std::size_t kMinUndersizedVictimCount = 8;
+constexpr double kMinGainFraction = 1.0 / 32;
+// A round frees this part of the live data's raw bytes beyond the excess.
+constexpr double kHysteresisFraction = 1.0 / 128;
+// The guest waits for collection while the garbage exceeds its allowance by this much.
+constexpr double kMaxExcessAllowance = 0.1;
+constexpr std::uint32_t kMaxExcessStripeCount = 16;
+// Dead pages between live ones are read too if that saves a device operation.
+constexpr std::uint32_t kMaxGapPageCount = 2;
+// The blocks of this many full stripes are sorted together.
+constexpr std::uint32_t kSortedStripeCount = 8;
+constexpr std::size_t kMaxConcurrentVictimCount = 64;
+
+double get_raw_bytes_per_page(const StorePolicy& policy) {
+  return static_cast<double>(policy.usual_code.get_unit_count() * kBlockSize) /
+         policy.usual_code.data_count;
+}
+
+double get_live_raw_bytes(const VolumeContext& context, const StorePolicy& policy) {
+  return static_cast<double>(context.stripes.get_totals().live_page_count) *
+         get_raw_bytes_per_page(policy);
+}
+
+// Parity, padding and replication beyond the usual code's count as garbage.
+double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance) {
+  return static_cast<double>(context.stripes.get_totals().data_raw_bytes) -
+         (1 + allowance) * get_live_raw_bytes(context, policy);
+}
+
+double get_gain_bytes(const LiveStripe& stripe, const StorePolicy& policy) {
+  return static_cast<double>(stripe.descriptor.get_raw_bytes()) -
+         stripe.live_page_count * get_raw_bytes_per_page(policy);
+}
+
+// An upper bound for the stripes of a round, with their summaries and its commit record.
+std::uint64_t estimate_written_bytes(const VolumeContext& context, const StorePolicy& policy,
+                                     std::uint64_t block_count) {
+  constexpr std::uint32_t kMinSummaryEntriesPerPage = 360;
+  const auto estimate_stripe = [&policy](std::uint64_t data_page_count) {
+    const std::uint32_t page_count =
+        narrow_to_32_bits(data_page_count + 1 + data_page_count / kMinSummaryEntriesPerPage);
+    return (page_count < policy.min_coded_page_count ? ErasureCode{} : policy.usual_code)
+        .get_raw_bytes(page_count);
+  };
+  const std::uint32_t full_count = context.options.stripe_data_page_count;
+  return block_count / full_count * estimate_stripe(full_count) +
+         (block_count % full_count == 0 ? 0 : estimate_stripe(block_count % full_count)) +
+         estimate_stripe(0);
+}
+
+// Replay reads the summaries of the stripes that were added since the checkpoint.
+bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {
+  return stripe.descriptor.has_data() && stripe.record_number <= context.checkpoint_record_number &&
+         stripe.retry_time <= now;
+}
+
+// Returns a heap of the stripes that are worth collecting, by benefit for each unit of cost.
+Future<std::vector<std::pair<double, Ordinal>>> rank_stripes(VolumeContext& context,
+                                                             StorePolicy policy) {
+  std::vector<std::pair<double, Ordinal>> ranking;
+  const TimePoint now = context.loop.get_time();
+  const auto add_stripe = [&](const LiveStripe& stripe) {
+    const StripeDescriptor& descriptor = stripe.descriptor;
+    const double gain =
+        get_gain_bytes(stripe, policy) / static_cast<double>(descriptor.get_raw_bytes());
+    if (gain > kMinGainFraction && is_collectable(context, stripe, now)) {
+      const auto age = static_cast<double>(context.next_ordinal - to_integer(descriptor.origin));
+      ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction), descriptor.ordinal);
+      std::ranges::push_heap(ranking);
+    }
+  };
+  co_await context.stripes.visit_stripes(context.loop, add_stripe);
+  co_return std::move(ranking);
+}
+
+std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const StorePolicy& policy) {
+  std::vector<Ordinal> victims;
+  const TimePoint now = context.loop.get_time();
+  for (const Ordinal ordinal : context.stripes.get_undersized_ordinals()) {
+    const LiveStripe& stripe = *context.stripes.find_stripe(ordinal);
+    if (is_collectable(context, stripe, now) && get_gain_bytes(stripe, policy) > 0) {
+      victims.push_back(ordinal);
+    }
+  }
+  if (victims.size() < kMinUndersizedVictimCount) {
+    victims.clear();
+  }
+  return victims;
+}
+
+struct LiveBlock {
+  MapEntry entry;
+  Buffer bytes;
+};
+
+struct VictimBlocks {
+  std::vector<LiveBlock> blocks;
+  Status status;  // An error if some live block is not in `blocks`.
+};
+
+// Uncommitted changes do not count, since a crash drops them (B3).
+bool is_live_entry(const VolumeContext& context, const LiveStripe& stripe, const MapEntry& entry) {
+  return stripe.live_pages.has_page(get_page(entry.location)) &&
+         !context.committed.find_location(entry.first_block) &&
+         context.tree->deferred.find_location(entry.first_block).value_or(entry.location) ==
+             entry.location;
+}
+
+Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& stripe) {
+  VictimBlocks result;
+  const Result<std::vector<MapEntry>> summary =
+      co_await limit_duration(context.loop, kBackgroundReadTimeout,
+                              read_summary(context.store, stripe.descriptor, Traffic::kBackground));
+  if (!summary.is_ok()) {
+    result.status = summary.get_status();
+    co_return std::move(result);
+  }
+  co_await context.loop.yield_to_requests();
+  std::vector<RunRequest> requests;
+  std::vector<std::pair<std::size_t, MapEntry>> live_entries;  // With the index of the request.
+  for (const MapEntry& entry : *summary) {
+    if (!is_live_entry(context, stripe, entry)) {
+      continue;
+    }
+    const std::uint32_t page = get_page(entry.location);
+    const std::uint32_t gap_start = requests.empty() ? page : requests.back().run.first_page + 1;
+    for (std::uint32_t next = page - gap_start <= kMaxGapPageCount ? gap_start : page; next <= page;
+         ++next) {
+      requests.push_back({stripe.descriptor.stored.pointer, {next, {(*summary)[next].checksum}}});
+    }
+    live_entries.emplace_back(requests.size() - 1, entry);
+  }
+  const std::vector<Result<Buffer>> pages =
+      co_await read_runs(context.store, std::move(requests), Traffic::kBackground,
+                         context.loop.sleep_for(kBackgroundReadTimeout));
+  for (const auto& [index, entry] : live_entries) {
+    if (pages[index].is_ok()) {
+      result.blocks.push_back({entry, *pages[index]});
+    } else {
+      result.status = pages[index].get_status();
+    }
+  }
+  co_return std::move(result);
+}
+
+class CollectionRound {
+ public:
+  explicit CollectionRound(VolumeContext& context)
+      : context_(context), batch_(context, StripeBatch::Contents::kRelocatedBlocks) {}
+
+  Future<bool> collect_victims(std::span<const Ordinal> victims) {
+    while (!victims.empty() && context_.failure.is_ok()) {
+      const std::span<const Ordinal> group = victims.first(count_next_group(victims));
+      victims = victims.subspan(group.size());
+      update_staging_credit();
+      co_await relocate_blocks(group);
+    }
+    if (relocations_.is_empty() && emptied_stripes_.empty()) {
+      co_return context_.failure.is_ok();
+    }
+    const Status status =
+        co_await commit_relocations(context_, batch_, relocations_, emptied_stripes_);
+    update_staging_credit();
+    std::uint64_t written_bytes = 0;
+    for (const StripeDescriptor& stripe : batch_.get_written_stripes()) {
+      written_bytes += stripe.get_raw_bytes();
+    }
+    COUNT_PROBE("stripe_volume.collection");
+    co_return status.is_ok() && written_bytes < victim_bytes_;
+  }
+
+ private:
+  std::size_t count_next_group(std::span<const Ordinal> victims) {
+    const std::uint64_t max_block_count =
+        std::uint64_t{context_.options.stripe_data_page_count} *
+        (context_.memory.has_spare_buffers() ? kSortedStripeCount : 1);
+    std::size_t count = 0;
+    for (std::uint64_t block_count = 0; count < victims.size() && block_count < max_block_count &&
+                                        count < kMaxConcurrentVictimCount;) {
+      block_count += context_.stripes.find_stripe(victims[count++])->live_page_count;
+    }
+    return count;
+  }
+
+  // While collection is behind, the guest may write half of what it frees.
+  void update_staging_credit() {
+    const StorePolicy policy = context_.store.get_policy();
+    const double excess_pages =
+        get_excess_bytes(context_, policy, policy.garbage_allowance + kMaxExcessAllowance) /
+        get_raw_bytes_per_page(policy);
+    if (excess_pages > kMaxExcessStripeCount * context_.options.stripe_data_page_count) {
+      COUNT_PROBE("stripe_volume.collection_behind");
+      context_.staging_credit = context_.staging_credit.value_or(0) + freed_page_count_ / 2;
+    } else {
+      context_.staging_credit.reset();
+    }
+    freed_page_count_ = 0;
+    context_.changed.notify_all();
+  }
+
+  Future<> relocate_blocks(std::span<const Ordinal> victims) {
+    std::vector<Future<VictimBlocks>> reads;
+    std::uint64_t buffer_bytes = 0;
+    for (const Ordinal ordinal : victims) {
+      const LiveStripe& stripe = *context_.stripes.find_stripe(ordinal);
+      buffer_bytes += stripe.live_page_count * kBlockSize;
+      reads.push_back(read_live_blocks(context_, stripe));
+    }
+    context_.memory.add_buffer_usage(buffer_bytes);
+    const absl::Cleanup release_buffers = [this, buffer_bytes] {
+      context_.memory.remove_buffer_usage(buffer_bytes);
+    };
+    std::vector<LiveBlock> blocks;
+    double origin_sum = 0;
+    for (std::size_t index = 0; index < victims.size(); ++index) {
+      VictimBlocks victim = co_await reads[index];
+      LiveStripe& stripe = *context_.stripes.find_stripe(victims[index]);
+      record_victim(stripe, victim);
+      origin_sum += static_cast<double>(to_integer(stripe.descriptor.origin)) *
+                    static_cast<double>(victim.blocks.size());
+      std::ranges::move(victim.blocks, std::back_inserter(blocks));
+    }
+    if (blocks.empty()) {
+      co_return;
+    }
+    batch_.set_origin(
+        Ordinal{static_cast<std::uint64_t>(origin_sum / static_cast<double>(blocks.size()))});
+    std::ranges::sort(blocks, {}, [](const LiveBlock& block) { return block.entry.first_block; });
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      LiveBlock& block = blocks[index];
+      batch_.append_blocks(block.entry.first_block,
+                           {std::move(block.bytes), {block.entry.checksum}}, relocations_);
+      if (index % kSliceLength == 0) {
+        co_await batch_.wait_for_capacity();
+        co_await context_.loop.yield_to_requests();
+      }
+    }
+  }
+
+  void record_victim(LiveStripe& stripe, const VictimBlocks& victim) {
+    victim_bytes_ += stripe.descriptor.get_raw_bytes();
+    if (victim.status.is_ok()) {
+      emptied_stripes_.push_back(stripe.descriptor.ordinal);
+      freed_page_count_ +=
+          static_cast<std::int64_t>(stripe.descriptor.data_page_count - victim.blocks.size());
+    } else {
+      COUNT_PROBE("stripe_volume.kept_unreadable_stripe");
+      spdlog::warn("volume_id={}: cannot collect stripe={}: {}", context_.options.volume_id,
+                   stripe.descriptor.stored.pointer.id, victim.status);
+      stripe.retry_time = context_.loop.get_time() + context_.options.idle_interval;
+    }
+  }
+
+  VolumeContext& context_;
+  StripeBatch batch_;
+  Overlay relocations_;
+  std::vector<Ordinal> emptied_stripes_;
+  std::uint64_t victim_bytes_ = 0;
+  std::int64_t freed_page_count_ = 0;  // Since the last update of the staging credit.
+};
+
+}  // namespace
+
+Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options) {
+  const StorePolicy policy = context.store.get_policy();
+  const double excess_bytes = get_excess_bytes(
+      context, policy,
+      std::max(kIdleGarbageAllowance, options.is_idle ? 0 : policy.garbage_allowance));
+  std::vector<std::pair<double, Ordinal>> ranking;
+  if (excess_bytes > 0) {
+    ranking = co_await rank_stripes(context, policy);
+  }
+  const std::vector<Ordinal> undersized = choose_undersized_victims(context, policy);
+  std::vector<Ordinal> victims;
+  std::uint64_t block_count = 0;
+  std::uint64_t raw_bytes = 0;
+  double remaining_bytes = excess_bytes + kHysteresisFraction * get_live_raw_bytes(context, policy);
+  const auto add_victim = [&](Ordinal ordinal) {
+    const LiveStripe& stripe = *context.stripes.find_stripe(ordinal);
+    victims.push_back(ordinal);
+    block_count += stripe.live_page_count;
+    raw_bytes += stripe.descriptor.get_raw_bytes();
+    remaining_bytes -= get_gain_bytes(stripe, policy);
+  };
+  const auto is_profitable = [&] {
+    return estimate_written_bytes(context, policy, block_count) < raw_bytes;
+  };
+  std::ranges::for_each(undersized, add_victim);
+  while (!ranking.empty() &&
+         (!is_profitable() || (remaining_bytes > 0 && block_count < options.max_block_count))) {
+    std::ranges::pop_heap(ranking);
+    if (!std::ranges::binary_search(undersized, ranking.back().second)) {
+      add_victim(ranking.back().second);
+    }
+    ranking.pop_back();
+  }
+  if (!is_profitable()) {
+    victims.clear();
+  }
+  std::ranges::sort(victims, {}, [&context](Ordinal ordinal) {
+    return std::pair(context.stripes.find_stripe(ordinal)->descriptor.origin, ordinal);
+  });
+  co_return std::move(victims);
+}
+
+Future<bool> collect_stripes(VolumeContext& context, std::vector<Ordinal> victims) {
+  CollectionRound round(context);
+  co_return co_await round.collect_victims(victims);
+}
+
+}  // namespace twinblk::stripe

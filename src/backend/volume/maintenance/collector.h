@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "backend/volume/volume_context.h"
+
+namespace twinblk::stripe {
+
+// Dead pages for each live page of an idle volume. A cluster that allows no more is nearly full.
+inline constexpr double kIdleGarbageAllowance = 0.1;
+
+struct CollectionOptions {
+  bool is_idle = false;
+  std::uint64_t max_block_count = 0;  // To relocate.
+};
+
+// Returns the stripes to collect next, oldest data first. Their live blocks need fewer raw bytes
+// than they do (B8). It is empty if garbage and undersized stripes are within their limits.
+Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options);
+
+// Copies the live blocks of `victims`, and commits the copies. It keeps the victims that have
+// unreadable blocks. Returns false if that freed no space, or the volume has failed. While the
+// garbage far exceeds its allowance, it sets `context.staging_credit`, which the caller resets when
+// collection cannot continue.
+Future<bool> collect_stripes(VolumeContext& context, std::vector<Ordinal> victims);
+
+}  // namespace twinblk::stripe

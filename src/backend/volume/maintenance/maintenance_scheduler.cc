@@ -1,0 +1,183 @@
+#include "backend/volume/maintenance/maintenance_scheduler.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "backend/volume/maintenance/checkpointer.h"
+#include "backend/volume/maintenance/collector.h"
+#include "backend/volume/maintenance/stripe_deleter.h"
+#include "backend/volume/map_loader.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+// A checkpoint starts at the first of each pair, and the guest's commits wait at the second.
+constexpr std::size_t kCheckpointRecordCount = 40;
+constexpr std::size_t kMaxRecordCount = 62;
+constexpr std::size_t kCheckpointUndersizedCount = 48;
+constexpr std::size_t kMaxUndersizedCount = 56;
+constexpr std::uint64_t kCheckpointEntryCount = 2'000'000;
+constexpr std::uint64_t kMaxEntryCount = 3'000'000;
+
+// Under random writes a checkpoint rewrites the whole map, so their number follows its size.
+constexpr std::uint64_t kCheckpointLiveDivisor = 64;
+constexpr std::uint64_t kMinCheckpointStripeCount = 4;
+// Until a checkpoint, overwritten blocks count as live, so this also limits the garbage.
+constexpr std::uint64_t kMaxThresholdMultiple = 4;
+constexpr std::size_t kMinUndersizedRecordCount = 8;
+constexpr std::uint64_t kMinRoundStripeCount = 8;
+// A volume is idle if an interval overwrites at most this part of it.
+constexpr std::uint64_t kIdleLiveDivisor = 4096;
+// Enough to finish a step, write a checkpoint and merge its undersized stripes.
+constexpr std::uint64_t kMaxAwaitedStepCount = 4;
+
+}  // namespace
+
+MaintenanceScheduler::MaintenanceScheduler(VolumeContext& context)
+    : context_(context),
+      checkpoint_time_(context.loop.get_time()),
+      interval_end_time_(checkpoint_time_ + context.options.idle_interval),
+      maintenance_(run_maintenance()) {}
+
+Future<> MaintenanceScheduler::wait_for_step() {
+  Future<> step = step_completed_.wait();
+  context_.changed.notify_all();
+  while (!step.is_ready() && context_.failure.is_ok()) {
+    Future<> change = context_.changed.wait();
+    co_await wait_for_any(step, change);
+  }
+}
+
+Future<> MaintenanceScheduler::wait_for_commit_capacity() {
+  // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
+  const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
+  while (context_.failure.is_ok() &&
+         (context_.records.size() >= kMaxRecordCount ||
+          context_.count_replayed_entries() >=
+              std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold()) ||
+          (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
+           step_count_ < max_step_count))) {
+    COUNT_PROBE("stripe_volume.delayed_commit");
+    co_await wait_for_step();
+  }
+}
+
+Future<Status> MaintenanceScheduler::collect_before_release() {
+  ++release_count_;
+  const absl::Cleanup end_release = [this] { --release_count_; };
+  // The step in progress may have begun before this call.
+  co_await wait_for_step();
+  for (bool is_complete = false; !is_complete && context_.failure.is_ok();) {
+    while (!is_deletion_complete(context_) && context_.failure.is_ok()) {
+      co_await context_.changed.wait();
+    }
+    const std::uint64_t empty_step_count = empty_step_count_;
+    co_await wait_for_step();
+    is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_);
+  }
+  co_return context_.failure;
+}
+
+Future<> MaintenanceScheduler::run_maintenance() {
+  co_await load_map(context_);
+  while (context_.failure.is_ok()) {
+    update_idle_state();
+    Future<> change = context_.changed.wait();
+    const bool has_worked = co_await run_step();
+    ++step_count_;
+    empty_step_count_ += has_worked ? 0 : 1;
+    step_completed_.notify_all();
+    if (!has_worked) {
+      Future<> timer = context_.loop.sleep_until(interval_end_time_);
+      co_await wait_for_any(change, timer);
+    }
+  }
+}
+
+Future<bool> MaintenanceScheduler::run_step() {
+  // A fast writer makes the next checkpoint urgent during each one, so the two take turns.
+  if (std::exchange(was_last_step_checkpoint_, false) || !is_checkpoint_urgent()) {
+    const bool has_collected = co_await collect_garbage();
+    if (has_collected) {
+      co_return true;
+    }
+  }
+  if (!is_checkpoint_urgent() && !is_checkpoint_due()) {
+    co_return false;
+  }
+  checkpoint_time_ = context_.loop.get_time();
+  const Status status = co_await write_checkpoint(context_);
+  has_own_checkpoint_ = status.is_ok();
+  was_last_step_checkpoint_ = true;
+  co_return true;
+}
+
+Future<bool> MaintenanceScheduler::collect_garbage() {
+  std::vector<Ordinal> victims;
+  if (!is_collection_paused_) {
+    // Small rounds need little of a full cluster's reserve.
+    const CollectionOptions options{
+        is_idle(), std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
+                            is_cluster_full() ? 0 : get_checkpoint_threshold() / 4)};
+    victims = co_await choose_victims(context_, options);
+  }
+  if (victims.empty()) {
+    if (std::exchange(context_.staging_credit, std::nullopt)) {
+      context_.changed.notify_all();
+    }
+    co_return false;
+  }
+  const bool has_freed_space = co_await collect_stripes(context_, std::move(victims));
+  is_collection_paused_ = !has_freed_space;
+  co_return true;
+}
+
+void MaintenanceScheduler::update_idle_state() {
+  const TimePoint now = context_.loop.get_time();
+  const bool is_busy = context_.guest_block_count - interval_start_block_count_ >
+                       context_.stripes.get_totals().live_page_count / kIdleLiveDivisor;
+  was_interval_idle_ = !is_busy && (was_interval_idle_ || now >= interval_end_time_);
+  if (now >= interval_end_time_) {
+    interval_end_time_ = now + context_.options.idle_interval;
+    interval_start_block_count_ = context_.guest_block_count;
+    is_collection_paused_ = false;
+  }
+}
+
+bool MaintenanceScheduler::is_idle() const { return was_interval_idle_ || release_count_ > 0; }
+
+bool MaintenanceScheduler::is_cluster_full() const {
+  return context_.store.get_policy().garbage_allowance <= kIdleGarbageAllowance;
+}
+
+std::uint64_t MaintenanceScheduler::get_checkpoint_threshold() const {
+  return std::clamp(context_.stripes.get_totals().live_page_count / kCheckpointLiveDivisor,
+                    kMinCheckpointStripeCount * context_.options.stripe_data_page_count,
+                    kCheckpointEntryCount);
+}
+
+bool MaintenanceScheduler::is_checkpoint_urgent() const {
+  // Only a checkpoint finds out which stripes a discard has emptied.
+  std::uint64_t zeroed_block_count = 0;
+  for (const ReplayedRecord& record : context_.records) {
+    zeroed_block_count += record.zeroed_block_count;
+  }
+  const std::size_t record_count = context_.records.size();
+  return !has_own_checkpoint_ || record_count >= kCheckpointRecordCount ||
+         context_.count_replayed_entries() + zeroed_block_count >= get_checkpoint_threshold() ||
+         (zeroed_block_count > 0 && is_cluster_full()) ||
+         (record_count >= kMinUndersizedRecordCount &&
+          context_.count_undersized_stripes() >= kCheckpointUndersizedCount) ||
+         context_.memory.is_checkpoint_needed();
+}
+
+bool MaintenanceScheduler::is_checkpoint_due() const {
+  return (!context_.records.empty() || context_.has_uncovered_stripes) &&
+         (release_count_ > 0 ||
+          context_.loop.get_time() >= checkpoint_time_ + context_.options.idle_interval);
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "backend/volume/volume_context.h"
+
+namespace twinblk::stripe {
+
+// Loads the map, and then decides when to write checkpoints and to collect garbage. Together with
+// wait_for_commit_capacity(), it keeps the commit records and undersized stripes at most 64 each.
+class MaintenanceScheduler {
+ public:
+  explicit MaintenanceScheduler(VolumeContext& context);
+
+  // Completes when the guest may add a commit record, or the volume has failed.
+  Future<> wait_for_commit_capacity();
+  // See StripeVolume.
+  Future<Status> collect_before_release();
+
+ private:
+  Future<> run_maintenance();
+  Future<> wait_for_step();
+  // These return false if there is nothing to do.
+  Future<bool> run_step();
+  Future<bool> collect_garbage();
+  void update_idle_state();
+  bool is_idle() const;
+  bool is_cluster_full() const;
+  std::uint64_t get_checkpoint_threshold() const;
+  bool is_checkpoint_urgent() const;
+  bool is_checkpoint_due() const;
+
+  VolumeContext& context_;
+  bool has_own_checkpoint_ = false;
+  bool was_last_step_checkpoint_ = false;
+  TimePoint checkpoint_time_;
+  TimePoint interval_end_time_;
+  std::uint64_t interval_start_block_count_ = 0;
+  bool was_interval_idle_ = false;
+  bool is_collection_paused_ = false;  // Until the interval ends.
+  std::uint32_t release_count_ = 0;    // Of calls in progress.
+  std::uint64_t step_count_ = 0;
+  std::uint64_t empty_step_count_ = 0;  // Those that found nothing to do.
+  Condition step_completed_;
+  Future<> maintenance_;
+};
+
+}  // namespace twinblk::stripe

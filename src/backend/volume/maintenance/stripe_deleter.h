@@ -1,0 +1,19 @@
+#pragma once
+
+#include "backend/volume/volume_context.h"
+
+namespace twinblk::stripe {
+
+// These run until the volume fails, and act only on anchored commits (B7).
+
+// Deletes the retired stripes that no read uses.
+Future<> delete_retired_stripes(VolumeContext& context);
+
+// Names the newest anchored checkpoint in the root, and retires the older ones. The servers then
+// delete by it, so it first waits for the reads that began before that checkpoint.
+Future<> publish_anchored_checkpoints(VolumeContext& context);
+
+// True if neither has work left, even once every commit is anchored.
+bool is_deletion_complete(const VolumeContext& context);
+
+}  // namespace twinblk::stripe

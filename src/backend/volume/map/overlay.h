@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "backend/volume/format/map_format.h"
+#include "base/interval_map.h"
+#include "io/loop/event_loop.h"
+
+namespace twinblk::stripe {
+
+// Long loops yield after this many entries or stripes.
+inline constexpr std::size_t kSliceLength = 256;
+
+// Changes to a map, in memory. An entry that is kUnwritten hides those of lower layers.
+class Overlay {
+ public:
+  void assign_entry(const MapEntry& entry);
+
+  std::optional<Location> find_location(std::uint32_t block) const;
+  bool overlaps_range(BlockRange range) const;
+  // Returns the first `max_count` entries of `range`, clipped to it.
+  std::vector<MapEntry> list_entries(BlockRange range, std::size_t max_count = SIZE_MAX) const;
+  // Returns the next kSliceLength entries, and removes their blocks from the start of `remainder`.
+  std::vector<MapEntry> list_next_slice(BlockRange& remainder) const;
+
+  bool is_empty() const { return intervals_.empty(); }
+  std::uint64_t get_memory_bytes() const { return intervals_.size() * kBytesPerEntry; }
+
+ private:
+  static constexpr std::uint64_t kBytesPerEntry = 34;  // With the B-tree's unused slots.
+
+  struct Interval {
+    std::uint32_t first_block = 0;
+    std::uint32_t checksum = 0;
+    Location location{};
+  };
+
+  IntervalMap<Interval> intervals_;
+};
+
+struct OverlayContents {
+  absl::flat_hash_map<Ordinal, PageBitmap> referenced_pages;
+  std::vector<MapEntry> zero_entries;
+
+  PageBitmap get_referenced_pages(Ordinal ordinal) const;
+};
+
+// The overlays outlive these Futures, and `changes` stays unchanged meanwhile.
+Future<OverlayContents> summarize_overlay(EventLoop& loop, const Overlay& changes);
+Future<> apply_overlay(EventLoop& loop, const Overlay& changes, Overlay& target);
+
+}  // namespace twinblk::stripe

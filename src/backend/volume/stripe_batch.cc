@@ -1,0 +1,216 @@
+#include "backend/volume/stripe_batch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/backoff.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kMaxConcurrentWriteCount = 8;
+// The caller of write_with_record() excludes other commits, including those that free space (B8).
+constexpr Duration kRecordWriteTimeout = std::chrono::seconds(5);
+
+Future<Result<StoredStripe>> attempt_write(VolumeContext& context, std::vector<BlockData> pages,
+                                           StripeWriteOptions options) {
+  const StripeId id{context.options.volume_id, Epoch{context.root.epoch()},
+                    WriterId{context.root.writer_id()}, context.next_counter++};
+  Result<StoredStripe> stored = co_await context.store.write_stripe(id, std::move(pages), options);
+  if (stored.is_ok()) {
+    context.recent_stripes[id.counter] = stored->pointer;
+  }
+  co_return stored;
+}
+
+void record_failed_write(VolumeContext& context, const Status& status) {
+  COUNT_PROBE("stripe_volume.failed_stripe_write");
+  spdlog::debug("volume_id={}: a stripe write failed: {}", context.options.volume_id, status);
+  context.has_uncovered_stripes = true;
+  if (status.get_code() == ErrorCode::kFenced) {
+    context.record_failure(status);
+  }
+}
+
+Future<Result<StoredStripe>> write_pages(VolumeContext& context, std::vector<BlockData> pages,
+                                         StripeWriteOptions options) {
+  Backoff backoff(milliseconds(1), milliseconds(1000));
+  while (context.failure.is_ok()) {
+    Result<StoredStripe> stored = co_await attempt_write(context, pages, options);
+    if (stored.is_ok()) {
+      co_return std::move(stored);
+    }
+    record_failed_write(context, stored.get_status());
+    co_await context.loop.sleep_for(backoff.take_delay());
+  }
+  co_return context.failure;
+}
+
+BlockData encode_required_tail(const StripeTail& tail) {
+  std::optional<BlockData> pages =
+      encode_tail(tail, kMaxStripePageCount - narrow_to_32_bits(tail.summary.size()));
+  CHECK(pages.has_value(), "a tail with record_bytes={} is too large", tail.record.size());
+  return std::move(*pages);
+}
+
+}  // namespace
+
+StripeBuffer::StripeBuffer(VolumeContext& context)
+    : context_(context), ordinal_{context.next_ordinal++} {
+  context_.unwritten_stripes[ordinal_] = this;
+}
+
+StripeBuffer::~StripeBuffer() {
+  context_.unwritten_stripes.erase(ordinal_);
+  context_.memory.remove_buffer_usage(summary_.size() * kBlockSize);
+}
+
+std::span<const MapEntry> StripeBuffer::append_blocks(std::uint64_t first_block, BlockData data) {
+  first_pages_.push_back(get_page_count());
+  for (const std::uint32_t checksum : data.checksums) {
+    summary_.push_back(
+        {narrow_to_32_bits(first_block++), 1, make_location(ordinal_, get_page_count()), checksum});
+  }
+  context_.memory.add_buffer_usage(data.checksums.size() * kBlockSize);
+  pieces_.push_back(std::move(data));
+  return std::span(summary_).subspan(first_pages_.back());
+}
+
+BlockData StripeBuffer::get_page(std::uint32_t page) const {
+  const auto first_page = std::ranges::upper_bound(first_pages_, page) - 1;
+  return pieces_[static_cast<std::size_t>(first_page - first_pages_.begin())].get_slice(
+      page - *first_page, 1);
+}
+
+StripeBatch::StripeBatch(VolumeContext& context, Contents contents)
+    : context_(context),
+      contents_(contents),
+      first_counter_(context.open_batch_counters.insert(context.next_counter)) {}
+
+std::uint32_t StripeBatch::get_free_page_count() const {
+  return context_.options.stripe_data_page_count -
+         (open_stripe_ ? open_stripe_->get_page_count() : 0);
+}
+
+StripeBuffer& StripeBatch::get_open_stripe() {
+  if (!open_stripe_) {
+    open_stripe_ = std::make_unique<StripeBuffer>(context_);
+  }
+  return *open_stripe_;
+}
+
+void StripeBatch::append_blocks(std::uint64_t first_block, BlockData data, Overlay& changes) {
+  CHECK(data.checksums.size() <= get_free_page_count());
+  for (const MapEntry& entry : get_open_stripe().append_blocks(first_block, std::move(data))) {
+    changes.assign_entry(entry);
+  }
+  if (get_free_page_count() == 0) {
+    close_stripe();
+  }
+}
+
+PageReference StripeBatch::append_map_page(std::uint64_t first_key, Buffer page) {
+  const MapEntry entry =
+      get_open_stripe().append_blocks(0, BlockData::from_bytes(std::move(page))).front();
+  if (get_free_page_count() == 0) {
+    close_stripe();
+  }
+  return {first_key, entry.location, entry.checksum};
+}
+
+Future<> StripeBatch::wait_for_capacity() {
+  while (write_count_ > (context_.memory.has_spare_buffers() ? kMaxConcurrentWriteCount : 1)) {
+    co_await write_completed_.wait();
+  }
+}
+
+Future<> StripeBatch::wait_for_writes() {
+  while (write_count_ > 0) {
+    co_await write_completed_.wait();
+  }
+}
+
+void StripeBatch::close_stripe() {
+  if (open_stripe_) {
+    writes_.add_task(write_buffer(std::move(open_stripe_), origin_));
+  }
+}
+
+StripeDescriptor StripeBatch::record_write(const StripeBuffer& buffer, const StoredStripe& stored,
+                                           Ordinal origin) {
+  context_.stripes.add_pointer(buffer.get_ordinal(), stored.pointer);
+  return {buffer.get_ordinal(), stored,
+          contents_ == Contents::kMapPages ? 0 : buffer.get_page_count(),
+          std::min(origin, buffer.get_ordinal())};
+}
+
+Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal origin) {
+  std::vector<BlockData> pages = buffer->get_pieces();
+  if (contents_ != Contents::kMapPages) {
+    pages.push_back(encode_required_tail({.summary = buffer->get_summary()}));
+  }
+  StripeWriteOptions options;
+  if (contents_ != Contents::kGuestBlocks) {
+    options = {SpaceClass::kReserved, Traffic::kBackground};
+  }
+  ++write_count_;
+  const Result<StoredStripe> stored = co_await write_pages(context_, std::move(pages), options);
+  if (stored.is_ok()) {
+    written_stripes_.insert(std::ranges::upper_bound(written_stripes_, buffer->get_ordinal(), {},
+                                                     &StripeDescriptor::ordinal),
+                            record_write(*buffer, *stored, origin));
+  }
+  --write_count_;
+  write_completed_.notify_all();
+}
+
+Future<Result<StripeDescriptor>> StripeBatch::write_with_record(Bytes record) {
+  CO_RETURN_IF_ERROR(context_.failure);
+  const StripeTail contents{.summary = open_stripe_->get_summary(), .record = std::move(record)};
+  std::optional<BlockData> tail =
+      encode_tail(contents, kMaxStripePageCount - open_stripe_->get_page_count());
+  if (!tail) {
+    co_return make_error(ErrorCode::kNoSpace, "record_bytes={} exceeds the stripe",
+                         contents.record.size());
+  }
+  std::vector<BlockData> pages = open_stripe_->get_pieces();
+  pages.push_back(std::move(*tail));
+  Future<Result<StoredStripe>> write = attempt_write(context_, std::move(pages), {});
+  const Result<StoredStripe> stored =
+      co_await limit_duration(context_.loop, kRecordWriteTimeout, std::move(write));
+  if (!stored.is_ok()) {
+    record_failed_write(context_, stored.get_status());
+    co_return stored.get_status();
+  }
+  const std::unique_ptr<StripeBuffer> buffer = std::move(open_stripe_);
+  co_return record_write(*buffer, *stored, origin_);
+}
+
+Future<Result<std::vector<StoredStripe>>> write_record(VolumeContext& context, Bytes record,
+                                                       Traffic traffic) {
+  const std::size_t part_size = context.options.stripe_data_page_count * kRecordBytesPerPage;
+  const StripeWriteOptions options{SpaceClass::kReserved, traffic};
+  std::vector<StoredStripe> stripes;
+  for (std::span<const std::byte> remainder = record; !remainder.empty();) {
+    const std::span<const std::byte> part = remainder.first(std::min(part_size, remainder.size()));
+    remainder = remainder.subspan(part.size());
+    StripeTail tail{.record = Bytes(part.begin(), part.end())};
+    if (remainder.empty()) {
+      tail.record_parts = stripes;
+    } else {
+      COUNT_PROBE("stripe_volume.divided_record");
+    }
+    std::vector<BlockData> pages(1, encode_required_tail(tail));
+    const Result<StoredStripe> stored = co_await write_pages(context, std::move(pages), options);
+    CO_RETURN_IF_ERROR(stored);
+    stripes.push_back(*stored);
+  }
+  co_return std::move(stripes);
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,248 @@
+#include "backend/volume/stripe_volume.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "backend/volume/block_reader.h"
+#include "backend/volume/committer.h"
+#include "backend/volume/maintenance/maintenance_scheduler.h"
+#include "backend/volume/maintenance/stripe_deleter.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+constexpr std::uint64_t kVerifiedSliceBlockCount = 64;
+
+// Verifies `extents`, and replaces their CRC32C checksums.
+Future<Status> convert_checksums(EventLoop& loop, std::vector<Extent>& extents) {
+  std::uint64_t block_count = 0;
+  for (Extent& extent : extents) {
+    const BlockRange range = extent.range;
+    BlockData& data = extent.data;
+    if (range.first > kAllBlocks.count || range.count > kAllBlocks.count - range.first ||
+        (!extent.is_zero() && (data.bytes.get_size() != range.get_size_bytes() ||
+                               data.checksums.size() != range.count))) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the extent at block={} has count={} and size_bytes={}", range.first,
+                           range.count, data.bytes.get_size());
+    }
+    for (std::size_t index = 0; index < data.bytes.get_size() / kBlockSize; ++index) {
+      const auto block = data.bytes.get_bytes().subspan(index * kBlockSize, kBlockSize);
+      const std::uint32_t checksum = compute_block_checksum(block);
+      if (checksum != data.checksums[index] &&
+          !matches_block_checksum(block, data.checksums[index])) {
+        co_return make_error(ErrorCode::kCorruption, "block={} has checksum={:#x}, expected {:#x}",
+                             range.first + index, checksum, data.checksums[index]);
+      }
+      data.checksums[index] = checksum;
+      if (++block_count % kVerifiedSliceBlockCount == 0) {
+        co_await loop.yield_to_requests();
+      }
+    }
+  }
+  co_return Status{};
+}
+
+class OpenStripeVolume final : public StripeVolume {
+ public:
+  OpenStripeVolume(EventLoop& loop, StripeStore& store, RootRegister& root_register,
+                   VolumeOptions options, proto::Root root)
+      : context_(loop, store, root_register, std::move(options), std::move(root)) {}
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    return reader_.read_blocks(range);
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return reader_.find_written_ranges(range);
+  }
+
+  // Without snapshots, no entry needs its sequence.
+  Future<Status> stage_extents(Sequence /*sequence*/, std::vector<Extent> extents) override {
+    return fail_if_abandoned(stage_in_order(std::move(extents)));
+  }
+
+  Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
+                                             Sequence acknowledged_sequence) override {
+    return fail_if_abandoned(seal_and_commit(destaged_sequence, acknowledged_sequence));
+  }
+
+  CommitState get_commit_state() const override { return stripe::get_commit_state(context_.root); }
+
+  Status get_failure() const override { return context_.failure; }
+
+  Future<CommitState> wait_for_commit(RootVersion version) override {
+    while (get_root_version(context_.root) <= version && context_.failure.is_ok()) {
+      co_await context_.changed.wait();
+    }
+    co_return get_commit_state();
+  }
+
+  void record_anchor(RootVersion version) override {
+    // Another holder's anchor says nothing about this one's commits.
+    const RootVersion current = get_root_version(context_.root);
+    if (version.epoch == current.epoch && version <= current && version > context_.anchor) {
+      context_.anchor = version;
+      context_.changed.notify_all();
+    }
+  }
+
+  Future<Status> collect_before_release() override { return scheduler_.collect_before_release(); }
+
+  VolumeUsage get_usage() const override {
+    const StripeTable::Totals& totals = context_.stripes.get_totals();
+    VolumeUsage usage{totals.live_page_count * kBlockSize, totals.page_count * kBlockSize,
+                      totals.data_raw_bytes + totals.map_raw_bytes,
+                      context_.stripes.get_stripe_count()};
+    const auto add_stripe = [&usage](const StoredStripe& stripe) {
+      usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
+      usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);
+      ++usage.stripe_count;
+    };
+    for (const ReplayedRecord& record : context_.records) {
+      std::ranges::for_each(record.record_stripes, add_stripe);
+    }
+    if (!context_.checkpoints.empty()) {
+      std::ranges::for_each(context_.checkpoints.back().stripes, add_stripe);
+    }
+    return usage;
+  }
+
+  Future<Result<MapDigest>> compute_map_digest() override { return reader_.compute_map_digest(); }
+
+ private:
+  // A part of an abandoned call's extents may be staged, or its root may be committed later.
+  template <typename T>
+  Future<T> fail_if_abandoned(Future<T> operation) {
+    const absl::Cleanup detect_abandonment = [this, &operation] {
+      if (!operation.is_ready()) {
+        context_.record_failure(make_error(ErrorCode::kFailedPrecondition,
+                                           "volume_id={}: a write or a commit was abandoned",
+                                           context_.options.volume_id));
+      }
+    };
+    co_return co_await operation;
+  }
+
+  Future<Status> stage_in_order(std::vector<Extent> extents) {
+    const Semaphore::Permit permit = co_await staging_mutex_.acquire();
+    const Status status = co_await convert_checksums(context_.loop, extents);
+    CO_RETURN_IF_ERROR(status);
+    for (std::size_t index = 0; index < extents.size() && context_.failure.is_ok(); ++index) {
+      if (extents[index].is_zero()) {
+        stage_zeroes(extents[index].range);
+      } else {
+        co_await stage_blocks(std::move(extents[index]));
+      }
+      if ((index + 1) % kSliceLength == 0) {
+        co_await context_.loop.yield_to_requests();
+      }
+    }
+    context_.update_memory_usage();
+    co_return context_.failure;
+  }
+
+  void stage_zeroes(BlockRange range) {
+    const std::uint32_t first = narrow_to_32_bits(range.first);
+    const std::uint32_t end = narrow_to_32_bits(range.get_end());
+    const std::uint32_t boundary = narrow_to_32_bits(
+        std::clamp<std::uint64_t>(context_.options.parent_block_count, first, end));
+    context_.staged.assign_entry({first, boundary - first, Location::kZeroed});
+    context_.staged.assign_entry({boundary, end - boundary, Location::kUnwritten});
+  }
+
+  Future<> stage_blocks(Extent extent) {
+    for (std::uint64_t offset = 0; offset < extent.range.count;) {
+      while (context_.staging_credit.value_or(1) <= 0 && context_.failure.is_ok()) {
+        COUNT_PROBE("stripe_volume.delayed_staging");
+        co_await context_.changed.wait();
+      }
+      StripeBatch& batch = get_batch();
+      const std::uint64_t count =
+          std::min<std::uint64_t>(extent.range.count - offset, batch.get_free_page_count());
+      batch.append_blocks(extent.range.first + offset, extent.data.get_slice(offset, count),
+                          context_.staged);
+      offset += count;
+      context_.guest_block_count += count;
+      if (context_.staging_credit) {
+        *context_.staging_credit -= static_cast<std::int64_t>(count);
+      }
+      if (!batch.has_open_stripe()) {
+        co_await batch.wait_for_capacity();
+        co_await context_.loop.yield_to_requests();
+      }
+    }
+  }
+
+  StripeBatch& get_batch() {
+    if (!batch_) {
+      batch_ = std::make_unique<StripeBatch>(context_, StripeBatch::Contents::kGuestBlocks);
+    }
+    return *batch_;
+  }
+
+  Future<Result<CommitState>> seal_and_commit(Sequence destaged_sequence,
+                                              Sequence acknowledged_sequence) {
+    {
+      const Semaphore::Permit permit = co_await staging_mutex_.acquire();
+      CO_RETURN_IF_ERROR(context_.failure);
+      CHECK(!sealed_batch_, "a commit is already in progress");
+      if (to_integer(destaged_sequence) < context_.root.destaged_sequence()) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "destaged_sequence={} is below the root's {}", destaged_sequence,
+                             context_.root.destaged_sequence());
+      }
+      get_batch();
+      sealed_batch_ = std::move(batch_);
+      context_.sealed = std::exchange(context_.staged, {});
+    }
+    while (!context_.tree && context_.failure.is_ok()) {
+      co_await context_.changed.wait();
+    }
+    if (!context_.sealed.is_empty()) {
+      co_await scheduler_.wait_for_commit_capacity();
+    }
+    Result<CommitState> state = co_await commit_guest_blocks(
+        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence);
+    if (state.is_ok()) {
+      sealed_batch_.reset();
+      context_.sealed = {};
+      context_.update_memory_usage();
+    }
+    co_return std::move(state);
+  }
+
+  VolumeContext context_;
+  Semaphore staging_mutex_{1};
+  std::unique_ptr<StripeBatch> batch_;
+  std::unique_ptr<StripeBatch> sealed_batch_;
+  BlockReader reader_{context_};
+  MaintenanceScheduler scheduler_{context_};
+  Future<> deletions_ = delete_retired_stripes(context_);
+  Future<> anchored_checkpoints_ = publish_anchored_checkpoints(context_);
+};
+
+}  // namespace
+
+Future<Result<std::unique_ptr<StripeVolume>>> open_stripe_volume(EventLoop& loop,
+                                                                 StripeStore& store,
+                                                                 RootRegister& root_register,
+                                                                 VolumeOptions options) {
+  CHECK(options.memory != nullptr && options.stripe_data_page_count - 1 < kMaxDataPageCount);
+  Result<proto::Root> root =
+      co_await root_register.acquire_root(options.epoch, options.requirement);
+  CO_RETURN_IF_ERROR(root);
+  CO_RETURN_IF_ERROR(validate_root(*root));
+  if (root->is_tombstone() || VolumeId{root->volume_id()} != options.volume_id) {
+    co_return make_error(ErrorCode::kRefused,
+                         "volume_id={}: the root has volume_id={} and is_tombstone={}",
+                         options.volume_id, root->volume_id(), root->is_tombstone());
+  }
+  co_return std::make_unique<OpenStripeVolume>(loop, store, root_register, std::move(options),
+                                               std::move(*root));
+}
+
+}  // namespace twinblk::stripe

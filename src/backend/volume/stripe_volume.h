@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "backend/api/backend.h"
+#include "backend/api/root_register.h"
+#include "backend/api/stripe_store.h"
+#include "io/loop/event_loop.h"
+
+namespace twinblk::stripe {
+
+// The memory that the volumes of one thread share for maps, overlays and stripe buffers.
+class MapMemory;
+std::shared_ptr<MapMemory> create_map_memory(std::uint64_t budget_bytes);
+
+struct VolumeOptions {
+  VolumeId volume_id{};
+  Epoch epoch{};
+  RootRequirement requirement;
+  std::shared_ptr<MapMemory> memory;
+  // Simulations lower it, to reach collection and checkpoints with little data.
+  std::uint32_t stripe_data_page_count = 1024;
+  // Zeroes below this block index are stored, since they hide a parent's data. Other zeroes remove
+  // their blocks from the map, which then reports them as unwritten.
+  std::uint64_t parent_block_count = 0;
+  // The period over which a volume counts as idle, and the longest delay of a checkpoint.
+  Duration idle_interval = std::chrono::minutes(5);
+};
+
+// What a completed commit states.
+struct CommitState {
+  RootVersion version;
+  Sequence destaged_sequence{};
+  Sequence acknowledged_sequence{};
+};
+
+// A hash of every entry of a committed map: its address, location and checksum.
+struct MapDigest {
+  RootVersion version;
+  std::uint64_t value = 0;
+
+  bool operator==(const MapDigest&) const = default;
+};
+
+struct VolumeUsage {
+  // Of guest blocks. A block that was overwritten or discarded counts until the next checkpoint.
+  std::uint64_t live_bytes = 0;
+  std::uint64_t stored_bytes = 0;  // Of all pages of the live stripes.
+  std::uint64_t raw_bytes = 0;     // The same with parity and padding.
+  std::uint64_t stripe_count = 0;
+};
+
+// A lease holder's access to a volume on the stripe backend, used by one thread. It checkpoints
+// and collects garbage by itself. It outlives its Futures, and destruction at any moment is as safe
+// as a crash. After kFenced, or an abandoned stage_extents() or commit_extents(), it commits
+// nothing more.
+class StripeVolume {
+ public:
+  virtual ~StripeVolume() = default;
+
+  // Both reflect every completed stage_extents(). They wait while the map is being loaded. An
+  // unreadable block or map page is an error, never zeroes (B5). After a failed load they fail, and
+  // commits wait, until a later attempt succeeds.
+  virtual Future<Result<std::vector<Extent>>> read(BlockRange range) = 0;
+  virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) = 0;
+
+  // Adds sorted, disjoint extents to the commit that will end at `sequence`. Calls take effect in
+  // call order, and several may be outstanding. It completes when reads see the extents and the
+  // stripes in flight are within their limit. The checksums are XXH3 or CRC32C. After a wrong
+  // checksum (kCorruption) or range (kInvalidArgument), the call has staged nothing.
+  virtual Future<Status> stage_extents(Sequence sequence, std::vector<Extent> extents) = 0;
+  // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
+  // One call is outstanding at a time. Extents that are staged after the call belong to the next.
+  virtual Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
+                                                     Sequence acknowledged_sequence) = 0;
+
+  virtual CommitState get_commit_state() const = 0;
+  // Returns the error that has ended all commits, such as kFenced, or success.
+  virtual Status get_failure() const = 0;
+  // Completes when a commit above `version` has, including one of collection or a checkpoint, or
+  // when get_failure() is an error.
+  virtual Future<CommitState> wait_for_commit(RootVersion version) = 0;
+  // States that `version` is stored outside the storage nodes, which allows deletions (B7).
+  virtual void record_anchor(RootVersion version) = 0;
+
+  // Collects down to the allowance of an idle volume, and completes when the removed stripes are
+  // deleted and a root names an anchored checkpoint that covers every stripe so far. The caller
+  // keeps anchoring commits meanwhile. Abandoning it is harmless.
+  virtual Future<Status> collect_before_release() = 0;
+
+  virtual VolumeUsage get_usage() const = 0;
+
+  // For comparison with CheckReport::map_digest. It reads the whole map, and commits wait for it.
+  virtual Future<Result<MapDigest>> compute_map_digest() = 0;
+};
+
+// Completes once the root is acquired, with the errors of RootRegister::acquire_root(). The map
+// loads in the background. The references outlive the result.
+Future<Result<std::unique_ptr<StripeVolume>>> open_stripe_volume(EventLoop& loop,
+                                                                 StripeStore& store,
+                                                                 RootRegister& root_register,
+                                                                 VolumeOptions options);
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,115 @@
+#include "backend/volume/volume_context.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinblk::stripe {
+
+VolumeContext::VolumeContext(EventLoop& event_loop, StripeStore& stripe_store,
+                             RootRegister& volume_register, VolumeOptions volume_options,
+                             proto::Root acquired_root)
+    : loop(event_loop),
+      store(stripe_store),
+      root_register(volume_register),
+      options(std::move(volume_options)),
+      memory(options.memory, changed),
+      root(std::move(acquired_root)),
+      stripes(options.stripe_data_page_count),
+      next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {
+  root_register.set_commit_check([this] { return verify_recent_stripes(); });
+}
+
+VolumeContext::~VolumeContext() { root_register.set_commit_check(nullptr); }
+
+Future<Status> VolumeContext::verify_recent_stripes() {
+  const std::map<std::uint64_t, StripePointer> pointers = recent_stripes;
+  for (const auto& [counter, pointer] : pointers) {
+    std::vector<PageRun> runs(1);
+    runs[0].first_page = pointer.page_count - 1;
+    runs[0].checksums.push_back(pointer.last_page_checksum);
+    const Result<std::vector<Buffer>> page =
+        co_await store.read_pages(pointer, std::move(runs), Traffic::kGuestRead);
+    if (!page.is_ok() && recent_stripes.contains(counter)) {
+      co_return make_error(ErrorCode::kFenced, "volume_id={}: uncommitted stripe_id={} is gone: {}",
+                           options.volume_id, pointer.id, page.get_status());
+    }
+  }
+  co_return Status{};
+}
+
+void VolumeContext::record_failure(Status status) {
+  if (failure.is_ok()) {
+    failure = std::move(status);
+    changed.notify_all();
+  }
+}
+
+Future<Status> VolumeContext::publish_root(proto::Root next_root) {
+  CO_RETURN_IF_ERROR(failure);
+  next_root.set_next_stripe_ordinal(next_ordinal);
+  const std::uint64_t first_open_counter =
+      open_batch_counters.empty() ? next_counter : *open_batch_counters.begin();
+  Result<proto::Root> result = co_await root_register.commit_root(std::move(next_root));
+  if (!result.is_ok()) {
+    record_failure(result.get_status());
+    co_return failure;
+  }
+  root = std::move(*result);
+  recent_stripes.erase(recent_stripes.begin(), recent_stripes.lower_bound(first_open_counter));
+  changed.notify_all();
+  co_return Status{};
+}
+
+void VolumeContext::retire_stripes(const std::vector<Ordinal>& live_ordinals,
+                                   const std::vector<StoredStripe>& record_stripes) {
+  RetiredStripes entry{get_root_version(root), ++read_generation};
+  for (const Ordinal ordinal : live_ordinals) {
+    entry.stripes.push_back(stripes.remove_stripe(ordinal));
+  }
+  for (const StoredStripe& stripe : record_stripes) {
+    entry.stripes.push_back({.stored = stripe});
+  }
+  if (!entry.stripes.empty()) {
+    retired.push_back(std::move(entry));
+  }
+  changed.notify_all();
+}
+
+void VolumeContext::add_record(const LoadedCommitRecord& loaded) {
+  const CommitRecord& record = loaded.record;
+  ReplayedRecord replayed{record.number, record.zero_entries.size(), 0, loaded.record_stripes};
+  for (const auto& [descriptor, applied_pages] : record.added_stripes) {
+    stripes.add_stripe(descriptor, applied_pages, record.number);
+    replayed.entry_count += descriptor.data_page_count;
+  }
+  for (const MapEntry& entry : record.zero_entries) {
+    replayed.zeroed_block_count += entry.block_count;
+  }
+  records.push_back(std::move(replayed));
+  retire_stripes(record.removed_stripes, {});
+}
+
+void VolumeContext::update_memory_usage() {
+  memory.set_index_usage(committed.get_memory_bytes(),
+                         staged.get_memory_bytes() + sealed.get_memory_bytes() +
+                             frozen.get_memory_bytes() + stripes.get_memory_bytes() +
+                             (tree ? tree->get_memory_bytes() : 0));
+}
+
+std::uint64_t VolumeContext::count_replayed_entries() const {
+  std::uint64_t count = 0;
+  for (const ReplayedRecord& record : records) {
+    count += record.entry_count;
+  }
+  return count;
+}
+
+std::size_t VolumeContext::count_undersized_stripes() const {
+  std::size_t count = stripes.get_undersized_ordinals().size();
+  for (const ReplayedRecord& record : records) {
+    count += record.record_stripes.empty() ? 0 : 1;
+  }
+  return count;
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "backend/volume/map/map_memory.h"
+#include "backend/volume/map/map_tree.h"
+#include "backend/volume/map/stripe_table.h"
+#include "backend/volume/stripe_volume.h"
+#include "base/synchronization.h"
+
+namespace twinblk::stripe {
+
+class StripeBuffer;
+
+// What the next holder would replay for one commit record.
+struct ReplayedRecord {
+  std::uint64_t number = 0;
+  std::uint64_t entry_count = 0;  // Data pages and zero ranges.
+  std::uint64_t zeroed_block_count = 0;
+  std::vector<StoredStripe> record_stripes;  // They hold no data.
+};
+
+// Stripes that the root with `version` no longer needs.
+struct RetiredStripes {
+  RootVersion version;
+  std::uint64_t min_read_generation = 0;  // Earlier reads may use them.
+  std::vector<StripeDescriptor> stripes;
+};
+
+struct CommittedCheckpoint {
+  RootVersion version;
+  StripePointer pointer;
+  std::vector<StoredStripe> stripes;      // Including the one at `pointer`.
+  std::uint64_t min_read_generation = 0;  // Earlier reads may use stripes that it excludes.
+};
+
+// The state that the parts of one open volume share.
+//
+// A block's entry is in the first of these layers that has one: staged, sealed, committed, frozen,
+// tree->deferred and the tree's leaves. One task alternates between checkpoints and collection, so
+// `tree` is constant, and `frozen` empty, during a round of collection.
+struct VolumeContext {
+  VolumeContext(EventLoop& event_loop, StripeStore& stripe_store, RootRegister& volume_register,
+                VolumeOptions volume_options, proto::Root acquired_root);
+
+  VolumeContext(const VolumeContext&) = delete;
+  VolumeContext& operator=(const VolumeContext&) = delete;
+  ~VolumeContext();
+
+  // Fails with kFenced if a stripe that a commit may add is gone. A new lease then writes it again.
+  Future<Status> verify_recent_stripes();
+  // Ends all commits and deletions.
+  void record_failure(Status status);
+  // Commits `next_root`, a modified copy of `root`. The caller holds commit_mutex.
+  Future<Status> publish_root(proto::Root next_root);
+  // Schedules the deletion of stripes that `root` does not need, and that new reads do not use.
+  void retire_stripes(const std::vector<Ordinal>& live_ordinals,
+                      const std::vector<StoredStripe>& record_stripes);
+  // Accounts for a record that `root` leads to. It has been applied to `committed`.
+  void add_record(const LoadedCommitRecord& loaded);
+  void update_memory_usage();
+
+  std::uint64_t get_record_number() const { return checkpoint_record_number + records.size(); }
+  std::uint64_t count_replayed_entries() const;
+  std::size_t count_undersized_stripes() const;
+
+  EventLoop& loop;
+  StripeStore& store;
+  RootRegister& root_register;
+  const VolumeOptions options;
+
+  Condition changed;  // Notified after each change that a wait depends on.
+  MapMemory::Account memory;
+  Status failure;
+  Semaphore commit_mutex{1};
+  proto::Root root;
+  RootVersion anchor;
+
+  Overlay staged;
+  Overlay sealed;  // The guest's commit in progress.
+  Overlay committed;
+  Overlay frozen;                       // The checkpoint in progress merges it.
+  std::shared_ptr<const MapTree> tree;  // Null until the map is loaded.
+  Status load_status;                   // Of the last attempt.
+  StripeTable stripes;
+  absl::flat_hash_map<Ordinal, const StripeBuffer*> unwritten_stripes;
+
+  std::uint64_t next_counter = 0;
+  std::uint64_t next_ordinal;
+  // For each uncommitted batch, a counter that none of its stripes is below.
+  std::multiset<std::uint64_t> open_batch_counters;
+  // By counter: the stored stripes that no root may name yet, and some that one does.
+  std::map<std::uint64_t, StripePointer> recent_stripes;
+  // Stripes of earlier writers or of failed attempts may exist that no watermark covers.
+  bool has_uncovered_stripes = true;
+
+  std::uint64_t checkpoint_record_number = 0;
+  std::deque<ReplayedRecord> records;
+  std::deque<CommittedCheckpoint> checkpoints;  // From the anchored one on.
+  std::deque<RetiredStripes> retired;
+  std::uint64_t read_generation = 0;
+  std::map<std::uint64_t, std::uint32_t> read_counts;  // Of reads in progress, by generation.
+
+  std::uint64_t guest_block_count = 0;  // Written since the volume was opened.
+  // While collection is behind, the blocks that may be staged before it frees more.
+  std::optional<std::int64_t> staging_credit;
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,39 @@
+#include "host/device/read_timeout_device.h"
+
+#include "base/probe.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kReadTimeout = std::chrono::milliseconds(100);
+constexpr Duration kBypassDuration = std::chrono::seconds(1);
+
+}  // namespace
+
+Future<Result<Buffer>> ReadTimeoutDevice::read(std::uint64_t offset, std::uint64_t size_bytes) {
+  Future<Result<Buffer>> result = read_within_limit(offset, size_bytes);
+  return result.is_ready() ? std::move(result) : wait_for_read(std::move(result));
+}
+
+Future<Result<Buffer>> ReadTimeoutDevice::read_within_limit(std::uint64_t offset,
+                                                            std::uint64_t size_bytes) {
+  Semaphore::Permit permit;
+  if (!is_bypassed()) {
+    permit = co_await in_flight_bytes_.acquire(size_bytes);
+  }
+  if (is_bypassed()) {
+    co_return Status(ErrorCode::kTimeout, "the cache device is slow");
+  }
+  co_return co_await device_.read(offset, size_bytes);
+}
+
+Future<Result<Buffer>> ReadTimeoutDevice::wait_for_read(Future<Result<Buffer>> read) {
+  Result<Buffer> result = co_await limit_duration(loop_, kReadTimeout, std::move(read));
+  if (result.get_status().get_code() == ErrorCode::kTimeout) {
+    COUNT_PROBE("host.slow_cache_device_bypassed");
+    bypass_end_time_ = loop_.get_time() + kBypassDuration;
+  }
+  co_return result;
+}
+
+}  // namespace twinblk

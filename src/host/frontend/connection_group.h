@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/future.h"
+#include "base/synchronization.h"
+#include "host/frontend/block_volume.h"
+#include "io/file_descriptor.h"
+
+namespace twinblk {
+
+// Keeps I11 among the NBD and vhost-user connections of one export: once a peer has closed its
+// sending side, each of its modifications finishes or is dropped before a request of another
+// connection that overlaps it begins.
+class ConnectionGroup {
+ public:
+  // Destruction removes it from the group.
+  class Connection : public internal::ListHook {
+   public:
+    // Returns true once the peer has closed its sending side, even if requests are still unread.
+    virtual bool poll_hangup() = 0;
+    // Called after that, before another connection's request for `range`. It drops at least the
+    // unadmitted modifications that overlap `range`, including those that it reads later. It
+    // returns true while an admitted one remains, and then calls notify_progress() when that ends.
+    // It removes no connection from the group.
+    virtual bool abandon_modifications(ByteRange range) = 0;
+
+   protected:
+    ~Connection() = default;
+  };
+
+  // `socket` is the connection's descriptor, or -1.
+  void add_connection(Connection& connection, int socket);
+  void add_closed_connection(Connection& connection);
+
+  // Call it after the request has been received. `range` is empty if it accesses no data. After
+  // false, call it again after wait_for_progress(). A sole connection makes no system call.
+  bool may_start_request(const Connection& requester, ByteRange range) {
+    return may_access_range(range, &requester);
+  }
+  // `requester` is null for a request that no connection of this export has sent.
+  bool may_access_range(ByteRange range, const Connection* requester);
+  bool has_started_request() const { return has_started_request_; }
+
+  Future<> wait_for_progress() { return progress_.wait(); }
+  void notify_progress() { progress_.notify_all(); }
+
+ private:
+  void detect_hangups();
+
+  internal::IntrusiveList<Connection> open_connections_;
+  internal::IntrusiveList<Connection> closed_connections_;
+  // Reports only hangups, so that a request need not poll each connection.
+  FileDescriptor epoll_;
+  bool has_unwatched_connection_ = false;
+  bool has_started_request_ = false;
+  Condition progress_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,104 @@
+#include "host/frontend/vhost_user/ring/inflight_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace twinblk::vhost_user {
+namespace {
+
+constexpr std::uint16_t kFormatVersion = 1;
+
+// In the header.
+constexpr std::size_t kVersionOffset = 8;
+constexpr std::size_t kEntryCountOffset = 10;
+constexpr std::size_t kLastBatchHeadOffset = 12;
+constexpr std::size_t kUsedIndexOffset = 14;
+// In an entry.
+constexpr std::size_t kIsInflightOffset = 0;
+constexpr std::size_t kNextOffset = 6;
+constexpr std::size_t kCounterOffset = 8;
+
+}  // namespace
+
+InflightTracker::InflightTracker(std::shared_ptr<SharedMapping> region, std::uint32_t queue_index)
+    : region_(std::move(region)) {
+  if (region_ && queue_index < region_->get_bytes().size() / kQueueBytes) {
+    data_ = region_->get_bytes().data() + queue_index * kQueueBytes;
+  }
+}
+
+bool InflightTracker::is_initialized() const {
+  return data_ != nullptr && load_shared<std::uint16_t>(data_ + kVersionOffset) != 0;
+}
+
+Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t ring_size,
+                                                                  std::uint16_t used_index) {
+  std::vector<std::uint16_t> heads;
+  if (data_ == nullptr) {
+    return heads;
+  }
+  const auto version = load_shared<std::uint16_t>(data_ + kVersionOffset);
+  if (version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "the inflight region has version={}, expected {}",
+                      version, kFormatVersion);
+  }
+  if (version == kFormatVersion) {
+    const auto batch_size = static_cast<std::uint16_t>(
+        used_index - load_shared<std::uint16_t>(data_ + kUsedIndexOffset));
+    auto head = load_shared<std::uint16_t>(data_ + kLastBatchHeadOffset);
+    for (std::size_t count = 0; count < std::min(batch_size, ring_size) && head < ring_size;
+         ++count) {
+      COUNT_PROBE("vhost_user.last_batch_repaired");
+      store_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset, 0);
+      head = load_shared<std::uint16_t>(get_entry(head) + kNextOffset);
+    }
+  }
+  store_shared(data_ + kUsedIndexOffset, used_index);
+  store_shared<std::uint16_t>(data_ + kEntryCountOffset, kMaxRingSize);
+  store_shared(data_ + kVersionOffset, kFormatVersion);
+
+  std::vector<std::pair<std::uint64_t, std::uint16_t>> entries;
+  for (std::uint16_t head = 0; head < ring_size; ++head) {
+    if (load_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset) != 0) {
+      entries.emplace_back(load_shared<std::uint64_t>(get_entry(head) + kCounterOffset), head);
+    }
+  }
+  std::ranges::sort(entries);
+  for (const auto& [counter, head] : entries) {
+    heads.push_back(head);
+    next_counter_ = counter + 1;
+  }
+  return heads;
+}
+
+void InflightTracker::record_fetch(std::uint16_t head) {
+  if (data_ != nullptr) {
+    store_shared(get_entry(head) + kCounterOffset, next_counter_++);
+    store_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset, 1);
+  }
+}
+
+void InflightTracker::start_batch(std::span<const std::uint16_t> heads) {
+  if (data_ == nullptr) {
+    return;
+  }
+  for (const std::uint16_t head : heads) {
+    store_shared(get_entry(head) + kNextOffset,
+                 load_shared<std::uint16_t>(data_ + kLastBatchHeadOffset));
+    store_shared(data_ + kLastBatchHeadOffset, head);
+  }
+}
+
+void InflightTracker::finish_batch(std::span<const std::uint16_t> heads, std::uint16_t used_index) {
+  if (data_ == nullptr) {
+    return;
+  }
+  for (const std::uint16_t head : heads) {
+    store_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset, 0);
+  }
+  store_shared(data_ + kUsedIndexOffset, used_index);
+}
+
+}  // namespace twinblk::vhost_user

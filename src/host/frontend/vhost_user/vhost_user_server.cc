@@ -1,0 +1,95 @@
+#include "host/frontend/vhost_user/vhost_user_server.h"
+
+#include "host/frontend/export_socket.h"
+#include "host/frontend/vhost_user/holder/holder_supervisor.h"
+#include "host/frontend/vhost_user/session.h"
+
+namespace twinblk::vhost_user {
+namespace {
+
+// A migration within one host needs two.
+constexpr std::size_t kMaxConnectionCount = 8;
+
+class Server final : public Export {
+ public:
+  Server(UringEventLoop& loop, const std::filesystem::path& socket_path, std::string volume_name,
+         BlockVolume& volume, std::shared_ptr<ConnectionGroup> group)
+      : shared_{.loop = loop,
+                .volume = volume,
+                .volume_name = std::move(volume_name),
+                .socket_path = std::filesystem::absolute(socket_path),
+                .group = std::move(group),
+                .arbiter{loop, socket_path}} {
+    volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
+  }
+  ~Server() override {
+    if (shared_.has_ended) {
+      shared_.arbiter.remove_record();
+    }
+  }
+
+  std::string describe_guest_problem() const override {
+    std::string problem = shared_.arbiter.describe_problem();
+    if (const Status holder = get_holder_status();
+        problem.empty() && connection_count_ > 0 && !holder.is_ok()) {
+      problem =
+          fmt::format("a restart of the host would disconnect the vhost-user guest: {}", holder);
+    }
+    return problem;
+  }
+  void notify_end() override { shared_.has_ended = true; }
+
+  Status start_listening(const std::filesystem::path& socket_path,
+                         std::optional<gid_t> socket_group) {
+    auto listener = listen_on_export_socket(
+        shared_.loop, socket_path, socket_group, [this](std::unique_ptr<Socket> socket) {
+          connections_.add_task(serve_connection(std::move(socket)));
+        });
+    RETURN_IF_ERROR(listener);
+    listener_ = *std::move(listener);
+    return {};
+  }
+
+ private:
+  Future<> serve_connection(std::unique_ptr<Socket> socket) {
+    if (connection_count_ == kMaxConnectionCount) {
+      shared_.log_error("refusing a connection",
+                        make_error(ErrorCode::kUnavailable, "connection_count={} is the limit",
+                                   connection_count_));
+      co_return;
+    }
+    ++connection_count_;
+    Future<Status> session = serve_session(shared_, std::move(socket));
+    const Status status = co_await session;
+    --connection_count_;
+    if (status.get_code() != ErrorCode::kUnavailable) {
+      shared_.log_error("closing a connection", status);
+    }
+  }
+
+  ExportState shared_;
+  std::size_t connection_count_ = 0;
+  TaskSet connections_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+}  // namespace twinblk::vhost_user
+
+namespace twinblk {
+
+Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
+                                                         const std::filesystem::path& socket_path,
+                                                         std::string volume_name,
+                                                         BlockVolume& volume,
+                                                         std::shared_ptr<ConnectionGroup> group,
+                                                         std::optional<gid_t> socket_group) {
+  RETURN_IF_ERROR(vhost_user::start_unmapping_thread());
+  install_mapped_copy_handler();
+  auto server = std::make_unique<vhost_user::Server>(loop, socket_path, std::move(volume_name),
+                                                     volume, std::move(group));
+  RETURN_IF_ERROR(server->start_listening(socket_path, socket_group));
+  return server;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,154 @@
+#include "host/log/segment_io.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "host/log/format/batch_header.h"
+#include "io/loop/sliced_checksums.h"
+
+namespace twinblk::log_internal {
+namespace {
+
+// For a record up to this size, reading all of it costs less than a second read of its header.
+constexpr std::uint64_t kMaxWholeReadBlocks = 4;
+constexpr std::uint64_t kScanChunkPages = 256;
+constexpr std::uint64_t kMaxUnreadablePages = 16;
+constexpr int kPageReadAttemptCount = 3;
+
+Future<Result<Buffer>> read_pages(Device& device, std::uint64_t page, std::uint64_t page_count) {
+  return device.read(page * kBlockSize, page_count * kBlockSize);
+}
+
+// Returns the block checksums of `slot`, or nothing if its batch header does not provide them.
+BlockChecksums extract_checksums(const Result<Buffer>& header_page, const SegmentIdentity& segment,
+                                 const RecordSlot& slot) {
+  if (!header_page.is_ok()) {
+    return {};
+  }
+  const Result<BatchHeader> header =
+      decode_batch_header(header_page->get_bytes(), segment, slot.page - slot.header_distance);
+  const std::size_t offset = slot.header_distance - 1U;
+  if (!header.is_ok() || offset + slot.block_count > header->page_checksums.size()) {
+    return {};
+  }
+  const auto checksums = std::span(header->page_checksums).subspan(offset, slot.block_count);
+  if (compute_digest(checksums) != slot.digest) {
+    return {};
+  }
+  return {checksums.begin(), checksums.end()};
+}
+
+// Reads a chunk one page at a time, with zeroes in place of each unreadable page.
+Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
+                                     std::uint64_t page_count,
+                                     std::set<std::uint64_t>& unreadable_pages) {
+  BufferList pages;
+  for (std::uint64_t page = first_page; page < first_page + page_count; ++page) {
+    Result<Buffer> bytes = co_await read_pages(device, page, 1);
+    for (int attempt = 1; attempt < kPageReadAttemptCount && !bytes.is_ok(); ++attempt) {
+      bytes = co_await read_pages(device, page, 1);
+    }
+    if (bytes.is_ok()) {
+      pages.push_back(*bytes);
+    } else if (unreadable_pages.size() < kMaxUnreadablePages) {
+      unreadable_pages.insert(page);
+      COUNT_PROBE("log.unreadable_page_skipped");
+      append_zeroes(pages, kBlockSize);
+    } else {
+      co_return bytes;
+    }
+  }
+  co_return concatenate_buffers(pages);
+}
+
+}  // namespace
+
+Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer bytes,
+                                                         RecordSlot slot) {
+  if (bytes.get_size() > kSliceBlockCount * kBlockSize) {
+    BlockData data = co_await compute_checksums_in_slices(loop, bytes);
+    if (compute_digest(data.checksums) == slot.digest) {
+      co_return std::move(data);
+    }
+  }
+  co_return verify_digest(bytes, slot);
+}
+
+Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
+                                           RecordSlot slot, BlockRange range) {
+  if (slot.type == EntryType::kLost) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "the data was unreadable when it was relocated or replayed");
+  }
+  const std::uint64_t offset = range.first - slot.first_block;
+  if (range.count < slot.block_count && slot.block_count > kMaxWholeReadBlocks &&
+      slot.header_distance > 0) {
+    Future<Result<Buffer>> header_read = read_pages(device, slot.page - slot.header_distance, 1);
+    const Result<Buffer> bytes = co_await read_pages(device, slot.page + offset, range.count);
+    const Result<Buffer> header_page = co_await header_read;
+    CO_RETURN_IF_ERROR(bytes);
+    const BlockChecksums checksums = extract_checksums(header_page, segment, slot);
+    if (!checksums.empty()) {
+      const RecordSlot part{.digest =
+                                compute_digest(std::span(checksums).subspan(offset, range.count))};
+      std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, part);
+      if (!data) {
+        co_return make_error(ErrorCode::kCorruption, "a block from page={} on fails its checksum",
+                             slot.page + offset);
+      }
+      co_return *std::move(data);
+    }
+    COUNT_PROBE("log.read_without_batch_header");
+  }
+  const Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
+  CO_RETURN_IF_ERROR(bytes);
+  const std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, slot);
+  if (!data) {
+    co_return make_error(ErrorCode::kCorruption, "page={} does not have digest={:#010x}", slot.page,
+                         slot.digest);
+  }
+  co_return data->get_slice(offset, range.count);
+}
+
+Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment) {
+  const Result<Buffer> last_page = co_await read_pages(device, segment.end_page - 1, 1);
+  CO_RETURN_IF_ERROR(last_page);
+  const std::uint64_t page_count =
+      peek_frame_page_count(last_page->get_bytes(), FrameType::kSummary);
+  BufferList pages;
+  pages.push_back(*last_page);
+  if (page_count > 1 && page_count < segment.end_page - segment.first_page) {
+    const Result<Buffer> other_pages =
+        co_await read_pages(device, segment.end_page - page_count, page_count - 1);
+    CO_RETURN_IF_ERROR(other_pages);
+    pages.push_back(*other_pages);
+  }
+  const Buffer frame = concatenate_buffers(pages);
+  co_return decode_summary(frame.get_bytes(), segment);
+}
+
+Future<Status> write_summary(Device& device, const SegmentIdentity& segment, BufferList pages) {
+  const std::uint64_t offset = segment.end_page * kBlockSize - get_total_size(pages);
+  return device.write(offset, std::move(pages), Durability::kSynced);
+}
+
+Future<Result<SegmentFindings>> scan_segment(Device& device, SegmentIdentity segment) {
+  std::vector<Future<Result<Buffer>>> reads;
+  for (std::uint64_t page = segment.first_page; page < segment.end_page; page += kScanChunkPages) {
+    reads.push_back(read_pages(device, page, std::min(kScanChunkPages, segment.end_page - page)));
+  }
+  SegmentImage image{segment};
+  for (Future<Result<Buffer>>& read : reads) {
+    Result<Buffer> chunk = co_await read;
+    if (!chunk.is_ok()) {
+      const std::uint64_t page = segment.first_page + image.chunks.size() * kScanChunkPages;
+      const std::uint64_t page_count = std::min(kScanChunkPages, segment.end_page - page);
+      chunk = co_await salvage_pages(device, page, page_count, image.unreadable_pages);
+      CO_RETURN_IF_ERROR(chunk);
+    }
+    image.chunks.push_back(*chunk);
+  }
+  co_return classify_segment(image);
+}
+
+}  // namespace twinblk::log_internal

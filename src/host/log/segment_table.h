@@ -1,0 +1,127 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/synchronization.h"
+#include "host/log/format/log_format.h"
+
+namespace twinblk::log_internal {
+
+// With fewer prepared segments, a stream may soon wait for the next: one is the reserve, and each
+// stream may need another.
+inline constexpr std::size_t kMinIdlePreparedCount = 3;
+
+enum class SegmentState : std::uint8_t {
+  kFree,
+  kPreparing,  // Has a new generation, which the checkpoint being written lists.
+  kReady,      // Empty, and listed in both checkpoint copies.
+  kOpen,
+  kClosing,  // Takes no more batches; writes or the summary are in flight.
+  kSealed,
+};
+
+struct Segment {
+  std::uint64_t generation = 0;
+  std::uint64_t live_cost_pages = 0;
+  TimePoint seal_time;
+  // Of every sector, including the writes in flight. Empty while the contents are unknown.
+  std::vector<Fingerprint> fingerprints;
+  Fingerprint first_fingerprint = kNoFingerprint;  // See SegmentIdentity.
+  std::uint64_t listing_number = 0;  // Of the last checkpoint that listed it, in this process.
+  std::uint32_t pin_count = 0;
+  std::uint32_t hung_read_count = 0;
+  SegmentState state = SegmentState::kFree;
+};
+
+// The allocation state of the segments. It performs no I/O. A freed segment keeps its contents
+// until a later checkpoint, which holds the trim points that freed it, has replaced its generation.
+class SegmentTable {
+ public:
+  // The segments that `checkpoint` lists start in state kClosing.
+  explicit SegmentTable(const Checkpoint& checkpoint);
+
+  const Segment& get_segment(std::uint32_t index) const { return segments_[index]; }
+  SegmentIdentity get_identity(std::uint32_t index) const;
+  // From the start of `page` to the end of its segment, which is open or closing.
+  std::span<Fingerprint> get_fingerprints(std::uint64_t page);
+
+  // Allocation is confined to the indexes below the limit. The limit follows a lower target only as
+  // far as an available segment remains below it, because compaction needs one.
+  void set_target_limit(std::uint32_t segment_count);
+  // While held, the limit does not fall.
+  void hold_limit(bool is_held);
+  std::uint32_t get_limit() const { return limit_; }
+  bool is_limit_above_target() const { return limit_ > target_limit_; }
+  // One past the highest index that the log occupies, that a checkpoint lists, or that it may still
+  // allocate above the target.
+  std::uint32_t get_used_end() const;
+  // One past the highest index that is not free.
+  std::uint32_t find_allocated_end() const;
+
+  // Free, preparing and ready segments below the limit.
+  std::uint64_t get_available_count() const { return free_.size() + prepared_.size(); }
+  std::size_t get_prepared_count() const { return prepared_.size(); }
+  // Opens the oldest ready segment if `reserve_count` ready segments remain.
+  std::optional<std::uint32_t> open_segment(std::uint32_t reserve_count);
+  void close_segment(std::uint32_t index) { segments_[index].state = SegmentState::kClosing; }
+  void seal_segment(std::uint32_t index, TimePoint time);
+
+  void add_live_record(const RecordSlot& slot);
+  void remove_live_record(const RecordSlot& slot);
+  // A pinned segment is not freed.
+  void pin_segment(std::uint32_t index) { ++segments_[index].pin_count; }
+  void unpin_segment(std::uint32_t index);
+
+  // A segment with a hung read is freed as usual, but is not available. Add one only while pinned.
+  void add_hung_read(std::uint32_t index) { ++segments_[index].hung_read_count; }
+  void remove_hung_read(std::uint32_t index);
+  // The last resort of a full log (I12). Returns false if no such segment is free.
+  bool release_hung_segment();
+
+  // A free segment is prepared only once its contents are known. Returns the next one that needs
+  // stamping, if no checkpoint lists it. One segment is stamped at a time.
+  std::optional<std::uint32_t> begin_stamping();
+  void finish_stamping(Fingerprint fingerprint);
+
+  bool needs_checkpoint() const;
+  // Prepares free segments and fills the segment fields of `checkpoint`.
+  void begin_checkpoint(Checkpoint& checkpoint);
+  void finish_checkpoint();
+
+  // Signals the events that can unblock the streams, the checkpoint writer and the relocator.
+  Future<> wait_for_change() { return changed_.wait(); }
+  void notify_change() { changed_.notify_all(); }
+
+ private:
+  void free_if_unused(std::uint32_t index);
+  void offer_segment(std::uint32_t index);
+  void lower_limit();
+  // The lowest of the free segments that are used next whose contents are known, or are not.
+  std::optional<std::uint32_t> find_next_segment(bool has_known_contents) const;
+  bool is_listed(std::uint32_t index) const {
+    return segments_[index].listing_number >= durable_listing_number_;
+  }
+
+  Geometry geometry_;
+  std::uint64_t format_id_;
+  std::uint64_t last_generation_;
+  std::vector<Segment> segments_;
+  absl::btree_set<std::uint32_t> free_;
+  std::deque<std::uint32_t> prepared_;  // Ready, then preparing, in generation order.
+  std::uint32_t limit_ = 0;
+  std::uint32_t target_limit_ = 0;
+  bool is_limit_held_ = false;
+  bool has_opened_segment_ = false;
+  std::uint32_t listed_end_ = 0;  // Covers both checkpoint copies and the one being written.
+  std::uint32_t next_listed_end_ = 0;
+  std::uint64_t durable_listing_number_ = 1;
+  std::uint32_t stamping_end_ = 0;  // One past the index that is being stamped, or zero.
+  Condition changed_;
+};
+
+}  // namespace twinblk::log_internal

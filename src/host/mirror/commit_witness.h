@@ -1,0 +1,44 @@
+#pragma once
+
+// I9. A fragment's witness is a third host that stores how far the fragment is committed, so that a
+// rollback of both copies is detected. Neither a write nor a recovery depends on its answer.
+
+#include <string>
+
+#include "base/synchronization.h"
+#include "base/task_set.h"
+#include "host/mirror/copy_client.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+
+// Sends a fragment's committed sequence to its witness, if it has one: at once for a few commits in
+// a row, and otherwise coalesced.
+class WitnessSender {
+ public:
+  WitnessSender(const CopyClient& client, const proto::Fragment& fragment);
+
+  void record_commit(Sequence sequence) {
+    committed_sequence_ = sequence;
+    changed_.notify_all();
+  }
+
+ private:
+  Future<> send_commits();
+  Future<> send_commit(Sequence sequence);
+
+  const CopyClient& client_;
+  Epoch epoch_;
+  std::string host_;
+  Sequence committed_sequence_{};
+  Sequence sent_sequence_{};
+  Condition changed_;
+  TaskSet tasks_;
+};
+
+// Returns the last record of `open` that its witness knows to be committed, and stores that as a
+// commit mark on this host. Returns zero if the witness is silent for a short time, or if an
+// operator has accepted the risk of a rollback.
+Future<Sequence> query_witness(const CopyClient& client, const proto::Fragment& open);
+
+}  // namespace twinblk

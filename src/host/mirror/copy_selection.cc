@@ -1,0 +1,149 @@
+#include "host/mirror/copy_selection.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kProbeGracePeriod = std::chrono::milliseconds(20);
+// Volumes that choose at the same moment see the same loads; this spreads them.
+constexpr std::uint64_t kLoadJitterIops = 1000;
+// Above this many candidates, a volume compares the loads of only a random sample. Otherwise the
+// volumes of a lost host all copy to the same few (journal/bugs/remirror-targets-collide.md).
+constexpr std::size_t kMaxFullComparisonCount = 8;
+constexpr std::size_t kSampleSize = 3;
+
+struct Candidate {
+  std::tuple<bool, bool, bool, bool, bool> penalties;  // The most important one is first.
+  std::uint64_t random_key = 0;
+  std::size_t sample_index = 0;  // Loads are compared only within a sample.
+  std::uint64_t load_iops = 0;
+  std::string host;
+};
+
+void assign_samples(std::vector<Candidate>& candidates) {
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tie(candidate.penalties, candidate.random_key);
+  });
+  std::size_t rank = 0;  // Among the candidates with equal penalties.
+  for (std::size_t index = 1; index < candidates.size(); ++index) {
+    rank = candidates[index].penalties == candidates[index - 1].penalties ? rank + 1 : 0;
+    candidates[index].sample_index = rank / kSampleSize;
+  }
+}
+
+std::vector<std::string> rank_hosts(const CopyClient& client, const CopySelection& selection,
+                                    const CopyReports& reports) {
+  std::vector<Candidate> candidates;
+  for (const auto& [host, report] : reports) {
+    const bool is_stopping_mirror = report.body.is_stopping() && host != client.get_local_host();
+    if (!report.body.is_device_failed() && !is_stopping_mirror &&
+        Sequence{report.body.trim_sequence()} <= selection.destaged_sequence) {
+      const std::uint64_t random_key = client.get_loop().generate_random();
+      candidates.push_back(
+          {.penalties = {selection.avoided_hosts.contains(host), report.body.is_full(),
+                         is_draining_mirror(client, host), host != client.get_local_host(),
+                         !selection.preferred_hosts.contains(host)},
+           .random_key = random_key,
+           .load_iops = report.body.mirrored_iops() + random_key % kLoadJitterIops,
+           .host = host});
+    }
+  }
+  if (candidates.size() > kMaxFullComparisonCount) {
+    assign_samples(candidates);
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tie(candidate.penalties, candidate.sample_index, candidate.load_iops,
+                    candidate.host);
+  });
+  std::vector<std::string> hosts;
+  hosts.reserve(candidates.size());
+  for (Candidate& candidate : candidates) {
+    hosts.push_back(std::move(candidate.host));
+  }
+  return hosts;
+}
+
+std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelection& selection,
+                                      const CopyReports& reports) {
+  std::vector<std::string> chosen = selection.retained_hosts;
+  for (std::string& host : rank_hosts(client, selection, reports)) {
+    if (chosen.empty() ||
+        (chosen.size() == 1 && client.get_directory().are_in_different_racks(chosen[0], host))) {
+      chosen.push_back(std::move(host));
+    }
+  }
+  return chosen;
+}
+
+// Prefers a partner that answered with a working device, and then one in a third rack.
+std::string choose_witness(const CopyClient& client, const std::vector<proto::Copy>& copies,
+                           const CopyReports& reports) {
+  const HostDirectory& directory = client.get_directory();
+  std::vector<std::string> hosts = directory.get_partners();
+  std::erase_if(hosts, [&](const std::string& host) {
+    return std::ranges::count(copies, host, &proto::Copy::host) > 0;
+  });
+  const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
+    const auto report = reports.find(host);
+    return std::pair(report != reports.end() && !report->second.body.is_device_failed(),
+                     directory.are_in_different_racks(host, copies[0].host()) &&
+                         directory.are_in_different_racks(host, copies[1].host()));
+  });
+  return best == hosts.end() ? std::string() : *best;
+}
+
+}  // namespace
+
+bool is_draining_mirror(const CopyClient& client, const std::string& host) {
+  return host != client.get_local_host() && client.get_directory().is_draining(host);
+}
+
+std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
+                                       const CopyReports& reports) {
+  std::vector<proto::Copy> copies;
+  for (const std::string& host : choose_hosts(client, selection, reports)) {
+    proto::Copy& copy = copies.emplace_back();
+    copy.set_host(host);
+    if (const auto report = reports.find(host); report != reports.end()) {
+      copy.set_incarnation(report->second.body.incarnation());
+      copy.set_device_generation(report->second.body.device_generation());
+    }
+  }
+  if (copies.size() != 2) {
+    copies.clear();
+  } else if (selection.retained_hosts.empty()) {
+    copies.back().set_witness_host(choose_witness(client, copies, reports));
+  }
+  return copies;
+}
+
+Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection) {
+  const std::vector<std::string>& partners = client.get_directory().get_partners();
+  std::set<std::string> hosts(partners.begin(), partners.end());
+  hosts.insert(client.get_local_host());
+  hosts.insert(selection.fallback_hosts.begin(), selection.fallback_hosts.end());
+  std::erase_if(hosts, [&](const auto& host) { return selection.excluded_hosts.contains(host); });
+  CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
+    const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
+    return chosen.size() == 2 && !selection.avoided_hosts.contains(chosen.back()) &&
+           !is_draining_mirror(client, chosen.back());
+  };
+  // An avoided host is probably silent, so its answer is awaited only if it is needed.
+  std::set<std::string> avoided_hosts;
+  for (const std::string& host : selection.avoided_hosts) {
+    avoided_hosts.insert(hosts.extract(host));
+  }
+  CopyClient::Predicate is_never_sufficient = [](const CopyReports&) { return false; };
+  Future<CopyReports> avoided_reports =
+      client.probe_hosts(std::move(avoided_hosts), std::move(is_never_sufficient), {});
+  CopyReports reports =
+      co_await client.probe_hosts(std::move(hosts), is_sufficient, kProbeGracePeriod);
+  if (!selection.avoided_hosts.empty() && !is_sufficient(reports)) {
+    reports.merge(co_await avoided_reports);
+  }
+  co_return choose_copies(client, selection, reports);
+}
+
+}  // namespace twinblk

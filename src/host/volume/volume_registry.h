@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "host/device/cache_device.h"
+#include "host/monitoring/host_metrics.h"
+#include "host/volume/volume_controller.h"
+#include "metadata/shard_registration.h"
+#include "rpc/message.h"
+
+namespace twinblk {
+
+class RpcServer;
+
+// The controllers of one shard's volumes. It keeps their records current by polling the managers,
+// and serves the managers' requests.
+class VolumeRegistry {
+ public:
+  VolumeRegistry(ShardContext& context, CacheDevice& device, ShardRegistration& registration);
+
+  void register_methods(RpcServer& server);
+  void release_lease_below(VolumeId volume_id, Epoch epoch);
+  // See seal_fragments_before_stop().
+  Future<> seal_open_fragments();
+  // See LeaseSession::keep_cached_blocks().
+  void keep_cached_blocks();
+  void fill_metrics(HostMetrics& metrics) const;
+
+ private:
+  template <typename Response>
+  using Reply = Future<Result<Message<Response>>>;
+
+  Future<> sync_continuously();
+  Future<Status> sync_records();
+  proto::SyncHostRequest create_sync_request() const;
+  void apply_sync_response(const proto::SyncHostResponse& response);
+  void remove_unused_controllers();
+  VolumeController& apply_record(const proto::VolumeRecord& record);
+  VolumeController* find_controller(VolumeId volume_id) const;
+  std::vector<VolumeId> list_stored_volumes() const;
+
+  Reply<proto::AdoptVolumeResponse> handle_request(Message<proto::AdoptVolumeRequest> request);
+  Reply<proto::EmptyResponse> handle_request(Message<proto::DestageVolumeRequest> request);
+  Reply<proto::BuildImageResponse> handle_request(Message<proto::BuildImageRequest> request);
+  Reply<proto::HostReport> handle_request(Message<proto::GetHostReportRequest> request);
+
+  ShardContext& context_;
+  CacheDevice& device_;
+  ShardRegistration& registration_;
+  CopyService& copy_service_;
+  std::map<VolumeId, std::unique_ptr<VolumeController>> controllers_;
+  VolumeStatistics removed_statistics_;  // The totals of the controllers that were removed.
+  Condition sync_requested_;
+  Future<> task_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,290 @@
+#include "manager/api/admin_server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "manager/api/audit_log.h"
+#include "manager/api/error_codes.h"
+#include "proto/admin.grpc.pb.h"
+#include "rpc/grpc/grpc_listener.h"
+#include "rpc/grpc/grpc_support.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using Context = grpc::CallbackServerContext;
+using UnaryReactor = grpc::ServerUnaryReactor;
+
+// Above the 3,000 attachments of a mass boot.
+constexpr std::size_t kMaxCallCount = 10'000;
+// A backup of the metadata.
+constexpr int kMaxRequestBytes = 128 * kMiB;
+constexpr int kMinClientPingIntervalMs = 200;
+// Pings end the calls of a client that was cut off.
+constexpr int kPingIntervalMs = 10'000;
+constexpr Duration kMaxTimeout = std::chrono::hours(7 * 24);
+// The manager's error, which says what it waits for, should arrive before the client's deadline.
+constexpr Duration kMaxResponseMargin = std::chrono::milliseconds(250);
+
+Duration get_operation_timeout(const Context& context) {
+  const Duration remaining = std::clamp<Duration>(
+      context.deadline() - std::chrono::system_clock::now(), Duration::zero(), kMaxTimeout);
+  return remaining - std::min(remaining / 10, kMaxResponseMargin);
+}
+
+// The calls that gRPC's threads have handed to the manager's loop. Functions that are posted to the
+// loop share ownership, because they can outlive the server.
+class CallTable : public std::enable_shared_from_this<CallTable> {
+ public:
+  using CallId = std::uint64_t;
+
+  explicit CallTable(UringEventLoop& loop) : loop_(loop) {}
+
+  // Runs `operation` on the loop and finishes the call with its status. Called from gRPC's threads.
+  UnaryReactor* start_call(std::function<Future<Status>()> operation) {
+    const std::lock_guard lock(mutex_);
+    const CallId id = ++last_call_id_;
+    auto* reactor = new CallReactor(*this, id);
+    if (is_closed_ || reactors_.size() >= kMaxCallCount) {
+      reactor->Finish(encode_admin_status(make_error(
+          ErrorCode::kUnavailable, "the manager is stopping or has {} calls", kMaxCallCount)));
+      return reactor;
+    }
+    reactors_[id] = reactor;
+    loop_.post([table = shared_from_this(), id, operation = std::move(operation)] {
+      if (table->is_open(id)) {
+        table->tasks_[id] = table->run_call(id, operation());
+      }
+    });
+    return reactor;
+  }
+
+  // Called from the loop's thread.
+  void close() {
+    std::vector<CallId> ids;
+    {
+      const std::lock_guard lock(mutex_);
+      is_closed_ = true;
+      for (const auto& entry : reactors_) {
+        ids.push_back(entry.first);
+      }
+    }
+    for (const CallId id : ids) {
+      finish_call(id, make_error(ErrorCode::kUnavailable, "the manager is stopping"));
+    }
+    tasks_.clear();
+  }
+
+ private:
+  class CallReactor final : public UnaryReactor {
+   public:
+    CallReactor(CallTable& table, CallId id) : table_(table), id_(id) {}
+
+    // The client may already repeat the call on another manager, so this one must not continue.
+    void OnCancel() override {
+      table_.post_finish(id_, Status(ErrorCode::kUnavailable, "cancelled"));
+    }
+    void OnDone() override { delete this; }
+
+   private:
+    CallTable& table_;
+    CallId id_;
+  };
+
+  bool is_open(CallId id) {
+    const std::lock_guard lock(mutex_);
+    return reactors_.contains(id);
+  }
+
+  Future<> run_call(CallId id, Future<Status> operation) {
+    const Status status = co_await operation;
+    post_finish(id, status);
+  }
+
+  void post_finish(CallId id, Status status) {
+    loop_.post([table = shared_from_this(), id, status = std::move(status)] {
+      table->finish_call(id, status);
+    });
+  }
+
+  void finish_call(CallId id, const Status& status) {
+    // Finish() releases the request and the response, so the task ends first.
+    tasks_.erase(id);
+    std::unique_lock lock(mutex_);
+    const auto entry = reactors_.extract(id);
+    lock.unlock();
+    if (entry) {
+      entry.mapped()->Finish(encode_admin_status(status));
+    }
+  }
+
+  UringEventLoop& loop_;
+  std::mutex mutex_;  // Guards the next three.
+  bool is_closed_ = false;
+  CallId last_call_id_ = 0;
+  std::map<CallId, UnaryReactor*> reactors_;
+  std::map<CallId, Future<>> tasks_;  // Used only on the loop's thread.
+};
+
+template <typename Response>
+Future<Status> store_response(Future<Result<Response>> operation, Response* response,
+                              AuditRecord audit) {
+  Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
+  const absl::Cleanup log_result = [&] { audit.log_result(status); };
+  Result<Response> result = co_await operation;
+  status = result.get_status();
+  CO_RETURN_IF_ERROR(result);
+  *response = *std::move(result);
+  co_return Status();
+}
+
+Future<Result<api::GetLivenessResponse>> answer_liveness_probe(
+    Manager& /*manager*/, const api::GetLivenessRequest& /*request*/, Duration /*timeout*/) {
+  co_return api::GetLivenessResponse();
+}
+
+class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackService {
+ public:
+  GrpcAdminServer(UringEventLoop& loop, Manager& manager, LogFlush flush_log)
+      : manager_(manager),
+        flush_log_(std::move(flush_log)),
+        calls_(std::make_shared<CallTable>(loop)) {}
+
+  ~GrpcAdminServer() override {
+    listener_.reset();
+    calls_->close();
+    if (server_ != nullptr) {
+      server_->Shutdown(std::chrono::system_clock::now() + kMaxResponseMargin);
+    }
+  }
+
+  Status start(const GrpcCredentials& credentials, const std::string& address) {
+    grpc::ServerBuilder builder;
+    builder.RegisterService(this);
+    builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
+    builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
+                               kMinClientPingIntervalMs);
+    builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kPingIntervalMs);
+    Result<std::unique_ptr<grpc::Server>> server =
+        listener_->start_server(credentials, address, builder);
+    RETURN_IF_ERROR(server);
+    server_ = *std::move(server);
+    return {};
+  }
+
+ private:
+  // A call that cannot be audited adds no line, which bounds the backlog. The client repeats it on
+  // another manager.
+  Status check_log() const {
+    return flush_log_()
+               ? Status()
+               : Status(ErrorCode::kUnavailable,
+                        "the call cannot be audited, because writes to the manager's standard "
+                        "error block or fail; free space for its log, or restart the log's reader");
+  }
+
+  Status write_start_line(const AuditRecord& audit) const {
+    if (audit.is_query()) {
+      return {};
+    }
+    RETURN_IF_ERROR(check_log());
+    audit.log_start();
+    Status status = check_log();
+    if (!status.is_ok()) {
+      audit.log_result(status);
+    }
+    return status;
+  }
+
+  template <typename Method, typename Request, typename Response>
+  UnaryReactor* dispatch_call(Method method, Context* context, const Request* request,
+                              Response* response) {
+    const PeerIdentity peer = get_grpc_peer(*context);
+    AuditRecord audit(peer, context->peer(), *request);
+    if (peer.role != "admin") {
+      Status denial = check_log();
+      if (denial.is_ok()) {
+        denial = make_error(ErrorCode::kPermissionDenied,
+                            "the certificate of {} has role={}; the operator API needs role=admin",
+                            peer.name, peer.role);
+        audit.log_result(denial);
+      }
+      UnaryReactor* reactor = context->DefaultReactor();
+      reactor->Finish(encode_admin_status(denial));
+      return reactor;
+    }
+    return calls_->start_call([this, method, context, request, response, audit = std::move(audit)] {
+      if (Status status = write_start_line(audit); !status.is_ok()) {
+        return Future<Status>::make_ready(std::move(status));
+      }
+      return store_response(
+          std::invoke(method, manager_, *request, get_operation_timeout(*context)), response,
+          audit);
+    });
+  }
+
+#define TWINBLK_ADMIN_METHOD(Name, Response, method)                                               \
+  UnaryReactor* Name(Context* context, const api::Name##Request* request, api::Response* response) \
+      override {                                                                                   \
+    return dispatch_call(&Manager::method, context, request, response);                            \
+  }
+  TWINBLK_ADMIN_METHOD(BindCommand, CommandBinding, bind_command)
+  TWINBLK_ADMIN_METHOD(CreateVolume, Volume, create_volume)
+  TWINBLK_ADMIN_METHOD(AttachVolume, AttachVolumeResponse, attach_volume)
+  TWINBLK_ADMIN_METHOD(DetachVolume, Volume, detach_volume)
+  TWINBLK_ADMIN_METHOD(MigrateVolume, AttachVolumeResponse, migrate_volume)
+  TWINBLK_ADMIN_METHOD(CommitMigration, Volume, commit_migration)
+  TWINBLK_ADMIN_METHOD(AbortMigration, Volume, abort_migration)
+  TWINBLK_ADMIN_METHOD(ShowVolume, Volume, show_volume)
+  TWINBLK_ADMIN_METHOD(ListVolumes, ListVolumesResponse, list_volumes)
+  TWINBLK_ADMIN_METHOD(ListBusiestVolumes, ListBusiestVolumesResponse, list_busiest_volumes)
+  TWINBLK_ADMIN_METHOD(DestageVolume, Volume, destage_volume)
+  TWINBLK_ADMIN_METHOD(CheckVolume, VolumeCheck, check_volume)
+  TWINBLK_ADMIN_METHOD(UpdateVolume, Volume, update_volume)
+  TWINBLK_ADMIN_METHOD(DeleteVolume, DeleteVolumeResponse, delete_volume)
+  TWINBLK_ADMIN_METHOD(SalvageVolume, Volume, salvage_volume)
+  TWINBLK_ADMIN_METHOD(CreateImage, Image, create_image)
+  TWINBLK_ADMIN_METHOD(ListImages, ListImagesResponse, list_images)
+  TWINBLK_ADMIN_METHOD(DeleteImage, DeleteImageResponse, delete_image)
+  TWINBLK_ADMIN_METHOD(DrainNode, Node, drain_node)
+  TWINBLK_ADMIN_METHOD(UndrainNode, Node, undrain_node)
+  TWINBLK_ADMIN_METHOD(RemoveNode, Node, remove_node)
+  TWINBLK_ADMIN_METHOD(AbandonStorage, AbandonStorageResponse, abandon_storage)
+  TWINBLK_ADMIN_METHOD(ListDrives, ListDrivesResponse, list_drives)
+  TWINBLK_ADMIN_METHOD(UpdateDrive, Drive, update_drive)
+  TWINBLK_ADMIN_METHOD(BackupMetadata, BackupMetadataResponse, back_up_metadata)
+  TWINBLK_ADMIN_METHOD(RestoreMetadata, RestoreMetadataResponse, restore_metadata)
+  TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)
+#undef TWINBLK_ADMIN_METHOD
+
+  UnaryReactor* GetLiveness(Context* context, const api::GetLivenessRequest* request,
+                            api::GetLivenessResponse* response) override {
+    return dispatch_call(answer_liveness_probe, context, request, response);
+  }
+
+  Manager& manager_;
+  LogFlush flush_log_;
+  std::shared_ptr<CallTable> calls_;
+  std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<GrpcListener> listener_ = std::make_unique<GrpcListener>();
+};
+
+}  // namespace
+
+Result<std::unique_ptr<AdminServer>> start_admin_server(UringEventLoop& loop, Manager& manager,
+                                                        const std::string& listen_address,
+                                                        const TlsOptions& tls, LogFlush flush_log) {
+  const Result<GrpcCredentials> credentials = load_grpc_credentials(tls);
+  RETURN_IF_ERROR(credentials);
+  auto server = std::make_unique<GrpcAdminServer>(loop, manager, std::move(flush_log));
+  RETURN_IF_ERROR(server->start(*credentials, listen_address));
+  return server;
+}
+
+}  // namespace twinblk

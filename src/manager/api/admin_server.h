@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "io/loop/uring_event_loop.h"
+#include "io/tls/tls_network.h"
+#include "manager/manager.h"
+
+namespace twinblk {
+
+// Serves proto/admin.proto to clients whose certificate has the role "admin". Create and destroy it
+// on the thread of the manager's loop. Destruction cancels the calls in progress.
+class AdminServer {
+ public:
+  virtual ~AdminServer() = default;
+};
+
+// Returns false if lines of the process's log stay unwritten. Any thread may call it.
+using LogFlush = std::function<bool()>;
+
+// `listen_address` is HOST:PORT. The certificate must have the manager's name as a DNS alternative
+// name. `loop` and `manager` outlive the result.
+Result<std::unique_ptr<AdminServer>> start_admin_server(
+    UringEventLoop& loop, Manager& manager, const std::string& listen_address,
+    const TlsOptions& tls, LogFlush flush_log = [] { return true; });
+
+}  // namespace twinblk

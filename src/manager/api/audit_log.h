@@ -1,0 +1,33 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "io/net/network.h"
+
+namespace twinblk {
+
+inline constexpr std::string_view kAuditLinePrefix = "audit: ";
+
+// Writes the lines of one operator call to the process's log, whatever its level. Calls that change
+// nothing and reveal no more than a listing are logged only if they are denied.
+class AuditRecord {
+ public:
+  AuditRecord(const PeerIdentity& caller, const std::string& address,
+              const google::protobuf::Message& request);
+
+  bool is_query() const { return is_query_; }
+  void log_start() const;
+  void log_result(const Status& status) const;
+
+ private:
+  void write_line(std::string_view result) const;
+
+  std::string description_;
+  bool is_query_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "manager/etcd/unary_call.h"
+#include "metadata/metadata_store.h"
+
+namespace twinblk {
+
+// Keeps etcd below its quota, and reports on its members. etcd itself retains a number of revisions
+// whatever their size, and once it has exceeded the quota it commits nothing until its alarm is
+// cleared. Any number of managers may run this. The constructor's arguments outlive it.
+class EtcdMaintenance {
+ public:
+  EtcdMaintenance(EventLoop& loop, CompletionDispatcher& dispatcher,
+                  const std::vector<Endpoint>& members, const GrpcCredentials& credentials,
+                  std::uint64_t max_used_bytes);
+
+  // See MetadataStore::list_member_errors().
+  Future<std::vector<Status>> list_errors();
+
+ private:
+  template <typename Stub, typename Request, typename Response>
+  Future<Result<Response>> call_member(std::size_t index,
+                                       UnaryMethod<Stub, Request, Response> method, Request request,
+                                       Duration timeout);
+  Future<> add_cluster_errors(std::size_t index, std::vector<Status>& errors);
+
+  Future<> reclaim_continuously();
+  Future<Status> reclaim_space(std::size_t index);
+  Future<> compact_history(std::size_t index, Revision revision);
+  Future<Status> clear_space_alarms(std::size_t index, Revision revision);
+
+  EventLoop& loop_;
+  CompletionDispatcher& dispatcher_;
+  const std::vector<Endpoint>& members_;
+  const GrpcCredentials& credentials_;
+  std::uint64_t max_used_bytes_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;  // Null until needed.
+  Revision previous_revision_ = 0;                        // At the last check.
+  Future<> task_;
+};
+
+}  // namespace twinblk

@@ -1,0 +1,45 @@
+#include "manager/nodes/host_capacity.h"
+
+namespace twinblk {
+
+std::uint64_t get_max_paid_iops(const proto::NodeRecord& node) {
+  return node.shards().empty() ? 0 : node.shards(0).max_paid_iops();
+}
+
+bool uses_host_capacity(const proto::VolumeRecord& volume, const std::string& host) {
+  return volume.attachment().host() == host ||
+         (volume.migration().phase() == proto::Migration::PREPARED &&
+          volume.migration().destination() == host);
+}
+
+std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::string& host,
+                                     std::uint64_t excluded_id) {
+  std::uint64_t paid_iops = 0;
+  for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
+    const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
+    if (volume_id != excluded_id && uses_host_capacity(volume, host)) {
+      paid_iops += volume.paid_iops();
+    }
+  }
+  return paid_iops;
+}
+
+Result<Transaction> reserve_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
+                                          const proto::VolumeRecord& volume) {
+  const std::uint64_t max_iops = get_max_paid_iops(host);
+  const std::uint64_t attached_iops = sum_attached_paid_iops(cache, host.name(), volume.id());
+  if (max_iops == 0) {
+    return Transaction();
+  }
+  if (attached_iops + volume.paid_iops() <= max_iops) {
+    const std::string key = "reservations/" + host.name();
+    return Transaction{{{key, cache.get_entry_revision(key)}},
+                       {{key, make_volume_key(volume.id())}}};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "host {} cannot serve paid_iops={} of volume {}: its other volumes have "
+                    "paid_iops={} of max_paid_iops={}; choose another host or a lower rate",
+                    host.name(), volume.paid_iops(), volume.name(), attached_iops, max_iops);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,154 @@
+#pragma once
+
+// An operator's command is a function that makes one attempt from the current records.
+// run_operation() repeats it, so a retry inside a manager and a retry by the operator on another
+// manager take the same path.
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "backend/api/backend.h"
+#include "base/backoff.h"
+#include "base/synchronization.h"
+#include "base/task_set.h"
+#include "manager/binding_request.h"
+#include "manager/context.h"
+#include "manager/status/fleet_survey.h"
+#include "manager/store/volume_id_allocator.h"
+#include "metadata/backend_controller.h"
+#include "proto/admin.pb.h"
+
+namespace twinblk {
+
+// What the commands of one manager share.
+struct AdminServices {
+  ManagerContext& context;
+  BackendController& placement;
+  Backend& backend;
+  VolumeIdAllocator id_allocator{context.loop, context.records};
+  PagedSurvey list_survey;
+  TaskSet notifications;
+};
+
+// Writing this key ends the binding of the command, and those of the few others that share it.
+std::string make_command_fence_key(std::uint64_t command_id);
+
+// The state that lasts through all attempts of one command.
+class Operation {
+ public:
+  explicit Operation(AdminServices& admin_services);
+
+  // Takes the ids and generations from the client instead of from the first attempt.
+  void set_binding(const admin::v1::CommandBinding& command_binding);
+  // Makes `transaction` conflict once the client has ended the binding.
+  void add_fence_comparison(Transaction& transaction) const;
+  // Fails if the binding is known to have ended, by its client or by a restore.
+  Status check_binding() const;
+  // The error of a command whose bound state has ended; `change` says how. It is kFenced if this
+  // call has changed nothing, so that a client without an earlier call may bind the command again.
+  Status make_superseded_error(std::string_view change) const;
+  // It is the same in every call of a bound command.
+  std::uint64_t get_command_id() const { return binding ? binding->command_id() : id; }
+
+  // Waits before the next attempt, or returns `error` if the command fails with it. kConflict and
+  // kTimeout (something is still in progress) are retried. So is kUnavailable, which stands for
+  // this manager's access to etcd, but only briefly so that the client can use another manager.
+  Future<Status> wait_before_retry(Status error);
+  // Call it before a command that may have changed a record succeeds.
+  Future<Status> replicate_changes();
+  // Call it before a write to the backend under a new id; see ReplicaQuorum::confirm_history().
+  Future<Status> confirm_allocation();
+  Status make_timeout_error(Duration timeout) const;
+
+  AdminServices& services;
+  ManagerContext& context;
+  const std::uint64_t id;
+  std::optional<admin::v1::CommandBinding> binding;
+  // What the command waits for, as a clause for the timeout's message.
+  std::string pending_step = "etcd has not answered";
+  // The volume that the name denoted at first, so that a retry never acts on a successor.
+  std::optional<std::uint64_t> volume_id;
+  // The attachment generation that the command found at first.
+  std::optional<std::uint64_t> replaceable_generation;
+  std::optional<std::uint64_t> migration_id;  // The migration that the command acts on.
+  std::optional<TimePoint> first_refusal_time;
+  // The creation that the image's record belonged to at first, and its last build that failed.
+  std::optional<std::uint64_t> image_request_id;
+  std::uint64_t failed_image_id = 0;
+  std::set<std::uint64_t> started_image_ids;  // Also those whose commit has an unknown outcome.
+  bool needs_replicas = true;                 // False for a command that changes no record.
+  // It has adopted the command's only record, so its journal can stand in for the replicas.
+  std::string adopting_host;
+  // A restore waits for this storage node, so its replica can stand in for the others.
+  std::string undrained_node;
+  bool has_set_draining = false;
+  // Another call of the same command has taken the work over, so this call must not retry.
+  bool is_preempted = false;
+
+ private:
+  bool is_first_attempt_ = true;
+  Backoff backoff_;
+  std::optional<TimePoint> first_outage_time_;
+};
+
+// True for a request that changes no record.
+template <typename Request>
+inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandRequest> ||
+                                 std::is_same_v<Request, admin::v1::ShowVolumeRequest> ||
+                                 std::is_same_v<Request, admin::v1::CheckVolumeRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListVolumesRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListImagesRequest>;
+
+template <typename Request, typename Response>
+using Attempt = Future<Result<Response>> (*)(Operation&, const Request&);
+
+template <typename Request, typename Response>
+Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, Response> attempt,
+                                        const Request& request) {
+  while (true) {
+    Status status = co_await operation.context.store.confirm_state();
+    CO_RETURN_IF_ERROR(status);
+    status = co_await operation.context.cache.wait_until_loaded();
+    if (status.is_ok()) {
+      status = co_await operation.context.store.wait_for_witnesses();
+    }
+    if (status.is_ok()) {
+      status = operation.check_binding();
+    }
+    if (status.is_ok()) {
+      Result<Response> response = co_await attempt(operation, request);
+      status = response.get_status();
+      if (status.is_ok() && !kIsQuery<Request>) {
+        status = co_await operation.replicate_changes();
+      }
+      if (status.is_ok()) {
+        co_return std::move(response);
+      }
+    }
+    status = co_await operation.wait_before_retry(status);
+    CO_RETURN_IF_ERROR(status);
+  }
+}
+
+template <typename Request, typename Response>
+Future<Result<Response>> run_operation(AdminServices& services, Attempt<Request, Response> attempt,
+                                       Request request, Duration timeout) {
+  Operation operation(services);
+  operation.needs_replicas = !std::is_same_v<Request, admin::v1::DestageVolumeRequest>;
+  if constexpr (BindableRequest<Request>) {
+    if (request.has_binding()) {
+      operation.set_binding(request.binding());
+    }
+  }
+  Future<> timer = services.context.loop.sleep_for(timeout);
+  Future<Result<Response>> result = repeat_attempt(operation, attempt, request);
+  co_await wait_for_any(result, timer);
+  if (!result.is_ready()) {
+    co_return operation.make_timeout_error(timeout);
+  }
+  co_return result.take_value();
+}
+
+}  // namespace twinblk

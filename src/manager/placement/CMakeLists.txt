@@ -1,0 +1,2 @@
+add_component(stripe_placement LIBRARIES twinblk_group_directory twinblk_stripe_root
+  TEST_LIBRARIES twinblk_simulation)

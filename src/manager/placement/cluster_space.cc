@@ -1,0 +1,122 @@
+#include "manager/placement/cluster_space.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+#include <vector>
+
+namespace twinblk::stripe {
+namespace {
+
+constexpr double kMaxGarbageAllowance = 0.5;
+constexpr double kMinGarbageAllowance = 0.1;
+// The allowance falls linearly between these fractions of the capacity.
+constexpr double kLowFill = 0.6;
+constexpr double kHighFill = 0.85;
+// The shares are zero while this much is still free. A host admits 1 MiB for each volume until it
+// learns that, and the drives do not fill evenly.
+constexpr double kMarginFraction = 1.0 / 64;
+constexpr double kMarginBytesPerVolume = 2 * kMiB;
+constexpr double kMaxVolumeMarginFraction = 0.25;
+// A host may destage its share and admit as much again before the next report.
+constexpr double kShareFraction = 0.5;
+
+// The raw bytes that fit into the domains, if each takes at most `max_fraction` of every stripe.
+double compute_usable_bytes(std::vector<double> domain_bytes, double max_fraction) {
+  std::erase_if(domain_bytes, [](double size_bytes) { return size_bytes < 0; });
+  std::ranges::sort(domain_bytes, std::greater<>());
+  // During an outage the stripes have fewer units.
+  max_fraction = std::max(max_fraction, 1 / static_cast<double>(domain_bytes.size()));
+  double remaining_bytes = std::accumulate(domain_bytes.begin(), domain_bytes.end(), 0.0);
+  double usable_bytes = remaining_bytes;
+  double remaining_fraction = 1;
+  for (const double size_bytes : domain_bytes) {
+    remaining_bytes -= size_bytes;
+    remaining_fraction -= max_fraction;
+    if (remaining_fraction > 1e-9) {
+      usable_bytes = std::min(usable_bytes, remaining_bytes / remaining_fraction);
+    }
+  }
+  return usable_bytes;
+}
+
+// Bytes by failure domain. A domain without a usable drive has a negative value.
+class DomainBytes {
+ public:
+  explicit DomainBytes(const FleetView& view)
+      : node_bytes_(view.get_node_count(), -1), rack_bytes_(view.get_rack_count(), -1) {}
+
+  void add_bytes(const DriveView& drive, std::uint64_t size_bytes) {
+    for (double* total : {&node_bytes_[drive.node_index], &rack_bytes_[drive.rack_index]}) {
+      *total = std::max(*total, 0.0) + static_cast<double>(size_bytes);
+    }
+  }
+
+  double compute_guest_bytes(ErasureCode code) const {
+    const double unit_count = code.get_unit_count();
+    return code.data_count / unit_count *
+           std::min(compute_usable_bytes(node_bytes_, 1 / unit_count),
+                    compute_usable_bytes(rack_bytes_,
+                                         GroupSpread::get_max_rack_unit_count(code) / unit_count));
+  }
+
+ private:
+  std::vector<double> node_bytes_;
+  std::vector<double> rack_bytes_;
+};
+
+}  // namespace
+
+void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
+                                std::size_t host_count, std::size_t volume_count) {
+  std::erase_if(drives_,
+                [&](const auto& entry) { return !view.contains_drive(to_integer(entry.first)); });
+  proto::ClusterSpace space;
+  DomainBytes available(view);
+  DomainBytes capacity(view);
+  bool has_usable_drive = false;
+  bool has_unknown_drive = false;
+  for (const DriveView& drive : view.get_drives()) {
+    if (drive.report != nullptr) {
+      drives_[drive.get_id()] = {drive.report->status.available_bytes(),
+                                 drive.report->status.allocated_bytes()};
+    }
+    const auto known = drives_.find(drive.get_id());
+    const bool is_usable = !drive.record.is_suspended() && !drive.is_leaving();
+    if (known == drives_.end()) {
+      has_unknown_drive |= is_usable;
+      continue;
+    }
+    space.add_drive_ids(drive.record.id());
+    space.add_available_bytes(known->second.available_bytes);
+    if (is_usable) {
+      has_usable_drive = true;
+      available.add_bytes(drive, known->second.available_bytes);
+      capacity.add_bytes(drive, known->second.available_bytes + known->second.allocated_bytes);
+    }
+  }
+  if (!has_usable_drive || has_unknown_drive) {
+    return;
+  }
+  const double capacity_bytes = std::max(capacity.compute_guest_bytes(usual_code), 1.0);
+  const double fill = 1 - available.compute_guest_bytes(usual_code) / capacity_bytes;
+  space.set_garbage_allowance(
+      std::lerp(kMaxGarbageAllowance, kMinGarbageAllowance,
+                std::clamp((fill - kLowFill) / (kHighFill - kLowFill), 0.0, 1.0)));
+  // What is admitted now may have to be replicated, in small stripes or during an outage.
+  const double replicated_capacity_bytes = capacity.compute_guest_bytes(kReplicatedCode);
+  const double margin_bytes = kMarginFraction * replicated_capacity_bytes +
+                              std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
+                                       kMaxVolumeMarginFraction * replicated_capacity_bytes);
+  const double free_bytes = std::min(available.compute_guest_bytes(kReplicatedCode),
+                                     available.compute_guest_bytes(usual_code));
+  const double host_fraction =
+      kShareFraction / static_cast<double>(std::max<std::size_t>(host_count, 1));
+  space.set_host_share_bytes(
+      static_cast<std::uint64_t>(host_fraction * std::max(free_bytes - margin_bytes, 0.0)));
+  space.set_share_per_available_byte(host_fraction / kReplicatedCode.get_unit_count());
+  space_ = std::move(space);
+}
+
+}  // namespace twinblk::stripe

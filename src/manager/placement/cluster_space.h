@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "manager/placement/fleet_view.h"
+
+namespace twinblk::stripe {
+
+// Computes the ClusterSpace from successive polls (B8). It performs no I/O.
+class SpaceTracker {
+ public:
+  // Keeps the previous result if this manager has never reached a drive that is not suspended.
+  void update_space(const FleetView& view, ErasureCode usual_code, std::size_t host_count,
+                    std::size_t volume_count);
+
+  const std::optional<proto::ClusterSpace>& get_space() const { return space_; }
+
+ private:
+  struct DriveSpace {
+    std::uint64_t available_bytes = 0;
+    std::uint64_t allocated_bytes = 0;
+  };
+
+  std::map<DriveId, DriveSpace> drives_;  // As last reported.
+  std::optional<proto::ClusterSpace> space_;
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/loop/event_loop.h"
+#include "manager/placement/controller_options.h"
+#include "metadata/backend_controller.h"
+#include "metadata/metadata_store.h"
+#include "metadata/placement/group_table.h"
+#include "proto/metadata.pb.h"
+
+namespace twinblk {
+class RpcClient;
+class RpcServer;
+}  // namespace twinblk
+
+namespace twinblk::stripe {
+
+// The manager's records. They may lag behind the store.
+struct ClusterInventory {
+  std::vector<proto::NodeRecord> storage_nodes;  // Removed ones included.
+  std::size_t host_count = 1;
+  std::size_t volume_count = 0;
+};
+
+struct DriveDescription {
+  proto::Drive drive;
+  // "up", "draining", "removed", "suspended", "failed", "missing" or "down".
+  std::string state;
+  std::string error;
+  proto::DriveStatus status;      // Empty unless it answered and works.
+  std::uint32_t group_count = 0;  // Of the groups that need it.
+};
+
+// Maintains the drives and groups in etcd, and serves them to hosts and storage servers. Every
+// manager runs one; they need no election. It runs until it is destroyed, and outlives its Futures.
+class GroupController : public BackendController {
+ public:
+  // Returns a random root group among those with the most in-sync replicas. Fails with
+  // kUnavailable while none can store a root.
+  virtual Result<GroupId> choose_root_group() = 0;
+
+  // Asks every server for its state now.
+  virtual Future<Result<std::vector<DriveDescription>>> describe_drives() = 0;
+  // Stores the operator's flags of a drive of the node. After kConflict the caller may repeat it.
+  virtual Future<Status> set_drive_flags(std::string node_name, DriveId drive_id, bool is_draining,
+                                         bool is_removed) = 0;
+
+  // This manager's copy. References into it are valid until the next suspension.
+  virtual const GroupTable& get_table() const = 0;
+};
+
+// Registers its methods on `rpc_server`, which is destroyed first. The other references outlive the
+// result.
+std::unique_ptr<GroupController> start_group_controller(
+    EventLoop& loop, MetadataStore& store, RpcClient& rpc_client, RpcServer& rpc_server,
+    std::function<ClusterInventory()> get_inventory, ControllerOptions options);
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "manager/placement/fleet_view.h"
+#include "metadata/backend_controller.h"
+
+namespace twinblk::stripe {
+
+// Assesses the groups from a poll that began after `table` was read. `view` includes the new
+// drives. The level is kOk only if every active member reports all of its data under its group's
+// current version.
+RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
+                               const std::vector<ServerPoll>& servers);
+
+// True if the active members of some unit group store different stripes. A write, a deletion and
+// garbage cause that as well as a missing unit does.
+bool has_differing_members(const GroupTable& table, const FleetView& view);
+
+// True if the group cannot be repaired unless an unreachable member returns or is abandoned: those
+// members may have had the only copies of an acknowledged write.
+bool depends_on_unreachable_drives(const proto::StripeGroup& group, const FleetView& view);
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,150 @@
+#include "manager/placement/suspension_monitor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+constexpr int kMinFailedPollCount = 2;
+// A suspension lasts at least eviction_delay * 2^(suspension_count - 1).
+constexpr std::uint32_t kMaxSuspensionCount = 5;
+constexpr int kSuspensionResetFactor = 30;  // In multiples of eviction_delay.
+// A drive stays provisional for at least this many times replacement_delay.
+constexpr int kProvisionalFactor = 4;
+constexpr Duration kMaxReportGap = std::chrono::milliseconds(1500);
+constexpr std::size_t kSlowNodeDivisor = 16;
+
+}  // namespace
+
+void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& reporter,
+                                           TimePoint now) {
+  const auto entry = histories_.find(drive_id);
+  if (entry == histories_.end() || now < entry->second.min_report_time) {
+    return;
+  }
+  entry->second.is_reported_slow = true;
+  std::optional<ReportSeries>& reports = entry->second.reports;
+  if (!reports || now - reports->last_time > kMaxReportGap) {
+    reports = ReportSeries{.first_reporter = reporter, .first_time = now};
+  }
+  reports->last_time = now;
+  reports->is_confirmed |= reporter != reports->first_reporter ||
+                           now - reports->first_time >= options_.eviction_delay / 2;
+}
+
+void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, TimePoint now) {
+  std::erase_if(histories_,
+                [&](const auto& entry) { return !view.contains_drive(to_integer(entry.first)); });
+  for (DriveView& drive : view.get_drives()) {
+    record_poll(drive, histories_[drive.get_id()], poll_time, now);
+  }
+  const bool are_outliers = are_slow_drives_outliers(view, now);
+  for (DriveView& drive : view.get_drives()) {
+    History& history = histories_[drive.get_id()];
+    // A failed poll makes this manager the second observer.
+    const bool is_slow = std::exchange(history.is_reported_slow, false) && are_outliers &&
+                         (history.reports->is_confirmed || drive.report == nullptr);
+    update_suspension(drive, history, is_slow, now);
+    history.first_poll_time = history.first_poll_time.value_or(now);
+    if (drive.report != nullptr && !drive.has_needed_predecessor &&
+        now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
+      drive.record.set_is_provisional(false);
+    }
+  }
+}
+
+void SuspensionMonitor::record_poll(DriveView& drive, History& history, TimePoint poll_time,
+                                    TimePoint now) const {
+  const std::pair suspension(drive.record.is_suspended(), drive.record.suspension_count());
+  if (std::exchange(history.suspension, suspension) != suspension) {
+    history.transition_time = now;
+  }
+  if (drive.report == nullptr) {
+    history.first_failure_time =
+        history.failed_poll_count == 0 ? poll_time : history.first_failure_time;
+    history.failed_poll_count = std::min(history.failed_poll_count + 1, kMinFailedPollCount);
+    return;
+  }
+  const std::uint64_t session_id = drive.report->status.session_id();
+  const bool has_restarted = history.session_id != 0 && history.session_id != session_id;
+  if (has_restarted || (history.failed_poll_count > 0 && drive.record.is_suspended())) {
+    history.is_reported_slow = false;
+    history.reports.reset();
+    history.min_report_time = now + options_.eviction_delay / 2;
+  }
+  if (has_restarted) {
+    drive.record.set_is_suspended(false);
+    drive.record.set_suspension_count(0);
+  }
+  history.session_id = session_id;
+  history.failed_poll_count = 0;
+}
+
+// Reports about many nodes in several racks have a common cause, such as the reporter's own link.
+bool SuspensionMonitor::are_slow_drives_outliers(const FleetView& view, TimePoint now) const {
+  std::set<std::uint32_t> nodes;
+  std::set<std::uint32_t> racks;
+  for (const DriveView& drive : view.get_drives()) {
+    const std::optional<ReportSeries>& reports = histories_.at(drive.get_id()).reports;
+    if (reports && now - reports->last_time <= kMaxReportGap) {
+      nodes.insert(drive.node_index);
+      racks.insert(drive.rack_index);
+    }
+  }
+  return racks.size() <= 1 || nodes.size() <= view.get_node_count() / kSlowNodeDivisor;
+}
+
+bool SuspensionMonitor::is_down(const DriveView& drive, const History& history,
+                                TimePoint now) const {
+  if (drive.report != nullptr) {
+    return false;
+  }
+  if (drive.server != nullptr && drive.server->error.is_ok()) {
+    return true;
+  }
+  if (history.failed_poll_count < kMinFailedPollCount) {
+    return false;
+  }
+  const bool has_lasted = now - history.first_failure_time >= options_.eviction_delay;
+  if (drive.server == nullptr) {
+    return has_lasted;
+  }
+  const ErrorCode code = drive.server->error.get_code();
+  if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) {
+    return has_lasted;
+  }
+  if (drive.server->answers_witness.value_or(false)) {
+    COUNT_PROBE("stripe_placement.suspension_refuted");
+  }
+  // A refused connection is no transient delay, so there is nothing to wait for.
+  return !drive.server->answers_witness.value_or(true) &&
+         (has_lasted || code == ErrorCode::kUnavailable);
+}
+
+void SuspensionMonitor::update_suspension(DriveView& drive, const History& history, bool is_slow,
+                                          TimePoint now) const {
+  proto::Drive& record = drive.record;
+  const Duration state_duration = now - history.transition_time;
+  if (!record.is_suspended()) {
+    if (is_slow || is_down(drive, history, now)) {
+      record.set_is_suspended(true);
+      record.set_suspension_count(std::min(record.suspension_count() + 1, kMaxSuspensionCount));
+    } else if (state_duration >= kSuspensionResetFactor * options_.eviction_delay) {
+      record.set_suspension_count(0);
+    }
+  } else if (drive.report != nullptr) {
+    const std::uint32_t count = std::clamp(record.suspension_count(), 1U, kMaxSuspensionCount);
+    record.set_is_suspended(state_duration < options_.eviction_delay * (1 << (count - 1)));
+  } else {
+    // A server that runs without the drive has to restart before it can have it again.
+    const Duration delay = drive.is_absent
+                               ? std::min(options_.eviction_delay, options_.replacement_delay)
+                               : options_.replacement_delay;
+    drive.is_overdue = std::min(state_duration, now - history.first_failure_time) >= delay;
+  }
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "manager/placement/controller_options.h"
+#include "manager/placement/fleet_view.h"
+
+namespace twinblk::stripe {
+
+// Decides from successive polls which drives are suspended and which are overdue or provisional. It
+// performs no I/O.
+//
+// A server's own statement that a drive has failed or is missing suspends the drive at once. A
+// silent server's drives are suspended only if other servers cannot reach it either, so a manager
+// that is paused or partly cut off suspends nothing.
+class SuspensionMonitor {
+ public:
+  explicit SuspensionMonitor(const ControllerOptions& options) : options_(options) {}
+
+  // Ignores a drive that no poll has shown.
+  void record_slow_report(DriveId drive_id, const std::string& reporter, TimePoint now);
+  // Updates the suspension in each drive's record, and sets is_overdue. The poll of `view` began at
+  // `poll_time`.
+  void update_drives(FleetView& view, TimePoint poll_time, TimePoint now);
+
+ private:
+  // Reports about one drive without a long gap between them.
+  struct ReportSeries {
+    std::string first_reporter;
+    TimePoint first_time;
+    TimePoint last_time;
+    bool is_confirmed = false;  // By a second reporter or by its duration.
+  };
+  struct History {
+    std::optional<TimePoint> first_poll_time;
+    std::uint64_t session_id = 0;
+    int failed_poll_count = 0;
+    TimePoint first_failure_time;
+    std::optional<ReportSeries> reports;
+    bool is_reported_slow = false;  // Since the previous poll.
+    // Earlier reports concern requests that waited for its previous process or during its silence.
+    TimePoint min_report_time = TimePoint::min();
+    // The table's suspension state and count, and when this manager first saw them.
+    std::optional<std::pair<bool, std::uint32_t>> suspension;
+    TimePoint transition_time;
+  };
+
+  void record_poll(DriveView& drive, History& history, TimePoint poll_time, TimePoint now) const;
+  bool are_slow_drives_outliers(const FleetView& view, TimePoint now) const;
+  bool is_down(const DriveView& drive, const History& history, TimePoint now) const;
+  void update_suspension(DriveView& drive, const History& history, bool is_slow,
+                         TimePoint now) const;
+
+  ControllerOptions options_;
+  std::map<DriveId, History> histories_;
+};
+
+}  // namespace twinblk::stripe

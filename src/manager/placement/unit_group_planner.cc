@@ -1,0 +1,180 @@
+#include "manager/placement/unit_group_planner.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using Member = proto::GroupMember;
+
+Member& get_member(proto::StripeGroup& group, std::uint64_t drive_id) {
+  return *std::ranges::find(*group.mutable_members(), drive_id, &Member::drive_id);
+}
+
+void erase_member(proto::StripeGroup& group, std::uint64_t drive_id) {
+  group.mutable_members()->erase(std::ranges::find(group.members(), drive_id, &Member::drive_id));
+}
+
+void add_member(proto::StripeGroup& group, std::uint64_t drive_id, Member::State state,
+                std::uint32_t unit_index) {
+  Member& member = *group.add_members();
+  member.set_drive_id(drive_id);
+  member.set_state(state);
+  member.set_unit_index(unit_index);
+}
+
+GroupSpread get_remaining_spread(const proto::StripeGroup& group, const FleetView& view,
+                                 std::uint64_t member_drive_id) {
+  GroupSpread spread(get_code(group));
+  for (const Member& member : group.members()) {
+    if (is_active_member(member) && member.drive_id() != member_drive_id) {
+      spread.add_drive(view.get_drive(member.drive_id()));
+    }
+  }
+  return spread;
+}
+
+// A drive stores at most one unit of a stripe.
+bool is_unrelated_drive(const proto::StripeGroup& group, const DriveView& drive) {
+  return find_member(group, drive.get_id()) == nullptr &&
+         drive.get_group_status(group).stored_bytes() == 0;
+}
+
+class UnitGroupPlanner {
+ public:
+  UnitGroupPlanner(const proto::StripeGroup& group, const UnitGroupEnvironment& environment)
+      : group_(group), view_(environment.view), environment_(environment) {}
+
+  std::optional<proto::StripeGroup> plan_next_version() {
+    add_unlisted_holders();
+    replace_members();
+    // The members' reports say nothing about a holder or a replacement that was just added.
+    if (!next_) {
+      advance_members();
+    }
+    return std::move(next_);
+  }
+
+ private:
+  proto::StripeGroup& edit_group() { return next_ ? *next_ : next_.emplace(group_); }
+  const proto::StripeGroup& get_planned_group() const { return next_ ? *next_ : group_; }
+
+  // Such a drive may have the only copy of a unit, so it leaves as any other member does (B7).
+  void add_unlisted_holders() {
+    for (const DriveView* holder : environment_.unlisted_holders) {
+      const std::uint32_t unit_index = holder->get_group_status(group_).unit_index();
+      if (unit_index < get_code(group_).get_unit_count() &&
+          find_member(get_planned_group(), holder->get_id()) == nullptr) {
+        COUNT_PROBE("stripe_placement.unlisted_holder_added");
+        add_member(edit_group(), holder->record.id(), Member::OUTGOING, unit_index);
+      }
+    }
+  }
+
+  void replace_members() {
+    std::vector<std::uint64_t> drive_ids = list_misplaced_drives(group_, view_);
+    bool is_loss_accepted = false;
+    for (const Member& member : group_.members()) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      is_loss_accepted |= drive.record.is_abandoned();
+      if (is_active_member(member) && drive.needs_replacement()) {
+        drive_ids.push_back(member.drive_id());
+      }
+    }
+    // A replacement could rebuild nothing, and might see no trace of the stripes that it lacks.
+    if (drive_ids.empty() ||
+        (count_reachable_units(group_, view_) < group_.data_count() && !is_loss_accepted)) {
+      return;
+    }
+    for (const std::uint64_t drive_id : drive_ids) {
+      if (const DriveView* replacement =
+              find_replacement(*find_member(group_, DriveId{drive_id}))) {
+        replace_member(edit_group(), drive_id, replacement->record.id());
+      }
+    }
+  }
+
+  const DriveView* find_replacement(const Member& replaced) const {
+    const proto::StripeGroup& group = get_planned_group();
+    const GroupSpread spread = get_remaining_spread(group, view_, replaced.drive_id());
+    for (const Member& member : group.members()) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      if (member.state() == Member::OUTGOING && member.unit_index() == replaced.unit_index() &&
+          drive.is_candidate() && spread.can_add_drive(drive)) {
+        COUNT_PROBE("stripe_placement.outgoing_member_rejoined");
+        return &drive;
+      }
+    }
+    return environment_.choose_drive(
+        view_.get_drive(replaced.drive_id()), [&](const DriveView& drive) {
+          return spread.can_add_drive(drive) && is_unrelated_drive(group, drive);
+        });
+  }
+
+  void advance_members() {
+    const bool has_inactive_member = !std::ranges::all_of(group_.members(), is_active_member);
+    const bool is_complete = has_inactive_member && has_all_units(group_, view_);
+    for (const Member& member : group_.members()) {
+      if (member.state() == Member::IN_SYNC) {
+        continue;
+      }
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      const proto::GroupStatus& status = drive.get_group_status(group_);
+      const bool is_lost = drive.report == nullptr && drive.record.is_suspended();
+      const bool is_current = status.version() == group_.version();
+      if (member.state() == Member::JOINING) {
+        if (is_current && status.is_caught_up()) {
+          get_member(edit_group(), member.drive_id()).set_state(Member::IN_SYNC);
+        }
+      } else if (member.state() == Member::RELEASED) {
+        if (is_lost || (is_current && status.stored_bytes() == 0)) {
+          erase_member(edit_group(), member.drive_id());
+        }
+      } else if (drive.record.is_abandoned() || (is_lost && (is_complete || drive.is_removed()))) {
+        erase_member(edit_group(), member.drive_id());
+      } else if (is_complete) {
+        get_member(edit_group(), member.drive_id()).set_state(Member::RELEASED);
+      }
+    }
+  }
+
+  const proto::StripeGroup& group_;
+  const FleetView& view_;
+  const UnitGroupEnvironment& environment_;
+  std::optional<proto::StripeGroup> next_;
+};
+
+}  // namespace
+
+std::optional<proto::StripeGroup> plan_unit_group(const proto::StripeGroup& group,
+                                                  const UnitGroupEnvironment& environment) {
+  return UnitGroupPlanner(group, environment).plan_next_version();
+}
+
+bool has_all_units(const proto::StripeGroup& group, const FleetView& view) {
+  return std::ranges::all_of(group.members(), [&](const Member& member) {
+    return !is_active_member(member) || view.get_drive(member.drive_id()).has_all_units(group);
+  });
+}
+
+bool can_replace_member(const proto::StripeGroup& group, const FleetView& view,
+                        std::uint64_t member_drive_id, const DriveView& drive) {
+  return is_unrelated_drive(group, drive) &&
+         get_remaining_spread(group, view, member_drive_id).can_add_drive(drive);
+}
+
+void replace_member(proto::StripeGroup& group, std::uint64_t member_drive_id,
+                    std::uint64_t drive_id) {
+  Member& replaced = get_member(group, member_drive_id);
+  replaced.set_state(Member::OUTGOING);
+  if (find_member(group, DriveId{drive_id}) != nullptr) {
+    get_member(group, drive_id).set_state(Member::JOINING);
+  } else {
+    add_member(group, drive_id, Member::JOINING, replaced.unit_index());
+  }
+}
+
+}  // namespace twinblk::stripe

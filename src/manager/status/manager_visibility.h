@@ -1,0 +1,21 @@
+#pragma once
+
+// Tells nodes that are down from a manager that is cut off from them.
+
+#include <set>
+
+#include "manager/context.h"
+#include "manager/status/fleet_survey.h"
+#include "rpc/rpc_server.h"
+
+namespace twinblk {
+
+// Fails with kUnavailable, naming the evidence, if the silence of `silent_shards` may be caused by
+// this manager's own network: another manager reaches one of them, or this one reaches too little
+// of the cluster. It takes up to about 2 s, and no time for an empty set.
+Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards);
+
+// Answers the other managers' calls of verify_visibility(). `context` outlives `server`.
+void register_visibility_method(ManagerContext& context, RpcServer& server);
+
+}  // namespace twinblk

@@ -1,0 +1,352 @@
+#include "manager/volumes/attachment.h"
+
+#include <algorithm>
+#include <chrono>
+#include <tuple>
+
+#include "base/probe.h"
+#include "manager/nodes/host_capacity.h"
+#include "manager/volumes/volume_catalog.h"
+#include "manager/volumes/volume_host_call.h"
+#include "manager/volumes/volume_roots.h"
+#include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/migration_transitions.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kShardKeyMultipleCount = 1024;
+constexpr Duration kPingTimeout = std::chrono::seconds(2);
+// Longer than a restart of a host, or a takeover by its mirror.
+constexpr Duration kRefusalDelay = std::chrono::seconds(4);
+
+// Returns whether the attachment has to change to `host`. Fails if another command changed it
+// during this one: two commands must not undo each other's work indefinitely.
+Result<bool> check_attachment(Operation& operation, const proto::VolumeRecord& volume,
+                              const std::string& host) {
+  const Status status = check_attachment_generation(operation, volume);
+  if (volume.attachment().host() == host) {
+    return false;
+  }
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
+// Tells the host that had an export but not the attachment that `migration` has ended.
+void notify_migration_peer(Operation& operation, const proto::VolumeView& view,
+                           const proto::Migration& migration) {
+  if (is_migration_open(migration)) {
+    const bool is_prepared = migration.phase() == proto::Migration::PREPARED;
+    operation.services.notifications.add_task(notify_host(
+        operation.context, view, is_prepared ? migration.destination() : migration.source()));
+  }
+}
+
+// Leaves the volume with its attached host for good.
+Future<Status> end_migration(Operation& operation, proto::VolumeView& view) {
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  CO_RETURN_IF_ERROR(check_bound_migration(operation, volume));
+  const proto::Migration migration = volume.migration();
+  volume.clear_migration();
+  // The record would otherwise match the binding of the command that prepared the migration.
+  volume.set_update_command_id(operation.get_command_id());
+  volume.set_epoch(volume.epoch() + 1);
+  Transaction transaction;
+  const Status status = co_await commit_volume(operation, view, std::move(transaction));
+  CO_RETURN_IF_ERROR(status);
+  notify_migration_peer(operation, view, migration);
+  co_return Status();
+}
+
+// Commits the attachment and tells the previous host. `transaction` may hold further comparisons.
+Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, std::string host,
+                                 Transaction transaction) {
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  const std::string previous_host = volume.attachment().host();
+  const proto::Migration migration = volume.migration();
+  set_attachment(volume, host);
+  const Status status = co_await commit_volume(operation, view, std::move(transaction));
+  CO_RETURN_IF_ERROR(status);
+  notify_migration_peer(operation, view, migration);
+  if (host.empty()) {
+    co_await deliver_change(operation, view, previous_host);
+  } else {
+    operation.services.notifications.add_task(notify_host(operation.context, view, previous_host));
+  }
+  co_return Status();
+}
+
+// Selects the shard of `host` with the least paid rate, owned or mirrored. The multiple of the
+// shard count spreads volumes on hosts that have another count.
+std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeRecord& host,
+                               std::uint64_t volume_id) {
+  std::vector<std::uint64_t> shard_iops(static_cast<std::size_t>(host.shards_size()));
+  for (const std::uint64_t other_id : cache.get_host_volume_ids(host.name())) {
+    const proto::VolumeRecord& other = *cache.find_volume(other_id);
+    shard_iops[get_shard_index(host, other)] += other.paid_iops();
+  }
+  const auto index =
+      static_cast<std::size_t>(std::ranges::min_element(shard_iops) - shard_iops.begin());
+  return static_cast<std::uint32_t>(index +
+                                    shard_iops.size() * (volume_id % kShardKeyMultipleCount));
+}
+
+// Assigns the shard key of a volume that was never attached.
+Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std::string name,
+                                                   proto::VolumeRecord& volume) {
+  Result<proto::NodeRecord> node =
+      co_await context.records.read_record<proto::NodeRecord>(make_node_key(name));
+  CO_RETURN_IF_ERROR(node);
+  if (node->role() != proto::NODE_ROLE_HOST) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "no host named {} is registered; `twinblk status` lists the hosts", name);
+  }
+  if (node->is_draining() || node->is_removed()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {0} is {1}; choose another host or run `twinblk node undrain {0}`",
+                         name, node->is_removed() ? "removed" : "draining");
+  }
+  if (volume.attachment().generation() == 0) {
+    volume.set_shard_key(choose_shard_key(context.cache, *node, volume.id()));
+  }
+  const Endpoint endpoint = get_volume_endpoint(*node, volume);
+  const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kPingTimeout);
+  if (!ping.is_ok()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} is unreachable ({}); start it or choose another host", name,
+                         ping.get_status());
+  }
+  co_return std::move(node);
+}
+
+Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
+                                    const admin::v1::AttachVolumeRequest& request) {
+  const proto::VolumeRecord& record = volume.get_record();
+  if (is_unproven(record)) {
+    co_return Status(ErrorCode::kRefused, record.refusal());
+  }
+  if (is_salvage_in_progress(volume.name, record)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {} is an incomplete copy; repeat the salvage of {} to finish it",
+                         record.name(), volume.name.salvage().source_name());
+  }
+  if (!record.attachment().host().empty() && !request.force()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {0} is attached to {1}; run `twinblk volume detach {0}`, or add "
+                         "--force to fence that host",
+                         record.name(), record.attachment().host());
+  }
+  Result<Transaction> transaction = co_await admit_host(operation, volume.view, request.host());
+  CO_RETURN_IF_ERROR(transaction);
+  co_return co_await commit_attachment(operation, volume.view, request.host(),
+                                       *std::move(transaction));
+}
+
+// True if a process that the open fragment needs for every write and lease renewal is gone (I5).
+bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& volume) {
+  const proto::Fragment& fragment = *find_open_fragment(volume);
+  const auto has_ended = [&](const proto::Copy& process) {
+    const proto::NodeRecord* node = cache.find_node(process.host());
+    return node != nullptr &&
+           (node->is_removed() ||
+            (get_volume_shard(*node, volume).incarnation() != process.incarnation() &&
+             std::ranges::count(node->displaced_incarnations(), process.incarnation()) == 0));
+  };
+  return has_ended(fragment.owner()) || std::ranges::any_of(fragment.copies(), has_ended);
+}
+
+}  // namespace
+
+Future<Status> record_unchanged_attachment(ManagerContext& context, Revision volume_revision) {
+  if (std::max(volume_revision, context.cache.get_entry_revision(kUnchangedAttachmentKey)) >=
+      context.store.get_position().term_revision()) {
+    co_return Status();
+  }
+  Transaction transaction{.mutations = {{kUnchangedAttachmentKey, "1"}}};
+  const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+  co_return revision.get_status();
+}
+
+Status check_attachment_generation(Operation& operation, const proto::VolumeRecord& volume) {
+  const std::uint64_t generation = volume.attachment().generation();
+  if (operation.replaceable_generation.value_or(generation) != generation) {
+    return operation.make_superseded_error(fmt::format(
+        "changed the attachment of volume {0}; see `twinblk volume show {0}`", volume.name()));
+  }
+  operation.replaceable_generation = generation;
+  return {};
+}
+
+Status check_bound_migration(const Operation& operation, const proto::VolumeRecord& volume) {
+  const std::uint64_t id = volume.migration().id();
+  if (operation.migration_id.value_or(operation.binding ? operation.binding->migration_id() : id) !=
+      id) {
+    return operation.make_superseded_error(fmt::format(
+        "replaced the migration of volume {0}; see `twinblk volume show {0}`", volume.name()));
+  }
+  return {};
+}
+
+Status check_bound_update(const Operation& operation, const proto::VolumeRecord& volume) {
+  if (operation.binding && operation.binding->update_command_id() != volume.update_command_id()) {
+    return operation.make_superseded_error(
+        fmt::format("updated volume {0}; see `twinblk volume show {0}`", volume.name()));
+  }
+  return {};
+}
+
+Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
+                                       std::string name) {
+  operation.pending_step = fmt::format("host {} has not answered", name);
+  const Result<proto::NodeRecord> host =
+      co_await read_usable_host(operation.context, name, *view.mutable_volume());
+  CO_RETURN_IF_ERROR(host);
+  Result<Transaction> transaction =
+      reserve_host_capacity(operation.context.cache, *host, view.volume());
+  CO_RETURN_IF_ERROR(transaction);
+  if (find_view_node(view, name) == nullptr) {
+    *view.add_nodes() = *host;
+  }
+  transaction->comparisons.push_back({make_node_key(name), host->revision()});
+  co_return std::move(transaction);
+}
+
+Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
+                             Transaction transaction) {
+  operation.add_fence_comparison(transaction);
+  add_conditional_write(transaction, make_volume_key(view.volume().id()), view.volume());
+  const Result<Revision> revision =
+      co_await operation.context.records.commit(std::move(transaction));
+  CO_RETURN_IF_ERROR(revision);
+  view.mutable_volume()->set_revision(*revision);
+  co_return Status();
+}
+
+Future<Result<proto::AdoptVolumeResponse>> wait_for_attached_host(Operation& operation,
+                                                                  const proto::VolumeView& view) {
+  const std::string& host = view.volume().attachment().host();
+  operation.pending_step = fmt::format("volume {} is attached to {}, which does not serve it yet",
+                                       view.volume().name(), host);
+  proto::AdoptVolumeRequest adoption;
+  *adoption.mutable_view() = view;
+  return call_volume_host<proto::AdoptVolumeResponse>(operation, view, host, std::move(adoption));
+}
+
+admin::v1::AttachVolumeResponse describe_export(const std::string& volume_name,
+                                                const proto::AdoptVolumeResponse& adopted) {
+  admin::v1::AttachVolumeResponse response;
+  response.set_nbd_uri(make_nbd_uri(volume_name, adopted.nbd_socket_path()));
+  response.set_vhost_user_socket(adopted.vhost_user_socket_path());
+  return response;
+}
+
+Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRecord volume) {
+  VolumeHealth health = co_await check_volume_health(operation.context, volume);
+  const TimePoint now = operation.context.loop.get_time();
+  if (!health.is_refused) {
+    operation.first_refusal_time.reset();
+  } else if (volume.refusal().empty()) {
+    operation.first_refusal_time = operation.first_refusal_time.value_or(now);
+    health.is_refused = now - *operation.first_refusal_time >= kRefusalDelay;
+  }
+  co_return std::move(health);
+}
+
+Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
+    Operation& operation, const admin::v1::AttachVolumeRequest& request) {
+  CO_RETURN_IF_ERROR(validate_name("host", request.host()));
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const Result<bool> needs_change =
+      check_attachment(operation, volume->get_record(), request.host());
+  CO_RETURN_IF_ERROR(needs_change);
+  if (*needs_change) {
+    Status status = co_await complete_root_creation(operation, volume->view);
+    CO_RETURN_IF_ERROR(status);
+    status = co_await change_attached_host(operation, *volume, request);
+    CO_RETURN_IF_ERROR(status);
+  } else if (request.force() && is_migration_open(volume->get_record().migration())) {
+    const Status status = co_await end_migration(operation, volume->view);
+    CO_RETURN_IF_ERROR(status);
+  }
+  const Status status =
+      co_await record_unchanged_attachment(operation.context, volume->get_record().revision());
+  CO_RETURN_IF_ERROR(status);
+  const auto adopted = co_await wait_for_attached_host(operation, volume->view);
+  CO_RETURN_IF_ERROR(adopted);
+  co_return describe_export(request.name(), *adopted);
+}
+
+Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
+                                                    const admin::v1::DetachVolumeRequest& request) {
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const proto::VolumeRecord& record = volume->get_record();
+  const Result<bool> needs_change = check_attachment(operation, record, "");
+  CO_RETURN_IF_ERROR(needs_change);
+  if (*needs_change) {
+    Transaction transaction;
+    const Status status =
+        co_await commit_attachment(operation, volume->view, std::string(), std::move(transaction));
+    CO_RETURN_IF_ERROR(status);
+  }
+  const Status status = co_await record_unchanged_attachment(operation.context, record.revision());
+  CO_RETURN_IF_ERROR(status);
+  // I11: only an open fragment lets the previous host acknowledge writes or serve reads.
+  if (find_open_fragment(record) == nullptr) {
+    co_return describe_volume(volume->name, record);
+  }
+  operation.pending_step =
+      fmt::format("volume {} is detached, but lease holder {} has not sealed its log",
+                  record.name(), record.lease().host());
+  if (!*needs_change) {
+    const VolumeHealth health = co_await check_lasting_refusal(operation, record);
+    if (health.is_refused && !has_ended_process(operation.context.cache, record)) {
+      // The hosts may be running and cut off from the managers only.
+      co_return make_error(ErrorCode::kRefused,
+                           "volume {} is recorded as detached, but its previous host may still "
+                           "serve it because it cannot be fenced: {}",
+                           record.name(), health.problem);
+    }
+    if (health.is_refused) {
+      // No host can seal the fragment. Any later attachment has to fence it first.
+      COUNT_PROBE("manager.refused_volume_detached");
+      co_return describe_volume(volume->name, record, health);
+    }
+  }
+  co_return Status(ErrorCode::kTimeout, operation.pending_step);
+}
+
+Future<Result<admin::v1::Volume>> try_destage_volume(
+    Operation& operation, const admin::v1::DestageVolumeRequest& request) {
+  const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const proto::VolumeRecord& record = volume->get_record();
+  if (is_unproven(record)) {
+    co_return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),
+                         record.refusal());
+  }
+  if (record.fragments().empty()) {
+    co_return describe_volume(volume->name, record);
+  }
+  operation.pending_step = fmt::format("lease holder {} has not finished destaging volume {}",
+                                       record.lease().host(), record.name());
+  proto::DestageVolumeRequest destage;
+  destage.set_volume_id(record.id());
+  destage.set_operation_id(operation.id);
+  const Result<proto::EmptyResponse> destaged = co_await call_volume_host<proto::EmptyResponse>(
+      operation, volume->view, record.lease().host(), destage);
+  if (destaged.is_ok()) {
+    co_return describe_volume(volume->name, record);
+  }
+  if (destaged.get_status().get_code() == ErrorCode::kTimeout) {
+    const VolumeHealth health = co_await check_lasting_refusal(operation, record);
+    if (health.is_refused) {
+      co_return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),
+                           health.problem);
+    }
+  }
+  co_return destaged.get_status();
+}
+
+}  // namespace twinblk

@@ -1,0 +1,2 @@
+add_component(group_directory LIBRARIES twinblk_metadata twinblk_stripe
+  TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,238 @@
+#include "metadata/placement/group_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "base/probe.h"
+#include "metadata/placement/group_table.h"
+#include "metadata/placement/space_estimate.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using namespace std::chrono_literals;
+using Update = proto::GroupTableUpdate;
+
+constexpr Duration kFetchTimeout = 1s;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kMinRefreshInterval = 50ms;
+constexpr Duration kMaxRefreshInterval = 500ms;
+// The number of copies grows with that of the drives, so these bound the managers' load.
+constexpr Duration kRefreshDelayPerDrive = 200us;
+constexpr Duration kSpaceDelayPerDrive = 4ms;
+constexpr Duration kSlowReportInterval = 200ms;
+constexpr int kMaxPageCount = 1024;
+
+class PolledGroupCache final : public GroupCache {
+ public:
+  PolledGroupCache(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client)
+      : loop_(loop), rpc_client_(rpc_client), manager_client_(manager_client) {}
+
+  Future<> read_current_groups() override {
+    while (true) {
+      const Status status = co_await current_read_.request_read();
+      if (status.is_ok()) {
+        break;
+      }
+      co_await loop_.sleep_for(2 * kMinRefreshInterval);
+    }
+    start_polling();
+  }
+
+  void request_refresh() override {
+    is_refresh_requested_ = true;
+    refresh_requested_.notify_all();
+    start_polling();
+  }
+
+  void request_refresh_from(DriveId drive_id) override {
+    if (find_drive(drive_id) == nullptr) {
+      request_refresh();
+    } else if (!server_fetch_.is_pending()) {
+      server_fetch_ = fetch_from_server(get_endpoint(drive_id));
+    }
+  }
+
+  Future<> wait_for_change() override { return changed_.wait(); }
+
+  void report_slow_drive(DriveId drive_id) override {
+    slow_drive_ids_.insert(to_integer(drive_id));
+    if (!slow_reports_.is_pending()) {
+      slow_reports_ = send_slow_reports();
+    }
+  }
+
+  const proto::StripeGroup* find_group(GroupId group_id) const override {
+    return table_.find_group(group_id);
+  }
+  const proto::Drive* find_drive(DriveId drive_id) const override {
+    return table_.find_drive(drive_id);
+  }
+  // A drive can be deleted while a caller that read its id is suspended.
+  Endpoint get_endpoint(DriveId drive_id) const override {
+    const proto::Drive* drive = find_drive(drive_id);
+    return drive != nullptr ? Endpoint{drive->node_name(), drive->address()} : Endpoint();
+  }
+
+  std::vector<DriveId> list_drives() const override {
+    std::vector<DriveId> drive_ids;
+    drive_ids.reserve(table_.get_drives().size());
+    for (const auto& [drive_id, drive] : table_.get_drives()) {
+      drive_ids.push_back(drive_id);
+    }
+    return drive_ids;
+  }
+  std::vector<GroupId> list_groups_of_drive(DriveId drive_id) const override {
+    return table_.list_groups_of_drive(drive_id);
+  }
+  ErasureCode get_usual_code() const override { return table_.get_usual_code(); }
+  const std::vector<GroupId>& list_writable_groups(ErasureCode code) const override {
+    return table_.list_unit_groups(code);
+  }
+  // An unreported drive counts as empty. If it is not, it refuses the write.
+  std::uint64_t get_available_bytes(DriveId drive_id) const override {
+    const proto::Drive* drive = find_drive(drive_id);
+    return space_.find_reported_bytes(drive_id).value_or(drive != nullptr ? drive->size_bytes()
+                                                                          : 0);
+  }
+  ClusterSpace get_space() const override { return space_.get_space(); }
+  void record_available_bytes(DriveId drive_id, std::uint64_t available_bytes) override {
+    if (space_.record_observation(drive_id, available_bytes, loop_.get_time())) {
+      changed_.notify_all();
+    }
+  }
+  const GroupTable& get_table() const override { return table_; }
+
+ private:
+  std::int64_t count_drives() const { return std::ssize(table_.get_drives()); }
+
+  void start_polling() {
+    if (!polling_.is_pending()) {
+      polling_ = poll_managers();
+    }
+  }
+
+  Future<> poll_managers() {
+    while (true) {
+      if (!is_refresh_requested_) {
+        const bool is_starting = table_.get_groups().empty();
+        co_await wait_at_most(loop_, is_starting ? kPollInterval / 4 : kPollInterval,
+                              refresh_requested_.wait());
+      }
+      const bool was_requested = std::exchange(is_refresh_requested_, false);
+      const std::uint64_t previous_version = table_.get_version();
+      const Status status = co_await fetch_update(std::nullopt, was_requested);
+      if (!status.is_ok() && count_drives() > 0) {
+        COUNT_PROBE("stripe_placement.refresh_without_manager");
+        const auto index = static_cast<std::int64_t>(loop_.generate_random() >> 1) % count_drives();
+        co_await fetch_from_server(
+            get_endpoint(std::next(table_.get_drives().begin(), index)->first));
+      }
+      const Duration interval = table_.get_version() != previous_version
+                                    ? kMinRefreshInterval
+                                    : std::clamp(kRefreshDelayPerDrive * count_drives(),
+                                                 kMinRefreshInterval, kMaxRefreshInterval);
+      co_await loop_.sleep_for(interval);
+    }
+  }
+
+  Future<> fetch_from_server(Endpoint server) {
+    static_cast<void>(co_await fetch_update(std::move(server), /*is_linearizable=*/false));
+  }
+
+  Future<Result<Update>> call_server(Endpoint server, proto::GetGroupTableRequest request) {
+    const CallOptions options{.timeout = kFetchTimeout};
+    Result<Message<Update>> response = co_await rpc_client_.call<Update>(server, request, options);
+    CO_RETURN_IF_ERROR(response);
+    co_return std::move(response->body);
+  }
+
+  // Without `server` it asks a manager.
+  Future<Status> fetch_update(std::optional<Endpoint> server, bool is_linearizable) {
+    proto::GetGroupTableRequest request;
+    request.set_known_version(table_.get_version());
+    request.set_is_linearizable(is_linearizable);
+    request.set_includes_available_bytes(loop_.get_time() >= next_space_time_);
+    Update update;
+    for (int page_count = 0; page_count < kMaxPageCount; ++page_count) {
+      Future<Result<Update>> call = server ? call_server(*server, request)
+                                           : manager_client_.call<Update>(request, kFetchTimeout);
+      const Result<Update> page = co_await call;
+      CO_RETURN_IF_ERROR(page);
+      // Another manager answered, or the table was rebuilt.
+      if (page_count > 0 &&
+          (page->header().version() < update.header().version() ||
+           page->header().rebuild_version() != update.header().rebuild_version())) {
+        break;
+      }
+      update.clear_header();
+      update.MergeFrom(*page);
+      if (page->page_version() == 0) {
+        co_return install_update(update);
+      }
+      request.set_page_version(page->page_version());
+    }
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the group table's pages are incomplete at page_version={}",
+                         request.page_version());
+  }
+
+  Status install_update(const Update& update) {
+    const std::uint64_t previous_version = table_.get_version();
+    if (Status status = table_.apply_update(update); !status.is_ok()) {
+      spdlog::error("ignoring an update of the group table: {}", status);
+      return status;
+    }
+    const bool has_new_space = update.has_space() && install_space(update.space());
+    if (has_new_space || table_.get_version() != previous_version) {
+      changed_.notify_all();
+    }
+    return {};
+  }
+
+  // Returns true if the share changed.
+  bool install_space(const proto::ClusterSpace& space) {
+    if (space.drive_ids_size() > 0) {
+      next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * count_drives();
+    }
+    return space_.apply_report(space, loop_.get_time());
+  }
+
+  Future<> send_slow_reports() {
+    while (!slow_drive_ids_.empty()) {
+      proto::ReportSlowDrivesRequest request;
+      request.mutable_drive_ids()->Add(slow_drive_ids_.begin(), slow_drive_ids_.end());
+      slow_drive_ids_.clear();
+      static_cast<void>(
+          co_await manager_client_.call<proto::EmptyResponse>(request, kFetchTimeout));
+      co_await loop_.sleep_for(kSlowReportInterval);
+    }
+  }
+
+  EventLoop& loop_;
+  RpcClient& rpc_client_;
+  ManagerClient& manager_client_;
+  GroupTable table_;
+  SpaceEstimate space_;
+  TimePoint next_space_time_ = TimePoint::min();
+  std::set<std::uint64_t> slow_drive_ids_;
+  bool is_refresh_requested_ = false;
+  Condition refresh_requested_;
+  Condition changed_;
+  CoalescedRead current_read_{[this] { return fetch_update(std::nullopt, true); }};
+  Future<> server_fetch_;
+  Future<> slow_reports_;
+  Future<> polling_;
+};
+
+}  // namespace
+
+std::unique_ptr<GroupCache> create_group_directory(EventLoop& loop, RpcClient& rpc_client,
+                                                   ManagerClient& manager_client) {
+  return std::make_unique<PolledGroupCache>(loop, rpc_client, manager_client);
+}
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,78 @@
+#include "metadata/placement/space_estimate.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinblk::stripe {
+namespace {
+
+// A report can be this much older than its arrival.
+constexpr Duration kMaxReportAge = std::chrono::seconds(1);
+// Each change of the share is a message to every volume of the host.
+constexpr std::uint64_t kShareToleranceDivisor = 16;
+
+bool is_fraction(double value) { return value >= 0 && value <= 1; }
+
+}  // namespace
+
+bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, TimePoint now) {
+  reported_share_bytes_ = std::min(report.host_share_bytes(), kUnreportedShareBytes);
+  if (is_fraction(report.garbage_allowance())) {
+    space_.garbage_allowance = report.garbage_allowance();
+  }
+  if (report.drive_ids_size() == 0 || report.drive_ids_size() != report.available_bytes_size() ||
+      !is_fraction(report.share_per_available_byte())) {
+    return update_share();
+  }
+  listed_share_bytes_ = reported_share_bytes_;
+  share_per_available_byte_ = report.share_per_available_byte();
+  used_bytes_ = 0;
+  const auto previous_drives = std::exchange(drives_, {});
+  for (int index = 0; index < report.drive_ids_size(); ++index) {
+    const DriveId drive_id{report.drive_ids(index)};
+    DriveSpace drive{report.available_bytes(index), report.available_bytes(index)};
+    const auto previous = previous_drives.find(drive_id);
+    if (previous != previous_drives.end() &&
+        previous->second.observation_time > now - kMaxReportAge) {
+      drive.observed_bytes = previous->second.observed_bytes;
+      drive.observation_time = previous->second.observation_time;
+    }
+    if (drives_.try_emplace(drive_id, drive).second) {
+      used_bytes_ += drive.get_used_bytes();
+    }
+  }
+  return update_share();
+}
+
+bool SpaceEstimate::record_observation(DriveId drive_id, std::uint64_t available_bytes,
+                                       TimePoint now) {
+  const auto entry = drives_.find(drive_id);
+  if (entry == drives_.end()) {
+    return false;
+  }
+  DriveSpace& drive = entry->second;
+  used_bytes_ -= drive.get_used_bytes();
+  drive.observed_bytes = available_bytes;
+  drive.observation_time = now;
+  used_bytes_ += drive.get_used_bytes();
+  return update_share();
+}
+
+std::optional<std::uint64_t> SpaceEstimate::find_reported_bytes(DriveId drive_id) const {
+  const auto entry = drives_.find(drive_id);
+  return entry == drives_.end() ? std::nullopt : std::optional(entry->second.reported_bytes);
+}
+
+bool SpaceEstimate::update_share() {
+  const auto share_bytes = static_cast<std::uint64_t>(
+      std::clamp(static_cast<double>(listed_share_bytes_) - share_per_available_byte_ * used_bytes_,
+                 0.0, static_cast<double>(reported_share_bytes_)));
+  const auto [low, high] = std::minmax(share_bytes, space_.host_share_bytes);
+  if (high - low <= low / kShareToleranceDivisor) {
+    return false;
+  }
+  space_.host_share_bytes = share_bytes;
+  return true;
+}
+
+}  // namespace twinblk::stripe

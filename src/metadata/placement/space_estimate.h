@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "backend/api/group_directory.h"
+
+namespace twinblk::stripe {
+
+// A host's view of the free space (B8): the managers' last report, less what the drives' own
+// responses show to be used since. A fast writer would otherwise fill a small cluster between two
+// reports, and any writer while the managers are down. It performs no I/O.
+class SpaceEstimate {
+ public:
+  // Both return true if the share of get_space() changed. It ignores small changes.
+  bool apply_report(const proto::ClusterSpace& report, TimePoint now);
+  bool record_observation(DriveId drive_id, std::uint64_t available_bytes, TimePoint now);
+
+  ClusterSpace get_space() const { return space_; }
+  std::optional<std::uint64_t> find_reported_bytes(DriveId drive_id) const;
+
+ private:
+  static constexpr std::uint64_t kUnreportedShareBytes = std::uint64_t{1} << 50;
+
+  struct DriveSpace {
+    std::uint64_t reported_bytes = 0;
+    std::uint64_t observed_bytes = 0;
+    TimePoint observation_time = TimePoint::min();
+
+    double get_used_bytes() const {
+      return static_cast<double>(reported_bytes) - static_cast<double>(observed_bytes);
+    }
+  };
+
+  bool update_share();
+
+  ClusterSpace space_{.host_share_bytes = kUnreportedShareBytes};
+  std::uint64_t reported_share_bytes_ = kUnreportedShareBytes;
+  // These belong to the last report that listed the drives.
+  std::uint64_t listed_share_bytes_ = kUnreportedShareBytes;
+  double share_per_available_byte_ = 0;
+  absl::flat_hash_map<DriveId, DriveSpace> drives_;
+  double used_bytes_ = 0;  // The sum over drives_.
+};
+
+}  // namespace twinblk::stripe

@@ -1,0 +1,84 @@
+#include "rpc/grpc/grpc_listener.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <bit>
+#include <chrono>
+#include <functional>
+
+#include "io/net/tcp_socket.h"
+
+namespace twinblk {
+namespace {
+
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(20);
+constexpr int kHandshakeTimeoutMs = 10'000;
+
+// A new descriptor is the lowest free one, so this leaves an eighth to the nodes and etcd.
+bool is_descriptor_reserved(int descriptor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<rlim_t>(descriptor) >= limit.rlim_cur - limit.rlim_cur / 8;
+}
+
+}  // namespace
+
+GrpcListener::~GrpcListener() {
+  if (thread_.request_stop()) {
+    // This ends the thread's poll().
+    shutdown(socket_.get(), SHUT_RDWR);
+  }
+}
+
+Result<std::unique_ptr<grpc::Server>> GrpcListener::start_server(const GrpcCredentials& credentials,
+                                                                 const std::string& address,
+                                                                 grpc::ServerBuilder& builder) {
+  Result<FileDescriptor> socket = listen_on_tcp_socket(address);
+  RETURN_IF_ERROR(socket);
+  socket_ = *std::move(socket);
+  using Builder = grpc::ServerBuilder::experimental_type;
+  acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
+      Builder::ExternalConnectionType::FROM_FD, credentials.server);
+  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (server == nullptr) {
+    return make_error(ErrorCode::kInternal, "cannot start the gRPC server on {}", address);
+  }
+  thread_ = std::jthread(std::bind_front(&GrpcListener::accept_connections, this), address);
+  return server;
+}
+
+void GrpcListener::accept_connections(const std::stop_token& stop_token,
+                                      const std::string& address) {
+  std::uint64_t error_count = 0;
+  while (true) {
+    pollfd request{.fd = socket_.get(), .events = POLLIN};
+    poll(&request, 1, -1);
+    if (stop_token.stop_requested()) {
+      return;
+    }
+    const int descriptor = accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    const int error_number = descriptor < 0 ? errno : EMFILE;
+    if (descriptor >= 0 && !is_descriptor_reserved(descriptor)) {
+      grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters connection{
+          .listener_fd = socket_.get(), .fd = descriptor};
+      acceptor_->HandleNewConnection(&connection);
+      continue;
+    }
+    if (descriptor >= 0) {
+      close(descriptor);
+    } else {
+      std::this_thread::sleep_for(kAcceptRetryDelay);
+    }
+    if (error_number != EAGAIN && std::has_single_bit(++error_count)) {
+      spdlog::warn("error_count={}: {}", error_count,
+                   make_system_error(ErrorCode::kUnavailable, "accept a connection on", address,
+                                     error_number));
+    }
+  }
+}
+
+}  // namespace twinblk

@@ -1,1 +1,0 @@
-add_component(simulation LIBRARIES twinblk_io absl::any_invocable)

@@ -1,1 +1,0 @@
-add_component(stripe LIBRARIES twinblk_rpc PkgConfig::isal)

@@ -1,2 +1,0 @@
-add_component(stripe_backend LIBRARIES twinblk_backend twinblk_stripe_client twinblk_stripe_placement
-  twinblk_stripe_root twinblk_stripe_volume)

@@ -1,1 +1,0 @@
-add_component(stripe_fakes LIBRARIES twinblk_stripe)

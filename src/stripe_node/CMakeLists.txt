@@ -1,5 +1,0 @@
-add_component(stripe_node LIBRARIES twinblk_storage_common twinblk_stripe_placement
-  twinblk_stripe_repair twinblk_stripe_sweep TEST_LIBRARIES twinblk_simulation twinblk_targets)
-
-add_executable(drive_benchmark EXCLUDE_FROM_ALL drive_benchmark_main.cc)
-target_link_libraries(drive_benchmark PRIVATE twinblk_stripe_node PkgConfig::jemalloc)

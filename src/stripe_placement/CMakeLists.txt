@@ -1,2 +1,0 @@
-add_component(stripe_placement LIBRARIES twinblk_stripe twinblk_metadata twinblk_stripe_root
-  TEST_LIBRARIES twinblk_simulation)

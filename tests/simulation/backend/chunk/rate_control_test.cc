@@ -1,0 +1,340 @@
+// Runs the rate controller with the production clients and storage shards, in virtual time.
+
+#include <gtest/gtest.h>
+
+#include "support/checkers/targets/target_check.h"
+#include "tenant_load.h"
+
+namespace twinblk::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Shares of the paid rate in every one-second window, and of the backend's capacity.
+constexpr double kSteadyWindowTarget = 0.95;
+constexpr double kDisturbedWindowTarget = 0.9;
+constexpr double kUtilizationTarget = 0.9;
+
+enum class Workload : std::uint8_t { kReads, kWrites, kMixed };
+
+// The expensive plans share a host. The last two tenants read at depth 1.
+std::vector<TenantOptions> make_fleet(Workload workload) {
+  std::vector<std::uint64_t> rates{4000, 2000, 1000, 500, 500, 500, 500, 500, 500};
+  std::vector<TenantOptions> tenants;
+  for (const std::uint64_t paid_iops : rates) {
+    const std::size_t index = tenants.size();
+    const bool is_reading =
+        workload == Workload::kReads || (workload == Workload::kMixed && index % 3 != 1);
+    tenants.push_back(
+        {.paid_iops = paid_iops,
+         .host_index = paid_iops > 500 ? 0 : 1 + index % 2,
+         .read_depth = is_reading ? std::clamp<std::size_t>(paid_iops / 64, 32, 256) : 0,
+         .is_writing =
+             workload == Workload::kWrites || (workload == Workload::kMixed && index % 3 != 0),
+         .is_destage_urgent = !is_reading});
+  }
+  tenants.push_back({.paid_iops = 500, .read_depth = 1});
+  tenants.push_back({.paid_iops = 500, .host_index = 1, .read_depth = 1});
+  return tenants;
+}
+
+// A write of 4 KiB takes three operations, and a quarter of one in an overwrite buffer.
+double sum_device_iops(const DeviceRates& floors) {
+  return floors.get_total() + floors.write_iops / 12;
+}
+
+class FleetTest : public ::testing::TestWithParam<Workload> {
+ protected:
+  void start_load(double floor_fraction) {
+    capacity_iops_ = load_.sum_floors().get_total() / floor_fraction;
+    load_.set_total_iops(capacity_iops_);
+    map_version_ = load_.get_cluster().get_map().version();
+    load_.measure_for(700ms);
+  }
+
+  void verify_worst_window(double target) {
+    expect_at_least("worst_window", load_.get_worst_window(), target);
+  }
+
+  void verify_utilization() {
+    expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget);
+  }
+
+  void verify_no_eviction() { EXPECT_EQ(load_.get_cluster().get_map().version(), map_version_); }
+
+  std::vector<TenantOptions> tenants_ = make_fleet(GetParam());
+  TenantLoad load_{tenants_};
+  double capacity_iops_ = 0;
+  std::uint64_t map_version_ = 0;
+};
+
+TEST_P(FleetTest, SaturatedBackendServesEveryFloor) {
+  start_load(0.7);
+  load_.measure_for(2s);
+  verify_worst_window(kSteadyWindowTarget);
+  verify_utilization();
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, FloorsHoldWhileCapacityHalves) {
+  start_load(0.42);
+  load_.set_total_iops(capacity_iops_ / 2);
+  load_.measure_for(2s);
+  verify_worst_window(kDisturbedWindowTarget);
+  verify_utilization();
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
+  start_load(0.42);
+  load_.set_node_iops(0, capacity_iops_ / TenantLoad::kNodeCount / 2);
+  const DeviceCounters& counters = load_.get_device(0).get_counters();
+  const Simulator& simulator = load_.get_cluster().get_simulator();
+  const Duration initial_service_time = counters.service_time;
+  const Duration start_time = simulator.get_elapsed_time();
+  load_.measure_for(2s);
+  verify_worst_window(kDisturbedWindowTarget);
+  expect_at_least("slow_node_utilization",
+                  std::chrono::duration<double>(counters.service_time - initial_service_time) /
+                      (simulator.get_elapsed_time() - start_time),
+                  kUtilizationTarget);
+  if (GetParam() == Workload::kWrites) {
+    // A write cannot choose its replicas, so the slow node limits the others to half their speed.
+    constexpr double kNodeCount = TenantLoad::kNodeCount;
+    constexpr double kMaxUtilization = (1 + (kNodeCount - 1) / 2) / kNodeCount;
+    expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget * kMaxUtilization);
+  } else {
+    verify_utilization();
+  }
+  verify_no_eviction();
+}
+
+TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
+  constexpr double kFloorFraction = 1.4;
+  const DeviceRates floors = load_.sum_floors();
+  start_load(kFloorFraction * floors.get_total() / sum_device_iops(floors));
+  load_.measure_for(700ms);
+  load_.measure_for(2s);
+  verify_worst_window(kDisturbedWindowTarget / kFloorFraction);
+  verify_utilization();
+  // Readers at depth 1 may do better, by avoiding the shards that limit the writers.
+  const double first_fraction = load_.get_iops(0) / static_cast<double>(tenants_[0].paid_iops);
+  for (std::size_t index = 0; tenants_[index].read_depth != 1; ++index) {
+    EXPECT_NEAR(load_.get_iops(index) / static_cast<double>(tenants_[index].paid_iops),
+                first_fraction, 0.1 * first_fraction)
+        << "index=" << index;
+  }
+  verify_no_eviction();
+}
+
+TEST(OversubscribedRebuildTest, CatchUpKeepsItsShareWhenPaidRatesFarExceedTheCapacity) {
+  TenantLoad load(std::vector<TenantOptions>(
+      6, {.paid_iops = 2000, .is_writing = true, .is_destage_urgent = true}));
+  load.set_total_iops(3000);
+  load.measure_for(3s);
+  BackendCluster& cluster = load.get_cluster();
+  cluster.stop_node(cluster.get_nodes()[0]);
+  load.get_device(0).wipe_contents();
+  cluster.start_node(cluster.get_nodes()[0]);
+  load.measure_for(1s);
+  // The least floor copies the 1,536 chunks in 96 s.
+  EXPECT_TRUE(cluster.wait_until_healthy(120s));
+}
+
+TEST(OversubscribedRebuildTest, CatchUpOfScatteredBlocksTakesOnlyItsShare) {
+  constexpr double kDeviceIops = 1000;
+  TenantLoad load(std::vector<TenantOptions>(
+      2, {.paid_iops = 2000, .is_writing = true, .is_destage_urgent = true}));
+  load.set_total_iops(TenantLoad::kNodeCount * kDeviceIops);
+  BackendCluster& cluster = load.get_cluster();
+  TestStorageNode& node = cluster.get_nodes()[0];
+  cluster.stop_node(node);
+  load.measure_for(8s);
+  cluster.start_node(node);
+  load.measure_for(3s);
+  const auto count_copied_blocks = [&] {
+    return static_cast<double>(
+               cluster.check_redundancy().load.usage_by_node.at(node.record.name()).copied_bytes) /
+           kBlockSize;
+  };
+  const double initial_count = count_copied_blocks();
+  cluster.get_simulator().run_for(3s);
+  const double share = (count_copied_blocks() - initial_count) / 3 / kDeviceIops;
+  expect_at_most("catch_up_share", share, 0.105);
+  EXPECT_GE(share, 0.07);
+}
+
+TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
+  start_load(0.6);
+  BackendCluster& cluster = load_.get_cluster();
+  cluster.stop_node(cluster.get_nodes()[0]);
+  load_.get_device(0).wipe_contents();
+  cluster.start_node(cluster.get_nodes()[0]);
+  load_.measure_for(3s);
+  verify_worst_window(kDisturbedWindowTarget);
+  verify_utilization();
+  EXPECT_GT(load_.get_device(0).get_written_blocks().size(), 300);
+  for (Tenant& tenant : load_.get_tenants()) {
+    tenant.stop_load();
+  }
+  EXPECT_TRUE(cluster.wait_until_healthy(20s));
+}
+
+TEST_P(FleetTest, FloorsHoldOnDisksWithQuota) {
+  const double iops = load_.sum_floors().get_larger() / 0.7;
+  load_.set_total_quota(iops);
+  load_.measure_for(1s);
+  load_.measure_for(3s);
+  verify_worst_window(kSteadyWindowTarget);
+  verify_utilization();
+}
+
+TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
+  const double iops = load_.sum_floors().get_larger() / 0.42;
+  load_.set_total_quota(iops);
+  load_.measure_for(1s);
+  load_.set_total_quota(iops / 2);
+  load_.measure_for(2s);
+  verify_worst_window(kDisturbedWindowTarget);
+  verify_utilization();
+}
+
+TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
+  for (const TestStorageNode& node : load_.get_cluster().get_nodes()) {
+    load_.set_link_iops(node.record.name(),
+                        load_.sum_floors().get_total() / 0.5 / TenantLoad::kNodeCount);
+  }
+  load_.measure_for(1s);
+  load_.measure_for(2s);
+  verify_worst_window(kSteadyWindowTarget);
+  verify_utilization();
+}
+
+TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
+  load_.set_total_iops(load_.sum_floors().get_total() / 0.3);
+  load_.set_link_iops("host0", load_.sum_floors().get_total() / 0.7);
+  load_.measure_for(1s);
+  load_.measure_for(2s);
+  verify_worst_window(kSteadyWindowTarget);
+  verify_utilization();
+}
+
+std::string get_workload_name(const ::testing::TestParamInfo<Workload>& test) {
+  return std::array{"Reads", "Writes", "Mixed"}.at(to_integer(test.param));
+}
+
+INSTANTIATE_TEST_SUITE_P(RateControl, FleetTest,
+                         ::testing::Values(Workload::kReads, Workload::kWrites, Workload::kMixed),
+                         get_workload_name);
+
+class WeightTest : public ::testing::TestWithParam<std::tuple<std::uint64_t, bool>> {};
+
+TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
+  const auto [scale, is_writing] = GetParam();
+  std::vector<TenantOptions> tenants;
+  for (const std::uint64_t weight : {1U, 2U, 4U}) {
+    tenants.push_back({.paid_iops = 1000,
+                       .weight = weight * scale,
+                       .host_index = weight / 4,
+                       .read_depth = is_writing ? 0U : 256U,
+                       .is_writing = is_writing});
+  }
+  TenantLoad load(tenants);
+  load.set_total_iops(is_writing ? 45'000 : 15'000);
+  load.measure_for(1s);
+  load.measure_for(2s);
+  const double unit_iops = (load.get_iops(0) + load.get_iops(1) + load.get_iops(2) - 3000) / 7;
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    EXPECT_NEAR((load.get_iops(index) - 1000) / unit_iops / (1 << index), 1, 0.1);
+  }
+  expect_at_least("utilization", load.get_utilization(), kUtilizationTarget);
+}
+
+INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
+                         ::testing::Combine(::testing::Values(1, 1'000'000'000),
+                                            ::testing::Bool()));
+
+// With about one seed in 25, a writer's rounds slip behind those of the others.
+TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
+  constexpr double kFloorFraction = 1.4;
+  TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/70);
+  load.set_total_iops(sum_device_iops(load.sum_floors()) / kFloorFraction);
+  load.get_cluster().get_simulator().run_for(2s);
+  load.measure_for(2s);
+  expect_at_least("worst_window", load.get_worst_window() * kFloorFraction, kDisturbedWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
+}
+
+TEST(RateControlTest, FloorsHoldWhileAQuotaIsLearned) {
+  TenantLoad load(make_fleet(Workload::kReads));
+  load.set_total_quota(load.sum_floors().get_larger() / 0.7);
+  load.measure_for(1s);
+  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.25});
+}
+
+TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {
+  TenantLoad load(std::vector{TenantOptions{.paid_iops = 1, .weight = 1, .read_depth = 512}});
+  load.set_total_iops(20'000);
+  load.measure_for(2s);
+  EXPECT_GE(load.get_iops(0), 0.9 * 20'000);
+}
+
+TEST(RateControlTest, QueueDepthGrowsForParallelDeviceWithHighLatency) {
+  TenantLoad load(std::vector{TenantOptions{.read_depth = 256}});
+  for (std::size_t index = 0; index < TenantLoad::kNodeCount; ++index) {
+    load.get_device(index).get_options() = {.min_latency = 1ms, .max_latency = 9ms};
+  }
+  load.measure_for(1s);
+  load.measure_for(1s);
+  expect_at_least("utilization", load.get_iops(0) * 0.0052 / 256, kUtilizationTarget);
+}
+
+TEST(RateControlTest, UrgentDestageTakesMostOfFloorFromReads) {
+  TenantLoad load(
+      {{.paid_iops = 2000, .read_depth = 64, .is_writing = true, .is_destage_urgent = true},
+       {.paid_iops = 2000, .read_depth = 64, .is_writing = true},
+       {.weight = 1'000'000, .read_depth = 256}});
+  load.set_total_iops(15'000);
+  load.measure_for(2700ms);
+  EXPECT_GE(load.get_tenants()[0].get_write_count(), 0.8 * 3 * 2000);
+  RecordProperty("urgent_write_count", fmt::to_string(load.get_tenants()[0].get_write_count()));
+  EXPECT_LE(load.get_tenants()[1].get_write_count(), 0.3 * 3 * 2000);
+  for (const std::size_t index : {0U, 1U}) {
+    expect_at_least(fmt::format("paid_share{}", index), load.get_iops(index) / 2000,
+                    kSteadyWindowTarget);
+    EXPECT_LE(load.get_iops(index), 2300);
+  }
+}
+
+TEST(RateControlTest, FloorsHoldWhenFarHeavierVolumeStopsAndRateChanges) {
+  TenantLoad load({{.paid_iops = 2000, .weight = 1, .read_depth = 256},
+                   {.weight = 1'000'000'000, .read_depth = 256}});
+  load.set_total_iops(15'000);
+  load.measure_for(1s);
+  load.get_tenants()[0].set_rate(8000, 1);
+  load.measure_for(1s);
+  EXPECT_NEAR(load.get_iops(0), 8000, 800);
+  load.get_tenants()[1].stop_load();
+  load.measure_for(1s);
+  EXPECT_GE(load.get_iops(0), 7600);
+  load.measure_for(1s);
+  EXPECT_GE(load.get_utilization(), 0.9);
+}
+
+TEST(RateControlTest, VerySlowNodeIsEvictedInsteadOfLimitingEveryVolume) {
+  TenantLoad load(std::vector{TenantOptions{.paid_iops = 2000, .is_writing = true}});
+  load.set_total_iops(15'000);
+  load.measure_for(1s);
+  load.set_node_iops(0, 100);
+  const bool is_suspended = load.get_cluster().get_simulator().run_until(
+      [&] {
+        return load.get_cluster().get_simulator().get_event_count() % 1024 == 0 &&
+               load.get_cluster().get_map().shards(0).is_suspended();
+      },
+      6s);
+  EXPECT_TRUE(is_suspended);
+}
+
+}  // namespace
+}  // namespace twinblk::testing

@@ -1,0 +1,197 @@
+// A copy or a storage node is replaced if it fails or is slow, but not if it only has a queue.
+
+#include "base/probe.h"
+#include "support/cluster/scenario_fixture.h"
+
+namespace twinblk {
+namespace {
+
+WorkloadOptions make_writer(std::size_t worker_count, std::uint64_t max_request_blocks) {
+  return {.size_bytes = 4 * kMiB,
+          .worker_count = worker_count,
+          .max_request_blocks = max_request_blocks,
+          .multi_block_fraction = max_request_blocks > 2 ? 1.0 : 0.0,
+          .unaligned_fraction = 0,
+          .write_fraction = 0.95,
+          .hot_fraction = 0};
+}
+
+class FailureDetectionTest : public ScenarioFixture {
+ protected:
+  std::uint64_t count_seals() const { return seal_counter_ - initial_seal_count_; }
+
+  void set_think_time(Duration max_think_time) {
+    for (const std::unique_ptr<VolumeWorkload>& workload : scenario->get_volumes()) {
+      workload->get_options().max_think_time = max_think_time;
+      workload->reset_statistics();
+    }
+  }
+
+  Duration get_max_write_latency() {
+    Duration latency{};
+    for (const std::unique_ptr<VolumeWorkload>& workload : scenario->get_volumes()) {
+      latency = std::max(latency, workload->get_statistics().writes.max_latency);
+    }
+    return latency;
+  }
+
+  // Three hosts whose volumes write rarely until set_think_time() is called.
+  void start_writers(std::size_t volume_count, WorkloadOptions workload) {
+    options.cluster.host_count = 3;
+    options.cluster.cache_size_bytes = 1024 * kMiB;
+    options.cluster.storage_size_bytes = 256 * kMiB;
+    workload.max_think_time = 2s;
+    options.volumes.assign(volume_count, workload);
+    start_scenario();
+  }
+
+  const std::atomic<std::uint64_t>& seal_counter_ = get_probe_counter("host.live_fragment_sealed");
+  const std::uint64_t initial_seal_count_ = seal_counter_;
+};
+
+TEST_F(FailureDetectionTest, KilledMirrorStallsWritesForLessThan50Ms) {
+  start_scenario();
+  inject_fault(*mirror, NodeFault::kKill);
+  simulator->run_for(1s);
+  expect_latencies_below(50ms, 50ms);
+}
+
+TEST_F(FailureDetectionTest, PausedMirrorStallsWritesForLessThan250Ms) {
+  start_scenario();
+  inject_fault(*mirror, NodeFault::kPause);
+  simulator->run_for(1s);
+  expect_latencies_below(250ms, 250ms);
+}
+
+TEST_F(FailureDetectionTest, MirrorWithSlowDeviceOrNetworkIsReplacedWithin2Seconds) {
+  start_scenario();
+  mirror->devices.front()->get_options() = {.min_latency = 40ms, .max_latency = 50ms};
+  simulator->run_for(2s);
+  const std::string second_mirror = show_volume().mirror_host();
+  EXPECT_NE(second_mirror, mirror->name);
+  end_faults(*mirror);
+  simulator->run_for(11s);
+  cluster->get_fabric().set_extra_latency(second_mirror, 20ms);
+  simulator->run_for(2s);
+  EXPECT_NE(show_volume().mirror_host(), second_mirror);
+  cluster->get_fabric().set_extra_latency(second_mirror, {});
+}
+
+TEST_F(FailureDetectionTest, OwnerPauseSealsNothing) {
+  start_scenario();
+  for (const Duration pause : {200ms, 450ms, 700ms}) {
+    inject_fault(*owner, NodeFault::kPause);
+    simulator->run_for(pause);
+    end_faults(*owner);
+    simulator->run_for(3s);
+  }
+  EXPECT_EQ(count_seals(), 0U);
+}
+
+TEST_F(FailureDetectionTest, OverloadedCpuSealsNothing) {
+  start_writers(12, make_writer(32, 2));
+  cluster->get_process(*mirror).set_cpu_model({.event_time = 1ms});
+  set_think_time(100ms);
+  simulator->run_for(5s);
+  EXPECT_EQ(count_seals(), 0U);
+  EXPECT_GT(get_max_write_latency(), 300ms);
+  cluster->get_process(*mirror).set_cpu_model({});
+  set_think_time(2s);
+}
+
+TEST_F(FailureDetectionTest, OverloadedCacheDeviceSealsNothing) {
+  start_writers(12, make_writer(24, 64));
+  // 80 MB/s.
+  mirror->devices.front()->get_options().service_time = 200us;
+  set_think_time(100ms);
+  simulator->run_for(2500ms);
+  EXPECT_EQ(count_seals(), 0U);
+  EXPECT_GT(get_max_write_latency(), 300ms);
+  set_think_time(2s);
+}
+
+// The owner reaches only the managers, so it can neither destage nor restore a second copy.
+TEST_F(FailureDetectionTest, MirrorAloneHoldsTheLogThatItsOwnerSealedAfterDetach) {
+  options.cluster.destage_delay = 30s;
+  start_scenario();
+  for (const SimulatedNode* node : cluster->list_nodes()) {
+    if (node->type != NodeType::kManager) {
+      cluster->get_fabric().set_link_blocked(owner->name, node->name, node != owner);
+    }
+  }
+  const std::uint64_t initial_count = get_probe_counter("host.uncommitted_tail_dropped");
+  volume->start_burst();
+  simulator->run_for(50ms);
+  ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
+  simulator->run_for(1s);
+  cluster->wipe_node(*owner);
+  cluster->get_fabric().reset_connections(owner->name);
+  cluster->get_fabric().heal_partitions();
+  EXPECT_EQ(get_probe_counter("host.uncommitted_tail_dropped"), initial_count + 1);
+  ASSERT_OK(scenario->run_step("attach", volume->change_attachment(mirror->name, 20s)));
+  ASSERT_OK(scenario->run_step("read", volume->find_attached_guest()->read_whole_volume()));
+}
+
+// Five storage nodes of 32 MB/s, and four writers whose dirty budgets last under a second.
+class SlowStorageTest : public FailureDetectionTest {
+ protected:
+  void start_load(std::uint64_t volume_size_bytes, Duration warm_up_duration) {
+    options.cluster.storage_count = 5;
+    options.cluster.storage_rack_count = 5;
+    options.cluster.placement.group_count = 64;
+    options.cluster.placement.chunk_size_bytes = kMiB;
+    options.cluster.storage_size_bytes = kGiB;
+    options.cluster.storage_device.service_time = 500us;
+    options.cluster.cache_size_bytes = 32 * kMiB;
+    WorkloadOptions workload = make_writer(4, 128);
+    workload.size_bytes = volume_size_bytes;
+    workload.multi_block_fraction = 0.1;
+    workload.write_fraction = 0.6;
+    options.volumes.assign(4, workload);
+    start_scenario();
+    simulator->run_for(warm_up_duration);
+  }
+
+  SimulatedDeviceOptions& get_slow_device() {
+    return cluster->get_node("storage0").devices.front()->get_options();
+  }
+
+  // Includes the writes that are still waiting.
+  void expect_write_latency_below(Duration limit) {
+    for (const std::unique_ptr<VolumeWorkload>& workload : scenario->get_volumes()) {
+      ASSERT_OK(scenario->wait_for_requests(*workload));
+      workload->set_enabled(true);
+    }
+    RecordProperty("max_write_latency_ms", std::to_string(get_max_write_latency() / 1ms));
+    EXPECT_LT(get_max_write_latency() / 1ms, limit / 1ms);
+  }
+};
+
+TEST_F(SlowStorageTest, ReadmittedNodeThatIsStillSlowDoesNotStallWritesAgain) {
+  start_load(8 * kMiB, {});
+  const std::atomic<std::uint64_t>& count = get_probe_counter("placement.slow_shard_suspended");
+  const std::uint64_t initial_count = count;
+  get_slow_device().quota_count = 5;
+  ASSERT_TRUE(simulator->run_until([&] { return count > initial_count; }, 3s));
+  simulator->run_for(800ms);
+  set_think_time(20ms);
+  simulator->run_for(5s);
+  expect_write_latency_below(400ms);
+}
+
+// I13 keeps the slow node in the groups that it shares with the emptied one. Suspending it takes
+// about a second, and copying those groups at the devices' speed 1.5 s.
+TEST_F(SlowStorageTest, SlowNodeDuringRebuildStallsWritesOnlyUntilItsGroupsAreCopied) {
+  start_load(48 * kMiB, 10s);
+  cluster->wipe_node(cluster->get_node("storage1"));
+  simulator->run_for(1s);
+  cluster->start_node(cluster->get_node("storage1"));
+  simulator->run_for(500ms);
+  get_slow_device().service_time = 20ms;
+  set_think_time(20ms);
+  simulator->run_for(3s);
+  expect_write_latency_below(3500ms);
+}
+
+}  // namespace
+}  // namespace twinblk

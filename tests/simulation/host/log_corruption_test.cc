@@ -1,0 +1,357 @@
+// I9: corruption or a rollback of both copies is not taken for a torn tail.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "metadata/lease/witness_host.h"
+#include "support/checkers/targets/target_check.h"
+#include "support/cluster/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+class LogCorruptionTest : public ScriptedFixture {
+ protected:
+  static constexpr int kMarkedValue = 0xa5;
+  enum class Page : std::uint8_t { kData, kBatchHeader };
+
+  void restart_both_hosts() {
+    for (SimulatedNode* host : {owner, mirror}) {
+      cluster->crash_node(*host, CrashMode::kProcessKill);
+      cluster->start_node(*host);
+    }
+  }
+
+  // Changes a page of the one-block record with kMarkedValue on both copies.
+  void corrupt_marked_record(Page page) {
+    for (const SimulatedNode* host : {owner, mirror}) {
+      SimulatedDevice& device = *host->devices.front();
+      const std::vector<std::uint64_t> blocks = device.get_written_blocks();
+      const auto block = std::ranges::find_if(blocks, [&](std::uint64_t index) {
+        const Buffer bytes = device.get_contents(index * kBlockSize, kBlockSize);
+        return std::ranges::count(bytes.get_bytes(), std::byte{kMarkedValue}) == kBlockSize;
+      });
+      ASSERT_NE(block, blocks.end());
+      device.corrupt_bytes((*block - (page == Page::kBatchHeader ? 1 : 0)) * kBlockSize + 50);
+    }
+  }
+
+  ErrorCode get_read_error(std::uint64_t block) {
+    return run_operation(get_guest(*owner).read_block(block)).get_status().get_code();
+  }
+};
+
+TEST_F(LogCorruptionTest, CorruptLastRecordFailsItsReadsUntilItIsOverwritten) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  simulator->run_for(300ms);
+  corrupt_marked_record(Page::kData);
+  restart_both_hosts();
+  ASSERT_EQ(get_read_error(0), ErrorCode::kCorruption);
+  EXPECT_FALSE(run_operation(cluster->wait_for_health("ok", 3s)).is_ok());
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(wait_for_full_health());
+}
+
+TEST_F(LogCorruptionTest, CorruptRecordWithoutCommitMarkIsNotServedStale) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  corrupt_marked_record(Page::kData);
+  restart_both_hosts();
+  EXPECT_NE(get_read_error(0), ErrorCode::kOk);
+}
+
+TEST_F(LogCorruptionTest, CorruptRecordIsDetectedWithoutAWitness) {
+  options.host_count = 2;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 1, 1));
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  corrupt_marked_record(Page::kData);
+  restart_both_hosts();
+  EXPECT_EQ(get_read_error(0), ErrorCode::kCorruption);
+  EXPECT_EQ(read_block(*owner, 1), 1);
+}
+
+TEST_F(LogCorruptionTest, CorruptBatchHeaderIsDetectedWithoutAWitness) {
+  options.host_count = 2;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  corrupt_marked_record(Page::kBatchHeader);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_both_hosts();
+    ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  }
+  EXPECT_THAT(read_record().refusal(), testing::HasSubstr("batch header that is corrupt"));
+}
+
+TEST_F(LogCorruptionTest, CorruptMiddleRecordKeepsLaterWrites) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  ASSERT_OK(write_block(*owner, 1, 1));
+  simulator->run_for(300ms);
+  corrupt_marked_record(Page::kData);
+  restart_both_hosts();
+  EXPECT_EQ(read_block(*owner, 1), 1);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kCorruption);
+}
+
+TEST_F(LogCorruptionTest, CorruptBatchHeaderRefusesVolumeAfterEveryRestart) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  simulator->run_for(300ms);
+  corrupt_marked_record(Page::kBatchHeader);
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    restart_both_hosts();
+    ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  }
+  EXPECT_THAT(read_record().refusal(), testing::HasSubstr("committed_sequence=1"));
+}
+
+TEST_F(LogCorruptionTest, GapBeforeMoreThanUncommittedLimitRefusesVolume) {
+  options.cache_size_bytes = 2 * kGiB;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, kMarkedValue));
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({1, 1536}, 1)));
+  corrupt_marked_record(Page::kBatchHeader);
+  restart_both_hosts();
+  EXPECT_EQ(get_read_error(1), ErrorCode::kRefused);
+}
+
+class JointRollbackTest : public LogCorruptionTest {
+ protected:
+  // The snapshots hold a record that is overwritten afterwards.
+  void start_and_overwrite_after_snapshots() {
+    start_cluster();
+    witness = &cluster->get_node(get_witness_host(read_record().fragments(0)));
+    ASSERT_OK(write_block(*owner, 0, 1));
+    for (SimulatedNode* host : {owner, mirror}) {
+      snapshots[host->name] = host->devices.front()->take_snapshot();
+    }
+    ASSERT_OK(write_block(*owner, 0, 2));
+  }
+
+  // A restarted manager has forgotten the high-water marks that it had not stored.
+  void roll_back_both_hosts(bool should_restart_managers) {
+    if (should_lose_witness) {
+      cluster->wipe_node(*witness);
+    }
+    for (SimulatedNode* node : cluster->list_nodes()) {
+      if (snapshots.contains(node->name)) {
+        cluster->crash_node(*node, CrashMode::kPowerLoss);
+        node->devices.front()->restore_snapshot(snapshots[node->name]);
+      } else if (node->type == NodeType::kManager && should_restart_managers) {
+        cluster->crash_node(*node, CrashMode::kProcessKill);
+      }
+      cluster->start_node(*node);
+    }
+  }
+
+  // The storage nodes stay paused.
+  void restart_both_hosts_and_lose(SimulatedNode& lost_host) {
+    set_storage_paused(true);
+    restart_both_hosts();
+    simulator->run_for(5s);
+    cluster->wipe_node(lost_host);
+  }
+
+  std::map<std::string, SimulatedDevice::Snapshot> snapshots;
+  SimulatedNode* witness = nullptr;
+  bool should_lose_witness = true;  // It would hide the absence of the other evidence.
+};
+
+TEST_F(JointRollbackTest, DataOfDestageCommandIsServed) {
+  start_and_overwrite_after_snapshots();
+  ASSERT_OK(run_operation(destage_volume()));
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+  simulator->run_for(5s);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, NewerVersionOnBackendRefusesVolume) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+  simulator->run_for(5s);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, ReportedHighWaterMarkRefusesVolumeBeforeItIsStored) {
+  options.manager_count = 1;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1500ms);
+  roll_back_both_hosts(/*should_restart_managers=*/false);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
+TEST_F(JointRollbackTest, DestagedWriteIsNotServedStaleWhileStorageIsSilent) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  set_storage_paused(true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  Future<Result<int>> read = get_guest(*owner).read_block(0);
+  simulator->run_for(20s);
+  ASSERT_FALSE(read.is_ready());
+  set_storage_paused(false);
+  EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, CurrentDevicesServeAfterRollbackWhileStorageWasSilent) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  set_storage_paused(true);
+  ASSERT_OK(write_block(*owner, 0, 3));
+  std::map<std::string, SimulatedDevice::Snapshot> current_snapshots;
+  for (SimulatedNode* host : {owner, mirror}) {
+    current_snapshots[host->name] = host->devices.front()->take_snapshot();
+  }
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  simulator->run_for(6s);
+  set_storage_paused(false);
+  ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  snapshots = std::move(current_snapshots);
+  roll_back_both_hosts(/*should_restart_managers=*/false);
+  EXPECT_EQ(read_block(*owner, 0), 3);
+}
+
+TEST_F(JointRollbackTest, WaitForStorageIsReportedAndDelaysNoPlannedStop) {
+  start_and_overwrite_after_snapshots();
+  set_storage_paused(true);
+  restart_both_hosts();
+  simulator->run_for(3s);
+  admin::v1::ShowVolumeRequest request;
+  request.set_name(kVolumeName);
+  const auto volume = run_operation(cluster->call_manager(&Manager::show_volume, request, 20s));
+  EXPECT_THAT(volume->problem(), testing::HasSubstr("waits for the storage nodes"));
+  const Future<> stop = cluster->stop_host(*owner, /*is_announced=*/true);
+  EXPECT_TRUE(simulator->run_until([&] { return stop.is_ready(); }, 1s));
+}
+
+TEST_F(JointRollbackTest, LossOfOneCopyWhileStorageIsSilentNeedsNoOperator) {
+  start_and_overwrite_after_snapshots();
+  restart_both_hosts_and_lose(*mirror);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+TEST_F(JointRollbackTest, LossOfHolderWhileStorageIsSilentNeedsNoOperator) {
+  start_and_overwrite_after_snapshots();
+  restart_both_hosts_and_lose(*owner);
+  set_storage_paused(false);
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  EXPECT_EQ(read_block(*mirror, 0), 2);
+}
+
+TEST_F(JointRollbackTest, LossOfLongerCopyWhileStorageIsSilentNeedsNoOperator) {
+  start_and_overwrite_after_snapshots();
+  set_device_latency(*owner, 1h);
+  const Future<Status> tail_write = get_guest(*owner).write_blocks({1, 1}, 3);
+  simulator->run_for(5ms);
+  cluster->crash_node(*owner, CrashMode::kDiscardUnsyncedWrites);
+  set_device_latency(*owner, 100us);
+  restart_both_hosts_and_lose(*mirror);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+TEST_F(JointRollbackTest, SurvivorOfLossWhileStorageIsSilentServesAfterAnotherCrash) {
+  start_and_overwrite_after_snapshots();
+  restart_both_hosts_and_lose(*mirror);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->start_node(*owner);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+TEST_F(JointRollbackTest, BackendShowsRollbackToSurvivorOfLoss) {
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1s);
+  set_storage_paused(true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  restart_both_hosts_and_lose(*owner);
+  ASSERT_TRUE(read_record().fragments(0).has_observed_last_sequence());
+  set_storage_paused(false);
+  EXPECT_EQ(run_operation(attach_volume(*mirror)).get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(read_backend_block(0), 2);
+}
+
+TEST_F(JointRollbackTest, CurrentDeviceThatReturnsWhileStorageIsSilentKeepsItsRecords) {
+  start_and_overwrite_after_snapshots();
+  set_storage_paused(true);
+  // They keep the current device's high-water mark above that of the restarted snapshot.
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(write_block(*owner, 1, count));
+  }
+  const SimulatedDevice::Snapshot current = mirror->devices.front()->take_snapshot();
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  simulator->run_for(5s);
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  mirror->devices.front()->restore_snapshot(current);
+  cluster->start_node(*mirror);
+  simulator->run_for(3s);
+  set_storage_paused(false);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+// Only the fragment's witness knows of the second write, once one message has arrived.
+TEST_F(JointRollbackTest, WriteThatOnlyTheWitnessSawIsNotServedStale) {
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1ms);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  EXPECT_FALSE(value.is_ok() && *value != 2);
+}
+
+// Recovery cannot tell a late witness from a lost one, and waits for neither.
+TEST_F(JointRollbackTest, WriteThatOnlyALateWitnessSawIsNotServedStale) {
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(1ms);
+  cluster->get_fabric().set_isolated(witness->name, true);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+TEST_F(JointRollbackTest, WitnessKeepsCoalescedCommitsThroughItsPowerLoss) {
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(write_block(*owner, 1, count));
+  }
+  simulator->run_for(25ms);
+  cluster->crash_node(*witness, CrashMode::kDiscardUnsyncedWrites);
+  for (SimulatedNode* host : {owner, mirror}) {
+    cluster->crash_node(*host, CrashMode::kPowerLoss);
+  }
+  cluster->start_node(*witness);
+  simulator->run_for(200ms);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  ASSERT_EQ(get_read_error(0), ErrorCode::kRefused);
+  EXPECT_THAT(read_record().refusal(), testing::HasSubstr("committed_sequence=102"));
+}
+
+TEST_F(JointRollbackTest, SilentWitnessStopsNeitherWritesNorRecovery) {
+  start_cluster();
+  cluster->get_fabric().set_isolated(get_witness_host(read_record().fragments(0)), true);
+  const Duration start_time = simulator->get_elapsed_time();
+  for (int count = 1; count <= 10; ++count) {
+    ASSERT_OK(write_block(*owner, 0, count));
+  }
+  EXPECT_LT(simulator->get_elapsed_time() - start_time, 50ms);
+  restart_both_hosts();
+  EXPECT_EQ(read_block(*owner, 0), 10);
+}
+
+}  // namespace
+}  // namespace twinblk

@@ -1,0 +1,272 @@
+// P4 at the guest, through the dirty budget, the destager and the rate controller together.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <map>
+
+#include "qos/admission/admission.h"
+#include "qos/signals.h"
+#include "support/checkers/targets/target_check.h"
+#include "support/cluster/scenario_fixture.h"
+#include "support/cluster/volume_prefill.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kVolumeBytes = 64 * kMiB;
+constexpr std::uint64_t kPaidIops = 500;
+constexpr std::size_t kStorageCount = 6;
+constexpr int kQueueDepth = 32;
+// Above every cache hit, and below every read from a storage device of limited speed.
+constexpr Duration kMinMissLatency = 300us;
+constexpr double kWindowTarget = 0.9;
+// Gives a volume a dirty budget of ten seconds of its paid rate.
+constexpr std::uint64_t kLargeCacheBytes = 192 * kMiB;
+
+struct GuestRecord {
+  std::uint64_t write_percent = 100;
+  bool is_prefilled = false;
+  bool is_started = false;
+  std::vector<Duration> completion_times;  // Of writes and read misses.
+};
+
+// Each of its closed loops chooses at random between a read and a write of one block.
+class MixedGuest final : public Export {
+ public:
+  MixedGuest(Simulator& simulator, EventLoop& loop, BlockVolume& volume, GuestRecord& record)
+      : simulator_(simulator), loop_(loop), volume_(volume), record_(record) {
+    tasks_.add_task(run_guest());
+  }
+
+ private:
+  Future<> run_guest() {
+    co_await loop_.yield();
+    if (record_.write_percent < 100) {
+      co_await prefill_volume(volume_, kVolumeBytes);
+    }
+    record_.is_prefilled = true;
+    while (!record_.is_started) {
+      co_await loop_.sleep_for(10ms);
+    }
+    for (int index = 0; index < kQueueDepth; ++index) {
+      tasks_.add_task(issue_requests());
+    }
+  }
+
+  Future<> issue_requests() {
+    const Buffer data = Buffer::allocate_zeroed(kBlockSize);
+    while (true) {
+      const std::uint64_t offset = loop_.generate_random() % kVolumeBytes / kBlockSize * kBlockSize;
+      const bool is_write = loop_.generate_random() % 100 < record_.write_percent;
+      const Duration start_time = simulator_.get_elapsed_time();
+      if (is_write) {
+        const Status status = co_await volume_.write(offset, data);
+        CHECK(status.is_ok(), "{}", status);
+      } else {
+        const Result<BufferList> result = co_await volume_.read({offset, kBlockSize});
+        CHECK(result.is_ok(), "{}", result.get_status());
+      }
+      if (is_write || simulator_.get_elapsed_time() - start_time >= kMinMissLatency) {
+        record_.completion_times.push_back(simulator_.get_elapsed_time());
+      }
+    }
+  }
+
+  Simulator& simulator_;
+  EventLoop& loop_;
+  BlockVolume& volume_;
+  GuestRecord& record_;
+  TaskSet tasks_;
+};
+
+class PaidRateTest : public testing::Test {
+ protected:
+  explicit PaidRateTest(std::uint64_t seed = get_test_seed()) : simulator_(seed) {}
+
+  static void SetUpTestSuite() {
+    spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
+  }
+
+  double measure_mixed_guests_at_half_capacity(Duration duration = 8s) {
+    start_guests({30, 50, 50, 70}, 64 * kMiB);
+    // A read and a write take four operations, and a quarter of one in an overwrite buffer.
+    constexpr double kCostFactor = 4.25 / 4;
+    set_floor_fraction(0.42 / kCostFactor);
+    simulator_.run_for(2s);
+    set_floor_fraction(0.84 / kCostFactor);
+    return measure_worst_window(duration);
+  }
+
+  // Starts one host and one guest for each of `write_percents`.
+  void start_guests(const std::vector<std::uint64_t>& write_percents,
+                    std::uint64_t cache_size_bytes) {
+    cluster_.emplace(
+        simulator_,
+        ClusterOptions{.host_count = write_percents.size(),
+                       .storage_count = kStorageCount,
+                       .cache_size_bytes = cache_size_bytes,
+                       .storage_size_bytes = 512 * kMiB,
+                       .scrub_interval = 1h,
+                       .placement = {.chunk_size_bytes = 256 * kKiB, .group_count = 64},
+                       .cache_device = {.max_latency = 60us},
+                       .storage_device = {.max_latency = 60us, .is_zero_elided = true}},
+        [this](const std::string& /*host*/, const std::string& name, EventLoop& loop,
+               BlockVolume& volume) {
+          return std::make_unique<MixedGuest>(simulator_, loop, volume, records_[name]);
+        });
+    ASSERT_OK(simulator_.run_until_ready(cluster_->wait_for_health("ok", 60s)));
+    simulator_.run_for(2s);
+    for (std::size_t index = 0; index < write_percents.size(); ++index) {
+      const std::string name = fmt::format("volume{}", index);
+      records_[name].write_percent = write_percents[index];
+      floor_iops_ += kPaidIops * (100 + 2 * write_percents[index]) / 100;
+      attach_new_volume(name, fmt::format("host{}", index));
+    }
+    for (auto& entry : records_) {
+      ASSERT_TRUE(simulator_.run_until([&] { return entry.second.is_prefilled; }, 60s));
+    }
+    simulator_.run_for(1s);
+    for (auto& [name, record] : records_) {
+      record.is_started = true;
+    }
+  }
+
+  void attach_new_volume(const std::string& name, const std::string& host) {
+    admin::v1::CreateVolumeRequest creation;
+    creation.set_name(name);
+    creation.set_size_bytes(kVolumeBytes);
+    creation.set_paid_iops(kPaidIops);
+    const auto volume = call_manager(&Manager::create_volume, creation);
+    ASSERT_OK(volume.get_status());
+    admin::v1::AttachVolumeRequest attachment;
+    attachment.set_name(name);
+    attachment.set_host(host);
+    const auto response = call_manager(&Manager::attach_volume, attachment);
+    ASSERT_OK(response.get_status());
+  }
+
+  template <typename Request, typename Response>
+  Result<Response> call_manager(Future<Result<Response>> (Manager::*method)(Request, Duration),
+                                const Request& request) {
+    return simulator_.run_until_ready(cluster_->call_manager_with_retries(method, request, 20s));
+  }
+
+  // Sets the devices' speed so that the paid rates take `fraction` of it.
+  void set_floor_fraction(double fraction) {
+    for (SimulatedNode* node : cluster_->list_nodes(NodeType::kStorage)) {
+      node->devices.front()->get_options().service_time =
+          qos::to_duration(fraction * kStorageCount / static_cast<double>(floor_iops_));
+    }
+  }
+
+  void set_sync_latency(Duration latency) {
+    for (SimulatedNode* node : cluster_->list_nodes(NodeType::kStorage)) {
+      node->devices.front()->get_options().sync_latency = latency;
+    }
+  }
+
+  // Runs the simulation, and returns the lowest rate of any guest in a sliding one-second window,
+  // divided by the paid rate.
+  double measure_worst_window(Duration duration) {
+    const Duration start_time = simulator_.get_elapsed_time();
+    simulator_.run_for(duration);
+    std::ptrdiff_t min_count = PTRDIFF_MAX;
+    for (const auto& [name, record] : records_) {
+      for (Duration time = start_time; time + 1s <= start_time + duration; time += 10ms) {
+        min_count =
+            std::min(min_count, std::ranges::lower_bound(record.completion_times, time + 1s) -
+                                    std::ranges::lower_bound(record.completion_times, time));
+      }
+    }
+    return static_cast<double>(min_count) / kPaidIops;
+  }
+
+  std::vector<std::string> list_throttle_reasons() {
+    admin::v1::ShowVolumeRequest request;
+    request.set_name("volume0");
+    const auto reasons = call_manager(&Manager::show_volume, request)->throttle_reasons();
+    return {reasons.begin(), reasons.end()};
+  }
+
+  Simulator simulator_;
+  SimulationLogScope log_scope_{simulator_};
+  std::map<std::string, GuestRecord> records_;
+  std::uint64_t floor_iops_ = 0;  // In device operations.
+  std::optional<SimulatedCluster> cluster_;
+};
+
+TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget);
+}
+
+// The previous test, continued to the end of the storage nodes' first checkpoint.
+class PaidRateMissTest : public PaidRateTest {
+ protected:
+  PaidRateMissTest() : PaidRateTest(/*seed=*/4) {}
+};
+
+TEST_F(PaidRateMissTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.78, .is_deterministic = false});
+}
+
+TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
+  start_guests({100, 100, 100}, kLargeCacheBytes);
+  set_floor_fraction(0.4);
+  simulator_.run_for(8s);
+  EXPECT_THAT(list_throttle_reasons(), testing::Contains("dirty_budget"));
+  cluster_->set_paused(cluster_->get_node("storage0"), true);
+  expect_at_least("worst_window", measure_worst_window(5s), kWindowTarget);
+}
+
+TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
+  start_guests({100, 100, 100}, 16 * kMiB);
+  set_floor_fraction(0.4);
+  simulator_.run_for(2s);
+  cluster_->set_paused(cluster_->get_node("storage0"), true);
+  expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
+TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
+  constexpr WritePacer::Write kWrite{.paid_io_count = 1, .cost_bytes = 2 * kBlockSize};
+  constexpr TimePoint kNow(1h);
+  WritePacer pacer;
+  DirtyUsage usage{.budget_bytes = 2 * kPaidIops * kWrite.cost_bytes, .is_backend_saturated = true};
+  while (true) {
+    const auto time = pacer.get_admission_time(usage, kPaidIops, kWrite, kNow);
+    if (!time || *time > kNow) {
+      break;
+    }
+    pacer.record_admission(kWrite, *time, kNow);
+    usage.cost_bytes += kWrite.cost_bytes;
+    ++usage.record_count;
+  }
+  expect_at_least("undelayed_fraction", usage.get_fill_fraction(kPaidIops), 0.5,
+                  ExpectedFailure{.regression_limit = 0.09});
+}
+
+TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
+  start_guests({100, 100, 100}, kLargeCacheBytes);
+  set_floor_fraction(0.6);
+  set_sync_latency(50ms);
+  simulator_.run_for(8s);
+  expect_at_least("worst_window", measure_worst_window(8s), kWindowTarget);
+}
+
+TEST_F(PaidRateTest, BudgetTooSmallForSyncLatencyIsReported) {
+  start_guests({100, 100, 100}, 8 * kMiB);
+  set_sync_latency(200ms);
+  simulator_.run_for(3s);
+  ASSERT_LT(measure_worst_window(2s), kWindowTarget);
+  EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_latency"));
+  set_sync_latency(0s);
+  set_floor_fraction(0.4);
+  simulator_.run_for(5s);
+  EXPECT_THAT(list_throttle_reasons(), testing::Not(testing::Contains("backend_latency")));
+}
+
+}  // namespace
+}  // namespace twinblk

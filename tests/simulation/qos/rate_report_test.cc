@@ -1,0 +1,76 @@
+// The rates that `volume show` and `status` report, which only virtual time makes exact.
+
+#include <gmock/gmock.h>
+
+#include "support/cluster/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+class RateReportTest : public ScriptedFixture {
+ protected:
+  // Writes at depth 1, to blocks that destage cannot merge.
+  void write_for(Duration duration) {
+    const Duration end_time = simulator->get_elapsed_time() + duration;
+    for (std::uint64_t block = 0; simulator->get_elapsed_time() < end_time; block += 7) {
+      ASSERT_OK(write_block(*owner, block % (volume_size_bytes / kBlockSize), 1));
+    }
+  }
+
+  Status set_limit(std::uint64_t limit_iops) {
+    admin::v1::UpdateVolumeRequest request;
+    request.set_name(kVolumeName);
+    request.set_limit_iops(limit_iops);
+    return run_operation(cluster->call_manager(&Manager::update_volume, request, kTimeout))
+        .get_status();
+  }
+
+  admin::v1::Volume show_volume() {
+    admin::v1::ShowVolumeRequest request;
+    request.set_name(kVolumeName);
+    return *run_operation(cluster->call_manager(&Manager::show_volume, request, kTimeout));
+  }
+};
+
+TEST_F(RateReportTest, LimitHoldsAndEndsBeforeUpdateReturns) {
+  start_cluster();
+  ASSERT_OK(set_limit(1000));
+  write_for(5s);
+  EXPECT_NEAR(static_cast<double>(show_volume().delivered_iops()), 1000, 50);
+  EXPECT_THAT(show_volume().throttle_reasons(), Contains("limit"));
+
+  ASSERT_OK(set_limit(0));
+  EXPECT_THAT(show_volume().throttle_reasons(), Not(Contains("limit")));
+  write_for(2s);
+  EXPECT_GT(show_volume().delivered_iops(), 1500);
+}
+
+TEST_F(RateReportTest, LimitCoversReadsAndWritesTogether) {
+  start_cluster();
+  ASSERT_OK(set_limit(1000));
+  const Duration end_time = simulator->get_elapsed_time() + 5s;
+  int request_count = 0;
+  for (; simulator->get_elapsed_time() < end_time; request_count += 2) {
+    ASSERT_OK(write_block(*owner, 0, 1));
+    ASSERT_EQ(read_block(*owner, 0), 1);
+  }
+  EXPECT_NEAR(request_count, 5000, 250);
+  EXPECT_NEAR(static_cast<double>(show_volume().delivered_iops()), 1000, 50);
+}
+
+TEST_F(RateReportTest, BackendCapacityIsThatOfTheSaturatedDevices) {
+  options.storage_count = 3;
+  start_cluster();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    node->devices.front()->get_options().service_time = 1ms;
+  }
+  write_for(10s);
+  EXPECT_NEAR(static_cast<double>(run_operation(cluster->get_status())->backend_capacity_iops()),
+              3000, 600);
+}
+
+}  // namespace
+}  // namespace twinblk

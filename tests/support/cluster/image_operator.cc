@@ -1,0 +1,148 @@
+#include "support/cluster/image_operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "backend/attachment/host_backend.h"
+#include "backend/chunk/image/clone_volume.h"
+#include "base/probe.h"
+#include "manager/store/image_table.h"
+#include "manager/store/records.h"
+
+namespace twinblk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeout = 20s;
+
+}  // namespace
+
+ImageOperator::ImageOperator(Scenario& scenario)
+    : scenario_(scenario), cluster_(scenario.get_cluster()) {
+  const PeerIdentity identity{"image-reader", "manager"};
+  backend_ = connect_to_backend(cluster_.get_operator_loop(),
+                                std::make_shared<SimulatedNetwork>(
+                                    cluster_.get_fabric(), cluster_.get_operator_loop(), identity),
+                                cluster_.get_manager_endpoints());
+}
+
+std::vector<std::string> ImageOperator::list_image_names() const {
+  std::vector<std::string> names;
+  names.reserve(images_.size());
+  for (const auto& [name, image] : images_) {
+    names.push_back(name);
+  }
+  return names;
+}
+
+Future<Result<Buffer>> ImageOperator::read_image(std::string image_name) {
+  const Result<proto::ImageRecord> record = parse_record<proto::ImageRecord>(
+      cluster_.get_metadata_server().read_key(make_image_key(image_name)));
+  CO_RETURN_IF_ERROR(record);
+  auto opening = open_image(*backend_, record->image());
+  const std::unique_ptr<BackendVolume> image = co_await opening;
+  // The default is 1 IOPS, which applies as soon as a storage shard has a price.
+  image->set_rate({.paid_iops = 1000, .weight = 1000});
+  const BlockRange range{0, divide_rounding_up(record->image().size_bytes(), kBlockSize)};
+  const Result<std::vector<Extent>> extents = co_await image->read(range);
+  CO_RETURN_IF_ERROR(extents);
+  BufferList buffers;
+  for (const Extent& extent : *extents) {
+    if (extent.is_zero()) {
+      append_zeroes(buffers, extent.range.get_size_bytes());
+    } else {
+      buffers.push_back(extent.data.bytes);
+    }
+  }
+  co_return concatenate_buffers(buffers).get_slice(0, record->image().size_bytes());
+}
+
+Future<Status> ImageOperator::read_unchecked_images() {
+  for (const std::string& name : unchecked_names_) {
+    COUNT_PROBE("operator.image_read_after_faults");
+    const Result<Buffer> contents = co_await read_image(name);
+    CO_RETURN_IF_ERROR(contents);
+  }
+  co_return Status();
+}
+
+Future<std::string> ImageOperator::create_image(VolumeWorkload& volume, Duration first_timeout) {
+  admin::v1::CreateImageRequest request;
+  request.set_name(fmt::format("image{}", name_count_++));
+  request.set_volume_name(volume.get_name());
+  VolumeHistory& history = volume.get_history();
+  SnapshotInterval interval;
+  Result<admin::v1::Image> image = Status(ErrorCode::kTimeout, "not started");
+  for (Duration timeout = first_timeout; !image.is_ok() && timeout != 0s;
+       timeout = timeout == kTimeout ? 0s : kTimeout) {
+    spdlog::info("operator: creating {} from {}", request.name(), volume.get_name());
+    const std::uint64_t start_time = history.advance_time();
+    request.set_request_id(start_time);
+    auto call = cluster_.call_manager_with_retries(&Manager::create_image, request, timeout);
+    image = co_await call;
+    spdlog::info("operator: creation of {}: {}", request.name(), image.get_status());
+    // A repeated command takes a new cut, unless the interrupted one has completed the image.
+    if (interval.start_time == 0 || (image.is_ok() && !image->was_present())) {
+      interval.start_time = start_time;
+    }
+  }
+  if (!image.is_ok()) {
+    co_return std::string();
+  }
+  interval.end_time = history.advance_time();
+  Future<Result<Buffer>> read = read_image(request.name());
+  const Result<Buffer> contents =
+      co_await limit_duration(cluster_.get_operator_loop(), kTimeout, std::move(read));
+  if (!contents.is_ok()) {
+    unchecked_names_.push_back(request.name());
+    co_return std::string();
+  }
+  COUNT_PROBE("operator.image_checked");
+  history.complete_snapshot(interval, *contents);
+  images_.emplace(request.name(), Image{&volume, *contents});
+  co_return request.name();
+}
+
+Future<VolumeWorkload*> ImageOperator::create_clone(std::string image_name,
+                                                    WorkloadOptions options) {
+  Image& image = images_.at(image_name);
+  options.image_name = image_name;
+  options.size_bytes = std::max(options.size_bytes, image.contents.get_size());
+  auto clone =
+      std::make_unique<VolumeWorkload>(cluster_, fmt::format("clone{}", name_count_++), options);
+  clone->get_history().inherit_contents(image.source->get_history(), image.contents);
+  spdlog::info("operator: creating {} from {}", clone->get_name(), image_name);
+  const Status status = co_await clone->create_volume(kTimeout);
+  if (status.get_code() == ErrorCode::kNotFound && !image.is_deletion_requested) {
+    cluster_.record_violation(status);
+  }
+  if (!status.is_ok()) {
+    co_return nullptr;
+  }
+  COUNT_PROBE("operator.clone_created");
+  image.has_clone = true;
+  if (cluster_.get_metadata_server().read_key(make_image_key(image_name)).revision == 0) {
+    cluster_.record_violation(
+        make_error(ErrorCode::kInternal, "{} is a clone of a deleted image", clone->get_name()));
+  }
+  co_return &scenario_.add_volume(std::move(clone));
+}
+
+Future<Status> ImageOperator::delete_image(std::string image_name) {
+  Image& image = images_.at(image_name);
+  image.is_deletion_requested = true;
+  admin::v1::DeleteImageRequest request;
+  request.set_name(image_name);
+  spdlog::info("operator: deleting {}", image_name);
+  auto call = cluster_.call_manager_with_retries(&Manager::delete_image, request, kTimeout);
+  const Status status = get_status(co_await call);
+  if (status.is_ok() && image.has_clone) {
+    cluster_.record_violation(
+        make_error(ErrorCode::kInternal, "{} was deleted although it has a clone", image_name));
+  }
+  co_return status;
+}
+
+}  // namespace twinblk

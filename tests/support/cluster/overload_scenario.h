@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "support/cluster/load_scenario.h"
+#include "support/cluster/random_scenario.h"
+
+namespace twinblk {
+
+enum class Bottleneck : std::uint8_t { kHostCpu, kStorageCpu, kCacheDevice, kBackend };
+
+struct OverloadOptions {
+  Bottleneck bottleneck = Bottleneck::kHostCpu;
+  std::size_t large_count = 4;
+  std::size_t small_count = 4;
+  GuestLoad large_load{.queue_depth = 256};
+  double floor_fraction = 0.7;  // The sum of the paid rates, divided by the peak.
+};
+
+// Large volumes that can overload one resource, and small ones that offer their paid rates. All are
+// on host0. Construction measures the peak goodput with shallow queues, sells a part of it, and
+// leaves only the small volumes running.
+class OverloadScenario : public LoadScenario {
+ public:
+  OverloadScenario(std::uint64_t seed, const OverloadOptions& options);
+
+  const std::vector<LoadedVolume*>& get_large_volumes() const { return large_volumes_; }
+  const std::vector<LoadedVolume*>& get_small_volumes() const { return small_volumes_; }
+  void set_overloaded(bool is_overloaded);
+  double compute_goodput_of_peak(TimeInterval interval) const;
+
+  // Detects a collapse: under overload, the cluster must deliver half of its peak, and each volume
+  // half of its paid rate. Call it some seconds after the last fault. It runs the simulator.
+  Status check_goodput();
+
+ private:
+  GuestLoad large_load_;
+  std::vector<LoadedVolume*> large_volumes_;
+  std::vector<LoadedVolume*> small_volumes_;
+  double peak_iops_ = 0;
+};
+
+// Overloads a random resource, and injects random faults that the load outlasts.
+SeedResult run_random_overload(std::uint64_t seed);
+
+}  // namespace twinblk

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "support/cluster/simulated_cluster.h"
+
+namespace twinblk {
+
+// What one shard of a node has stored.
+struct ShardState {
+  SimulatedDevice::Snapshot device;
+  std::string journal;
+  std::uint64_t format_id = 0;  // Set only in a ForeignState.
+};
+
+// What a host with dirty data and a storage node of another cluster leave after a power loss.
+struct ForeignState {
+  const ShardState& get_shard_state(NodeType type) const {
+    return type == NodeType::kHost ? host : storage;
+  }
+
+  ShardState host;
+  ShardState storage;
+};
+
+// Runs another cluster, in a simulator of its own, whose devices have the sizes of `cluster`'s.
+ForeignState create_foreign_state(SimulatedCluster& cluster);
+
+}  // namespace twinblk
