@@ -120,7 +120,7 @@ def main() -> None:
     parser.add_argument("--size-mib", type=int, default=4096, help="of the volume")
     parser.add_argument("--warm-up-factor", type=float, default=2,
                         help="random writes before the measurement, in volume sizes")
-    parser.add_argument("--cluster-options", default="--backend stripes")
+    parser.add_argument("--cluster-options", default="")
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,

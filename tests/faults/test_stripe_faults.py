@@ -12,7 +12,7 @@ from test_random_faults import DURATION_SECONDS, SEEDS, run_random_faults
 
 pytest_plugins = ["fault_scenario"]
 
-STRIPE_OPTIONS = ("--backend", "stripes", "--storage-shards", 1)
+STRIPE_OPTIONS = ("--storage-shards", 1)
 
 
 def check_volumes(scenario: FaultScenario) -> None:

@@ -124,14 +124,10 @@ void add_cluster_options(Command command, ClusterOptions& options) {
              make_integer_parser(1, 7));
   add_option({"--cache-size", "SIZE", "Each host's cache device, fully allocated (default: 1GiB)"},
              parse_device_size);
-  add_option({"--backend", "KIND", "replicated or stripes (default: replicated)"},
-             make_choice_parser({"replicated", "stripes"}));
   add_option({"--storage-size", "SIZE", "Each storage node's sparse space (default: 1TiB)"},
              parse_device_size);
-  add_option({"--storage-drives", "N", "With stripes, the drives that share it (default: 1)"},
+  add_option({"--storage-drives", "N", "The drives that share it (default: 1)"},
              make_integer_parser(1, 64));
-  add_option({"--chunk-size", "SIZE", "The unit of placement, a power of two (default: 4MiB)"},
-             make_size_parser(placement::kMinChunkSizeBytes, placement::kMaxChunkSizeBytes));
   add_option({"--storage-directory", "DIR2", "Holds the storage nodes' data (default: DIR)"},
              parse_directory);
   add_option({"--storage-iops", "N", "Model a slower device under each storage node"},
@@ -139,7 +135,7 @@ void add_cluster_options(Command command, ClusterOptions& options) {
   add_option({"--storage-bandwidth", "BYTES_PER_SECOND", "Likewise, as in 100MB"}, parse_bandwidth);
   add_option({"--host-shards", "N", "Threads per host (default: 1 to 4, by cores and cache size)"},
              parse_shard_count);
-  add_option({"--storage-shards", "N", "Threads per storage node (default: likewise)"},
+  add_option({"--storage-shards", "N", "Threads per storage node, at most one for each drive"},
              parse_shard_count);
   add_option({"--cpus", "LIST",
               "Pin the hosts, then the storage nodes, to these CPUs while they last, as in 8-31"},
@@ -148,8 +144,7 @@ void add_cluster_options(Command command, ClusterOptions& options) {
               "The share of a cache for own dirty data, and again for mirrored (default: 0.2)"},
              make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   add_option({"--destage-delay", "DURATION",
-              "The longest time that a write waits to be merged with later ones (default: 200ms; "
-              "10s with stripes)"},
+              "The longest time that a write waits to be merged with later ones (default: 10s)"},
              parse_nanoseconds);
 }
 

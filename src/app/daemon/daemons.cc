@@ -271,9 +271,9 @@ Future<> apply_throttle(const StorageConfig& config, const ShardedNode& node, Ev
   return limit_updates;
 }
 
-Future<Status> serve_stripe_shard(const StorageConfig& config, const ShardedNode& node,
-                                  MetricsServer& metrics, UringEventLoop& loop,
-                                  std::uint32_t shard_index) {
+Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
+                                   MetricsServer& metrics, UringEventLoop& loop,
+                                   std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   std::vector<std::unique_ptr<Device>> owned_devices;
@@ -291,7 +291,7 @@ Future<Status> serve_stripe_shard(const StorageConfig& config, const ShardedNode
   const auto journal_file = node.open_journal(loop, shard_index);
   CO_RETURN_IF_ERROR(journal_file);
   stripe::StripeServerOptions options{.shard = node.make_shard_options(shard_index, **journal_file),
-                                      .scrub_interval = config.options.scrub_interval};
+                                      .scrub_interval = config.scrub_interval};
   options.shard.cluster_binding = cluster_binding.get();
   const auto server = co_await stripe::start_stripe_server(loop, **network, devices, options);
   CO_RETURN_IF_ERROR(server);
@@ -300,30 +300,6 @@ Future<Status> serve_stripe_shard(const StorageConfig& config, const ShardedNode
   });
   Future<Status> service =
       serve_until_rejected(options.shard.listen_address, (*server)->wait_for_rejection());
-  co_return co_await service;
-}
-
-Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
-                                   MetricsServer& metrics, UringEventLoop& loop,
-                                   std::uint32_t shard_index) {
-  const auto network = create_tls_network(loop, config.node.tls);
-  CO_RETURN_IF_ERROR(network);
-  std::unique_ptr<Device> device = node.create_device(loop, shard_index);
-  const Future<> limit_updates = apply_throttle(config, node, loop, device);
-  StorageOptions options = config.options;
-  const auto journal_file = node.open_journal(loop, shard_index);
-  CO_RETURN_IF_ERROR(journal_file);
-  options.shard = node.make_shard_options(shard_index, **journal_file);
-  const std::unique_ptr<ClusterBinding> cluster_binding = node.create_cluster_binding(loop);
-  options.shard.cluster_binding = cluster_binding.get();
-  options.table_cache_bytes = node.divide_among_shards(options.table_cache_bytes);
-  const auto shard = co_await start_storage_shard(loop, **network, *device, options);
-  CO_RETURN_IF_ERROR(shard);
-  const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
-    return MetricsServer::make_snapshot((*shard)->create_status());
-  });
-  Future<Status> service =
-      serve_until_rejected(options.shard.listen_address, (*shard)->wait_for_rejection());
   co_return co_await service;
 }
 
@@ -349,7 +325,7 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
                                .advertised_address = node.advertised_address.format_address(),
                                .metrics_url = node.format_metrics_url(),
                                .placement = config.placement,
-                               .uses_stripes = config.uses_stripes};
+                               .uses_stripes = true};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(
@@ -389,8 +365,7 @@ Status run_storage_daemon(const StorageConfig& config) {
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   return run_shard_threads(
       node->get_shard_count(), config.node.threads, make_metrics_starter(metrics, config.node),
-      std::bind_front(config.node.drives.empty() ? serve_storage_shard : serve_stripe_shard,
-                      std::cref(config), std::cref(*node), std::ref(metrics)));
+      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node), std::ref(metrics)));
 }
 
 Status run_manager_daemon(const ManagerConfig& config) {

@@ -41,26 +41,15 @@ void add_default_shard_counts(ClusterOptions& options, std::uint64_t core_count)
   const std::uint64_t cores_per_host = core_count / get_integer(options, "hosts");
   options.try_emplace("host-shards",
                       clamp_count(std::min({limit, cores_per_host / 2, kMaxHostShardCount})));
-  // Shards divide a throttle equally, which models one device only under an even load.
-  const bool is_throttled =
-      get_integer(options, "storage-iops") + get_integer(options, "storage-bandwidth") != 0;
   const std::uint64_t cores_per_node = core_count / get_integer(options, "storage-nodes");
-  if (uses_stripes(options)) {
-    options.try_emplace(
-        "storage-shards",
-        clamp_count(std::min(get_integer(options, "storage-drives"), cores_per_node / 4)));
-  }
-  options.try_emplace("storage-shards",
-                      clamp_count(is_throttled ? 1 : std::min(limit, cores_per_node / 4)));
+  options.try_emplace("storage-shards", clamp_count(std::min(get_integer(options, "storage-drives"),
+                                                             cores_per_node / 4)));
 }
 
 Status validate_topology(const ClusterOptions& options) {
   if (get_integer(options, "hosts") < 2) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--hosts must be at least 2, because each write is stored on two hosts");
-  }
-  if (!std::has_single_bit(get_integer(options, "chunk-size"))) {
-    return make_error(ErrorCode::kInvalidArgument, "--chunk-size must be a power of two");
   }
   for (const char* name : {"storage-nodes", "racks"}) {
     if (get_integer(options, name) < 3) {
@@ -70,16 +59,8 @@ Status validate_topology(const ClusterOptions& options) {
                         name);
     }
   }
-  if (uses_stripes(options)
-          ? get_integer(options, "storage-drives") < get_integer(options, "storage-shards")
-          : get_integer(options, "storage-drives") != 1) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--storage-drives needs --backend stripes, and must be at least "
-                      "--storage-shards");
-  }
   for (const auto& [size_name, shards_name] :
-       {std::pair("cache-size", "host-shards"), std::pair("storage-size", "storage-shards"),
-        std::pair("storage-size", "storage-drives")}) {
+       {std::pair("cache-size", "host-shards"), std::pair("storage-size", "storage-drives")}) {
     if (get_integer(options, size_name) <
         get_integer(options, shards_name) * kMinDeviceBytesPerShard) {
       return make_error(ErrorCode::kInvalidArgument, "--{} must be at least {} for each of --{} {}",
@@ -88,11 +69,6 @@ Status validate_topology(const ClusterOptions& options) {
     }
   }
   return {};
-}
-
-// The files of earlier releases lack these options.
-void add_default_backend(ClusterOptions& options) {
-  options.insert({{"backend", std::string("replicated")}, {"storage-drives", std::uint64_t{1}}});
 }
 
 ClusterState decode_state(const nlohmann::json& document) {
@@ -106,15 +82,12 @@ ClusterState decode_state(const nlohmann::json& document) {
       state.options[name] = value.get<std::uint64_t>();
     }
   }
-  add_default_backend(state.options);
+  // The files of earlier releases lack this option.
+  state.options.try_emplace("storage-drives", std::uint64_t{1});
   return state;
 }
 
 }  // namespace
-
-bool uses_stripes(const ClusterOptions& options) {
-  return std::get<std::string>(options.at("backend")) == "stripes";
-}
 
 std::vector<std::uint16_t> ClusterNode::list_ports() const {
   std::vector<std::uint16_t> ports(port_count);
@@ -171,23 +144,22 @@ std::filesystem::path ClusterState::get_data_directory(const ClusterNode& node) 
 Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::uint64_t core_count) {
   const HostOptions host_defaults;
   ClusterOptions options = requested;
-  add_default_backend(options);
-  const Duration destage_delay =
-      uses_stripes(options) ? host_defaults.commit_delay : host_defaults.destage_delay;
-  options.insert({{"hosts", std::uint64_t{3}},
-                  {"storage-nodes", std::uint64_t{4}},
-                  {"racks", std::uint64_t{3}},
-                  {"managers", std::uint64_t{1}},
-                  {"etcd-members", std::uint64_t{1}},
-                  {"cache-size", kGiB},
-                  {"storage-size", kTiB},
-                  {"storage-directory", std::string()},
-                  {"cpus", std::string()},
-                  {"storage-iops", std::uint64_t{0}},
-                  {"storage-bandwidth", std::uint64_t{0}},
-                  {"chunk-size", PlacementOptions().chunk_size_bytes},
-                  {"dirty-fraction", host_defaults.dirty_fraction},
-                  {"destage-delay", static_cast<std::uint64_t>(destage_delay.count())}});
+  options.insert(
+      {{"hosts", std::uint64_t{3}},
+       {"storage-nodes", std::uint64_t{4}},
+       {"racks", std::uint64_t{3}},
+       {"managers", std::uint64_t{1}},
+       {"etcd-members", std::uint64_t{1}},
+       {"cache-size", kGiB},
+       {"storage-size", kTiB},
+       {"storage-drives", std::uint64_t{1}},
+       {"storage-directory", std::string()},
+       {"cpus", std::string()},
+       {"storage-iops", std::uint64_t{0}},
+       {"storage-bandwidth", std::uint64_t{0}},
+       {"chunk-size", PlacementOptions().chunk_size_bytes},
+       {"dirty-fraction", host_defaults.dirty_fraction},
+       {"destage-delay", static_cast<std::uint64_t>(host_defaults.commit_delay.count())}});
   add_default_shard_counts(options, core_count);
   RETURN_IF_ERROR(validate_topology(options));
   return options;

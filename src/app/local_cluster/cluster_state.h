@@ -17,8 +17,6 @@ namespace twinblk {
 // nanoseconds and paths are absolute.
 using ClusterOptions = std::map<std::string, std::variant<std::uint64_t, double, std::string>>;
 
-bool uses_stripes(const ClusterOptions& options);
-
 struct ClusterNode {
   std::string name;
   std::string role;

@@ -125,6 +125,7 @@ Result<ClusterState> plan_existing_cluster(const std::filesystem::path& director
   Result<ClusterOptions> options = merge_options(state->options, requested_options);
   RETURN_IF_ERROR(options);
   state->options = *std::move(options);
+  RETURN_IF_ERROR(remove_obsolete_settings(*state));
   return state;
 }
 
@@ -237,7 +238,7 @@ Result<ClusterStatus> start_cluster(const std::filesystem::path& directory,
 Status start_cluster_node(const std::filesystem::path& directory, const std::string& node_name,
                           Duration timeout, const ProgressCallback& report_progress) {
   const TimePoint deadline = get_current_time() + timeout;
-  const Result<ClusterState> state = load_cluster_state(directory);
+  Result<ClusterState> state = load_cluster_state(directory);
   RETURN_IF_ERROR(state);
   const auto node = std::ranges::find(state->nodes, node_name, &ClusterNode::name);
   if (node == state->nodes.end()) {
@@ -251,6 +252,7 @@ Status start_cluster_node(const std::filesystem::path& directory, const std::str
     const Result<FileDescriptor> lock = lock_directory(directory, deadline);
     RETURN_IF_ERROR(lock);
     RETURN_IF_ERROR(create_runtime_directory());
+    RETURN_IF_ERROR(remove_obsolete_settings(*state));
     RETURN_IF_ERROR(create_cluster_files(*state));
     RETURN_IF_ERROR(launcher.start_node(*node));
   }

@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <regex>
 #include <sstream>
 
 #include "app/daemon/config/config.h"
@@ -103,10 +104,9 @@ void add_storage_keys(const ClusterState& state, const ClusterNode& node, toml::
   const std::int64_t size_bytes = get_toml_integer(state, "storage-size");
   toml::table device{{"iops", get_toml_integer(state, "storage-iops")},
                      {"bandwidth", get_toml_integer(state, "storage-bandwidth")}};
-  if (uses_stripes(state.options)) {
+  if (const std::int64_t drive_count = get_toml_integer(state, "storage-drives"); drive_count > 1) {
     const std::filesystem::path directory =
         format_path(state, node, state.get_data_directory(node));
-    const std::int64_t drive_count = get_toml_integer(state, "storage-drives");
     toml::array drives;
     for (std::int64_t index = 0; index < drive_count; ++index) {
       drives.push_back(
@@ -140,16 +140,12 @@ Status write_node_config(const ClusterState& state, const ClusterNode& node) {
     return write_toml(state.get_config_path(node), config);
   }
   config.insert("rack", node.rack);
-  if (node.role != "host" && uses_stripes(state.options)) {
-    config.insert("backend", "stripes");
-  }
   config.insert("listen_address", node.format_address());
   config.insert("metrics_address",
                 node.format_address(static_cast<std::uint32_t>(node.port_count)));
   if (node.role == "manager") {
     config.insert("admin_listen_address", node.format_address(1));
     config.insert("etcd", make_endpoint_array(state, "etcd", 0));
-    config.insert("placement", toml::table{{"chunk_size", get_toml_integer(state, "chunk-size")}});
     return write_toml(state.get_config_path(node), config);
   }
   config.insert("shards", static_cast<std::int64_t>(node.port_count));
@@ -202,6 +198,30 @@ Status create_cluster_files(const ClusterState& state) {
   return write_toml(state.get_client_config_path(),
                     toml::table{{"tls", make_tls_table("ca.crt", "admin")},
                                 {"managers", make_endpoint_array(state, "manager", 1)}});
+}
+
+Status remove_obsolete_settings(ClusterState& state) {
+  if (!state.options.contains("chunk-size")) {
+    return {};
+  }
+  // Those releases wrote their default into every host's file. It is too short to fill a stripe.
+  constexpr std::uint64_t kFormerDestageDelayNanoseconds = 200'000'000;
+  for (const ClusterNode& node : state.nodes) {
+    const std::filesystem::path path = state.get_config_path(node);
+    const std::string text = read_file(path);
+    static const std::regex obsolete_line(
+        R"(^[ \t]*((placement\.)?(chunk_size|groups)|table_cache_size)[ \t]*=[^\n]*\n?)"
+        R"(|^destage_delay = ["']200000us["']\r?\n)",
+        std::regex::multiline);
+    if (const std::string rest = std::regex_replace(text, obsolete_line, ""); rest != text) {
+      RETURN_IF_ERROR(replace_file(path, rest));
+    }
+  }
+  if (state.get_integer_option("destage-delay") == kFormerDestageDelayNanoseconds) {
+    state.options["destage-delay"] = static_cast<std::uint64_t>(HostOptions().commit_delay.count());
+  }
+  state.options.erase("chunk-size");
+  return save_cluster_state(state);
 }
 
 void delete_cluster_files(const ClusterState& state) {

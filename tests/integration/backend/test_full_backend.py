@@ -14,7 +14,7 @@ WRITE_BYTES = 256 * KIB
 def test_discard_behind_held_writes_resumes_them(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
     cluster.start(
-        "--storage-nodes", 3, "--storage-size", "64MiB", "--chunk-size", "256KiB",
+        "--storage-nodes", 3, "--storage-size", "64MiB",
         "--host-shards", 1, "--storage-shards", 1,
     )
     volume = cluster.create_volume(128 * MIB).attach()

@@ -13,7 +13,7 @@ from local_cluster import BINARY, MIB, LocalCluster, run_program, run_twinblk, w
 
 def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
-    cluster.start("--backend", "stripes", "--storage-drives", 3, "--storage-size", "3TiB")
+    cluster.start("--storage-drives", 3, "--storage-size", "3TiB")
     node = cluster.get_nodes()["storage0"]
     log_path = Path(node["log_file"])
 
@@ -34,15 +34,6 @@ def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> 
     wait_until(lambda: len(list_loaded_drives()) == 5, "two drives are loaded again")
     assert set(list_loaded_drives()) == drive_ids
     assert "no valid superblock" in log_path.read_text()
-
-    cluster.kill_nodes(["storage0"])
-    config_path = Path(node["config_file"])
-    config = re.sub(r"(?m)^ *backend = .*$", "", config_path.read_text())
-    config = re.sub(r"(?m)^ *(\[\[drives\]\]|path = .*|size = .*|data_directory = .*)$", "", config)
-    config = re.sub(r"(?m)^shards = .*$", "", config)
-    config_path.write_text(config.replace("[device]", "[device]\npath = 'data/drive0.device'"))
-    result = run_twinblk("storage", "--config", config_path, expected_exit_code=1)
-    assert 'set backend = "stripes"' in result.stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a private mount namespace needs root")

@@ -11,7 +11,7 @@ def test_data_outlasts_a_drive_removal_a_restore_and_an_emptied_node(
     unstarted_cluster: LocalCluster, scratch_directory: Path
 ) -> None:
     cluster = unstarted_cluster
-    cluster.start("--backend", "stripes", "--storage-drives", 2, "--storage-shards", 1)
+    cluster.start("--storage-drives", 2, "--storage-shards", 1)
     volume = cluster.create_volume(16 * MIB).attach()
     data = os.urandom(16 * MIB)
     write_bytes(volume.nbd_uri, data)
@@ -45,8 +45,3 @@ def test_data_outlasts_a_drive_removal_a_restore_and_an_emptied_node(
     cluster.wait_until_healthy()
     cluster.kill_nodes(["storage1"])
     verify_bytes(volume.attach("host1").nbd_uri, data)
-
-
-def test_drive_commands_name_the_backend_that_they_need(shared_cluster: LocalCluster) -> None:
-    refusal = shared_cluster.run("drive", "list", expected_exit_code=1)
-    assert 'backend = "stripes"' in refusal.stderr

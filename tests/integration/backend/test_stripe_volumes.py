@@ -20,7 +20,7 @@ def test_volume_is_written_collected_moved_checked_and_deleted(
     unstarted_cluster: LocalCluster, scratch_directory: Path
 ) -> None:
     cluster = unstarted_cluster
-    cluster.start("--backend", "stripes", "--storage-nodes", 6, "--storage-drives", 2,
+    cluster.start("--storage-nodes", 6, "--storage-drives", 2,
                   "--storage-shards", 1)
     empty_bytes = get_allocated_bytes(cluster)
     volume = cluster.create_volume(SIZE_BYTES).attach()
@@ -50,7 +50,7 @@ def test_check_reports_blocks_that_are_corrupt_on_every_drive(
     unstarted_cluster: LocalCluster, scratch_directory: Path
 ) -> None:
     cluster = unstarted_cluster
-    cluster.start("--backend", "stripes", "--storage-nodes", 3, "--storage-size", "256MiB",
+    cluster.start("--storage-nodes", 3, "--storage-size", "256MiB",
                   "--storage-shards", 1)
     volume = cluster.create_volume(4 * MIB).attach()
     image = scratch_directory / "source.img"

@@ -21,7 +21,7 @@ def test_discards_of_more_chunks_than_records_stop_no_write(
     cluster = unstarted_cluster
     # A device has about 3,000 records, and a volume has 65,536 chunks.
     cluster.start(
-        "--storage-nodes", 3, "--storage-size", "64MiB", "--chunk-size", "256KiB",
+        "--storage-nodes", 3, "--storage-size", "64MiB",
         "--host-shards", 1, "--storage-shards", 1,
     )
     data = os.urandom(MIB)

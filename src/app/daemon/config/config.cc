@@ -11,7 +11,6 @@
 
 #include "app/daemon/config/config_file.h"
 #include "app/daemon/socket_export_factory.h"
-#include "backend/chunk/placement/placement_map.h"
 #include "io/machine.h"
 
 namespace twinblk {
@@ -215,31 +214,17 @@ HostConfig read_host(const ConfigTable& root) {
   return config;
 }
 
-bool read_uses_stripes(const ConfigTable& root) {
-  return root.read_optional("backend", make_choice_parser({"replicated", "stripes"})) == "stripes";
-}
-
 StorageConfig read_storage(const ConfigTable& root) {
   StorageConfig config{.node = read_sharded_node(root, "storage", "storage.device")};
   ShardedNodeConfig& node = config.node;
   node.device.allocation = FileAllocation::kSparse;
-  if (read_uses_stripes(root)) {
-    if (node.drives.empty()) {
-      node.drives.push_back(node.device);
-    }
-    if (node.shard_count > node.drives.size()) {
-      root.add_error("shards", fmt::format("each shard needs a whole drive, but drive_count={}",
-                                           node.drives.size()));
-    }
-  } else if (!node.drives.empty()) {
-    root.add_error("drives", "several drives need backend = \"stripes\"");
+  if (node.drives.empty()) {
+    node.drives.push_back(node.device);
   }
+  node.shard_count = std::min(node.shard_count, static_cast<std::uint32_t>(node.drives.size()));
   config.throttle = read_throttle_limits(root);
-  StorageOptions& options = config.options;
-  options.table_cache_bytes *= config.node.shard_count;
-  read_override(root, "table_cache_size", options.table_cache_bytes, make_size_parser(kMiB, kTiB));
-  read_override(root, "scrub_interval", options.scrub_interval, parse_duration);
-  if (options.scrub_interval < std::chrono::seconds(1)) {
+  read_override(root, "scrub_interval", config.scrub_interval, parse_duration);
+  if (config.scrub_interval < std::chrono::seconds(1)) {
     root.add_error("scrub_interval", "expected at least 1s");
   }
   return config;
@@ -249,18 +234,9 @@ ManagerConfig read_manager(const ConfigTable& root) {
   ManagerConfig config{.node = read_node(root, "manager"),
                        .admin_listen_address = root.read_required<NetworkAddress>(
                            "admin_listen_address", parse_address),
-                       .etcd_members = read_endpoints(root, "etcd"),
-                       .uses_stripes = read_uses_stripes(root)};
+                       .etcd_members = read_endpoints(root, "etcd")};
   const ConfigTable table = root.read_table("placement");
   PlacementOptions& placement = config.placement;
-  read_override(table, "chunk_size", placement.chunk_size_bytes,
-                make_size_parser(placement::kMinChunkSizeBytes, placement::kMaxChunkSizeBytes));
-  if (!std::has_single_bit(placement.chunk_size_bytes)) {
-    table.add_error("chunk_size", "expected a power of two, such as 4MiB");
-  }
-  placement.group_count = static_cast<std::uint32_t>(
-      table.read_optional("groups", make_integer_parser(1, placement::kMaxGroupCount))
-          .value_or(placement.group_count));
   read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);
   if (placement.eviction_delay < std::chrono::milliseconds(100)) {
     table.add_error("eviction_delay", "expected at least 100ms");

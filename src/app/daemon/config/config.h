@@ -10,8 +10,7 @@
 
 #include "app/daemon/config/value_parsers.h"
 #include "app/daemon/threads/shard_threads.h"
-#include "backend/chunk/node/storage_shard.h"
-#include "backend/chunk/placement/placement_controller.h"
+#include "backend/node/stripe_server.h"
 #include "base/status.h"
 #include "host/host_shard.h"
 #include "io/device/file_device.h"
@@ -19,6 +18,7 @@
 #include "io/tls/certificates.h"
 #include "io/tls/tls_network.h"
 #include "manager/etcd/etcd_member.h"
+#include "manager/manager.h"
 
 namespace twinblk {
 
@@ -50,11 +50,10 @@ struct NodeConfig {
 struct ShardedNodeConfig : NodeConfig {
   std::vector<Endpoint> managers;
   DeviceFileOptions device;
-  // Replaces `device` for a storage server of the stripe backend. Shard N % shard_count has drive
-  // N.
+  // Replaces `device` for a storage node. Shard N % shard_count has drive N.
   std::vector<DeviceFileOptions> drives;
   std::filesystem::path state_directory;  // Holds the metadata journals.
-  std::uint32_t shard_count = 1;          // A labelled device keeps its own count.
+  std::uint32_t shard_count = 1;          // A labelled cache device keeps its own count.
   ShardThreadOptions threads;
 };
 
@@ -71,7 +70,7 @@ struct HostConfig {
 struct StorageConfig {
   ShardedNodeConfig node;
   ThrottleLimits throttle;
-  StorageOptions options;
+  Duration scrub_interval = stripe::StripeServerOptions().scrub_interval;
   std::filesystem::path path;  // Of the configuration file.
 };
 
@@ -80,7 +79,6 @@ struct ManagerConfig {
   NetworkAddress admin_listen_address;
   std::vector<Endpoint> etcd_members;
   PlacementOptions placement;
-  bool uses_stripes = false;
 };
 
 struct ClientConfig {
