@@ -16,6 +16,16 @@ std::string make_signed_message(const std::string& encoded_capability) {
   return std::string(kSignatureContext) + encoded_capability;
 }
 
+Result<proto::Capability> parse_capability(const PeerIdentity& peer,
+                                           const proto::SignedCapability& presented) {
+  proto::Capability capability;
+  if (!capability.ParseFromString(presented.capability()) || capability.host() != peer.name) {
+    return make_error(ErrorCode::kPermissionDenied, "the capability was not issued to peer={}",
+                      peer.name);
+  }
+  return capability;
+}
+
 }  // namespace
 
 Result<proto::SignedCapability> sign_capability(Network& network,
@@ -39,21 +49,7 @@ const AccessTable::Grant* AccessTable::find_grant(std::uint64_t object_id,
   return grant != grants.end() && grant->host == host ? &*grant : nullptr;
 }
 
-Status AccessTable::add_capability(const PeerIdentity& peer,
-                                   const proto::SignedCapability& presented) {
-  proto::Capability capability;
-  if (!capability.ParseFromString(presented.capability()) || capability.host() != peer.name) {
-    return make_error(ErrorCode::kPermissionDenied, "the capability was not issued to peer={}",
-                      peer.name);
-  }
-  if (const auto known = objects_.find(capability.object_id()); known != objects_.end()) {
-    const Grant* grant = find_grant(capability.object_id(), peer.name);
-    const bool is_granted = grant != nullptr && grant->is_read_only == capability.is_read_only();
-    if (capability.version() < known->second.version ||
-        (capability.version() == known->second.version && is_granted)) {
-      return {};
-    }
-  }
+Status AccessTable::verify_signer(const proto::SignedCapability& presented) {
   const Result<PeerIdentity> signer =
       network_.verify_signature(make_signed_message(presented.capability()), presented.signature());
   RETURN_IF_ERROR(signer);
@@ -61,6 +57,61 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
     return make_error(ErrorCode::kPermissionDenied,
                       "the capability was signed by name={} with role={}, not by a manager",
                       signer->name, signer->role);
+  }
+  return {};
+}
+
+Status AccessTable::add_capability(const PeerIdentity& peer,
+                                   const proto::SignedCapability& presented) {
+  if (!presented.has_reader()) {
+    return add_holder(peer, presented);
+  }
+  // The two are renewed separately, so one may have a signer that is no longer trusted.
+  const Status status = presented.capability().empty() ? Status() : add_holder(peer, presented);
+  RETURN_IF_ERROR(add_reader(peer, presented.reader()));
+  return status;
+}
+
+bool AccessTable::is_current(const DependentVersions::value_type& dependent) const {
+  const auto object = objects_.find(dependent.first);
+  return object == objects_.end() || object->second.version <= dependent.second;
+}
+
+// The threads of a host present capabilities of different ages, so their dependents are merged.
+Status AccessTable::add_reader(const PeerIdentity& peer, const proto::SignedCapability& presented) {
+  const Result<proto::Capability> capability = parse_capability(peer, presented);
+  RETURN_IF_ERROR(capability);
+  RETURN_IF_ERROR(verify_signer(presented));
+  DependentVersions& versions = readers_[capability->object_id()][peer.name];
+  for (const proto::Capability::Dependent& dependent : capability->dependents()) {
+    std::uint64_t& version = versions[dependent.object_id()];
+    version = std::max(version, dependent.version());
+  }
+  absl::erase_if(versions, [this](const auto& dependent) { return !is_current(dependent); });
+  return {};
+}
+
+bool AccessTable::is_reader(std::uint64_t object_id, const std::string& host) const {
+  const auto object = readers_.find(object_id);
+  if (object == readers_.end()) {
+    return false;
+  }
+  const auto reader = object->second.find(host);
+  return reader != object->second.end() &&
+         std::ranges::any_of(reader->second, std::bind_front(&AccessTable::is_current, this));
+}
+
+Status AccessTable::add_holder(const PeerIdentity& peer, const proto::SignedCapability& presented) {
+  const Result<proto::Capability> parsed = parse_capability(peer, presented);
+  RETURN_IF_ERROR(parsed);
+  const proto::Capability& capability = *parsed;
+  if (const auto known = objects_.find(capability.object_id()); known != objects_.end()) {
+    const Grant* grant = find_grant(capability.object_id(), peer.name);
+    const bool is_granted = grant != nullptr && grant->is_read_only == capability.is_read_only();
+    if (capability.version() < known->second.version ||
+        (capability.version() == known->second.version && is_granted)) {
+      return {};
+    }
   }
   raise_version(capability.object_id(), capability.version());
   Grants& grants = objects_[capability.object_id()];
@@ -90,6 +141,9 @@ Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request
       request.lease_epoch <= std::max<std::uint64_t>(version, 1)) {
     return {};
   }
+  if (request.is_read_only && is_reader(request.object_id, peer.name)) {
+    return {};
+  }
   COUNT_PROBE("rpc.access_denied");
   if (request.lease_epoch != 0 && request.lease_epoch < version) {
     COUNT_PROBE("rpc.request_fenced");
@@ -103,12 +157,22 @@ Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request
 
 void CapabilityStore::store_capability(const proto::SignedCapability& capability) {
   proto::Capability contents;
-  if (!contents.ParseFromString(capability.capability()) || contents.object_id() == 0) {
-    return;
+  if (contents.ParseFromString(capability.capability()) && contents.object_id() != 0) {
+    Entry& entry = entries_[contents.object_id()];
+    if (contents.version() >= entry.version) {
+      entry.capability.set_capability(capability.capability());
+      entry.capability.set_signature(capability.signature());
+      entry.version = contents.version();
+      entry.serial_number = ++last_serial_number_;
+    }
   }
-  Entry& entry = entries_[contents.object_id()];
-  if (contents.version() >= entry.version) {
-    entry = {capability, contents.version(), ++last_serial_number_};
+  if (contents.ParseFromString(capability.reader().capability()) && contents.object_id() != 0) {
+    Entry& entry = entries_[contents.object_id()];
+    if (contents.version() >= entry.reader_version) {
+      *entry.capability.mutable_reader() = capability.reader();
+      entry.reader_version = contents.version();
+      entry.serial_number = ++last_serial_number_;
+    }
   }
 }
 

@@ -21,6 +21,8 @@ class FindAllocatedRequest;
 class InspectCopyRequest;
 class ReadBlocksRequest;
 class ReadImageRequest;
+class ReadRootRequest;
+class ReadUnitRequest;
 class WriteBlocksRequest;
 }  // namespace proto
 
@@ -51,7 +53,9 @@ AccessRequest get_required_access(const Request& request) {
     return {.object_id = request.volume_id(), .lease_epoch = request.lease_epoch()};
   } else {
     return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
-                                     std::is_same_v<Request, proto::FindAllocatedRequest>};
+                                     std::is_same_v<Request, proto::FindAllocatedRequest> ||
+                                     std::is_same_v<Request, proto::ReadRootRequest> ||
+                                     std::is_same_v<Request, proto::ReadUnitRequest>};
   }
 }
 
@@ -80,10 +84,19 @@ class AccessTable {
     absl::InlinedVector<Grant, 1> by_host;  // Sorted.
   };
 
+  using DependentVersions = absl::flat_hash_map<std::uint64_t, std::uint64_t>;  // By object id.
+
   const Grant* find_grant(std::uint64_t object_id, const std::string& host) const;
+  Status verify_signer(const proto::SignedCapability& presented);
+  Status add_holder(const PeerIdentity& peer, const proto::SignedCapability& presented);
+  bool is_current(const DependentVersions::value_type& dependent) const;
+  Status add_reader(const PeerIdentity& peer, const proto::SignedCapability& presented);
+  bool is_reader(std::uint64_t object_id, const std::string& host) const;
 
   Network& network_;
   absl::flat_hash_map<std::uint64_t, Grants> objects_;
+  // The capabilities that have dependents, by object id and host.
+  absl::flat_hash_map<std::uint64_t, absl::flat_hash_map<std::string, DependentVersions>> readers_;
 };
 
 // The capabilities that one client presents.
@@ -92,6 +105,7 @@ class CapabilityStore {
   struct Entry {
     proto::SignedCapability capability;
     std::uint64_t version = 0;
+    std::uint64_t reader_version = 0;
     std::uint64_t serial_number = 0;  // Differs for each stored capability, and is not zero.
   };
 

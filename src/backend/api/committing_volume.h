@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "backend/api/backend.h"
+#include "backend/api/layered_volume.h"
 #include "base/root_version.h"
 
 namespace twinblk {
@@ -48,6 +49,15 @@ class HostBackend : public Backend {
   // Call at most once for each epoch. It sends nothing. The HostBackend outlives the result.
   virtual std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                                std::uint64_t root_group_id) = 0;
+
+  // Opens a snapshot with its whole chain. It sends nothing. The HostBackend outlives the result.
+  virtual std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) = 0;
+  // The same for the layers below a volume's own blocks, as its root names them. After a flatten
+  // has removed one of them, its blocks may be reported as unwritten.
+  std::unique_ptr<LayeredVolume> open_lower_layers(VolumeId volume_id,
+                                                   std::uint64_t root_group_id) {
+    return open_snapshot({volume_id, root_group_id, /*snapshot_id=*/0});
+  }
 };
 
 }  // namespace twinblk

@@ -127,6 +127,15 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
   }
 };
 
+class ThreadedLayeredVolume final : public ThreadedVolume<LayeredVolume> {
+ public:
+  using ThreadedVolume::ThreadedVolume;
+
+  Future<Status> renew_access() override {
+    return get_channel().call<Status>([slot = get_slot()] { return (*slot)->renew_access(); });
+  }
+};
+
 class ThreadedBackend final : public HostBackend {
  public:
   ThreadedBackend(std::unique_ptr<CallChannel> channel, HostBackend& backend)
@@ -147,6 +156,14 @@ class ThreadedBackend final : public HostBackend {
     auto volume = std::make_unique<ThreadedCommittingVolume>(*channel_);
     channel_->post([=, backend = &backend_, slot = volume->get_slot()] {
       *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id);
+    });
+    return volume;
+  }
+
+  std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) override {
+    auto volume = std::make_unique<ThreadedLayeredVolume>(*channel_);
+    channel_->post([snapshot, backend = &backend_, slot = volume->get_slot()] {
+      *slot = backend->open_snapshot(snapshot);
     });
     return volume;
   }

@@ -10,6 +10,19 @@
 namespace twinblk {
 namespace {
 
+class UnsupportedSnapshot final : public LayeredVolume {
+ public:
+  Future<Status> renew_access() override { co_return error_; }
+  Future<Result<std::vector<Extent>>> read(BlockRange /*range*/) override { co_return error_; }
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange /*range*/) override {
+    co_return error_;
+  }
+  void set_rate(const VolumeRate& /*rate*/) override {}
+
+ private:
+  Status error_{ErrorCode::kUnsupported, "reading a snapshot is not implemented"};
+};
+
 class ConnectedBackend final : public HostBackend {
  public:
   ConnectedBackend(EventLoop& loop, std::shared_ptr<Network> network,
@@ -42,6 +55,10 @@ class ConnectedBackend final : public HostBackend {
          .epoch = epoch,
          .memory = map_memory_,
          .stripe_data_page_count = stripe_options_.stripe_data_page_count});
+  }
+
+  std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress /*snapshot*/) override {
+    return std::make_unique<UnsupportedSnapshot>();
   }
 
  private:

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "backend/chunk/image/read_only_volume.h"
+#include "backend/api/read_only_volume.h"
 #include "base/interval_map.h"
 #include "host/volume/volume_contents.h"
 

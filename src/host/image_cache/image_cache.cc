@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "backend/api/extents.h"
+#include "backend/api/read_only_volume.h"
 #include "backend/chunk/image/clone_volume.h"
 #include "backend/chunk/image/image_layout.h"
-#include "backend/chunk/image/read_only_volume.h"
 #include "base/back_thread_count.h"
 #include "base/backoff.h"
 #include "base/paid_io.h"

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "backend/api/extents.h"
-#include "backend/chunk/image/read_only_volume.h"
+#include "backend/api/read_only_volume.h"
 #include "base/block_ranges.h"
 #include "base/paid_io.h"
 #include "base/probe.h"

@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
+#include "backend/api/read_only_volume.h"
 #include "backend/chunk/image/clone_volume.h"
-#include "backend/chunk/image/read_only_volume.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "manager/volumes/attachment.h"

@@ -37,21 +37,38 @@ CapabilityFetcher::CapabilityFetcher(EventLoop& loop, RpcClient& rpc_client,
   }
 }
 
-Future<Status> CapabilityFetcher::request_capability(std::uint64_t object_id, Duration timeout) {
+Future<Status> CapabilityFetcher::request_capability(std::uint64_t object_id, bool includes_reader,
+                                                     Duration timeout) {
   proto::GetCapabilityRequest request;
   request.set_object_id(object_id);
+  request.set_includes_reader(includes_reader);
   const auto capability = co_await manager_client_.call<proto::SignedCapability>(request, timeout);
   CO_RETURN_IF_ERROR(capability);
   store_.store_capability(*capability);
   co_return Status();
 }
 
+Future<Status> CapabilityFetcher::request_renewal(std::uint64_t object_id) {
+  const CapabilityStore::Entry* entry = store_.find_entry(object_id);
+  return request_capability(object_id, entry != nullptr && entry->capability.has_reader(),
+                            kMaxCallTimeout);
+}
+
 Future<> CapabilityFetcher::fetch_capability(std::uint64_t object_id) {
+  std::ignore = co_await request_until_answered(object_id, /*includes_reader=*/false);
+}
+
+Future<Status> CapabilityFetcher::fetch_reader_capability(std::uint64_t object_id) {
+  return request_until_answered(object_id, /*includes_reader=*/true);
+}
+
+Future<Status> CapabilityFetcher::request_until_answered(std::uint64_t object_id,
+                                                         bool includes_reader) {
   for (Duration timeout = kFirstCallTimeout;;
        timeout = std::min(timeout + kFirstCallTimeout, kMaxCallTimeout)) {
-    const Status status = co_await request_capability(object_id, timeout);
+    const Status status = co_await request_capability(object_id, includes_reader, timeout);
     if (!is_unanswered(status)) {
-      break;
+      co_return status;
     }
     co_await loop_.sleep_for(kRetryInterval);
   }
@@ -70,7 +87,7 @@ Future<> CapabilityFetcher::renew_after_rotations(Network& network) {
     }
     std::map<std::uint64_t, Future<Status>> requests;
     for (const std::uint64_t object_id : std::exchange(pending_ids, {})) {
-      requests[object_id] = request_capability(object_id, kMaxCallTimeout);
+      requests[object_id] = request_renewal(object_id);
     }
     for (auto& entry : requests) {
       Future<Status>& request = entry.second;
@@ -95,7 +112,7 @@ void CapabilityFetcher::start_replacement(std::uint64_t object_id) {
 // The caller that was refused repeats its request, which starts the next attempt.
 Future<> CapabilityFetcher::replace_capability(std::uint64_t object_id) {
   COUNT_PROBE("metadata.capability_replaced");
-  std::ignore = co_await request_capability(object_id, kMaxCallTimeout);
+  std::ignore = co_await request_renewal(object_id);
   co_await loop_.sleep_for(kRetryInterval);
 }
 

@@ -18,9 +18,14 @@ class CapabilityFetcher {
 
   // Completes when a manager has issued or refused the capability.
   Future<> fetch_capability(std::uint64_t object_id);
+  // The same for the capability to read an ancestor or a legacy layer of this host's volumes.
+  Future<Status> fetch_reader_capability(std::uint64_t object_id);
 
  private:
-  Future<Status> request_capability(std::uint64_t object_id, Duration timeout);
+  Future<Status> request_capability(std::uint64_t object_id, bool includes_reader,
+                                    Duration timeout);
+  Future<Status> request_until_answered(std::uint64_t object_id, bool includes_reader);
+  Future<Status> request_renewal(std::uint64_t object_id);
   void start_replacement(std::uint64_t object_id);
   Future<> replace_capability(std::uint64_t object_id);
   Future<> renew_after_rotations(Network& network);

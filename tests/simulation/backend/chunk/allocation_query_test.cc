@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "backend/api/extents.h"
+#include "backend/api/read_only_volume.h"
 #include "backend/chunk/image/clone_volume.h"
 #include "backend/chunk/image/image_copier.h"
-#include "backend/chunk/image/read_only_volume.h"
 #include "qos/signals.h"
 #include "stamped_blocks.h"
 #include "support/checkers/targets/target_check.h"

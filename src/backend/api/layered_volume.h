@@ -1,0 +1,35 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+
+#include "backend/api/read_only_volume.h"
+
+namespace twinblk {
+
+// A volume has at most this many ancestors.
+inline constexpr std::size_t kMaxParentCount = 16;
+
+struct SnapshotAddress {
+  VolumeId volume_id{};
+  std::uint64_t root_group_id = 0;
+  std::uint64_t snapshot_id = 0;
+
+  auto operator<=>(const SnapshotAddress&) const = default;
+};
+
+// Immutable contents that are read through a stack of layers: a snapshot's own blocks, its volume's
+// legacy layer, and then the same for each ancestor. It fences none of them (B10).
+//
+// A block that no layer has is `is_unwritten`. Operations fail with kNotFound if a root lacks a
+// snapshot that the reloaded chain still needs.
+class LayeredVolume : public ReadOnlyVolume {
+ public:
+  // Obtains new read capabilities for the whole chain, after which reads need no manager. They last
+  // while one of the host's present volumes that use the chain keeps its lease, so call it for each
+  // new lease. Without a call, the first read does the same.
+  virtual Future<Status> renew_access() = 0;
+};
+
+}  // namespace twinblk
