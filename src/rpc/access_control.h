@@ -20,6 +20,7 @@ namespace proto {
 class FindAllocatedRequest;
 class InspectCopyRequest;
 class ReadBlocksRequest;
+class ReadFrozenChunkRequest;
 class ReadImageRequest;
 class ReadRootRequest;
 class ReadUnitRequest;
@@ -54,6 +55,7 @@ AccessRequest get_required_access(const Request& request) {
   } else {
     return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
                                      std::is_same_v<Request, proto::FindAllocatedRequest> ||
+                                     std::is_same_v<Request, proto::ReadFrozenChunkRequest> ||
                                      std::is_same_v<Request, proto::ReadRootRequest> ||
                                      std::is_same_v<Request, proto::ReadUnitRequest>};
   }
