@@ -19,11 +19,18 @@ admin::v1::BindCommandRequest make_binding_request(const Request& request) {
     names.set_volume_name(request.volume_name());
   } else if constexpr (std::is_same_v<Request, admin::v1::DeleteImageRequest>) {
     names.set_image_name(request.name());
+  } else if constexpr (std::is_same_v<Request, admin::v1::DeleteSnapshotRequest>) {
+    names.set_snapshot_name(request.name());
+  } else if constexpr (std::is_same_v<Request, admin::v1::AttachSnapshotRequest> ||
+                       std::is_same_v<Request, admin::v1::DetachSnapshotRequest>) {
+    names.set_snapshot_name(request.name());
+    names.set_node_name(request.host());
   } else if constexpr (std::is_same_v<Request, admin::v1::DrainNodeRequest> ||
                        std::is_same_v<Request, admin::v1::UndrainNodeRequest> ||
                        std::is_same_v<Request, admin::v1::RemoveNodeRequest>) {
     names.set_node_name(request.name());
-  } else if constexpr (!std::is_same_v<Request, admin::v1::AbandonStorageRequest>) {
+  } else if constexpr (!std::is_same_v<Request, admin::v1::AbandonStorageRequest> &&
+                       !std::is_same_v<Request, admin::v1::CreateSnapshotsRequest>) {
     names.set_volume_name(request.name());
   }
   return names;

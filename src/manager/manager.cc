@@ -18,6 +18,7 @@
 #include "manager/nodes/storage_loss.h"
 #include "manager/placement/group_controller.h"
 #include "manager/restore/metadata_restorer.h"
+#include "manager/snapshots/snapshot_commands.h"
 #include "manager/status/busiest_volumes.h"
 #include "manager/status/cluster_status.h"
 #include "manager/status/manager_visibility.h"
@@ -140,6 +141,27 @@ class ActiveManager final : public Manager {
   Future<Result<api::Volume>> salvage_volume(api::SalvageVolumeRequest request,
                                              Duration timeout) override {
     return run_operation(services_, try_salvage_volume, std::move(request), timeout);
+  }
+  Future<Result<api::CreateSnapshotsResponse>> create_snapshots(api::CreateSnapshotsRequest request, Duration timeout) override {
+    return run_operation(services_, try_create_snapshots, std::move(request), timeout);
+  }
+  Future<Result<api::ListSnapshotsResponse>> list_snapshots(api::ListSnapshotsRequest request, Duration timeout) override {
+    return run_operation(services_, try_list_snapshots, std::move(request), timeout);
+  }
+  Future<Result<api::Snapshot>> show_snapshot(api::ShowSnapshotRequest request, Duration timeout) override {
+    return run_operation(services_, try_show_snapshot, std::move(request), timeout);
+  }
+  Future<Result<api::DeleteSnapshotResponse>> delete_snapshot(api::DeleteSnapshotRequest request, Duration timeout) override {
+    return run_operation(services_, try_delete_snapshot, std::move(request), timeout);
+  }
+  Future<Result<api::AttachSnapshotResponse>> attach_snapshot(api::AttachSnapshotRequest request, Duration timeout) override {
+    return run_operation(services_, try_attach_snapshot, std::move(request), timeout);
+  }
+  Future<Result<api::DetachSnapshotResponse>> detach_snapshot(api::DetachSnapshotRequest request, Duration timeout) override {
+    return run_operation(services_, try_detach_snapshot, std::move(request), timeout);
+  }
+  Future<Result<api::DiffSnapshotResponse>> diff_snapshot(api::DiffSnapshotRequest request, Duration timeout) override {
+    return run_operation(services_, try_diff_snapshot, std::move(request), timeout);
   }
   Future<Result<api::Image>> create_image(api::CreateImageRequest request,
                                           Duration timeout) override {

@@ -71,6 +71,20 @@ class Manager {
       admin::v1::DeleteVolumeRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> salvage_volume(admin::v1::SalvageVolumeRequest request,
                                                            Duration timeout) = 0;
+  virtual Future<Result<admin::v1::CreateSnapshotsResponse>> create_snapshots(
+      admin::v1::CreateSnapshotsRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListSnapshotsResponse>> list_snapshots(
+      admin::v1::ListSnapshotsRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Snapshot>> show_snapshot(
+      admin::v1::ShowSnapshotRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::DeleteSnapshotResponse>> delete_snapshot(
+      admin::v1::DeleteSnapshotRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::AttachSnapshotResponse>> attach_snapshot(
+      admin::v1::AttachSnapshotRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::DetachSnapshotResponse>> detach_snapshot(
+      admin::v1::DetachSnapshotRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::DiffSnapshotResponse>> diff_snapshot(
+      admin::v1::DiffSnapshotRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Image>> create_image(admin::v1::CreateImageRequest request,
                                                         Duration timeout) = 0;
   virtual Future<Result<admin::v1::ListImagesResponse>> list_images(

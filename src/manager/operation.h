@@ -99,6 +99,9 @@ inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandR
                                  std::is_same_v<Request, admin::v1::ShowVolumeRequest> ||
                                  std::is_same_v<Request, admin::v1::CheckVolumeRequest> ||
                                  std::is_same_v<Request, admin::v1::ListVolumesRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListSnapshotsRequest> ||
+                                 std::is_same_v<Request, admin::v1::ShowSnapshotRequest> ||
+                                 std::is_same_v<Request, admin::v1::DiffSnapshotRequest> ||
                                  std::is_same_v<Request, admin::v1::ListImagesRequest>;
 
 template <typename Request, typename Response>

@@ -72,9 +72,17 @@ KeyValue MetadataReplica::find_entry(const std::string& key) const {
 }
 
 std::vector<KeyValue> MetadataReplica::list_entries(const std::string& prefix) const {
+  return list_entries(prefix, "", SIZE_MAX);
+}
+
+std::vector<KeyValue> MetadataReplica::list_entries(std::string_view prefix,
+                                                    const std::string& after_key,
+                                                    std::size_t max_count) const {
   std::vector<KeyValue> entries;
-  for (auto entry = entries_.lower_bound(prefix);
-       entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+  for (auto entry = after_key < prefix ? entries_.lower_bound(std::string(prefix))
+                                       : entries_.upper_bound(after_key);
+       entry != entries_.end() && entry->first.starts_with(prefix) && entries.size() < max_count;
+       ++entry) {
     entries.push_back(entry->second);
   }
   return entries;

@@ -26,6 +26,9 @@ class MetadataReplica {
   // A missing key gives an entry without a value.
   KeyValue find_entry(const std::string& key) const;
   std::vector<KeyValue> list_entries(const std::string& prefix) const;
+  // The first `max_count` of them whose keys are above `after_key`.
+  std::vector<KeyValue> list_entries(std::string_view prefix, const std::string& after_key,
+                                     std::size_t max_count) const;
   std::size_t get_key_count() const { return entries_.size(); }
   // The key count that apply_snapshot() would result in.
   std::size_t count_keys_after(const proto::MetadataSnapshot& snapshot) const;
