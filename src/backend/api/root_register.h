@@ -15,6 +15,17 @@ inline RootVersion get_root_version(const proto::Root& root) {
   return {Epoch{root.epoch()}, root.commit_number()};
 }
 
+// The bits of Root.required_features.
+inline constexpr std::uint64_t kSnapshotFeature = 1;
+inline constexpr std::uint64_t kLegacyLayerFeature = 2;
+inline constexpr std::uint64_t kParentFeature = 4;
+
+inline void set_required_features(proto::Root& root) {
+  root.set_required_features((root.closed_generation_count() > 0 ? kSnapshotFeature : 0) |
+                             (root.has_legacy_layer() ? kLegacyLayerFeature : 0) |
+                             (root.has_parent() ? kParentFeature : 0));
+}
+
 // What a root must show to be current (B5).
 struct RootRequirement {
   RootVersion anchor;
@@ -27,8 +38,9 @@ class RootRegister {
  public:
   virtual ~RootRegister() = default;
 
-  // Stores the empty root of a new volume, unless it has a root.
-  virtual Future<Status> create_root() = 0;
+  // Stores the first root of a new volume, unless it has a root. `initial_root` has at most a parent
+  // and a legacy layer.
+  virtual Future<Status> create_root(proto::Root initial_root = {}) = 0;
 
   // Fences every in-sync replica with `epoch` and a new writer id, adopts the highest root, and
   // returns it once it is written back under that epoch and writer id (B4). Call it once.

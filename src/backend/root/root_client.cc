@@ -144,8 +144,8 @@ class ReplicatedRootRegister final : public RootRegister {
   ReplicatedRootRegister(ReplicaCaller caller, VolumeId volume_id, GroupId group_id)
       : caller_(caller), volume_id_(volume_id), group_id_(group_id) {}
 
-  Future<Status> create_root() override {
-    proto::Root root;
+  Future<Status> create_root(proto::Root root) override {
+    set_required_features(root);
     const Result<Responses> responses =
         co_await call_group(make_write(root, kCreatedRootVersion, WriterId{}));
     co_return responses.get_status();

@@ -66,9 +66,31 @@ class OpenStripeVolume final : public StripeVolume {
   }
 
   Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
-                                             Sequence acknowledged_sequence) override {
+                                             Sequence acknowledged_sequence,
+                                             proto::RootChanges changes) override {
+    if (changes.ByteSizeLong() > 0) {
+      return commit_changes(std::move(changes));
+    }
     return fail_if_abandoned(seal_and_commit(destaged_sequence, acknowledged_sequence));
   }
+
+  Future<Result<CommitState>> commit_changes(proto::RootChanges /*changes*/) override {
+    co_return make_error(ErrorCode::kUnsupported, "root changes are not implemented");
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange /*range*/) override {
+    co_return make_error(ErrorCode::kUnsupported, "flattening is not implemented");
+  }
+
+  Future<Result<CommitState>> commit_base_extents(std::vector<Extent> /*extents*/) override {
+    co_return make_error(ErrorCode::kUnsupported, "flattening is not implemented");
+  }
+
+  Future<Result<proto::SnapshotCatalog>> get_catalog() override {
+    co_return proto::SnapshotCatalog();
+  }
+
+  const proto::Root& get_root() const override { return context_.root; }
 
   CommitState get_commit_state() const override { return stripe::get_commit_state(context_.root); }
 

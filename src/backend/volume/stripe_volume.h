@@ -8,6 +8,7 @@
 #include "backend/api/root_register.h"
 #include "backend/api/stripe_store.h"
 #include "io/loop/event_loop.h"
+#include "proto/snapshot.pb.h"
 
 namespace twinblk::stripe {
 
@@ -50,6 +51,8 @@ struct VolumeUsage {
   std::uint64_t stored_bytes = 0;  // Of all pages of the live stripes.
   std::uint64_t raw_bytes = 0;     // The same with parity and padding.
   std::uint64_t stripe_count = 0;
+  // The part of live_bytes that only snapshots see, as of the last checkpoint.
+  std::uint64_t snapshot_bytes = 0;
 };
 
 // A lease holder's access to a volume on the stripe backend, used by one thread. It checkpoints
@@ -73,8 +76,32 @@ class StripeVolume {
   virtual Future<Status> stage_extents(Sequence sequence, std::vector<Extent> extents) = 0;
   // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
   // One call is outstanding at a time. Extents that are staged after the call belong to the next.
+  //
+  // `changes` apply after the extents, in the same commit. If they are rejected, get_failure() stays
+  // a success, nothing is committed, and the extents stay staged.
   virtual Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
-                                                     Sequence acknowledged_sequence) = 0;
+                                                     Sequence acknowledged_sequence,
+                                                     proto::RootChanges changes) = 0;
+  Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
+                                             Sequence acknowledged_sequence) {
+    return commit_extents(destaged_sequence, acknowledged_sequence, {});
+  }
+  // Commits `changes` alone, at any time: it publishes no staged extent and keeps both sequences.
+  // Added snapshots and reverts are ordered with writes, so it rejects them (kInvalidArgument).
+  virtual Future<Result<CommitState>> commit_changes(proto::RootChanges changes) = 0;
+
+  // Returns the sorted parts of `range` where the volume or a snapshot has no committed entry, and
+  // so reads a lower layer. Flattening copies these, and needs no other record of its progress.
+  virtual Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) = 0;
+  // Stores the inherited parts of the sorted, disjoint `extents` of the topmost lower layer below
+  // every snapshot, in a commit of their own like commit_changes(). Unwritten extents are ignored.
+  // Pass several stripes of data in each call. Abandoning either call does not stop its commit.
+  virtual Future<Result<CommitState>> commit_base_extents(std::vector<Extent> extents) = 0;
+
+  // As of the last completed commit. It waits and fails like read().
+  virtual Future<Result<proto::SnapshotCatalog>> get_catalog() = 0;
+  // A read's unwritten blocks belong to the lower layers of the root from before that read began.
+  virtual const proto::Root& get_root() const = 0;
 
   virtual CommitState get_commit_state() const = 0;
   // Returns the error that has ended all commits, such as kFenced, or success.

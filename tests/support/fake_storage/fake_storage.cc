@@ -203,10 +203,12 @@ Future<> FakeRootRegister::wait_for_root() {
   }
 }
 
-Future<Status> FakeRootRegister::create_root() {
+Future<Status> FakeRootRegister::create_root(proto::Root initial_root) {
   co_await wait_for_root();
   if (!storage_.root) {
     storage_.root = create_empty_root(storage_.volume_id);
+    storage_.root->MergeFrom(initial_root);
+    set_required_features(*storage_.root);
   }
   co_return Status{};
 }

@@ -93,7 +93,7 @@ class FakeRootRegister final : public RootRegister {
  public:
   FakeRootRegister(EventLoop& loop, FakeStorage& storage) : loop_(loop), storage_(storage) {}
 
-  Future<Status> create_root() override;
+  Future<Status> create_root(proto::Root initial_root = {}) override;
   Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) override;
   Future<Result<proto::Root>> commit_root(proto::Root root) override;
   Future<Result<proto::Root>> read_root() override;
