@@ -38,8 +38,8 @@ class RootRegister {
  public:
   virtual ~RootRegister() = default;
 
-  // Stores the first root of a new volume, unless it has a root. `initial_root` has at most a parent
-  // and a legacy layer.
+  // Stores the first root of a new volume, unless it has a root. `initial_root` may have lower
+  // layers and sequences, but names no stripe.
   virtual Future<Status> create_root(proto::Root initial_root = {}) = 0;
 
   // Fences every in-sync replica with `epoch` and a new writer id, adopts the highest root, and

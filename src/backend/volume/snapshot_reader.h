@@ -24,9 +24,12 @@ class SnapshotReader {
  public:
   virtual ~SnapshotReader() = default;
 
-  // The blocks of lower layers are reported as unwritten.
-  virtual Future<Result<std::vector<Extent>>> read(BlockRange range) = 0;
-  virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) = 0;
+  // The blocks of lower layers are reported as unwritten. `payer_store`, another store of the same
+  // volume that outlives the Future, serves the call's blocks and leaves if it is not null.
+  virtual Future<Result<std::vector<Extent>>> read(BlockRange range,
+                                                   StripeStore* payer_store = nullptr) = 0;
+  virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range,
+                                                            StripeStore* payer_store = nullptr) = 0;
   // Returns the sorted parts of `range` where this snapshot and another of the same volume, older
   // or newer, see different entries.
   virtual Future<Result<std::vector<BlockRange>>> find_changed_ranges(
