@@ -32,7 +32,7 @@ Result<Json> describe_cluster(const std::string& directory) {
                      {"data_directory", state->get_data_directory(node).string()},
                      {"config_file", state->get_config_path(node).string()},
                      {"log_file", state->get_log_path(node).string()},
-                     {"ports", node.list_ports()}});
+                     {"ports", state->list_listening_ports(node)}});
   }
   return Json{{"nodes", nodes}, {"client_config_file", state->get_client_config_path().string()}};
 }

@@ -89,17 +89,17 @@ ClusterState decode_state(const nlohmann::json& document) {
 
 }  // namespace
 
-std::vector<std::uint16_t> ClusterNode::list_ports() const {
-  std::vector<std::uint16_t> ports(port_count);
+std::vector<std::uint16_t> ClusterNode::list_reserved_ports() const {
+  std::vector<std::uint16_t> ports(role == "etcd" ? port_count : port_count + 1);
   std::iota(ports.begin(), ports.end(), first_port);
   return ports;
 }
 
-std::vector<std::uint16_t> ClusterNode::list_reserved_ports() const {
-  std::vector<std::uint16_t> ports = list_ports();
-  if (role != "etcd") {
-    ports.push_back(static_cast<std::uint16_t>(first_port + port_count));
-  }
+std::vector<std::uint16_t> ClusterState::list_listening_ports(const ClusterNode& node) const {
+  std::vector<std::uint16_t> ports = node.list_reserved_ports();
+  ports.resize(node.role == "storage"
+                   ? std::min(node.port_count, get_integer_option("storage-drives"))
+                   : node.port_count);
   return ports;
 }
 

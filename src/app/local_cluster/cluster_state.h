@@ -28,8 +28,7 @@ struct ClusterNode {
   // The managers have listed it, so it is absent from their list only after `node remove`.
   bool has_registered = false;
 
-  std::vector<std::uint16_t> list_ports() const;
-  // These and the next port, on which a node other than etcd serves metrics by default.
+  // Its ports and the next one, on which a node other than etcd serves metrics by default.
   std::vector<std::uint16_t> list_reserved_ports() const;
   std::string format_address(std::uint32_t port_offset = 0) const;
 };
@@ -41,6 +40,8 @@ struct ClusterState {
   std::vector<ClusterNode> nodes;
 
   std::uint64_t get_integer_option(const std::string& name) const;
+  // A storage node leaves the ports of shards without a drive unused.
+  std::vector<std::uint16_t> list_listening_ports(const ClusterNode& node) const;
   std::vector<ClusterNode> list_nodes(std::string_view role) const;
 
   std::filesystem::path get_state_path() const { return directory / "cluster.json"; }

@@ -92,8 +92,8 @@ Status NodeLauncher::wait_until_unblocked(const std::vector<ClusterNode>& nodes,
 
 Status NodeLauncher::wait_until_listening(const std::vector<ClusterNode>& nodes) {
   return wait_until_unblocked(nodes, [&] {
-    const auto node = std::ranges::find_if(nodes, [](const ClusterNode& candidate) {
-      return std::ranges::any_of(candidate.list_ports(), is_port_free);
+    const auto node = std::ranges::find_if(nodes, [&](const ClusterNode& candidate) {
+      return std::ranges::any_of(state_.list_listening_ports(candidate), is_port_free);
     });
     return node != nodes.end() ? fmt::format("{} is not listening yet", node->name) : "";
   });

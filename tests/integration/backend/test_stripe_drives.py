@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, MIB, LocalCluster, run_program, run_twinblk, wait_until
+from local_cluster import BINARY, MIB, LocalCluster, run_program, wait_until
 
 
 def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> None:

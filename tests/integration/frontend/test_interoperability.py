@@ -41,7 +41,8 @@ def source_image(scratch_directory: Path) -> Path:
 def test_fio_verifies_every_write(
     unstarted_cluster: LocalCluster, scratch_directory: Path, workload: list[str], shard_count: int
 ) -> None:
-    unstarted_cluster.start("--host-shards", shard_count, "--storage-shards", shard_count)
+    unstarted_cluster.start("--host-shards", shard_count, "--storage-shards", shard_count,
+                            "--storage-drives", shard_count)
     jobs = []
     for index, host in enumerate(["host0", "host0", "host1"]):
         volume = unstarted_cluster.create_volume(DATA_SIZE_BYTES // 2).attach(host)

@@ -62,7 +62,8 @@ class RecordingWriter:
         pytest.param([], id="default", marks=pytest.mark.sanitize),
         pytest.param(["--destage-delay", "1h"], id="late-destage"),
         pytest.param(
-            ["--host-shards", 2, "--storage-shards", 2, "--managers", 2, "--etcd-members", 3],
+            ["--host-shards", 2, "--storage-shards", 2, "--storage-drives", 2,
+             "--managers", 2, "--etcd-members", 3],
             id="sharded",
         ),
     ],

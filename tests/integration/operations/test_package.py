@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import tomllib
 from pathlib import Path
@@ -48,6 +49,11 @@ def verify_unit(root: Path, directory: Path) -> None:
 
 
 def verify_examples(root: Path, directory: Path) -> None:
+    def create_device(match: re.Match[str]) -> str:
+        device_path = directory / Path(match[0]).name
+        device_path.write_bytes(bytes(4096))
+        return str(device_path)
+
     binary = root / "usr/bin/twinblk"
     run_program(binary, "certificate", "create-ca", cwd=directory)
     for role in ("etcd", "manager", "storage", "host"):
@@ -55,7 +61,7 @@ def verify_examples(root: Path, directory: Path) -> None:
         run_program(binary, "certificate", "issue", tomllib.loads(path.read_text())["name"],
                     "--role", role, "--address", "192.0.2.10", cwd=directory)
         # An existing file replaces the example's device.
-        path.write_text(path.read_text().replace("/dev/disk/by-id/nvme-example", str(path)))
+        path.write_text(re.sub(r"/dev/disk/by-id/nvme-example\d?", create_device, path.read_text()))
         run_program(binary, role, "--config", path, "--check")
 
 
