@@ -1,0 +1,2 @@
+add_component(conversion LIBRARIES twinblk_storage_common twinblk_stripe
+  TEST_LIBRARIES twinblk_simulation)
