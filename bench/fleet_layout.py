@@ -42,7 +42,6 @@ class Layout:
     # No volume moves into these first racks, and only a rack loss moves one out.
     reserved_rack_count: int = 1
     used_kib: int = 256  # Of each volume.
-    chunk_kib: int = 32
     cache_mib: int = 128
     memory_cache_mib: int = 4
     first_port: int = 7000
@@ -108,9 +107,7 @@ class Layout:
                 f'peer_address = "{member.format_address(1)}"\n'
                 for member in self.select_nodes("etcd"))
         elif node.role == "manager":
-            keys |= {"admin_listen_address": node.format_listen_address(1),
-                     "placement.chunk_size": f"{self.chunk_kib}KiB",
-                     "placement.groups": 30 * len(self.select_nodes("storage"))}
+            keys |= {"admin_listen_address": node.format_listen_address(1)}
             tables = self.format_endpoints("etcd", "etcd")
         else:
             keys["poll_duration"] = "0us"

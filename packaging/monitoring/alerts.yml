@@ -76,9 +76,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A storage node is more than 80% full."}
       - alert: TwinblkBackendFull
-        expr: twinblk_storage_full_shards > 0
+        expr: >-
+          twinblk_storage_full_shards > 0
+          or max without (reason) (twinblk_host_throttled_volumes{reason="backend_full"}) > 0
         labels: {severity: critical}
-        annotations: {summary: "A storage node refuses writes for lack of space."}
+        annotations: {summary: "Writes wait for space on the storage nodes."}
       - alert: TwinblkBackendOversubscribed
         expr: twinblk_cluster_oversubscribed == 1
         for: 15m

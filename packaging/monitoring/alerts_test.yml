@@ -179,7 +179,17 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {instance: bad, severity: critical}
-            exp_annotations: {summary: "A storage node refuses writes for lack of space."}
+            exp_annotations: {summary: "Writes wait for space on the storage nodes."}
+  - interval: 1m
+    input_series:
+      - {series: 'twinblk_host_throttled_volumes{reason="backend_full", instance="bad"}', values: 1x60}
+      - {series: 'twinblk_host_throttled_volumes{reason="backend_full", instance="good"}', values: 0x60}
+    alert_rule_test:
+      - alertname: TwinblkBackendFull
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations: {summary: "Writes wait for space on the storage nodes."}
   - interval: 1m
     input_series:
       - {series: 'twinblk_cluster_oversubscribed{instance="bad"}', values: 1x60}

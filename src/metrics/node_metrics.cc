@@ -47,9 +47,14 @@ void add_volume_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
       static_cast<double>(activity.oldest_request_age_ms()) / 1000);
 }
 
-// Of a replicated shard or of a drive.
-template <typename Report>
-void add_storage_metrics(MetricSet& metrics, const Report& report) {
+void add_storage_metrics(MetricSet& metrics, const proto::DriveStatus& report) {
+  const bool is_working = report.error().empty();
+  metrics.add_value({"storage_filling_shards", "Drives above 80% of their usable space."},
+                    is_working && report.allocated_bytes() > 4 * report.available_bytes());
+  metrics.add_value({"storage_full_shards", "Drives without space for new data."},
+                    is_working && report.available_bytes() == 0);
+  metrics.add_value({"storage_lagging_replicas", "Members of groups that are catching up."},
+                    std::ranges::count(report.groups(), false, &proto::GroupStatus::is_caught_up));
   metrics.add_value({"storage_size_bytes", "Size of the device."}, report.size_bytes());
   metrics.add_value({"storage_allocated_bytes", "Raw space that new data cannot use."},
                     report.allocated_bytes());
@@ -97,19 +102,6 @@ void add_metrics(MetricSet& metrics, const HostMetrics& shard) {
     metrics.add_value({"host_throttled_volumes", "Volumes delayed in the last second.", "reason"},
                       std::ranges::count_if(shard.volumes, is_throttled), reason);
   }
-}
-
-void add_metrics(MetricSet& metrics, const proto::ShardStatus& shard) {
-  metrics.add_value(kDeviceFailed, !shard.device_error().empty());
-  add_storage_metrics(metrics, shard);
-  metrics.add_value(
-      {"storage_filling_shards", "Shards above 80% of their records, block tables or file system."},
-      shard.other_fill_fraction() > 0.8);
-  metrics.add_value({"storage_full_shards", "Shards that just refused a write for lack of space."},
-                    shard.is_out_of_space());
-  metrics.add_value(
-      {"storage_lagging_replicas", "Replicas of groups that are catching up."},
-      std::ranges::count(shard.replicas(), false, &proto::ReplicaStatus::is_caught_up));
 }
 
 void add_metrics(MetricSet& metrics, const proto::StripeServerStatus& shard) {

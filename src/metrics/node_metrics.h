@@ -13,7 +13,6 @@
 namespace twinblk {
 
 void add_metrics(MetricSet& metrics, const HostMetrics& shard);
-void add_metrics(MetricSet& metrics, const proto::ShardStatus& shard);
 void add_metrics(MetricSet& metrics, const proto::StripeServerStatus& shard);
 void add_metrics(MetricSet& metrics, const admin::v1::ClusterStatus& status);
 void add_certificate_metrics(MetricSet& metrics, std::chrono::seconds lifetime);

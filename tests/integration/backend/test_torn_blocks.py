@@ -10,8 +10,8 @@ import signal
 from pathlib import Path
 
 from local_cluster import KIB, MIB, LocalCluster, Volume, wait_until
+from metrics_client import get_metrics_urls, get_value, scrape_node
 from nbd_client import verify_bytes, write_bytes
-from test_monitoring import get_metrics_urls, get_value, scrape_node
 from volume_state import pause_and_wait, pause_copies_of_new_write
 
 BLOCK_BYTES = 4 * KIB

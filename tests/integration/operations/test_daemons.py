@@ -1,4 +1,4 @@
-"""The procedure for separate machines in docs/guide/deployment.md, with one loopback address each."""
+"""The procedure of docs/guide/deployment.md, with one loopback address each."""
 
 import grp
 import json

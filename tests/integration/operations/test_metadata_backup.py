@@ -97,7 +97,7 @@ def test_restore_keeps_volumes_if_an_unproven_restore_preceded_the_first_one(
     cluster = unstarted_cluster
     cluster.start("--storage-nodes", 6)
     journals = list(cluster.directory.glob("storage*/data/metadata-0.journal"))
-    wait_until(lambda: all(b"placement/map" in path.read_bytes() for path in journals),
+    wait_until(lambda: all(b"placement/version" in path.read_bytes() for path in journals),
                "every storage node has a replica")
     absent_names = ["storage3", "storage4", "storage5"]
     cluster.kill_nodes(["etcd0", *absent_names])
