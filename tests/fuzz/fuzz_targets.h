@@ -26,6 +26,8 @@ FuzzTarget create_mirror_target();
 FuzzTarget create_storage_target();
 FuzzTarget create_placement_map_target();
 FuzzTarget create_storage_device_target();
+FuzzTarget create_frozen_store_target();
+FuzzTarget create_conversion_message_target();
 FuzzTarget create_stripe_format_target();
 FuzzTarget create_stripe_replay_target();
 
@@ -37,6 +39,8 @@ inline std::vector<FuzzTarget> create_fuzz_targets() {
           create_storage_target(),
           create_placement_map_target(),
           create_storage_device_target(),
+          create_frozen_store_target(),
+          create_conversion_message_target(),
           create_stripe_format_target(),
           create_stripe_replay_target(),
           create_vhost_user_ring_target(),

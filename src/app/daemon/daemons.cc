@@ -78,6 +78,12 @@ class ShardedNode {
     if (!config.drives.empty()) {
       Result<std::vector<NodeDevice>> drives = open_storage_drives(config);
       RETURN_IF_ERROR(drives);
+      // The node is registered with the shard count that a released version gave its device.
+      for (const NodeDevice& drive : *drives) {
+        if (drive.get_shard_count() > 1) {
+          config.shard_count = drive.get_shard_count();
+        }
+      }
       return ShardedNode(config, *std::move(drives), std::move(state->lock));
     }
     Result<NodeDevice> device = NodeDevice::open(config, role);
@@ -280,12 +286,14 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   std::vector<Device*> devices;
   std::vector<Future<>> limit_updates;
   std::vector<std::unique_ptr<ClusterBinding>> bindings;
-  for (std::size_t index = shard_index; index < node.get_devices().size();
-       index += node.get_shard_count()) {
-    owned_devices.push_back(create_drive_device(loop, config.node, node.get_devices(), index));
+  const std::vector<DriveRegion> regions = list_drive_regions(node.get_devices());
+  for (std::size_t index = shard_index; index < regions.size(); index += node.get_shard_count()) {
+    owned_devices.push_back(
+        create_drive_device(loop, config.node, node.get_devices(), regions[index]));
     limit_updates.push_back(apply_throttle(config, node, loop, owned_devices.back()));
     devices.push_back(owned_devices.back().get());
-    bindings.push_back(node.get_devices()[index].create_cluster_binding(loop));
+    bindings.push_back(
+        node.get_devices()[regions[index].device_index].create_cluster_binding(loop));
   }
   const auto cluster_binding = combine_cluster_bindings(std::move(bindings));
   const auto journal_file = node.open_journal(loop, shard_index);

@@ -1,6 +1,6 @@
 #include "app/daemon/hardware_check.h"
 
-#include "app/daemon/node_device.h"
+#include "app/daemon/storage_drives.h"
 
 namespace twinblk {
 namespace {
@@ -28,6 +28,7 @@ Status check_hardware(const ShardedNodeConfig& config) {
   for (const DeviceFileOptions& drive : config.drives) {
     RETURN_IF_ERROR(check_device_path("drives.path", drive));
   }
+  RETURN_IF_ERROR(check_conversion(config));
   for (const std::uint32_t cpu : config.threads.cpus) {
     RETURN_IF_ERROR(set_thread_cpus({&cpu, 1}));
   }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "app/daemon/config/config.h"
+#include "app/daemon/storage_drives.h"
 #include "app/local_cluster/files.h"
 #include "app/local_cluster/node_files.h"
 #include "app/local_cluster/node_process.h"
@@ -70,6 +71,14 @@ std::string describe_cluster_blocker(const Result<ClusterStatus>& status,
 Result<ClusterStatus> start_all_nodes(const ClusterState& state, NodeLauncher& launcher,
                                       TimePoint deadline, bool is_new) {
   RETURN_IF_ERROR(create_cluster_files(state));
+  // A host's first start already makes its log unusable for a released version.
+  for (const ClusterNode& node : state.list_nodes("storage")) {
+    const Result<StorageConfig> config = load_storage_config(state.get_config_path(node));
+    const Status status = config.is_ok() ? check_conversion(config->node) : Status();
+    if (status.get_code() == ErrorCode::kNoSpace) {
+      return make_error(ErrorCode::kNoSpace, "{}: {}", node.name, status);
+    }
+  }
   // etcd is last in the list and slowest to start.
   for (auto node = state.nodes.rbegin(); node != state.nodes.rend(); ++node) {
     RETURN_IF_ERROR(launcher.start_node(*node));

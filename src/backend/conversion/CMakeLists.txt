@@ -1,2 +1,1 @@
-add_component(conversion LIBRARIES twinblk_storage_common twinblk_stripe
-  TEST_LIBRARIES twinblk_simulation)
+add_component(conversion LIBRARIES twinblk_storage_common twinblk_stripe)

@@ -15,7 +15,8 @@ constexpr Duration kFetchInterval = 250ms;
 constexpr Duration kAvoidanceDuration = 5s;
 
 Geometry get_geometry(const Record& record) {
-  return {record.chunk_block_count(), static_cast<std::uint32_t>(std::max(record.groups_size(), 1))};
+  return {record.chunk_block_count(),
+          static_cast<std::uint32_t>(std::max(record.groups_size(), 1))};
 }
 
 Status validate_record(const Record& record) {
@@ -28,8 +29,8 @@ Status validate_record(const Record& record) {
     }
   }
   return is_valid ? get_geometry(record).validate_limits()
-                  : make_error(ErrorCode::kCorruption, "the freeze record of map_id={:x} is invalid",
-                               record.map_id());
+                  : make_error(ErrorCode::kCorruption,
+                               "the freeze record of map_id={:x} is invalid", record.map_id());
 }
 
 // True if the source has answered that it cannot supply the blocks.
@@ -103,7 +104,7 @@ Future<Result<std::vector<BlockCopy>>> ChunkClient::read_blocks(std::uint64_t ob
                            range.first, range.count, blocks.get_status());
     }
     // A device may have returned, a node may have moved or been removed, or all is converted.
-    if (!attempt.is_first || loop_.get_time() >= next_fetch_time_) {
+    if (!attempt.is_first || (attempt.answers.empty() && !attempt.has_silent_source)) {
       std::ignore = co_await record_read_.request_read();
     }
   }
@@ -151,8 +152,9 @@ Future<> ChunkClient::read_variant(Attempt& attempt, const Record::Variant& vari
   attempt.request.set_group_digest(variant.digest());
   const CallOptions options{.timeout = attempt.timeout, .channel = Channel::kBulk};
   // A chunk's reads prefer one source, which then has its block table in memory.
-  const std::uint64_t rotation = mix_bits(
-      attempt.request.volume_id() + attempt.request.first_block() / attempt.record->chunk_block_count());
+  const std::uint64_t rotation =
+      mix_bits(attempt.request.volume_id() +
+               attempt.request.first_block() / attempt.record->chunk_block_count());
   const auto source_count = static_cast<std::uint64_t>(variant.source_indexes_size());
   for (std::uint64_t count = 0; count < source_count; ++count) {
     const std::uint32_t source_index =

@@ -13,7 +13,7 @@ namespace twinblk::conversion {
 
 // The etcd keys of the released map and of the proto::FreezeRecord.
 inline constexpr const char* kChunkPlacementKey = "placement/map";
-inline constexpr const char* kFreezeRecordKey = "conversion";
+inline constexpr const char* kFreezeRecordKey = "conversion/freeze";
 // Released managers refuse a map with this version, so they can no longer change it.
 inline constexpr std::uint32_t kFrozenPlacementVersion = 2;
 

@@ -1,4 +1,4 @@
-add_component(stripe_node LIBRARIES twinblk_storage_common twinblk_group_directory
+add_component(stripe_node LIBRARIES twinblk_storage_common twinblk_conversion twinblk_group_directory
   twinblk_stripe_repair twinblk_stripe_sweep TEST_LIBRARIES twinblk_simulation twinblk_targets)
 
 add_executable(drive_benchmark EXCLUDE_FROM_ALL drive_benchmark_main.cc)

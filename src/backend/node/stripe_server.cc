@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "backend/node/common/cluster_member.h"
+#include "backend/node/conversion/device_freeze.h"
+#include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/repair/repair_service.h"
 #include "backend/node/scrub.h"
 #include "backend/node/sweep/sweep_service.h"
@@ -55,6 +57,7 @@ class RunningServer final : public StripeServer {
   std::unique_ptr<GroupCache> groups_;
   ServerContext context_;
   UnitService units_;
+  conversion::FrozenChunkService frozen_chunks_{context_};
   std::unique_ptr<ExclusionChecker> sweep_;
   std::vector<std::unique_ptr<ServerService>> services_;
   TaskSet tasks_;
@@ -65,13 +68,10 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
   std::vector<Future<Result<std::unique_ptr<DeviceStore>>>> openings;
   openings.reserve(devices.size());
   for (Device* device : devices) {
-    openings.push_back(DeviceStore::open_store(context_.loop, *device));
+    openings.push_back(conversion::open_or_freeze_store(context_.loop, *device));
   }
   for (auto& opening : openings) {
     Result<std::unique_ptr<DeviceStore>> store = co_await opening;
-    if (store.get_status().get_code() == ErrorCode::kFailedPrecondition) {
-      co_return store.get_status();
-    }
     if (!store.is_ok()) {
       spdlog::error("a drive cannot serve: {}", store.get_status());
       load_errors_.push_back(store.get_status());
@@ -85,6 +85,7 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
     spdlog::info("loaded drive_id={:x} with unit_count={}", to_integer(drive_id),
                  (*store)->get_index().get_unit_count());
     drives_.try_emplace(drive_id, *std::move(store));
+    co_await frozen_chunks_.add_drive(drives_.at(drive_id).get_store());
   }
   co_return Status();
 }
@@ -92,6 +93,7 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
 proto::DeviceOrigin RunningServer::describe_drives() const {
   proto::DeviceOrigin origin;
   origin.set_format_id(drives_.empty() ? 0 : to_integer(drives_.begin()->first));
+  origin.set_map_id(frozen_chunks_.get_map_id());
   return origin;
 }
 
@@ -144,6 +146,7 @@ Future<> RunningServer::join_cluster() {
   }
   co_await groups_->read_current_groups();
   start_services();
+  tasks_.add_task(frozen_chunks_.free_converted_chunks());
   for (auto& [drive_id, drive] : drives_) {
     tasks_.add_task(follow_groups(drive));
     tasks_.add_task(scrub_drive(context_.loop, drive.get_store(), options_.scrub_interval));

@@ -39,8 +39,8 @@ class StripeServer {
 
 // Returns once the drives are loaded and the shard listens; it registers in the background. Each
 // device is one drive of at least 8 MiB, and is formatted if it starts with zeroes. A drive that
-// cannot be loaded is reported in the status, and the others serve. A device of the replicated
-// backend fails the start. The arguments outlive the result.
+// cannot be loaded is reported in the status, and the others serve. A released version's chunk
+// store is frozen. The arguments outlive the result.
 Future<Result<std::unique_ptr<StripeServer>>> start_stripe_server(EventLoop& loop, Network& network,
                                                                   std::vector<Device*> devices,
                                                                   StripeServerOptions options);

@@ -148,7 +148,16 @@ bool has_lock_of_ended_process(const std::filesystem::path& path) {
   return !has_running_candidate;
 }
 
+Result<FileDescriptor> open_for_reading(const std::filesystem::path& path) {
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) {
+    return make_file_error("open", path.native());
+  }
+  return file;
+}
+
 Result<FileDescriptor> open_exclusively(const DeviceFileOptions& options) {
+  RETURN_IF_ERROR(create_if_missing(options));
   const TimePoint deadline = read_boot_clock() + options.lock_timeout;
   // O_EXCL refuses a block device that is mounted or has another daemon. Its lock is shared,
   // because udev delays the events of a device that has an exclusive one.
@@ -213,8 +222,8 @@ bool is_uring_forced() {
 }  // namespace
 
 Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
-  RETURN_IF_ERROR(create_if_missing(options));
-  Result<FileDescriptor> file = open_exclusively(options);
+  Result<FileDescriptor> file =
+      options.is_read_only ? open_for_reading(options.path) : open_exclusively(options);
   RETURN_IF_ERROR(file);
   auto state = std::make_shared<State>();
   state->path = options.path.string();

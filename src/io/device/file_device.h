@@ -26,6 +26,8 @@ struct DeviceFileOptions {
   bool should_map_tmpfs = false;
   // The kernel keeps the lock of a killed process until its last write has completed.
   Duration lock_timeout = std::chrono::seconds(2);
+  // It takes no lock and creates no file, so another process may change the contents meanwhile.
+  bool is_read_only = false;
 };
 
 // A regular file or block device, opened exclusively. Copies share the descriptor, which stays open

@@ -67,6 +67,7 @@ class DeviceStore final : public DriveStore {
   // Rewrites the metadata in the background, which repairs its latent errors.
   void request_metadata_rewrite() { committer_->request_rewrite(); }
 
+  const DriveState& get_state() const { return committer_->get_state(); }
   const UnitIndex& get_index() const { return get_state().get_units(); }
   qos::DeviceScheduler& get_scheduler() { return scheduler_; }
   std::uint64_t get_available_bytes() const;
@@ -81,7 +82,6 @@ class DeviceStore final : public DriveStore {
 
   DeviceStore(EventLoop& loop, Device& device);
 
-  const DriveState& get_state() const { return committer_->get_state(); }
   void create_committer(const DriveSuperblock& superblock);
   Future<Status> load_or_format_drive();
   Future<Status> format_drive(std::string operations);

@@ -113,8 +113,7 @@ Result<DriveSuperblock> decode_superblocks(const Buffer& area) {
   }
   if (has_chunk_superblock) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the device holds the replicated backend's data, which backend = \"stripes\" "
-                      "cannot read; remove that setting, or use an empty device");
+                      "the device holds the replicated backend's data, which is not frozen yet");
   }
   if (std::ranges::all_of(area.get_bytes(), [](std::byte byte) { return byte == std::byte{0}; })) {
     return make_error(ErrorCode::kNotFound, "the drive is not formatted");

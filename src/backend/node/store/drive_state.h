@@ -45,6 +45,10 @@ class DriveState {
   const Records& get_records() const { return records_; }
   // The pages that hold other data than this store's.
   std::uint64_t get_excluded_page_count() const { return boost::icl::length(excluded_pages_); }
+  bool is_page_excluded(std::uint64_t page) const {
+    return boost::icl::contains(excluded_pages_, page);
+  }
+  std::uint64_t get_page_count() const { return page_count_; }
   // The checkpoint's bytes for units and excluded pages, and for records.
   std::uint64_t get_index_bytes() const;
   std::uint64_t get_record_bytes() const { return record_bytes_; }

@@ -162,18 +162,26 @@ Future<Result<DeviceLayout>> open_device_layout(Device& whole_device, DeviceLabe
     copies.push_back(std::move(copy));
   }
   if (!copies[0].is_ok() && !copies[1].is_ok()) {
+    if (request.is_read_only) {
+      co_return make_error(ErrorCode::kNotFound, "the device has no valid label");
+    }
     co_return co_await label_blank_device(whole_device, requested_label, copies[0].get_status());
   }
   const DeviceLabel label = copies[0].is_ok() ? *copies[0] : *copies[1];
   CO_RETURN_IF_ERROR(check_label_matches(label, request, whole_device.get_size_bytes()));
+  if (request.is_read_only) {
+    co_return compute_layout(label);
+  }
   for (std::size_t index = 0; index < copies.size(); ++index) {
     if (!copies[index].is_ok()) {
       COUNT_PROBE("log.label_repaired");
     }
     // Copy 0 is written first, so it is the newer one. A binary that knows only version 1 would
-    // take the blocks' newer checksums for corruption, and must refuse the device instead.
+    // take the blocks' newer checksums for corruption, and must refuse a cache device instead. A
+    // storage device stays usable for it until the conversion replaces its superblocks.
     if (!copies[index].is_ok() || copies[index]->cluster_id != label.cluster_id ||
-        copies[index]->version != log_internal::kDeviceLabelVersion) {
+        (request.role == DeviceRole::kCache &&
+         copies[index]->version != log_internal::kDeviceLabelVersion)) {
       const Status status = co_await write_label(whole_device, label, kLabelOffsets[index]);
       CO_RETURN_IF_ERROR(status);
     }

@@ -22,6 +22,7 @@ struct DeviceLabelRequest {
   DeviceRole role = DeviceRole::kCache;
   std::string node_name;          // 1 to 255 bytes.
   std::uint32_t shard_count = 1;  // 1 to 1024. Used only when labelling a blank device.
+  bool is_read_only = false;      // If so, a device without a valid label gives kNotFound.
 };
 
 // One shard's part of the device. Both values are multiples of kBlockSize.
