@@ -9,11 +9,13 @@
 #include <vector>
 
 #include "backend/chunk/node/storage_shard.h"
+#include "backend/node/stripe_server.h"
 #include "manager/manager.h"
 #include "manager/store/records.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
+#include "support/cluster/chunk_pins.h"
 #include "support/simulator/simulated_device.h"
 #include "support/simulator/simulated_metadata_store.h"
 #include "support/simulator/simulated_network.h"
@@ -53,6 +55,7 @@ struct TestManager : TestProcess {
                                {.node_name = name,
                                 .listen_address = name,
                                 .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 8},
+                                .uses_stripes = !is_pinned_to_chunks,
                                 .has_metadata_replicas = false})) {}
 
   SimulatedMetadataStore store;
@@ -122,9 +125,10 @@ struct TestStorageNode : TestProcess {
 
   SimulatedDevice device{loop, 128 * kMiB};
   std::unique_ptr<StorageShard> shard;
+  std::unique_ptr<stripe::StripeServer> server;
 };
 
-// One manager, and three fake hosts in three racks.
+// One manager, and three fake hosts and three real storage nodes in three racks.
 class ManagerTest : public ::testing::Test {
  protected:
   ManagerTest() {
@@ -132,6 +136,7 @@ class ManagerTest : public ::testing::Test {
     restart_manager();
     for (int index = 0; index < 3; ++index) {
       start_host(index);
+      start_storage_node(index);
     }
   }
 
@@ -169,13 +174,20 @@ class ManagerTest : public ::testing::Test {
                                .listen_address = name,
                                .advertised_address = name,
                                .managers = {{"manager0", "manager0"}}};
-    node.shard = *wait_for(start_storage_shard(node.loop, node.network, node.device,
-                                               {.shard = options, .requires_capabilities = false}));
+    if (is_pinned_to_chunks) {
+      node.shard =
+          *wait_for(start_storage_shard(node.loop, node.network, node.device,
+                                        {.shard = options, .requires_capabilities = false}));
+      return;
+    }
+    node.server =
+        *wait_for(stripe::start_stripe_server(node.loop, node.network, {&node.device},
+                                              {.shard = options, .requires_capabilities = false}));
   }
 
-  // Starts real storage nodes, and waits until the cluster is healthy.
+  // Adds storage nodes until there are `count`, and waits until the cluster is healthy.
   void start_storage_nodes(int count) {
-    for (int index = 0; index < count; ++index) {
+    for (int index = static_cast<int>(storage_nodes.size()); index < count; ++index) {
       start_storage_node(index);
     }
     simulator.run_for(std::chrono::seconds(20));

@@ -82,7 +82,8 @@ ScriptedFixture::Observer::Observer(SimulatedCluster& cluster)
     : network(cluster.get_fabric(), cluster.get_operator_loop(), {"observer", "manager"}),
       rpc_client(cluster.get_operator_loop(), network),
       manager_client(cluster.get_operator_loop(), rpc_client, list_manager_endpoints(cluster)),
-      backend(create_replicated_backend(cluster.get_operator_loop(), rpc_client, manager_client)) {}
+      backend(create_replicated_backend(cluster.get_operator_loop(), rpc_client, manager_client)),
+      reader(cluster.get_operator_loop(), rpc_client, manager_client) {}
 
 void ScriptedFixture::start_cluster(std::uint64_t seed) {
   spdlog::set_level(spdlog::level::off);
@@ -176,7 +177,9 @@ int ScriptedFixture::read_block(const SimulatedNode& host, std::uint64_t block) 
 }
 
 int ScriptedFixture::read_backend_block(std::uint64_t block) {
-  const Result<std::vector<Extent>> extents = run_operation(backend_volume->read({block, 1}));
+  const Result<std::vector<Extent>> extents =
+      run_operation(backend_volume ? backend_volume->read({block, 1})
+                                   : observer->reader.read_blocks(read_record(), {block, 1}));
   if (!extents.is_ok()) {
     return get_value_or_add_failure(extents.get_status(), block);
   }

@@ -83,6 +83,7 @@ TEST_F(ControlServiceTest, StartWithoutDeviceKeepsGenerationAndMark) {
 }
 
 TEST_F(ControlServiceTest, MarksAreBatchedAndWrittenOnlyWhenChanged) {
+  start_storage_nodes(3);
   const Revision revision = server.get_revision();
   for (int second = 0; second < 30; ++second) {
     for (int index = 0; index < 3; ++index) {

@@ -147,7 +147,9 @@ SeedResult run_scenario(std::uint64_t seed, const ScenarioOptions& options) {
 
 SeedResult run_random_scenario(std::uint64_t seed) {
   RandomSource random(~seed);
-  return run_scenario(seed, generate_options(random));
+  ScenarioOptions options = generate_options(random);
+  options.cluster.stripes.reset();
+  return run_scenario(seed, options);
 }
 
 SeedResult run_random_stripe_scenario(std::uint64_t seed) {

@@ -9,6 +9,7 @@
 
 #include "backend/api/backend.h"
 #include "metadata/manager_client.h"
+#include "support/cluster/committed_reader.h"
 #include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
@@ -63,6 +64,7 @@ class ScriptedFixture : public testing::Test {
     RpcClient rpc_client;
     ManagerClient manager_client;
     std::unique_ptr<Backend> backend;
+    CommittedReader reader;
 
     explicit Observer(SimulatedCluster& cluster);
   };

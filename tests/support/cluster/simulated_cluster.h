@@ -29,6 +29,9 @@ struct StripeClusterOptions {
   std::uint64_t map_memory_bytes = 4 * kMiB;
 };
 
+// Set while a test runs that is pinned with chunk_pins.h.
+inline bool is_pinned_to_chunks = false;
+
 struct ClusterOptions {
   std::size_t host_count = 4;
   std::size_t storage_count = 4;
@@ -53,7 +56,8 @@ struct ClusterOptions {
   std::optional<CpuModel> host_cpu;
   std::optional<CpuModel> storage_cpu;
   std::optional<CpuModel> manager_cpu;
-  std::optional<StripeClusterOptions> stripes;  // Selects the stripe backend.
+  std::optional<StripeClusterOptions> stripes =
+      is_pinned_to_chunks ? std::nullopt : std::optional(StripeClusterOptions());
   // Receives each host's options before it starts.
   std::function<void(HostOptions&)> adjust_host_options;
 };
