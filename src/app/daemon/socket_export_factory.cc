@@ -73,6 +73,9 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
                                                                    BlockVolume& volume) {
   auto listener = listen_on_export_socket(loop_, get_nbd_socket_path(name), group_);
   RETURN_IF_ERROR(listener);
+  if (volume.is_read_only()) {
+    return create_nbd_server(loop_, *std::move(listener), name.volume_name, volume);
+  }
   const auto connections = std::make_shared<ConnectionGroup>();
   auto vhost_user = create_vhost_user_server(loop_, get_vhost_user_socket_path(name),
                                              name.volume_name, volume, connections, group_);

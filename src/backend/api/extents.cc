@@ -30,6 +30,24 @@ std::vector<BlockRange> list_ranges(const std::vector<Extent>& extents) {
   return ranges;
 }
 
+void append_extent(BufferList& buffers, Extent& extent) {
+  if (extent.is_zero()) {
+    append_zeroes(buffers, extent.range.get_size_bytes());
+  } else {
+    buffers.push_back(std::move(extent.data.bytes));
+  }
+}
+
+Result<BufferList> take_buffers(Result<std::vector<Extent>>& extents) {
+  RETURN_IF_ERROR(extents);
+  BufferList buffers;
+  buffers.reserve(extents->size());
+  for (Extent& extent : *extents) {
+    append_extent(buffers, extent);
+  }
+  return buffers;
+}
+
 void sort_extents(std::vector<Extent>& extents) {
   std::ranges::sort(extents, {}, [](const Extent& extent) { return extent.range.first; });
 }

@@ -38,6 +38,18 @@ inline ByteRange to_byte_range(BlockRange blocks) {
   return {blocks.first * kBlockSize, blocks.get_size_bytes()};
 }
 
+// `blocks` must overlap `range`.
+inline ByteRange limit_to_blocks(ByteRange range, BlockRange blocks) {
+  const std::uint64_t start = std::max(range.offset, blocks.first * kBlockSize);
+  const std::uint64_t end =
+      std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
+  return {start, end - start};
+}
+
+// Applies limit_to_blocks() to each result of `query`.
+Future<Result<std::vector<ByteRange>>> convert_to_byte_ranges(
+    Future<Result<std::vector<BlockRange>>> query, ByteRange range);
+
 // Identifies the connection or queue that submitted a modification, by an address of its state.
 enum class SubmitterId : std::uintptr_t { kNone = 0 };
 
@@ -72,6 +84,15 @@ class BlockVolume {
   virtual void cancel_waiting_modifications(SubmitterId /*submitter_id*/, ByteRange /*range*/) {}
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
   virtual Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange range) = 0;
+
+  // The NBD server then refuses modifications. There is no vhost-user export.
+  virtual bool is_read_only() const { return false; }
+  // Names the earlier state that find_changed_ranges() compares with. Empty if there is none.
+  virtual std::string get_dirty_bitmap_name() const { return {}; }
+  // Returns the sorted, disjoint parts of `range` that may differ from that state.
+  virtual Future<Result<std::vector<ByteRange>>> find_changed_ranges(ByteRange range) {
+    return Future<Result<std::vector<ByteRange>>>::make_ready(std::vector{range});
+  }
 
   // Called whenever a guest's vhost-user ring starts, before its first request. It moves a
   // migrating volume to this host; connecting and reading the configuration do not call it.

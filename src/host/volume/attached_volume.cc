@@ -34,14 +34,6 @@ Future<Result<BufferList>> hold_permit(Future<Result<BufferList>> read, ReadWind
   co_return co_await read;
 }
 
-// `blocks` must overlap `range`.
-ByteRange limit_to_blocks(ByteRange range, BlockRange blocks) {
-  const std::uint64_t start = std::max(range.offset, blocks.first * kBlockSize);
-  const std::uint64_t end =
-      std::min(range.offset + range.size_bytes, blocks.get_end() * kBlockSize);
-  return {start, end - start};
-}
-
 std::uint64_t count_padding_ios(ByteRange range) {
   return count_paid_ios(get_covering_blocks(range).get_size_bytes()) -
          count_paid_ios(range.size_bytes);
@@ -385,14 +377,9 @@ Future<Status> AttachedVolume::write_zeroes(ByteRange range) {
 }
 
 Future<Result<std::vector<ByteRange>>> AttachedVolume::find_allocated_ranges(ByteRange range) {
-  const auto allocated = co_await query_under_lease(&VolumeContents::find_allocated_ranges,
-                                                    &MigrationLink::find_allocated_ranges, range);
-  CO_RETURN_IF_ERROR(allocated);
-  std::vector<ByteRange> result;
-  for (const BlockRange& blocks : *allocated) {
-    result.push_back(limit_to_blocks(range, blocks));
-  }
-  co_return result;
+  return convert_to_byte_ranges(query_under_lease(&VolumeContents::find_allocated_ranges,
+                                                  &MigrationLink::find_allocated_ranges, range),
+                                range);
 }
 
 }  // namespace twinblk

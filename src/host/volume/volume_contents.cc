@@ -3,28 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "backend/api/extents.h"
 #include "base/block_ranges.h"
 
 namespace twinblk {
 namespace {
-
-void append_extent(BufferList& buffers, Extent& extent) {
-  if (extent.is_zero()) {
-    append_zeroes(buffers, extent.range.get_size_bytes());
-  } else {
-    buffers.push_back(std::move(extent.data.bytes));
-  }
-}
-
-Result<BufferList> take_buffers(Result<std::vector<Extent>>& extents) {
-  RETURN_IF_ERROR(extents);
-  BufferList buffers;
-  buffers.reserve(extents->size());
-  for (Extent& extent : *extents) {
-    append_extent(buffers, extent);
-  }
-  return buffers;
-}
 
 Future<Result<BufferList>> wait_for_buffers(Future<Result<std::vector<Extent>>> read) {
   Result<std::vector<Extent>> extents = co_await read;

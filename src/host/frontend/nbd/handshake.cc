@@ -63,12 +63,8 @@ class OptionParser {
 // Answers one client's options.
 class OptionHandler {
  public:
-  OptionHandler(Stream& stream, std::string export_name, std::uint64_t export_size_bytes,
-                std::uint32_t client_flags)
-      : stream_(stream),
-        export_name_(std::move(export_name)),
-        export_size_bytes_(export_size_bytes),
-        client_flags_(client_flags) {}
+  OptionHandler(Stream& stream, ExportProperties properties, std::uint32_t client_flags)
+      : stream_(stream), export_(std::move(properties)), client_flags_(client_flags) {}
 
   // `data` is empty if the option is longer than kMaxOptionBytes. An error ends the session.
   Status handle_option(const OptionHeader& header, std::string_view data);
@@ -95,8 +91,7 @@ class OptionHandler {
   }
 
   Stream& stream_;
-  const std::string export_name_;
-  const std::uint64_t export_size_bytes_;
+  const ExportProperties export_;
   const std::uint32_t client_flags_;
   std::uint32_t option_ = 0;  // The option being answered.
   SessionOptions options_;
@@ -109,6 +104,7 @@ Status OptionHandler::handle_option(const OptionHeader& header, std::string_view
   if (option_ == kOptionSetMetaContext) {
     // The option replaces the earlier selection even if it fails.
     options_.has_allocation_context = false;
+    options_.has_dirty_bitmap_context = false;
   }
   switch (option_) {
     case kOptionExportName:
@@ -163,8 +159,8 @@ Status OptionHandler::handle_export_name(std::string_view name) {
 }
 
 void OptionHandler::handle_list() {
-  send_reply(kOptionReplyServer, Uint32(static_cast<std::uint32_t>(export_name_.size())),
-             export_name_);
+  send_reply(kOptionReplyServer, Uint32(static_cast<std::uint32_t>(export_.name.size())),
+             export_.name);
   send_reply(kOptionReplyAck);
 }
 
@@ -179,7 +175,7 @@ void OptionHandler::handle_info(OptionParser parser) {
     return;
   }
   if (is_name_requested) {
-    send_reply(kOptionReplyInfo, Uint16(kInfoName), export_name_);
+    send_reply(kOptionReplyInfo, Uint16(kInfoName), export_.name);
   }
   send_reply(kOptionReplyInfo, BlockSizeInfo{.minimum_bytes = 1,
                                              .preferred_bytes = kBlockSize,
@@ -198,18 +194,28 @@ void OptionHandler::handle_meta_context(OptionParser parser) {
   }
   const std::string_view name = parser.read_string();
   std::uint32_t query_count = parser.read_integer<Uint32>();
-  bool has_match = is_list && query_count == 0;
+  const std::string bitmap_context =
+      fmt::format("{}{}", kDirtyBitmapContextPrefix, export_.dirty_bitmap_name);
+  bool selects_allocation = is_list && query_count == 0;
+  bool selects_bitmap = selects_allocation;
   for (; query_count > 0 && !parser.has_failed(); --query_count) {
     const std::string_view query = parser.read_string();
-    has_match |= query == kAllocationContext || (is_list && query == "base:");
+    selects_allocation |= query == kAllocationContext || (is_list && query == "base:");
+    selects_bitmap |= query == bitmap_context ||
+                      (is_list && (query == "qemu:" || query == kDirtyBitmapContextPrefix));
   }
   if (!validate_option(parser, name)) {
     return;
   }
-  if (has_match) {
+  if (selects_allocation) {
     options_.has_allocation_context |= !is_list;
     send_reply(kOptionReplyMetaContext, Uint32(is_list ? 0 : kAllocationContextId),
                kAllocationContext);
+  }
+  if (selects_bitmap && !export_.dirty_bitmap_name.empty()) {
+    options_.has_dirty_bitmap_context |= !is_list;
+    send_reply(kOptionReplyMetaContext, Uint32(is_list ? 0 : kDirtyBitmapContextId),
+               bitmap_context);
   }
   send_reply(kOptionReplyAck);
 }
@@ -228,27 +234,30 @@ bool OptionHandler::validate_option(const OptionParser& parser, std::string_view
 }
 
 Status OptionHandler::validate_export_name(std::string_view name) const {
-  if (!name.empty() && name != export_name_) {
+  if (!name.empty() && name != export_.name) {
     return make_error(ErrorCode::kInvalidArgument, R"(unknown export_name="{}", expected "{}")",
-                      escape_text(name), escape_text(export_name_));
+                      escape_text(name), escape_text(export_.name));
   }
   return {};
 }
 
 ExportDescription OptionHandler::describe_export() const {
-  std::uint16_t flags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
-                        kExportSendWriteZeroes | kExportCanMultiConn | kExportSendFastZero;
+  std::uint16_t flags = kExportHasFlags | kExportSendFlush | kExportCanMultiConn;
+  if (export_.is_read_only) {
+    flags |= kExportReadOnly;
+  } else {
+    flags |= kExportSendFua | kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
+  }
   if (options_.has_structured_replies) {
     flags |= kExportSendDontFragment;
   }
-  return {.size_bytes = export_size_bytes_, .flags = flags};
+  return {.size_bytes = export_.size_bytes, .flags = flags};
 }
 
 }  // namespace
 
 Future<Result<SessionOptions>> negotiate_session(Stream& stream, StreamReader& reader,
-                                                 std::string export_name,
-                                                 std::uint64_t export_size_bytes) {
+                                                 ExportProperties properties) {
   stream.send(encode_message(Greeting{.flags = kHandshakeFlags}));
   Uint32 client_flags = 0;
   Status status = co_await reader.read_struct(client_flags);
@@ -258,7 +267,7 @@ Future<Result<SessionOptions>> negotiate_session(Stream& stream, StreamReader& r
                          client_flags.value());
   }
 
-  OptionHandler handler(stream, std::move(export_name), export_size_bytes, client_flags);
+  OptionHandler handler(stream, std::move(properties), client_flags);
   while (!handler.is_export_selected()) {
     co_await stream.wait_until_sent(kMaxUnsentBytes);
     OptionHeader header;

@@ -232,8 +232,10 @@ Future<> Server::finish_requests(Connection& connection) {
 }
 
 Future<Status> Server::run_session(Connection& connection) {
-  Future<Result<SessionOptions>> handshake = negotiate_session(
-      *connection.stream, connection.reader, export_name_, volume_.get_size_bytes());
+  Future<Result<SessionOptions>> handshake =
+      negotiate_session(*connection.stream, connection.reader,
+                        {export_name_, volume_.get_size_bytes(), volume_.is_read_only(),
+                         volume_.get_dirty_bitmap_name()});
   const Result<SessionOptions> options = co_await handshake;
   CO_RETURN_IF_ERROR(options);
   connection.handler.emplace(*connection.stream, volume_, export_name_, *options, [this] {

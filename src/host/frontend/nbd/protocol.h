@@ -57,6 +57,7 @@ inline constexpr std::uint16_t kInfoBlockSize = 3;
 
 // Transmission flags.
 inline constexpr std::uint16_t kExportHasFlags = 1U << 0;
+inline constexpr std::uint16_t kExportReadOnly = 1U << 1;
 inline constexpr std::uint16_t kExportSendFlush = 1U << 2;
 inline constexpr std::uint16_t kExportSendFua = 1U << 3;
 inline constexpr std::uint16_t kExportSendTrim = 1U << 5;
@@ -66,6 +67,7 @@ inline constexpr std::uint16_t kExportCanMultiConn = 1U << 8;
 inline constexpr std::uint16_t kExportSendFastZero = 1U << 11;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
+inline constexpr std::string_view kDirtyBitmapContextPrefix = "qemu:dirty-bitmap:";
 
 // The client answers with its flags as a Uint32.
 struct Greeting {
@@ -136,7 +138,10 @@ inline constexpr std::uint16_t kChunkError = (1U << 15) | 1;
 // Flags of an extent in kAllocationContext.
 inline constexpr std::uint32_t kStateHole = 1U << 0;
 inline constexpr std::uint32_t kStateZero = 1U << 1;
+// The flag of an extent in a dirty bitmap.
+inline constexpr std::uint32_t kStateDirty = 1U << 0;
 
+inline constexpr std::uint32_t kErrorPermission = 1;
 inline constexpr std::uint32_t kErrorIo = 5;
 inline constexpr std::uint32_t kErrorInvalid = 22;
 inline constexpr std::uint32_t kErrorNoSpace = 28;

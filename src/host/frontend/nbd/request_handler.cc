@@ -24,6 +24,11 @@ constexpr std::uint64_t kExtentSearchGrowthFactor = 32;
 // at most this many extents.
 constexpr std::size_t kMaxSparseExtentCount = 4096;
 
+constexpr MetaContext kAllocation{kAllocationContextId, &BlockVolume::find_allocated_ranges, 0,
+                                  kStateHole | kStateZero};
+constexpr MetaContext kDirtyBitmap{kDirtyBitmapContextId, &BlockVolume::find_changed_ranges,
+                                   kStateDirty, 0};
+
 // Returns the flags other than FUA that a command accepts, or nothing for an unknown command.
 std::optional<std::uint16_t> get_allowed_flags(std::uint16_t type, const SessionOptions& options) {
   switch (type) {
@@ -48,6 +53,8 @@ std::uint32_t get_error_number(const Status& error) {
       return kErrorInvalid;
     case ErrorCode::kNoSpace:
       return kErrorNoSpace;
+    case ErrorCode::kUnsupported:
+      return kErrorPermission;
     default:
       return kErrorIo;
   }
@@ -61,11 +68,11 @@ ChunkHeader make_final_chunk(const RequestHeader& request, std::uint16_t type,
           .length = static_cast<std::uint32_t>(payload_bytes)};
 }
 
-// Appends alternating data and hole extents that cover `range`. Data is rounded outwards to
-// kSectorBytes, as the protocol recommends.
-void append_extents(ByteRange range, const std::vector<ByteRange>& allocated_ranges,
+// Appends the extents of `found_ranges` and of their gaps, which cover `range`. The former are
+// rounded outwards to kSectorBytes, as the protocol recommends.
+void append_extents(const MetaContext& context, ByteRange range,
+                    const std::vector<ByteRange>& found_ranges,
                     std::vector<ExtentDescriptor>& extents) {
-  constexpr std::uint32_t kHoleFlags = kStateHole | kStateZero;
   std::uint64_t offset = range.offset;
   const auto append_until = [&](std::uint64_t end, std::uint32_t flags) {
     end = std::clamp(end, offset, range.offset + range.size_bytes);
@@ -76,13 +83,12 @@ void append_extents(ByteRange range, const std::vector<ByteRange>& allocated_ran
       extents.push_back({.length = length, .flags = flags});
     }
   };
-  for (const ByteRange& allocated : allocated_ranges) {
-    append_until(allocated.offset / kSectorBytes * kSectorBytes, kHoleFlags);
-    append_until(
-        divide_rounding_up(allocated.offset + allocated.size_bytes, kSectorBytes) * kSectorBytes,
-        0);
+  for (const ByteRange& found : found_ranges) {
+    append_until(found.offset / kSectorBytes * kSectorBytes, context.gap_flags);
+    append_until(divide_rounding_up(found.offset + found.size_bytes, kSectorBytes) * kSectorBytes,
+                 context.range_flags);
   }
-  append_until(range.offset + range.size_bytes, kHoleFlags);
+  append_until(range.offset + range.size_bytes, context.gap_flags);
 }
 
 }  // namespace
@@ -103,6 +109,9 @@ Status RequestHandler::validate_request(const RequestHeader& header,
   if (type == kCommandFlush) {
     return {};
   }
+  if (type != kCommandRead && type != kCommandBlockStatus && is_read_only_) {
+    return make_error(ErrorCode::kUnsupported, "the export is read-only");
+  }
   if ((type == kCommandRead || type == kCommandWrite) && length > kMaxRequestBytes) {
     return make_error(ErrorCode::kInvalidArgument, "length={} exceeds the maximum payload of {}",
                       length, kMaxRequestBytes);
@@ -113,7 +122,8 @@ Status RequestHandler::validate_request(const RequestHeader& header,
                       "offset={} and length={} exceed the volume's size_bytes={}", offset, length,
                       size_bytes);
   }
-  if (type == kCommandBlockStatus && !options_.has_allocation_context) {
+  if (type == kCommandBlockStatus && !options_.has_allocation_context &&
+      !options_.has_dirty_bitmap_context) {
     return make_error(ErrorCode::kInvalidArgument, "block status requires the context {}",
                       kAllocationContext);
   }
@@ -242,14 +252,15 @@ Future<> RequestHandler::hold_until_sent(Request request) {
   co_await stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
 }
 
-Future<RequestHandler::ExtentResult> RequestHandler::find_first_extent(ByteRange range) {
+Future<RequestHandler::ExtentResult> RequestHandler::find_first_extent(MetaContext context,
+                                                                       ByteRange range) {
   for (std::uint64_t search_bytes = kFirstExtentSearchBytes;;
        search_bytes *= kExtentSearchGrowthFactor) {
     const ByteRange prefix{range.offset, std::min(search_bytes, range.size_bytes)};
-    const Result<std::vector<ByteRange>> allocated = co_await volume_.find_allocated_ranges(prefix);
-    CO_RETURN_IF_ERROR(allocated);
+    const Result<std::vector<ByteRange>> found = co_await (volume_.*context.find_ranges)(prefix);
+    CO_RETURN_IF_ERROR(found);
     std::vector<ExtentDescriptor> extents;
-    append_extents(prefix, *allocated, extents);
+    append_extents(context, prefix, *found, extents);
     if (extents.size() > 1 || prefix == range) {
       extents.resize(1);
       co_return std::move(extents);
@@ -257,17 +268,18 @@ Future<RequestHandler::ExtentResult> RequestHandler::find_first_extent(ByteRange
   }
 }
 
-Future<RequestHandler::ExtentResult> RequestHandler::find_extents(ByteRange range) {
+Future<RequestHandler::ExtentResult> RequestHandler::find_extents(MetaContext context,
+                                                                  ByteRange range) {
   std::vector<ExtentDescriptor> extents;
   const std::uint64_t end = range.offset + range.size_bytes;
   for (std::uint64_t offset = range.offset; offset < end && extents.size() < kMaxExtentCount;) {
     const std::uint64_t slice_end =
         std::min(end, offset - offset % kMinStatusSliceBytes + status_slice_bytes_);
     const ByteRange slice{offset, slice_end - offset};
-    const Result<std::vector<ByteRange>> allocated = co_await volume_.find_allocated_ranges(slice);
-    CO_RETURN_IF_ERROR(allocated);
+    const Result<std::vector<ByteRange>> found = co_await (volume_.*context.find_ranges)(slice);
+    CO_RETURN_IF_ERROR(found);
     const std::size_t initial_count = extents.size();
-    append_extents(slice, *allocated, extents);
+    append_extents(context, slice, *found, extents);
     status_slice_bytes_ =
         extents.size() - initial_count > kMaxSparseExtentCount
             ? kMinStatusSliceBytes
@@ -281,15 +293,30 @@ Future<RequestHandler::ExtentResult> RequestHandler::find_extents(ByteRange rang
 
 Future<Status> RequestHandler::report_block_status(RequestHeader header) {
   const ByteRange range{header.offset, header.length};
-  Future<ExtentResult> search =
-      (header.flags & kFlagRequestOne) != 0 ? find_first_extent(range) : find_extents(range);
-  const ExtentResult result = co_await search;
-  CO_RETURN_IF_ERROR(result);
-  const std::vector<ExtentDescriptor>& extents = *result;
-  const Uint32 context_id = kAllocationContextId;
-  const std::size_t payload_bytes = sizeof(context_id) + get_wire_bytes(extents).size();
-  stream_.send(encode_message(make_final_chunk(header, kChunkBlockStatus, payload_bytes),
-                              context_id, extents));
+  std::vector<std::pair<MetaContext, std::vector<ExtentDescriptor>>> chunks;
+  if (options_.has_allocation_context) {
+    chunks.emplace_back().first = kAllocation;
+  }
+  if (options_.has_dirty_bitmap_context) {
+    chunks.emplace_back().first = kDirtyBitmap;
+  }
+  for (auto& chunk : chunks) {
+    Future<ExtentResult> search = (header.flags & kFlagRequestOne) != 0
+                                      ? find_first_extent(chunk.first, range)
+                                      : find_extents(chunk.first, range);
+    ExtentResult extents = co_await search;
+    CO_RETURN_IF_ERROR(extents);
+    chunk.second = *std::move(extents);
+  }
+  for (const auto& [context, extents] : chunks) {
+    const Uint32 context_id = context.id;
+    ChunkHeader chunk_header = make_final_chunk(
+        header, kChunkBlockStatus, sizeof(context_id) + get_wire_bytes(extents).size());
+    if (context.id != chunks.back().first.id) {
+      chunk_header.flags = 0;
+    }
+    stream_.send(encode_message(chunk_header, context_id, extents));
+  }
   co_return Status{};
 }
 

@@ -33,6 +33,14 @@ struct Request {
   Semaphore::Permit volume_permit;
 };
 
+// How block status is answered for one metadata context.
+struct MetaContext {
+  std::uint32_t id = 0;
+  Future<Result<std::vector<ByteRange>>> (BlockVolume::*find_ranges)(ByteRange) = nullptr;
+  std::uint32_t range_flags = 0;
+  std::uint32_t gap_flags = 0;
+};
+
 // Validates, executes and answers the requests of one connection in the transmission phase.
 class RequestHandler {
  public:
@@ -48,7 +56,8 @@ class RequestHandler {
   RequestHandler& operator=(const RequestHandler&) = delete;
   ~RequestHandler();
 
-  // Returns kNoSpace for a write past the end of the volume and kInvalidArgument for other faults.
+  // Returns kNoSpace for a write past the end of the volume, kUnsupported for one to a read-only
+  // volume, and kInvalidArgument for other faults.
   Status validate_request(const RequestHeader& header, std::uint64_t size_bytes) const;
 
   // The memory that a valid request's payload or reply can occupy.
@@ -93,8 +102,8 @@ class RequestHandler {
   // Keeps the permits while the connection has a large backlog.
   void release_request(Request&& request);
   Future<> hold_until_sent(Request request);
-  Future<ExtentResult> find_first_extent(ByteRange range);
-  Future<ExtentResult> find_extents(ByteRange range);
+  Future<ExtentResult> find_first_extent(MetaContext context, ByteRange range);
+  Future<ExtentResult> find_extents(MetaContext context, ByteRange range);
   Future<Status> report_block_status(RequestHeader header);
   void send_read_reply(const RequestHeader& header, BufferList data);
   void send_error(const RequestHeader& header, const Status& error);
@@ -103,6 +112,7 @@ class RequestHandler {
   BlockVolume& volume_;
   const std::string& export_name_;
   const SessionOptions options_;
+  const bool is_read_only_ = volume_.is_read_only();
   const std::function<void()> on_modification_end_;
   std::uint64_t error_count_ = 0;
   std::uint64_t status_slice_bytes_ = kMinStatusSliceBytes;
