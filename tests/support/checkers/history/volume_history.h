@@ -80,6 +80,11 @@ class VolumeHistory {
   std::uint64_t advance_time() { return ++logical_time_; }
   // `data` is the whole of an image that was created during `interval`.
   void complete_snapshot(SnapshotInterval interval, const Buffer& data);
+  // These extend the check to a group, through the labels: each member's cut follows the start of
+  // every write that any member holds. The first returns the latest such start in `data`.
+  Duration find_latest_write_start(const Buffer& data) const;
+  // Returns a value of advance_time() that follows every completion before `time`.
+  std::uint64_t convert_to_logical_time(Duration time) const;
   // Makes this empty history that of a clone, whose image of `source` holds `data`.
   void inherit_contents(const VolumeHistory& source, const Buffer& data);
 

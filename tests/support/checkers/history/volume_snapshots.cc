@@ -11,6 +11,26 @@ void VolumeHistory::complete_snapshot(SnapshotInterval interval, const Buffer& d
   snapshots_.push_back({interval, decode_contents(volume_salt_, 0, data)});
 }
 
+Duration VolumeHistory::find_latest_write_start(const Buffer& data) const {
+  Duration time{0};
+  for (const ContentRun& run : decode_contents(volume_salt_, 0, data)) {
+    if (run.content_id != kZeroContentId && run.content_id <= requests_.size()) {
+      time = std::max(time, requests_[run.content_id - 1].start_label);
+    }
+  }
+  return time;
+}
+
+std::uint64_t VolumeHistory::convert_to_logical_time(Duration time) const {
+  std::uint64_t logical_time = 0;
+  for (const Request& request : requests_) {
+    if (request.completion_time != kNever && request.completion_label < time) {
+      logical_time = std::max(logical_time, request.completion_time + 1);
+    }
+  }
+  return logical_time;
+}
+
 void VolumeHistory::inherit_contents(const VolumeHistory& source, const Buffer& data) {
   CHECK(requests_.empty(), "request_count={}", requests_.size());
   volume_salt_ = source.volume_salt_;
