@@ -113,6 +113,7 @@ Status AccessTable::add_holder(const PeerIdentity& peer, const proto::SignedCapa
       return {};
     }
   }
+  RETURN_IF_ERROR(verify_signer(presented));
   raise_version(capability.object_id(), capability.version());
   Grants& grants = objects_[capability.object_id()];
   auto* grant = std::ranges::lower_bound(grants.by_host, peer.name, {}, &Grant::host);
