@@ -24,6 +24,8 @@
 #include "manager/status/manager_visibility.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/migration.h"
+#include "manager/volumes/root_commands.h"
+#include "manager/volumes/root_maintenance.h"
 #include "manager/volumes/salvage.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_check.h"
@@ -61,8 +63,8 @@ class ActiveManager final : public Manager {
         placement_(start_backend_controller(options)),
         services_{context_, *placement_, *backend_} {
     if (group_controller_ != nullptr) {
-      volume_roots_.emplace(context_, *group_controller_, own_client_,
-                            options.has_metadata_replicas);
+      volume_roots_.emplace(context_, *group_controller_, own_client_);
+      root_maintenance_.emplace(services_, volume_roots_->get_groups());
     }
     context_.has_metadata_replicas = options.has_metadata_replicas;
     control_service_.register_methods(*rpc_server_);
@@ -134,6 +136,14 @@ class ActiveManager final : public Manager {
                                             Duration timeout) override {
     return run_operation(services_, try_update_volume, std::move(request), timeout);
   }
+  Future<Result<api::Volume>> revert_volume(api::RevertVolumeRequest request,
+                                            Duration timeout) override {
+    return run_operation(services_, try_revert_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> flatten_volume(api::FlattenVolumeRequest request,
+                                             Duration timeout) override {
+    return run_operation(services_, try_flatten_volume, std::move(request), timeout);
+  }
   Future<Result<api::DeleteVolumeResponse>> delete_volume(api::DeleteVolumeRequest request,
                                                           Duration timeout) override {
     return run_operation(services_, try_delete_volume, std::move(request), timeout);
@@ -142,25 +152,32 @@ class ActiveManager final : public Manager {
                                              Duration timeout) override {
     return run_operation(services_, try_salvage_volume, std::move(request), timeout);
   }
-  Future<Result<api::CreateSnapshotsResponse>> create_snapshots(api::CreateSnapshotsRequest request, Duration timeout) override {
+  Future<Result<api::CreateSnapshotsResponse>> create_snapshots(api::CreateSnapshotsRequest request,
+                                                                Duration timeout) override {
     return run_operation(services_, try_create_snapshots, std::move(request), timeout);
   }
-  Future<Result<api::ListSnapshotsResponse>> list_snapshots(api::ListSnapshotsRequest request, Duration timeout) override {
+  Future<Result<api::ListSnapshotsResponse>> list_snapshots(api::ListSnapshotsRequest request,
+                                                            Duration timeout) override {
     return run_operation(services_, try_list_snapshots, std::move(request), timeout);
   }
-  Future<Result<api::Snapshot>> show_snapshot(api::ShowSnapshotRequest request, Duration timeout) override {
+  Future<Result<api::Snapshot>> show_snapshot(api::ShowSnapshotRequest request,
+                                              Duration timeout) override {
     return run_operation(services_, try_show_snapshot, std::move(request), timeout);
   }
-  Future<Result<api::DeleteSnapshotResponse>> delete_snapshot(api::DeleteSnapshotRequest request, Duration timeout) override {
+  Future<Result<api::DeleteSnapshotResponse>> delete_snapshot(api::DeleteSnapshotRequest request,
+                                                              Duration timeout) override {
     return run_operation(services_, try_delete_snapshot, std::move(request), timeout);
   }
-  Future<Result<api::AttachSnapshotResponse>> attach_snapshot(api::AttachSnapshotRequest request, Duration timeout) override {
+  Future<Result<api::AttachSnapshotResponse>> attach_snapshot(api::AttachSnapshotRequest request,
+                                                              Duration timeout) override {
     return run_operation(services_, try_attach_snapshot, std::move(request), timeout);
   }
-  Future<Result<api::DetachSnapshotResponse>> detach_snapshot(api::DetachSnapshotRequest request, Duration timeout) override {
+  Future<Result<api::DetachSnapshotResponse>> detach_snapshot(api::DetachSnapshotRequest request,
+                                                              Duration timeout) override {
     return run_operation(services_, try_detach_snapshot, std::move(request), timeout);
   }
-  Future<Result<api::DiffSnapshotResponse>> diff_snapshot(api::DiffSnapshotRequest request, Duration timeout) override {
+  Future<Result<api::DiffSnapshotResponse>> diff_snapshot(api::DiffSnapshotRequest request,
+                                                          Duration timeout) override {
     return run_operation(services_, try_diff_snapshot, std::move(request), timeout);
   }
   Future<Result<api::Image>> create_image(api::CreateImageRequest request,
@@ -278,6 +295,7 @@ class ActiveManager final : public Manager {
   std::unique_ptr<BackendController> placement_;
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
+  std::optional<RootMaintenance> root_maintenance_;
   Future<> registration_;
   Future<> connection_keeper_;
   Future<> keeper_changes_;

@@ -67,6 +67,10 @@ class Manager {
                                                               Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> update_volume(admin::v1::UpdateVolumeRequest request,
                                                           Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> revert_volume(admin::v1::RevertVolumeRequest request,
+                                                          Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> flatten_volume(admin::v1::FlattenVolumeRequest request,
+                                                           Duration timeout) = 0;
   virtual Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(
       admin::v1::DeleteVolumeRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> salvage_volume(admin::v1::SalvageVolumeRequest request,
@@ -75,8 +79,8 @@ class Manager {
       admin::v1::CreateSnapshotsRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::ListSnapshotsResponse>> list_snapshots(
       admin::v1::ListSnapshotsRequest request, Duration timeout) = 0;
-  virtual Future<Result<admin::v1::Snapshot>> show_snapshot(
-      admin::v1::ShowSnapshotRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Snapshot>> show_snapshot(admin::v1::ShowSnapshotRequest request,
+                                                            Duration timeout) = 0;
   virtual Future<Result<admin::v1::DeleteSnapshotResponse>> delete_snapshot(
       admin::v1::DeleteSnapshotRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::AttachSnapshotResponse>> attach_snapshot(

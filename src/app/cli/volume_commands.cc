@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <thread>
 
 #include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
@@ -71,6 +73,8 @@ Json convert_to_json(const Volume& volume) {
               {"nbd_uri", make_nullable(volume.nbd_uri())},
               {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
               {"image", make_nullable(volume.image())},
+              {"is_flattening", volume.is_flattening()},
+              {"flatten_remaining_bytes", make_statistic(volume.flatten_remaining_bytes())},
               {"salvaged_from", make_nullable(volume.salvaged_from())},
               {"unreadable_bytes", volume.unreadable_bytes()},
               {"unreadable_ranges", convert_unreadable_ranges(volume)},
@@ -192,6 +196,46 @@ Status update_volume(const Invocation& invocation, const UpdateVolumeRequest& re
                        fmt::format("Updated {}.", request.name()));
 }
 
+Status revert_volume(const Invocation& invocation, const RevertVolumeRequest& request) {
+  RevertVolumeRequest completed = request;
+  if (request.snapshot_name().starts_with(request.name() + "@")) {
+    completed.mutable_snapshot_name()->erase(0, request.name().size() + 1);
+  }
+  return change_volume(
+      invocation, completed, "reverting " + request.name(),
+      fmt::format("Reverted {} to snapshot {}.", request.name(), completed.snapshot_name()));
+}
+
+// Shows the remaining bytes of volume `name` until it is stopped.
+void follow_flattening(const std::stop_token& stop_token, const Invocation& invocation,
+                       const std::string& name) {
+  ProgressLine progress("flattening " + name);
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  ShowVolumeRequest request;
+  request.set_name(name);
+  while (client.is_ok() && !stop_token.stop_requested()) {
+    const Result<Volume> volume = client->call<Volume>(request, std::chrono::seconds(1));
+    if (volume.is_ok() && volume->flatten_remaining_bytes() != 0) {
+      progress.set_text(fmt::format("flattening {}: {} remaining", name,
+                                    format_size(volume->flatten_remaining_bytes())));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));
+  }
+}
+
+Status flatten_volume(const Invocation& invocation, const FlattenVolumeRequest& request) {
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  std::jthread progress(follow_flattening, std::cref(invocation), request.name());
+  const Result<Volume> volume = client->call<Volume>(request, invocation.timeout);
+  progress = {};
+  RETURN_IF_ERROR(volume);
+  return print_result(
+      invocation, convert_to_json(*volume),
+      fmt::format("{} {}.\n", request.name(),
+                  volume->is_flattening() ? "is being flattened" : "depends on no other volume"));
+}
+
 Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& request) {
   SalvageVolumeRequest completed = request;
   if (completed.target_name().empty()) {
@@ -295,6 +339,25 @@ void add_volume_commands(Command root) {
       group, {"update", "Change a volume's rates, or grow it", "volume update vm1 --iops 5000"},
       update_volume);
   add_volume_parameters(update, update_request, false);
+
+  const auto [revert, revert_request] =
+      add_request_command(group,
+                          {"revert", "Give a detached volume the contents of one of its snapshots",
+                           "volume revert vm1 --to before-upgrade"},
+                          revert_volume);
+  revert
+      .add_value({"--to", "SNAPSHOT", "The snapshot; this and all others are kept"}, parse_api_name,
+                 *revert_request->mutable_snapshot_name())
+      .set_required();
+
+  const auto [flatten, flatten_request] =
+      add_request_command(group,
+                          {"flatten", "Copy the blocks that a clone shares with its parent",
+                           "volume flatten vm1", kCopyTimeout},
+                          flatten_volume);
+  flatten.add_flag_callback(
+      "--no-wait", "Return once the copy has started",
+      std::bind_front(&FlattenVolumeRequest::set_returns_after_start, flatten_request, true));
 
   add_request_command(group,
                       {"delete", "Delete a detached volume and its data", "volume delete vm1"},

@@ -2,10 +2,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "backend/api/backend.h"
 #include "backend/api/layered_volume.h"
 #include "base/root_version.h"
+#include "proto/snapshot.pb.h"
+#include "proto/stripe_root.pb.h"
 
 namespace twinblk {
 
@@ -17,6 +21,13 @@ struct RootState {
   Sequence acknowledged_sequence{};
   // The dirty data that this host may admit for all of its volumes (B8).
   std::uint64_t host_share_bytes = 0;
+  std::optional<proto::LegacyLayer> legacy_layer;
+  std::optional<proto::ParentSnapshot> parent;
+};
+
+struct ChangedRoot {
+  RootState state;
+  proto::SnapshotCatalog catalog;
 };
 
 // A lease holder's access to a volume on the stripe backend. Reads reflect a completed write() at
@@ -33,8 +44,18 @@ class CommittingVolume : public BackendVolume {
   // The following writes belong to a commit that ends at `sequence`. If it is called again before
   // that commit, the caller writes every block of the earlier writes again.
   virtual void begin_commit(Sequence sequence) = 0;
-  // Atomically publishes the completed writes (B3).
-  virtual Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence) = 0;
+  // Atomically publishes the completed writes (B3), and then `changes`.
+  virtual Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,
+                                                  proto::RootChanges changes = {}) = 0;
+  // Commits `changes` at any time, and publishes no write. Their snapshots come first, in a commit
+  // of their own or, if there are uncommitted writes, in the next commit_writes(). They have no
+  // revert. A rejection does not end the holder's commits.
+  virtual Future<Result<ChangedRoot>> commit_changes(proto::RootChanges changes) = 0;
+  // The revert takes the next sequence. It precedes every write of this holder.
+  virtual Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) = 0;
+  // See StripeVolume for these two.
+  virtual Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) = 0;
+  virtual Future<Result<RootState>> commit_base_extents(std::vector<Extent> extents) = 0;
   // Completes when the version or the share differs from `known`. Collection commits too.
   virtual Future<Result<RootState>> wait_for_change(RootState known) = 0;
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).

@@ -107,9 +107,32 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
     get_channel().post([sequence, slot = get_slot()] { (*slot)->begin_commit(sequence); });
   }
 
-  Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence) override {
+  Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,
+                                          proto::RootChanges changes) override {
     return get_channel().call<Result<RootState>>(
-        [=, slot = get_slot()] { return (*slot)->commit_writes(acknowledged_sequence); });
+        [=, slot = get_slot()] { return (*slot)->commit_writes(acknowledged_sequence, changes); });
+  }
+
+  Future<Result<ChangedRoot>> commit_changes(proto::RootChanges changes) override {
+    return get_channel().call<Result<ChangedRoot>>(
+        [changes, slot = get_slot()] { return (*slot)->commit_changes(changes); });
+  }
+
+  Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) override {
+    return get_channel().call<Result<RootState>>(
+        [snapshot_id, slot = get_slot()] { return (*slot)->commit_revert(snapshot_id); });
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) override {
+    return get_channel().call<Result<std::vector<BlockRange>>>(
+        [range, slot = get_slot()] { return (*slot)->find_inherited_ranges(range); });
+  }
+
+  Future<Result<RootState>> commit_base_extents(std::vector<Extent> extents) override {
+    return get_channel().call<Result<RootState>>(
+        [extents = std::move(extents), slot = get_slot()]() mutable {
+          return (*slot)->commit_base_extents(std::move(extents));
+        });
   }
 
   Future<Result<RootState>> wait_for_change(RootState known) override {

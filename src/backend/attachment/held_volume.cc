@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "backend/root/root_client.h"
+#include "base/synchronization.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -47,12 +48,44 @@ class HeldVolume final : public CommittingVolume {
   void begin_commit(Sequence sequence) override { commit_sequence_ = sequence; }
 
   Future<Status> write(std::vector<Extent> extents) override {
+    has_staged_extents_ = true;
     return volume_->stage_extents(commit_sequence_, std::move(extents));
   }
 
-  Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence) override {
-    const Result<CommitState> state =
-        co_await volume_->commit_extents(commit_sequence_, acknowledged_sequence);
+  Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,
+                                          proto::RootChanges changes) override {
+    const Semaphore::Permit permit = co_await commit_mutex_.acquire();
+    co_return co_await commit_extents(commit_sequence_, acknowledged_sequence, std::move(changes));
+  }
+
+  Future<Result<ChangedRoot>> commit_changes(proto::RootChanges changes) override {
+    if (!changes.added_snapshot_ids().empty()) {
+      const Status status = co_await add_snapshots(changes);
+      CO_RETURN_IF_ERROR(status);
+      changes.clear_added_snapshot_ids();
+    }
+    // Even without a change, only a commit shows that no later holder has changed the catalog.
+    const Result<CommitState> state = co_await volume_->commit_changes(std::move(changes));
+    CO_RETURN_IF_ERROR(state);
+    Result<proto::SnapshotCatalog> catalog = co_await volume_->get_catalog();
+    CO_RETURN_IF_ERROR(catalog);
+    co_return ChangedRoot{make_root_state(), *std::move(catalog)};
+  }
+
+  Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) override {
+    const Sequence sequence = volume_->get_commit_state().destaged_sequence + 1;
+    proto::RootChanges changes;
+    changes.mutable_revert()->set_snapshot_id(snapshot_id);
+    changes.mutable_revert()->set_request_id(to_integer(sequence));
+    return commit_extents(sequence, sequence, std::move(changes));
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) override {
+    return volume_->find_inherited_ranges(range);
+  }
+
+  Future<Result<RootState>> commit_base_extents(std::vector<Extent> extents) override {
+    const Result<CommitState> state = co_await volume_->commit_base_extents(std::move(extents));
     CO_RETURN_IF_ERROR(state);
     co_return make_root_state();
   }
@@ -76,15 +109,57 @@ class HeldVolume final : public CommittingVolume {
   Future<BackendThrottling> wait_for_throttling() override { return store_->wait_for_throttling(); }
 
  private:
+  Future<Result<RootState>> commit_extents(Sequence destaged_sequence,
+                                           Sequence acknowledged_sequence,
+                                           proto::RootChanges changes) {
+    changes.MergeFrom(std::exchange(waiting_snapshots_, {}));
+    has_staged_extents_ = false;
+    commit_started_.notify_all();
+    const Result<CommitState> state = co_await volume_->commit_extents(
+        destaged_sequence, acknowledged_sequence, std::move(changes));
+    CO_RETURN_IF_ERROR(state);
+    co_return make_root_state();
+  }
+
+  // B3: a commit would publish the staged part of a span, so the snapshots then wait for its end.
+  Future<Status> add_snapshots(const proto::RootChanges& changes) {
+    waiting_snapshots_.mutable_added_snapshot_ids()->MergeFrom(changes.added_snapshot_ids());
+    Future<> commit_start = commit_started_.wait();
+    Semaphore::Permit permit = co_await commit_mutex_.acquire();
+    if (!has_staged_extents_) {
+      const CommitState state = volume_->get_commit_state();
+      const proto::RootChanges no_changes;
+      const Result<RootState> root =
+          co_await commit_extents(state.destaged_sequence, state.acknowledged_sequence, no_changes);
+      co_return root.get_status();
+    }
+    permit = {};
+    co_await commit_start;
+    permit = co_await commit_mutex_.acquire();
+    co_return volume_->get_failure();
+  }
+
   RootState make_root_state() const {
-    const CommitState state = volume_->get_commit_state();
-    return {state.version, state.destaged_sequence, state.acknowledged_sequence,
-            clients_.groups.get_space().host_share_bytes};
+    const CommitState commit = volume_->get_commit_state();
+    RootState state{commit.version, commit.destaged_sequence, commit.acknowledged_sequence,
+                    clients_.groups.get_space().host_share_bytes};
+    const proto::Root& root = volume_->get_root();
+    if (root.has_legacy_layer()) {
+      state.legacy_layer = root.legacy_layer();
+    }
+    if (root.has_parent()) {
+      state.parent = root.parent();
+    }
+    return state;
   }
 
   HostClients clients_;
   VolumeOptions options_;
   Sequence commit_sequence_{};
+  bool has_staged_extents_ = false;
+  proto::RootChanges waiting_snapshots_;  // For the next commit_extents().
+  Semaphore commit_mutex_{1};
+  Condition commit_started_;
   std::unique_ptr<PacedStripeStore> store_;
   std::unique_ptr<RootRegister> root_register_;
   std::unique_ptr<StripeVolume> volume_;  // Null until the root is acquired.

@@ -321,13 +321,10 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
 
 }  // namespace
 
-Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker) {
+Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
+                                 RootAcquisition* acquisition) {
   EventLoop& loop = scope.context.loop;
   Sequence known_committed{};
-  std::unique_ptr<RootAcquisition> acquisition;
-  if (scope.metadata.get_record().root_group_id() != 0) {
-    acquisition = std::make_unique<RootAcquisition>(scope);
-  }
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
@@ -339,7 +336,7 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
     }
     scope.metadata.raise_root_anchor(find_highest_anchor(record, reports));
     const Status availability =
-        plan.is_ok() && acquisition ? acquisition->get_refusal() : plan.get_status();
+        plan.is_ok() && acquisition != nullptr ? acquisition->get_refusal() : plan.get_status();
     co_await refusal_tracker.record_availability(availability, reports);
     if (const auto request = find_tail_resolution(record, reports)) {
       COUNT_PROBE("host.tail_resolved_by_survivor");
@@ -350,7 +347,7 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
           co_await scope.update_lease(*request, find_highest_trim_sequence(record, reports));
     } else if (plan.is_ok()) {
       std::optional<RecoveredLog> recovered =
-          co_await execute_plan(scope, record, *plan, reports, known_committed, acquisition.get());
+          co_await execute_plan(scope, record, *plan, reports, known_committed, acquisition);
       if (recovered) {
         if (!availability.is_ok()) {
           co_await refusal_tracker.record_availability(Status(), reports);
@@ -363,8 +360,7 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
 }
 
 Future<RecoveredLog> acquire_root_for_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
-                                          DirtyIndex index) {
-  RootAcquisition acquisition(scope);
+                                          RootAcquisition& acquisition, DirtyIndex index) {
   const CopyReports no_reports;
   while (true) {
     const Result<RootState> root = co_await acquisition.acquire_root(index.get_destaged_sequence());

@@ -21,11 +21,12 @@ struct RecoveredLog {
 // previous read lease is over. It copies no dirty data except a short tail, and retries for as long
 // as copies are missing, or as storage nodes that could show a rollback of both are silent. A
 // fragment that it leaves open has every record on both copies.
-Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker);
+Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
+                                 RootAcquisition* acquisition);
 
 // Completes a log that a migration has handed over with the volume's root. It retries for as long
 // as the root is refused.
 Future<RecoveredLog> acquire_root_for_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
-                                          DirtyIndex index);
+                                          RootAcquisition& acquisition, DirtyIndex index);
 
 }  // namespace twinblk

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
 
@@ -12,15 +13,35 @@ RootAcquisition::RootAcquisition(LeaseScope& scope)
           scope.metadata.get_id(), scope.copies.get_lease_epoch(),
           scope.metadata.get_record().root_group_id())) {}
 
+Future<Result<RootState>> RootAcquisition::acquire_and_revert(RootVersion anchor,
+                                                              Sequence trim_sequence) {
+  // A later revert ends this lease, and is left to the next.
+  const proto::VolumeRecord record = scope_.metadata.get_record();
+  const Result<RootState> root = co_await volume_->acquire_root(anchor, trim_sequence);
+  if (!root.is_ok() || is_unproven(record) ||
+      root->destaged_sequence + 1 != Sequence{record.revert().sequence()}) {
+    co_return root;
+  }
+  COUNT_PROBE("host.revert_started");
+  co_return co_await volume_->commit_revert(record.revert().snapshot_id());
+}
+
+Future<> RootAcquisition::run_attempt(RootVersion anchor, Sequence trim_sequence) {
+  result_.reset();
+  result_ = co_await acquire_and_revert(anchor, trim_sequence);
+  attempt_completed_.notify_all();
+}
+
 Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) {
   const RootVersion anchor = scope_.metadata.get_root_anchor();
-  const bool was_refused =
-      attempt_.is_ready() && attempt_.get_value().get_status().get_code() == ErrorCode::kRefused;
-  if (was_refused || (!attempt_.is_pending() && !attempt_.is_ready())) {
-    attempt_ = volume_->acquire_root(anchor, trim_sequence);
+  trim_sequence = get_min_destaged_sequence(scope_.metadata.get_record(), trim_sequence);
+  if (result_ ? result_->get_status().get_code() == ErrorCode::kRefused : !attempt_.is_pending()) {
+    attempt_ = run_attempt(anchor, trim_sequence);
   }
-  co_await wait_for_any(attempt_);
-  Result<RootState> root = attempt_.get_value();
+  while (!result_) {
+    co_await attempt_completed_.wait();
+  }
+  Result<RootState> root = *result_;
   // A copy that answered after the attempt began may know more.
   if (root.is_ok() &&
       (root->destaged_sequence < trim_sequence || !root->version.satisfies_anchor(anchor))) {
@@ -50,7 +71,7 @@ Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) 
 
 Future<Status> RootAcquisition::align_index(DirtyIndex& index) {
   constexpr std::uint64_t kRecordsPerSlice = 512;
-  const RootState root = *attempt_.get_value();
+  const RootState root = **result_;
   const Sequence required = std::max(root.acknowledged_sequence, root.destaged_sequence);
   if (index.get_committed_sequence() < required) {
     refusal_ =

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "backend/api/committing_volume.h"
+#include "base/synchronization.h"
 #include "host/volume/dirty_index.h"
 #include "host/volume/lease_scope.h"
 
@@ -23,7 +24,7 @@ class RootAcquisition {
 
   // Requires of the root what the volume's anchor and `trim_sequence` show (B5), and returns its
   // state, or kRefused. Any other error ends the session. Destroying the Future does not abandon
-  // the attempt.
+  // the attempt, which concurrent calls share. The result includes the record's revert.
   Future<Result<RootState>> acquire_root(Sequence trim_sequence);
   // Requires that acquire_root() has succeeded. Marks the records that the root contains as
   // destaged, or fails with kRefused if the log ends before the root's acknowledged sequence.
@@ -31,13 +32,20 @@ class RootAcquisition {
   // The error of the last completed call, if that was refused.
   const Status& get_refusal() const { return refusal_; }
   // Requires that acquire_root() has succeeded.
-  AcquiredRoot take_root() { return {std::move(volume_), *attempt_.get_value()}; }
+  AcquiredRoot take_root() { return {std::move(volume_), **result_}; }
+  // It stays valid after take_root(), for as long as the new owner keeps it.
+  CommittingVolume& get_volume() { return *volume_; }
 
  private:
+  Future<Result<RootState>> acquire_and_revert(RootVersion anchor, Sequence trim_sequence);
+  Future<> run_attempt(RootVersion anchor, Sequence trim_sequence);
+
   LeaseScope& scope_;
   std::unique_ptr<CommittingVolume> volume_;
   Status refusal_;
-  Future<Result<RootState>> attempt_;
+  std::optional<Result<RootState>> result_;  // Of the last attempt, unless one is in progress.
+  Condition attempt_completed_;
+  Future<> attempt_;
 };
 
 }  // namespace twinblk

@@ -11,6 +11,7 @@
 #include "host/recovery/log_recovery.h"
 #include "host/recovery/tail_append.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -71,16 +72,26 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   // The owner stores the session before a fence or a callback can reach it.
   co_await scope_.context.loop.yield();
   const TimePoint start_time = scope_.context.loop.get_time();
+  const proto::VolumeRecord& record = scope_.metadata.get_record();
+  if (record.root_group_id() != 0) {
+    root_session_.emplace(scope_, acquisition_.emplace(scope_), [] {});
+  }
+  if (is_hidden(record) || is_unproven(record)) {
+    root_session_->start_without_log();
+    root_session_->release_when_idle(Sequence{0});
+    co_return;
+  }
   RecoveredLog recovered;
-  if (handover && scope_.metadata.get_record().root_group_id() != 0) {
-    recovered = co_await acquire_root_for_log(scope_, refusal_tracker_, std::move(handover->index));
+  if (handover && acquisition_) {
+    recovered = co_await acquire_root_for_log(scope_, refusal_tracker_, *acquisition_,
+                                              std::move(handover->index));
   } else if (handover) {
     recovered.index = std::move(handover->index);
     recovered.backend = co_await handover->backend;
   } else {
-    recovered = co_await recover_log(scope_, refusal_tracker_);
+    RootAcquisition* const acquisition = acquisition_ ? &*acquisition_ : nullptr;
+    recovered = co_await recover_log(scope_, refusal_tracker_, acquisition);
   }
-  const proto::VolumeRecord& record = scope_.metadata.get_record();
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
                recovered.index.get_committed_sequence());
@@ -183,8 +194,8 @@ void LeaseSession::notify_progress() {
 void LeaseSession::start_background_work(const RootState& root) {
   repairer_.emplace(scope_, contents_->get_index(), refusal_tracker_, statistics_);
   trimmer_.emplace(scope_, *contents_, [this](RootVersion anchor) {
-    if (stripe_volume_ != nullptr) {
-      stripe_volume_->record_anchor(anchor);
+    if (root_session_) {
+      root_session_->record_anchor(anchor);
     }
     scope_.metadata.notify_changed();
     notify_progress();
@@ -201,6 +212,7 @@ void LeaseSession::start_background_work(const RootState& root) {
   if (stripe_volume_ != nullptr) {
     destager_ = std::make_unique<CommitDestager>(scope_, *contents_, statistics_,
                                                  std::move(callbacks), *stripe_volume_, root);
+    root_session_->start_with_log(root);
   } else {
     destager_ =
         std::make_unique<RoundDestager>(scope_, *contents_, statistics_, std::move(callbacks));
@@ -225,12 +237,9 @@ Future<> LeaseSession::release_when_empty() {
   while (index.get_destaged_sequence() < index.get_committed_sequence()) {
     co_await scope_.metadata.wait_for_change();
   }
-  if (stripe_volume_ != nullptr) {
-    const Status status = co_await stripe_volume_->collect_before_release();
-    if (!status.is_ok()) {
-      spdlog::warn("volume={}: its garbage stays until the next lease: {}",
-                   scope_.metadata.get_record().name(), status);
-    }
+  if (root_session_) {
+    root_session_->release_when_idle(index.get_destaged_sequence());
+    co_return;
   }
   proto::UpdateLeaseRequest request;
   request.mutable_release();
@@ -315,6 +324,27 @@ bool LeaseSession::poll_destage(std::uint64_t operation_id) {
                   Sequence{scope_.metadata.get_record().trim_sequence()}) >= cut;
 }
 
+Result<RootSession*> LeaseSession::prepare_root_change(std::uint64_t destage_operation_id,
+                                                       Sequence min_destaged_sequence) {
+  if (!root_session_) {
+    return nullptr;
+  }
+  if (!destager_ && !refusal_tracker_.get_availability().is_ok()) {
+    root_session_->start_without_log();
+  }
+  const bool is_destaged = destage_operation_id == 0 || poll_destage(destage_operation_id);
+  const std::optional<RootState>& root = root_session_->get_root();
+  if (is_destaged && root && root->destaged_sequence >= min_destaged_sequence) {
+    return &*root_session_;
+  }
+  if (destager_) {
+    destager_->request_cut(
+        std::min(min_destaged_sequence, contents_->get_index().get_committed_sequence()));
+  }
+  RETURN_IF_ERROR(root ? get_refusal() : acquisition_->get_refusal());
+  return nullptr;
+}
+
 void LeaseSession::close_log() {
   if (supervisor_) {
     supervisor_->close_log();
@@ -377,6 +407,9 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
     const char* saturation = throttling->is_host_saturated ? "host_saturated" : "backend_saturated";
     report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
                                                               : saturation);
+  }
+  if (root_session_) {
+    root_session_->fill_report(report);
   }
   if (!contents_) {
     return;

@@ -14,6 +14,7 @@
 #include "host/recovery/fragment_repairer.h"
 #include "host/recovery/fragment_supervisor.h"
 #include "host/recovery/refusal_tracker.h"
+#include "host/root_lease/root_session.h"
 #include "host/volume/dirty_age_tracker.h"
 #include "host/volume/lease_scope.h"
 #include "host/volume/volume_contents.h"
@@ -51,6 +52,10 @@ class LeaseSession {
   // Starts to destage the writes so far, or looks up the cut of a repeated `operation_id`. Returns
   // true once they are on the backend, and trimmed in the log and in the volume's record.
   bool poll_destage(std::uint64_t operation_id);
+  // Returns null until the root can take a change; the parameters are as in ChangeRootRequest.
+  // Fails if the root, or a log that they need, is refused.
+  Result<RootSession*> prepare_root_change(std::uint64_t destage_operation_id,
+                                           Sequence min_destaged_sequence);
   void fill_report(proto::VolumeReport& report) const;
   // Null until the log is recovered, and on the stripe backend.
   ImageBuilder* get_image_builder() { return image_builder_ ? &*image_builder_ : nullptr; }
@@ -103,6 +108,7 @@ class LeaseSession {
   mutable RecordAllowance record_allowance_;
   std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
   DirtyAgeTracker dirty_age_{scope_.context.loop};
+  std::optional<RootAcquisition> acquisition_;
   BackendLayers layers_;
   // The lowest layer of the backend of contents_, if the volume is on the stripe backend.
   CommittingVolume* stripe_volume_ = nullptr;
@@ -115,6 +121,7 @@ class LeaseSession {
   std::optional<MigrationFeed> feed_;
   bool has_written_ = false;
   Future<> task_;
+  std::optional<RootSession> root_session_;  // Destroyed first, since task_ may own its volume.
 };
 
 }  // namespace twinblk

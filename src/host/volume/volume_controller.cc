@@ -297,7 +297,8 @@ Future<Status> VolumeController::acquire_lease() {
     ++takeover_refusal_count_;
   }
   CO_RETURN_IF_ERROR(record);
-  if (metadata_.get_record().epoch() != record->epoch() || metadata_.is_deleted()) {
+  if (metadata_.get_record().epoch() != record->epoch() ||
+      metadata_.get_record().lease().epoch() != record->lease().epoch() || metadata_.is_deleted()) {
     co_return make_error(ErrorCode::kConflict, "the record changed after epoch={}",
                          record->epoch());
   }

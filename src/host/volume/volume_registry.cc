@@ -6,6 +6,7 @@
 
 #include "host/migration/migration_service.h"
 #include "host/planned_stop.h"
+#include "host/root_lease/root_change_handler.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 #include "rpc/rpc_server.h"
@@ -34,6 +35,7 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   server.register_method<proto::AdoptVolumeRequest, proto::AdoptVolumeResponse>(roles, handler);
   server.register_method<proto::DestageVolumeRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::BuildImageRequest, proto::BuildImageResponse>(roles, handler);
+  server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
   register_migration_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
 }
@@ -241,6 +243,15 @@ VolumeRegistry::Reply<proto::BuildImageResponse> VolumeRegistry::handle_request(
   auto response = session->get_image_builder()->poll_build(request.body);
   CO_RETURN_IF_ERROR(response);
   co_return Message<proto::BuildImageResponse>{.body = std::move(*response)};
+}
+
+VolumeRegistry::Reply<proto::ChangeRootResponse> VolumeRegistry::handle_request(
+    Message<proto::ChangeRootRequest> request) {
+  VolumeController* controller = find_controller(VolumeId{request.body.volume_id()});
+  auto response = co_await handle_root_change(context_.loop, context_.identity.host(), controller,
+                                              std::move(request.body));
+  CO_RETURN_IF_ERROR(response);
+  co_return Message<proto::ChangeRootResponse>{.body = std::move(*response)};
 }
 
 VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(

@@ -7,6 +7,7 @@
 #include "host/monitoring/host_metrics.h"
 #include "host/volume/volume_controller.h"
 #include "metadata/shard_registration.h"
+#include "proto/root_lease.pb.h"
 #include "rpc/message.h"
 
 namespace twinblk {
@@ -43,6 +44,7 @@ class VolumeRegistry {
   Reply<proto::AdoptVolumeResponse> handle_request(Message<proto::AdoptVolumeRequest> request);
   Reply<proto::EmptyResponse> handle_request(Message<proto::DestageVolumeRequest> request);
   Reply<proto::BuildImageResponse> handle_request(Message<proto::BuildImageRequest> request);
+  Reply<proto::ChangeRootResponse> handle_request(Message<proto::ChangeRootRequest> request);
   Reply<proto::HostReport> handle_request(Message<proto::GetHostReportRequest> request);
 
   ShardContext& context_;

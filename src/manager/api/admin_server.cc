@@ -247,6 +247,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(DestageVolume, Volume, destage_volume)
   TWINBLK_ADMIN_METHOD(CheckVolume, VolumeCheck, check_volume)
   TWINBLK_ADMIN_METHOD(UpdateVolume, Volume, update_volume)
+  TWINBLK_ADMIN_METHOD(RevertVolume, Volume, revert_volume)
+  TWINBLK_ADMIN_METHOD(FlattenVolume, Volume, flatten_volume)
   TWINBLK_ADMIN_METHOD(DeleteVolume, DeleteVolumeResponse, delete_volume)
   TWINBLK_ADMIN_METHOD(SalvageVolume, Volume, salvage_volume)
   TWINBLK_ADMIN_METHOD(CreateSnapshots, CreateSnapshotsResponse, create_snapshots)

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "io/net/network.h"
+#include "metadata/lease/root_lease_transitions.h"
 #include "metadata/metadata_store.h"
 #include "metadata/record_keys.h"
 #include "proto/manager.pb.h"
@@ -35,12 +36,6 @@ Status validate_name(std::string_view kind, std::string_view name);
 std::string_view get_role_name(proto::NodeRole role);
 
 bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t volume_id);
-
-// True if a restore could not prove that the record is current (I22). Such a volume is never
-// attached.
-inline bool is_unproven(const proto::VolumeRecord& volume) {
-  return volume.epoch() == 0 && !volume.refusal().empty();
-}
 
 // These require a node with at least one shard.
 std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume);

@@ -91,7 +91,7 @@ std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeReco
                                     shard_iops.size() * (volume_id % kShardKeyMultipleCount));
 }
 
-// Assigns the shard key of a volume that was never attached.
+// Assigns the shard key of a volume that no host has known.
 Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std::string name,
                                                    proto::VolumeRecord& volume) {
   Result<proto::NodeRecord> node =
@@ -106,7 +106,7 @@ Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std:
                          "host {0} is {1}; choose another host or run `twinblk node undrain {0}`",
                          name, node->is_removed() ? "removed" : "draining");
   }
-  if (volume.attachment().generation() == 0) {
+  if (volume.attachment().generation() == 0 && volume.shard_key() == 0) {
     volume.set_shard_key(choose_shard_key(context.cache, *node, volume.id()));
   }
   const Endpoint endpoint = get_volume_endpoint(*node, volume);

@@ -13,6 +13,7 @@
 #include "manager/status/manager_visibility.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/unreadable_ranges.h"
+#include "manager/volumes/volume_deletion.h"
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/migration_transitions.h"
@@ -54,16 +55,6 @@ bool has_same_parameters(const proto::VolumeRecord& left, const proto::VolumeRec
   return left.size_bytes() == right.size_bytes() && left.paid_iops() == right.paid_iops() &&
          left.weight() == right.weight() && left.limit_iops() == right.limit_iops() &&
          left.image().id() == right.image().id();
-}
-
-Status require_detached(const proto::VolumeRecord& volume, std::string_view action) {
-  if (!volume.attachment().host().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot {0} volume {1} while it is attached to {2}; run `twinblk volume "
-                      "detach {1}` first",
-                      action, volume.name(), volume.attachment().host());
-  }
-  return {};
 }
 
 Status apply_update(proto::VolumeRecord& volume, const admin::v1::UpdateVolumeRequest& request) {
@@ -144,6 +135,16 @@ void mark_changed_rates(const admin::v1::UpdateVolumeRequest& request,
 
 }  // namespace
 
+Status require_detached(const proto::VolumeRecord& volume, std::string_view action) {
+  if (!volume.attachment().host().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot {0} volume {1} while it is attached to {2}; run `twinblk volume "
+                      "detach {1}` first",
+                      action, volume.name(), volume.attachment().host());
+  }
+  return {};
+}
+
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name) {
   CO_RETURN_IF_ERROR(validate_name("volume", name));
   RecordStore& records = operation.context.records;
@@ -212,6 +213,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_epoch(record.epoch());
   volume.set_fragment_count(static_cast<std::uint64_t>(record.fragments_size()));
   volume.set_problem(record.refusal());
+  volume.set_is_flattening(needs_flattening(record));
   volume.set_image(record.image().name());
   volume.set_salvaged_from(name.salvage().source_name());
   volume.set_unreadable_bytes(name.salvage().unreadable_block_count() * kBlockSize);
@@ -250,8 +252,12 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   describe_copies(record, volume);
   const proto::VolumeReport& report = health.holder_report;
   volume.set_problem(health.problem.empty() ? report.guest_problem() : health.problem);
+  if (volume.problem().empty() && !report.flatten_problem().empty()) {
+    volume.set_problem("flattening is stalled: " + report.flatten_problem());
+  }
   volume.set_has_statistics(health.has_holder_report ||
                             (record.fragments().empty() && !is_unproven(record)));
+  volume.set_flatten_remaining_bytes(report.flatten_remaining_bytes());
   volume.set_dirty_bytes(report.dirty_bytes());
   volume.set_single_copy_bytes(report.single_copy_bytes());
   volume.set_read_hit_bytes(report.read_hit_bytes());
@@ -441,10 +447,9 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
     Transaction transaction;
     operation.add_fence_comparison(transaction);
-    transaction.comparisons.push_back({make_volume_key(record.id()), record.revision()});
-    transaction.mutations.push_back({make_volume_key(record.id()), std::nullopt});
     transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
-    add_pending_tombstone(record, transaction);
+    add_volume_deletion(record, operation.context.store.get_history().generation.generation(),
+                        transaction);
     if (is_unproven(record)) {
       mark_deleted_name(operation.context, make_name_key(record.name()), transaction);
     }

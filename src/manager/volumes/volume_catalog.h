@@ -33,6 +33,8 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
 Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume);
 
 bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRecord& record);
+// `action` is the command's verb, for the error.
+Status require_detached(const proto::VolumeRecord& volume, std::string_view action);
 std::string make_nbd_uri(std::string_view volume_name, std::string_view socket_path);
 
 // Describes the records alone, or together with what the hosts report.

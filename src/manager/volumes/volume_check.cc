@@ -40,7 +40,8 @@ admin::v1::VolumeCheck convert_report(const stripe::CheckReport& report) {
 void compare_with_record(const stripe::CommitState& root, const proto::VolumeRecord& record,
                          stripe::CheckReport& report) {
   if (!root.version.satisfies_anchor(decode_root_anchor(record)) ||
-      root.destaged_sequence < Sequence{record.trim_sequence()}) {
+      root.destaged_sequence <
+          get_min_destaged_sequence(record, Sequence{record.trim_sequence()})) {
     ++report.inconsistency_count;
     report.problems.push_back(fmt::format(
         "the root is rolled back: it has commit_number={} and destaged_sequence={}, but the "

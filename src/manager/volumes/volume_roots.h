@@ -1,6 +1,6 @@
 #pragma once
 
-// The first and the last root of a volume on the stripe backend.
+// The first root of a volume on the stripe backend.
 
 #include <memory>
 #include <string>
@@ -13,14 +13,11 @@
 
 namespace twinblk {
 
-inline constexpr std::string_view kPendingTombstoneKeyPrefix = "pending_tombstones/";
-
-// While it exists, new volumes are on the stripe backend. It commits the tombstones that deletions
-// have left pending, whichever manager made them. The references outlive it.
+// While it exists, new volumes are on the stripe backend. The references outlive it.
 class VolumeRoots {
  public:
   VolumeRoots(ManagerContext& context, stripe::GroupController& controller,
-              ManagerClient& manager_client, bool has_metadata_replicas);
+              ManagerClient& manager_client);
   VolumeRoots(const VolumeRoots&) = delete;
   VolumeRoots& operator=(const VolumeRoots&) = delete;
   ~VolumeRoots();
@@ -29,14 +26,9 @@ class VolumeRoots {
   stripe::GroupDirectory& get_groups() { return *groups_; }
 
  private:
-  Future<> commit_pending_tombstones();
-  Future<Status> commit_pending_tombstone(KeyValue entry);
-
   ManagerContext& context_;
   stripe::GroupController& controller_;
   std::unique_ptr<stripe::GroupCache> groups_;
-  bool has_metadata_replicas_;  // See ManagerOptions.
-  Future<> task_;
 };
 
 // Sets root_group_id in the record of a new volume, if the cluster has the stripe backend.
@@ -45,9 +37,6 @@ Status assign_root_group(Operation& operation, proto::VolumeRecord& record);
 // Creates the root of a stored volume whose record has no anchor yet, and stores the anchor. From
 // then on a missing root is an error (B5). No volume is attached before it succeeds.
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view);
-
-// Adds to the deletion of `record` what makes the managers commit its tombstone.
-void add_pending_tombstone(const proto::VolumeRecord& record, Transaction& transaction);
 
 // Fails on the stripe backend, which lacks `feature`.
 Status require_chunk_backend(const ManagerContext& context, std::string_view feature);

@@ -1,8 +1,8 @@
 #include "manager/volumes/volume_roots.h"
 
-#include "backend/node/stripe_server.h"
 #include "backend/root/root_client.h"
 #include "manager/test_fixture.h"
+#include "manager/volumes/volume_deletion.h"
 
 namespace twinblk {
 namespace {
@@ -10,43 +10,10 @@ namespace {
 using std::chrono::seconds;
 using ::testing::HasSubstr;
 
-struct StripeNode : TestProcess {
-  using TestProcess::TestProcess;
-
-  SimulatedDevice device{loop, 64 * kMiB};
-  std::unique_ptr<stripe::StripeServer> stripe_server;
-};
-
 class VolumeRootsTest : public ManagerTest {
  protected:
-  VolumeRootsTest() {
-    restart_stripe_manager();
-    for (int index = 0; index < 3; ++index) {
-      const std::string name = fmt::format("storage{}", index);
-      StripeNode& node = *nodes_.emplace_back(
-          std::make_unique<StripeNode>(simulator, fabric, PeerIdentity{name, "storage"}));
-      const ShardOptions options{.node_name = name,
-                                 .rack = fmt::format("rack{}", index),
-                                 .incarnation = node.loop.generate_random() | 1,
-                                 .listen_address = name,
-                                 .advertised_address = name,
-                                 .managers = {{"manager0", "manager0"}}};
-      node.stripe_server = *wait_for(
-          stripe::start_stripe_server(node.loop, node.network, {&node.device},
-                                      {.shard = options, .requires_capabilities = false}));
-    }
-  }
-
-  void restart_stripe_manager() {
-    TestManager& process = *first_manager;
-    process.manager.reset();
-    ManagerOptions options{.node_name = "manager0", .listen_address = "manager0"};
-    options.has_metadata_replicas = false;
-    options.uses_stripes = true;
-    process.manager = *start_manager(process.loop, process.network, process.store, options);
-  }
   void set_storage_paused(bool is_paused) {
-    for (const std::unique_ptr<StripeNode>& node : nodes_) {
+    for (const std::unique_ptr<TestStorageNode>& node : storage_nodes) {
       is_paused ? node->loop.pause() : node->loop.resume();
     }
   }
@@ -62,8 +29,6 @@ class VolumeRootsTest : public ManagerTest {
     return wait_for(first_manager->store.read_prefix(std::string(kPendingTombstoneKeyPrefix)))
         ->entries.size();
   }
-
-  std::vector<std::unique_ptr<StripeNode>> nodes_;
 };
 
 TEST_F(VolumeRootsTest, CreationStoresRootAndAnchor) {
@@ -78,7 +43,7 @@ TEST_F(VolumeRootsTest, AttachCompletesInterruptedCreation) {
   set_storage_paused(true);
   EXPECT_EQ(get_code(wait_for(get_manager().create_volume(make_creation("b"), seconds(1)))),
             ErrorCode::kTimeout);
-  restart_stripe_manager();
+  restart_manager();
   const std::uint64_t volume_id = run_command(&Manager::show_volume, "b")->id();
   Future<Result<api::AttachVolumeResponse>> attach = start_attach("b", "host0");
   simulator.run_for(seconds(5));
@@ -94,7 +59,7 @@ TEST_F(VolumeRootsTest, DeletionLeadsToTombstoneAfterOutageAndManagerCrash) {
   const proto::VolumeRecord deleted = read_record(create_volume("deleted"));
   set_storage_paused(true);
   ASSERT_TRUE(run_command(&Manager::delete_volume, "deleted")->was_present());
-  restart_stripe_manager();
+  restart_manager();
   simulator.run_for(seconds(20));
   EXPECT_EQ(count_pending_tombstones(), 1U);
   set_storage_paused(false);
@@ -107,7 +72,8 @@ TEST_F(VolumeRootsTest, DeletionLeadsToTombstoneAfterOutageAndManagerCrash) {
 TEST_F(VolumeRootsTest, RestoredVolumeGetsNoTombstone) {
   const proto::VolumeRecord record = read_record(create_volume("a"));
   Transaction transaction;
-  add_pending_tombstone(record, transaction);
+  add_volume_deletion(record, 0, transaction);
+  std::erase_if(transaction.mutations, [](const auto& mutation) { return !mutation.value; });
   ASSERT_TRUE(wait_for(first_manager->store.commit(transaction)).is_ok());
   simulator.run_for(seconds(5));
   EXPECT_EQ(count_pending_tombstones(), 0U);

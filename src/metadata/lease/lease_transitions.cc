@@ -6,6 +6,7 @@
 #include "base/root_version.h"
 #include "metadata/incarnation.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -47,13 +48,6 @@ Status validate_copies(const Copies& copies, const RackLookup& find_rack) {
                       copies[0].host(), copies[1].host());
   }
   return {};
-}
-
-void grant_lease(proto::VolumeRecord& record, const proto::Copy& caller) {
-  record.set_epoch(record.epoch() + 1);
-  record.mutable_lease()->set_host(caller.host());
-  record.mutable_lease()->set_incarnation(caller.incarnation());
-  record.mutable_lease()->set_epoch(record.epoch());
 }
 
 Status acquire_lease(proto::VolumeRecord& record, const Request& request) {
@@ -307,10 +301,7 @@ Status release_lease(proto::VolumeRecord& record) {
     return make_error(ErrorCode::kFailedPrecondition, "volume={} still has fragment_count={}",
                       record.name(), record.fragments_size());
   }
-  record.clear_lease();
-  record.clear_refusal();
-  record.set_takeover_count(0);
-  record.set_epoch(record.epoch() + 1);
+  end_lease(record);
   return {};
 }
 
@@ -435,8 +426,12 @@ bool release_idle_lease(proto::VolumeRecord& record) {
 }
 
 bool release_collection_lease(proto::VolumeRecord& record, const std::string& host) {
-  return record.attachment().host().empty() && record.lease().host() == host &&
-         release_lease(record).is_ok();
+  if (!is_without_hosts(record) || record.lease().host() != host) {
+    return false;
+  }
+  end_lease(record);
+  record.set_needs_root_lease(record.root_group_id() != 0);
+  return true;
 }
 
 bool abandon_host(proto::VolumeRecord& record, const std::string& host) {
@@ -521,6 +516,7 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
     return set_tail_copies(record, request.set_tail_copies(), find_rack);
   }
   if (request.has_release()) {
+    complete_root_work(record, request.release());
     return release_lease(record);
   }
   if (request.has_set_observed_end()) {

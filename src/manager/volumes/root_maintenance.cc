@@ -1,0 +1,191 @@
+#include "manager/volumes/root_maintenance.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "backend/root/root_client.h"
+#include "base/probe.h"
+#include "manager/volumes/attachment.h"
+#include "manager/volumes/root_changes.h"
+#include "manager/volumes/root_leases.h"
+#include "manager/volumes/volume_deletion.h"
+#include "metadata/lease/root_lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kStepTimeout = std::chrono::seconds(20);
+constexpr std::size_t kMaxTaskCount = 64;
+
+// Succeeds if the parent is deleted too.
+Future<Status> remove_clone_reference(Operation& operation, std::uint64_t clone_id,
+                                      std::uint64_t parent_id, std::uint64_t snapshot_id) {
+  proto::RootChanges changes;
+  proto::SnapshotReference& reference = *changes.add_removed_references();
+  reference.set_snapshot_id(snapshot_id);
+  reference.set_kind(proto::SnapshotReference::CLONE);
+  reference.set_owner_id(clone_id);
+  while (true) {
+    const auto catalog = co_await change_root(operation, parent_id, changes);
+    if (catalog.is_ok() || catalog.get_status().get_code() == ErrorCode::kNotFound) {
+      COUNT_PROBE("manager.clone_reference_removed");
+      co_return Status();
+    }
+    const Status status = co_await operation.wait_before_retry(catalog.get_status());
+    CO_RETURN_IF_ERROR(status);
+  }
+}
+
+}  // namespace
+
+RootMaintenance::RootMaintenance(AdminServices& services, stripe::GroupDirectory& groups)
+    : services_(services), context_(services.context), groups_(groups), task_(run_continuously()) {}
+
+Future<> RootMaintenance::run_continuously() {
+  while (true) {
+    co_await context_.loop.sleep_for(kPollInterval);
+    if (context_.store.check_state().is_ok()) {
+      start_volume_tasks();
+      start_tombstone_tasks();
+    }
+  }
+}
+
+void RootMaintenance::start_volume_tasks() {
+  std::vector<std::uint64_t> held_ids;
+  std::vector<std::uint64_t> uncollected_ids;
+  std::vector<std::uint64_t> unflattened_ids;
+  std::vector<std::uint64_t> flattened_ids;
+  for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
+    if (record.has_released_parent() && !is_unproven(record)) {
+      flattened_ids.push_back(volume_id);
+    }
+    if (!has_root_work(record)) {
+      continue;
+    }
+    if (!record.lease().host().empty()) {
+      held_ids.push_back(volume_id);
+    } else {
+      (needs_flattening(record) ? unflattened_ids : uncollected_ids).push_back(volume_id);
+    }
+  }
+  start_tasks(holder_checks_, &RootMaintenance::keep_root_lease, std::move(held_ids));
+  start_tasks(collections_, &RootMaintenance::keep_root_lease, std::move(uncollected_ids));
+  start_tasks(flattenings_, &RootMaintenance::keep_root_lease, std::move(unflattened_ids));
+  start_tasks(parent_releases_, &RootMaintenance::release_parent, std::move(flattened_ids));
+}
+
+void RootMaintenance::start_tombstone_tasks() {
+  std::vector<std::uint64_t> volume_ids;
+  for (const KeyValue& entry :
+       context_.store.get_replica().list_entries(std::string(kPendingTombstoneKeyPrefix))) {
+    std::uint64_t volume_id = 0;
+    if (absl::SimpleHexAtoi(entry.key.substr(kPendingTombstoneKeyPrefix.size()), &volume_id)) {
+      volume_ids.push_back(volume_id);
+    }
+  }
+  start_tasks(tombstones_, &RootMaintenance::commit_pending_tombstone, std::move(volume_ids));
+}
+
+// The choice is random, so that volumes whose steps always fail do not exclude the others.
+void RootMaintenance::start_tasks(Tasks& tasks, Step step, std::vector<std::uint64_t> volume_ids) {
+  std::erase_if(tasks, [](const auto& entry) { return entry.second.is_ready(); });
+  for (; !volume_ids.empty() && tasks.size() < kMaxTaskCount; volume_ids.pop_back()) {
+    std::swap(volume_ids[context_.loop.generate_random() % volume_ids.size()], volume_ids.back());
+    if (!tasks.contains(volume_ids.back())) {
+      tasks[volume_ids.back()] = run_step(step, volume_ids.back());
+    }
+  }
+}
+
+Future<> RootMaintenance::run_step(Step step, std::uint64_t volume_id) {
+  Operation operation(services_);
+  const Status status =
+      co_await limit_duration(context_.loop, kStepTimeout, (this->*step)(operation, volume_id));
+  if (!status.is_ok()) {
+    spdlog::debug("volume_id={}: work on its root is still pending: {}", volume_id, status);
+  }
+}
+
+Future<Status> RootMaintenance::keep_root_lease(Operation& operation, std::uint64_t volume_id) {
+  Result<proto::VolumeView> view = co_await context_.records.read_view(volume_id);
+  CO_RETURN_IF_ERROR(view);
+  proto::VolumeRecord& record = *view->mutable_volume();
+  if (is_hidden(record) && !record.lease().host().empty()) {
+    // A restore can bring back the record of a tombstoned volume, whose root no holder acquires.
+    const std::unique_ptr<stripe::RootRegister> root_register =
+        stripe::create_root_register(context_.loop, context_.rpc_client, groups_,
+                                     VolumeId{volume_id}, stripe::GroupId{record.root_group_id()});
+    const Result<proto::Root> root = co_await root_register->read_root();
+    if (root.is_ok() && root->is_tombstone()) {
+      record.set_deletion_phase(proto::VolumeRecord::UNREFERENCED);
+    }
+  }
+  if (record.deletion_phase() == proto::VolumeRecord::UNREFERENCED) {
+    Transaction transaction;
+    add_volume_deletion(record, context_.store.get_history().generation.generation(), transaction);
+    const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));
+    co_return revision.get_status();
+  }
+  if (!has_root_work(record)) {
+    co_return Status();
+  }
+  const std::size_t max_lease_count =
+      needs_flattening(record) && record.deletion_phase() != proto::VolumeRecord::HIDDEN
+          ? kMaxLeaseCountForFlattening
+          : kMaxLeaseCountForCollection;
+  co_return co_await ensure_lease_holder(operation, *view, max_lease_count);
+}
+
+Future<Status> RootMaintenance::release_parent(Operation& operation, std::uint64_t volume_id) {
+  const proto::ReleasedParent parent = context_.cache.find_volume(volume_id)->released_parent();
+  const Status status = co_await remove_clone_reference(operation, volume_id, parent.volume_id(),
+                                                        parent.snapshot_id());
+  CO_RETURN_IF_ERROR(status);
+  Result<proto::VolumeView> view = co_await context_.records.read_view(volume_id);
+  CO_RETURN_IF_ERROR(view);
+  view->mutable_volume()->clear_released_parent();
+  Transaction transaction;
+  co_return co_await commit_volume(operation, *view, std::move(transaction));
+}
+
+Future<Status> RootMaintenance::commit_pending_tombstone(Operation& operation,
+                                                         std::uint64_t volume_id) {
+  const std::string key = make_pending_tombstone_key(volume_id);
+  proto::PendingTombstoneRecord pending;
+  if (!pending.ParseFromString(context_.store.get_replica().find_entry(key).value.value_or("")) ||
+      pending.format_version() != kRecordFormatVersion || pending.volume_id() != volume_id) {
+    co_return make_error(ErrorCode::kCorruption, "etcd key={} is not a valid record", key);
+  }
+  // A restore may have brought the volume back. A tombstone cannot be undone, so the deletion
+  // must first be one that no later restore loses.
+  const Result<proto::VolumeRecord> volume = co_await context_.records.read_volume(volume_id);
+  if (!volume.is_ok()) {
+    if (volume.get_status().get_code() != ErrorCode::kNotFound) {
+      co_return volume.get_status();
+    }
+    Status status = co_await operation.confirm_allocation();
+    CO_RETURN_IF_ERROR(status);
+    status = co_await stripe::commit_tombstone(context_.loop, context_.rpc_client, groups_,
+                                               VolumeId{volume_id},
+                                               stripe::GroupId{pending.root_group_id()});
+    CO_RETURN_IF_ERROR(status);
+    COUNT_PROBE("manager.tombstone_committed");
+    if (pending.parent_volume_id() != 0) {
+      status = co_await remove_clone_reference(operation, volume_id, pending.parent_volume_id(),
+                                               pending.parent_snapshot_id());
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back(
+      {make_volume_key(volume_id), volume.is_ok() ? volume->revision() : 0});
+  transaction.mutations.push_back({key, std::nullopt});
+  const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));
+  co_return revision.get_status();
+}
+
+}  // namespace twinblk
