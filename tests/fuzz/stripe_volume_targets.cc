@@ -106,8 +106,7 @@ struct VolumeDriver {
   FakeRootRegister root{loop, storage};
   VolumeOptions options{.volume_id = kVolumeId,
                         .memory = create_map_memory(kMiB),
-                        .stripe_data_page_count = 8,
-                        .parent_block_count = 2 * kBlockCount};
+                        .stripe_data_page_count = 8};
   std::unique_ptr<StripeVolume> volume;
 };
 
@@ -116,6 +115,7 @@ const FakeStorage& get_initial_storage() {
   static const FakeStorage storage = [] {
     VolumeDriver driver(FakeStorage(kVolumeId), Epoch{1});
     driver.storage.policy.garbage_allowance = 100;
+    driver.storage.root->mutable_parent()->set_block_count(2 * kBlockCount);
     driver.open_volume();
     for (const std::uint64_t stride : {1U, 2U, 3U, 5U}) {
       driver.write_blocks(stride);

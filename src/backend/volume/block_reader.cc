@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "backend/volume/stripe_batch.h"
+#include "base/block_ranges.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // A scan of the map looks at this much at a time.
 constexpr std::size_t kScanLeafCount = 16;
 constexpr std::size_t kScanEntryCount = 4096;
+constexpr std::size_t kScanSummaryCount = 4096;
 
 // Delays the deletion of the stripes that the map refers to at its construction.
 class ReadGuard {
@@ -35,37 +37,31 @@ class ReadGuard {
   std::map<std::uint64_t, std::uint32_t>::iterator count_;
 };
 
-// Adds the layer's entries within `gaps` to `entries`, and returns the remaining gaps.
-std::vector<BlockRange> fill_gaps(const Overlay& layer, const std::vector<BlockRange>& gaps,
-                                  std::vector<MapEntry>& entries) {
-  std::vector<BlockRange> remaining;
-  for (const BlockRange& gap : gaps) {
-    std::uint64_t next_block = gap.first;
-    for (const MapEntry& entry : layer.list_entries(gap)) {
-      if (entry.first_block > next_block) {
-        remaining.push_back({next_block, entry.first_block - next_block});
-      }
-      next_block = entry.get_end();
-      if (entry.location != Location::kUnwritten) {
-        entries.push_back(entry);
-      }
-    }
-    if (next_block < gap.get_end()) {
-      remaining.push_back({next_block, gap.get_end() - next_block});
-    }
-  }
-  return remaining;
+// In order of precedence.
+std::array<const Overlay*, 5> list_overlays(const VolumeContext& context) {
+  return {&context.staged, &context.sealed, &context.committed, &context.frozen,
+          &context.tree->deferred};
+}
+std::array<const Overlay*, 3> list_committed_overlays(const VolumeContext& context) {
+  return {&context.committed, &context.frozen, &context.tree->deferred};
 }
 
-// Adds the parts of `source` that are within `gaps` to `entries`.
-void copy_entries(const std::vector<MapEntry>& source, const std::vector<BlockRange>& gaps,
-                  std::vector<MapEntry>& entries) {
-  for (const MapEntry& entry : source) {
-    for (auto gap = std::ranges::upper_bound(gaps, entry.first_block, {}, &BlockRange::get_end);
-         gap != gaps.end() && gap->first < entry.get_end(); ++gap) {
-      entries.push_back(entry.clip_to_range(*gap));
-    }
+// True if each block of `range` has one of the sorted `entries`, of at least `min_generation`.
+bool covers_range(const std::vector<MapEntry>& entries, BlockRange range,
+                  std::uint64_t min_generation) {
+  std::uint64_t next_block = range.first;
+  for (auto entry = std::ranges::upper_bound(entries, range.first, {}, &MapEntry::get_end);
+       entry != entries.end() && next_block < range.get_end() && entry->first_block <= next_block &&
+       entry->generation >= min_generation;
+       ++entry) {
+    next_block = entry->get_end();
   }
+  return next_block >= range.get_end();
+}
+
+Location get_visible_location(Versions versions, const GenerationSet& generations) {
+  const MapEntry* entry = find_visible_version(versions, generations);
+  return entry != nullptr ? entry->location : Location::kUnwritten;
 }
 
 void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
@@ -116,15 +112,14 @@ ReadPlan plan_read(const VolumeContext& context, BlockRange range,
   return plan;
 }
 
-// A stripe or a page that the map needs is damage, not an object that the caller asked for.
+}  // namespace
+
 Status describe_read_error(VolumeId volume_id, BlockRange range, const Status& status) {
   return make_error(
       status.get_code() == ErrorCode::kNotFound ? ErrorCode::kCorruption : status.get_code(),
       "volume_id={}: cannot read block={} count={}: {}", volume_id, range.first, range.count,
       status);
 }
-
-}  // namespace
 
 Future<Status> BlockReader::prepare_lookup(BlockRange range) {
   if (range.first > kAllBlocks.count || range.count > kAllBlocks.count - range.first) {
@@ -141,79 +136,151 @@ Future<Status> BlockReader::prepare_lookup(BlockRange range) {
   co_return Status{};
 }
 
-BlockReader::Layers BlockReader::list_layers(bool includes_uncommitted) const {
-  Layers layers{&context_.staged, &context_.sealed, &context_.committed, &context_.frozen,
-                &context_.tree->deferred};
-  layers.erase(layers.begin(), layers.begin() + (includes_uncommitted ? 0 : 2));
-  std::erase_if(layers, [](const Overlay* layer) { return layer->is_empty(); });
-  return layers;
+Future<Status> BlockReader::prepare_read(BlockRange range, ReadSource source) {
+  const Status status = co_await prepare_lookup(range);
+  CO_RETURN_IF_ERROR(status);
+  if (source.generations->empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "volume_id={} is deleted",
+                         context_.options.volume_id);
+  }
+  co_return Status{};
 }
 
-Future<Result<Buffer>> BlockReader::get_leaf(const PageReference& leaf) {
+Future<Result<Buffer>> BlockReader::get_leaf(const PageReference& leaf, StripeStore& store) {
   if (Buffer page = context_.memory.find_leaf(leaf.location, /*is_use=*/true); !page.is_empty()) {
     return Future<Result<Buffer>>::make_ready(std::move(page));
+  }
+  // Another payer's store may be throttled, or destroyed before a second waiter has its page.
+  if (&store != &context_.store) {
+    return read_leaf(leaf, store);
   }
   const auto [waiters, is_first] = leaf_waiters_.try_emplace(leaf.location);
   Future<Result<Buffer>> page = waiters->second.emplace_back().get_future();
   if (is_first) {
-    leaf_loads_.add_task(load_leaf(leaf));
+    leaf_loads_.add_task(read_shared_leaf(leaf));
   }
   return page;
 }
 
-Future<> BlockReader::load_leaf(PageReference leaf) {
+Future<Result<Buffer>> BlockReader::read_leaf(PageReference leaf, StripeStore& store) {
   const ReadGuard guard(context_);
   std::vector<RunRequest> requests(1,
                                    context_.stripes.create_request(leaf.location, leaf.checksum));
-  const std::vector<Result<Buffer>> pages =
-      co_await read_runs(context_.store, std::move(requests), Traffic::kGuestRead);
+  std::vector<Result<Buffer>> pages =
+      co_await read_runs(store, std::move(requests), Traffic::kGuestRead);
   if (pages[0].is_ok()) {
     context_.memory.insert_leaf(leaf.location, *pages[0]);
   }
+  co_return std::move(pages[0]);
+}
+
+Future<> BlockReader::read_shared_leaf(PageReference leaf) {
+  const Result<Buffer> page = co_await read_leaf(leaf, context_.store);
   const auto waiters = leaf_waiters_.extract(leaf.location);
   for (Promise<Result<Buffer>>& waiter : waiters.mapped()) {
-    waiter.set_value(pages[0]);
+    waiter.set_value(page);
   }
 }
 
-Future<Result<std::vector<MapEntry>>> BlockReader::find_entries(BlockRange range, Layers layers) {
-  std::vector<MapEntry> entries;
-  std::vector<BlockRange> gaps(range.count > 0 ? 1 : 0, range);
-  for (const Overlay* layer : layers) {
-    gaps = fill_gaps(*layer, gaps, entries);
+// Omits the pages that cannot hold an entry that a state with `generations` sees.
+BlockReader::Lookup BlockReader::plan_lookup(BlockRange range,
+                                             const GenerationSet& generations) const {
+  Lookup lookup{range};
+  if (range.count == 0 || generations.empty()) {
+    return lookup;
+  }
+  for (const Overlay* overlay : list_overlays(context_)) {
+    overlay->append_entries(range, lookup.entries);
+  }
+  lookup.entries = list_visible_entries(lookup.entries, generations);
+  const MapTree& tree = *context_.tree;
+  const std::uint64_t highest = generations.back().get_end() - 1;
+  for (std::size_t leaf = tree.find_leaf(range.first);
+       leaf < tree.leaves.size() && tree.leaves[leaf].get_first_block() < range.get_end();) {
+    const BlockRange part = tree.get_leaf_range(leaf).intersect(range);
+    const std::size_t end = tree.find_next_leaf(leaf);
+    for (std::size_t index = std::exchange(leaf, end); index < end; ++index) {
+      // A relocated or flattened entry of an overlay may be older than the leaf's.
+      const Generation generation = tree.leaves[index].summary.max_generation;
+      if (covers_range(lookup.entries, part, std::min<std::uint64_t>(generation, highest))) {
+        break;
+      }
+      if (index + 1 == end || tree.leaves[index + 1].summary.max_generation < highest) {
+        lookup.page_indexes.push_back(index);
+      }
+      if (has_generation(generations, generation)) {
+        break;
+      }
+    }
+  }
+  return lookup;
+}
+
+// Covers a prefix of `remainder`, and omits the leaves whose blocks have no entry of `generations`.
+BlockReader::Lookup BlockReader::plan_scan(BlockRange remainder,
+                                           const GenerationSet& generations) const {
+  Lookup lookup{remainder};
+  const auto overlays = list_committed_overlays(context_);
+  for (const Overlay* overlay : overlays) {
+    lookup.range = overlay->limit_range(lookup.range, kScanEntryCount);
   }
   const MapTree& tree = *context_.tree;
-  std::vector<std::pair<BlockRange, Future<Result<Buffer>>>> leaves;
-  std::size_t index = 0;
-  for (const BlockRange& gap : gaps) {
-    for (index = std::max(index, find_page_index(tree.leaves, gap.first));
-         index < tree.leaves.size() && tree.leaves[index].first_key < gap.get_end(); ++index) {
-      leaves.emplace_back(tree.get_leaf_range(index).intersect(range),
-                          get_leaf(tree.leaves[index]));
+  const std::size_t first_leaf = tree.find_leaf(remainder.first);
+  std::uint64_t next_block = remainder.first;
+  for (std::size_t leaf = first_leaf; next_block < lookup.range.get_end() &&
+                                      lookup.page_indexes.size() < kScanLeafCount &&
+                                      leaf < first_leaf + kScanSummaryCount;) {
+    const BlockRange part = tree.get_leaf_range(leaf).intersect(lookup.range);
+    next_block = part.get_end();
+    const std::size_t entry_count = lookup.entries.size();
+    for (const Overlay* overlay : overlays) {
+      overlay->append_entries(part, lookup.entries);
     }
+    const std::size_t end = std::min(tree.find_next_leaf(leaf), tree.leaves.size());
+    const bool is_needed =
+        std::ranges::any_of(std::span(lookup.entries).subspan(entry_count),
+                            [&](const MapEntry& entry) { return has_generation(generations, entry.generation); }) ||
+        std::ranges::any_of(std::span(tree.leaves).subspan(leaf, end - leaf),
+                            [&](const PageReference& page) { return page.summary.may_have_generations(generations); });
+    for (std::size_t index = std::exchange(leaf, end); is_needed && index < end; ++index) {
+      lookup.page_indexes.push_back(index);
+    }
+  }
+  lookup.range.count = next_block - remainder.first;
+  return lookup;
+}
+
+Future<Result<std::vector<MapEntry>>> BlockReader::load_entries(Lookup lookup, StripeStore& store) {
+  std::vector<std::pair<BlockRange, Future<Result<Buffer>>>> leaves;
+  leaves.reserve(lookup.page_indexes.size());
+  for (const std::size_t index : lookup.page_indexes) {
+    leaves.emplace_back(context_.tree->get_leaf_range(index).intersect(lookup.range),
+                        get_leaf(context_.tree->leaves[index], store));
   }
   for (std::pair<BlockRange, Future<Result<Buffer>>>& leaf : leaves) {
     const Result<Buffer> page = co_await leaf.second;
     if (!page.is_ok()) {
       co_return describe_read_error(context_.options.volume_id, leaf.first, page.get_status());
     }
-    const Result<std::vector<MapEntry>> leaf_entries = decode_leaf(page->get_bytes(), leaf.first);
-    CO_RETURN_IF_ERROR(leaf_entries);
-    copy_entries(*leaf_entries, gaps, entries);
+    const Result<std::vector<MapEntry>> entries = decode_leaf(page->get_bytes(), leaf.first);
+    CO_RETURN_IF_ERROR(entries);
+    lookup.entries.insert(lookup.entries.end(), entries->begin(), entries->end());
   }
-  std::ranges::sort(entries, {}, &MapEntry::first_block);
-  co_return std::move(entries);
+  co_return std::move(lookup.entries);
 }
 
-Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range) {
-  const Status status = co_await prepare_lookup(range);
+Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range, ReadSource source) {
+  const Status status = co_await prepare_read(range, source);
   CO_RETURN_IF_ERROR(status);
   const ReadGuard guard(context_);
-  const Result<std::vector<MapEntry>> entries = co_await find_entries(range, list_layers(true));
+  // A revert replaces the volume's generations.
+  const std::shared_ptr<const GenerationSet> generations = source.generations;
+  const Result<std::vector<MapEntry>> entries =
+      co_await load_entries(plan_lookup(range, *generations), source.store);
   CO_RETURN_IF_ERROR(entries);
-  ReadPlan plan = plan_read(context_, range, *entries);
+  ReadPlan plan = plan_read(context_, range, list_visible_entries(*entries, *generations));
   std::vector<Result<Buffer>> buffers =
-      co_await read_runs(context_.store, std::move(plan.requests), Traffic::kGuestRead);
+      co_await read_runs(source.store, std::move(plan.requests), Traffic::kGuestRead);
   for (std::size_t index = 0; index < buffers.size(); ++index) {
     Extent& extent = plan.extents[plan.extent_indexes[index]];
     if (!buffers[index].is_ok()) {
@@ -227,50 +294,102 @@ Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range) {
   co_return std::move(plan.extents);
 }
 
-Future<Status> BlockReader::visit_entries(BlockRange range, bool includes_uncommitted,
-                                          absl::FunctionRef<void(const MapEntry&)> visit_entry) {
+Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range, ReadSource source) {
+  WrittenRanges ranges;
+  do {
+    const Status status = co_await prepare_read(range, source);
+    CO_RETURN_IF_ERROR(status);
+    BlockRange slice = range;
+    const MapTree& tree = *context_.tree;
+    if (const std::size_t last = tree.find_leaf(range.first) + kScanLeafCount - 1;
+        last < tree.leaves.size()) {
+      slice.count = std::min(slice.count, tree.get_leaf_range(last).get_end() - slice.first);
+    }
+    for (const Overlay* overlay : list_overlays(context_)) {
+      slice = overlay->limit_range(slice, kScanEntryCount);
+    }
+    const std::shared_ptr<const GenerationSet> generations = source.generations;
+    const Result<std::vector<MapEntry>> entries =
+        co_await load_entries(plan_lookup(slice, *generations), source.store);
+    CO_RETURN_IF_ERROR(entries);
+    for (const MapEntry& entry : list_visible_entries(*entries, *generations)) {
+      if (entry.location != Location::kUnwritten) {
+        append_range(entry.has_data() ? ranges.allocated : ranges.zeroed, entry.get_range());
+      }
+    }
+    range = {slice.get_end(), range.count - slice.count};
+    co_await context_.loop.yield_to_small_requests();
+  } while (range.count > 0);
+  co_return std::move(ranges);
+}
+
+Future<Status> BlockReader::scan_segments(BlockRange range, GenerationSet generations,
+                                          SegmentVisitor visit_segment) {
   const Status status = co_await prepare_lookup(range);
   CO_RETURN_IF_ERROR(status);
   while (range.count > 0) {
-    BlockRange slice = range;
-    const std::vector<PageReference>& leaves = context_.tree->leaves;
-    if (const std::size_t end = find_page_index(leaves, range.first) + kScanLeafCount;
-        end < leaves.size()) {
-      slice.count = std::min(slice.count, leaves[end].first_key - slice.first);
-    }
-    Layers layers = list_layers(includes_uncommitted);
-    for (const Overlay* layer : layers) {
-      if (const auto first = layer->list_entries(slice, kScanEntryCount);
-          first.size() == kScanEntryCount) {
-        slice.count = first.back().get_end() - slice.first;
-      }
-    }
-    const Result<std::vector<MapEntry>> entries = co_await find_entries(slice, std::move(layers));
+    Lookup lookup = plan_scan(range, generations);
+    range = {lookup.range.get_end(), range.count - lookup.range.count};
+    const Result<std::vector<MapEntry>> entries =
+        co_await load_entries(std::move(lookup), context_.store);
     CO_RETURN_IF_ERROR(entries);
-    std::ranges::for_each(*entries, visit_entry);
-    range = {slice.get_end(), range.count - slice.count};
-    co_await context_.loop.yield_to_small_requests();
+    visit_segments(*entries, visit_segment);
+    co_await context_.loop.yield_to_requests();
   }
   co_return Status{};
 }
 
-Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range) {
-  WrittenRanges ranges;
-  const auto add_entry = [&ranges](const MapEntry& entry) {
-    append_range(entry.has_data() ? ranges.allocated : ranges.zeroed, entry.get_range());
+Future<Result<std::vector<BlockRange>>> BlockReader::find_changed_ranges(BlockRange range,
+                                                                         GenerationSet first,
+                                                                         GenerationSet second) {
+  std::vector<BlockRange> ranges;
+  const auto compare_states = [&](BlockRange segment, Versions versions) {
+    if (get_visible_location(versions, first) != get_visible_location(versions, second)) {
+      append_range(ranges, segment);
+    }
   };
-  const Status status = co_await visit_entries(range, /*includes_uncommitted=*/true, add_entry);
+  const Status status =
+      co_await scan_segments(range, list_differing_generations(first, second), compare_states);
   CO_RETURN_IF_ERROR(status);
   co_return std::move(ranges);
+}
+
+Future<Result<std::vector<BlockRange>>> BlockReader::find_inherited_ranges(BlockRange range) {
+  Status status = co_await prepare_lookup(range);
+  CO_RETURN_IF_ERROR(status);
+  range.count = std::clamp(get_lower_block_count(context_.root), range.first, range.get_end()) - range.first;
+  // An entry must not be judged by an older catalog, which lacks the snapshots that precede it.
+  std::shared_ptr<const proto::SnapshotCatalog> catalog = context_.catalog;
+  GenerationTree tree(*catalog);
+  if (!tree.has_state_without_version({})) {
+    co_return std::vector<BlockRange>();
+  }
+  std::vector<BlockRange> covered;
+  const auto add_segment = [&](BlockRange segment, Versions versions) {
+    if (catalog != context_.catalog) {
+      catalog = context_.catalog;
+      tree = GenerationTree(*catalog);
+    }
+    if (!tree.has_state_without_version(versions)) {
+      append_range(covered, segment);
+    }
+  };
+  status = co_await scan_segments(range, GenerationSet(1, kAllGenerations), add_segment);
+  CO_RETURN_IF_ERROR(status);
+  co_return subtract_ranges(std::vector(1, range), covered);
 }
 
 Future<Result<MapDigest>> BlockReader::compute_map_digest() {
   const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
   CO_RETURN_IF_ERROR(context_.failure);
   MapDigest digest{get_root_version(context_.root)};
-  const auto add_entry = [&digest](const MapEntry& entry) { digest.value += hash_entry(entry); };
+  const auto add_segment = [&digest](BlockRange segment, Versions versions) {
+    for (const MapEntry* entry : versions) {
+      digest.value += hash_entry(entry->clip_to_range(segment));
+    }
+  };
   const Status status =
-      co_await visit_entries(kAllBlocks, /*includes_uncommitted=*/false, add_entry);
+      co_await scan_segments(kAllBlocks, GenerationSet(1, kAllGenerations), add_segment);
   CO_RETURN_IF_ERROR(status);
   co_return digest;
 }

@@ -8,13 +8,35 @@
 namespace twinblk::stripe {
 namespace {
 
+using CatalogPointer = std::shared_ptr<const proto::SnapshotCatalog>;
+
+// Applies `changes` to `root`, and returns its catalog, or null if that is unchanged.
+Result<CatalogPointer> prepare_changes(const VolumeContext& context,
+                                       const proto::RootChanges& changes, proto::Root& root) {
+  if (changes.ByteSizeLong() == 0) {
+    return CatalogPointer();
+  }
+  const auto catalog = std::make_shared<proto::SnapshotCatalog>(*context.catalog);
+  RETURN_IF_ERROR(apply_root_changes(changes, root, *catalog));
+  return catalog->SerializeAsString() == context.catalog->SerializeAsString() ? nullptr : catalog;
+}
+
+void add_changes(CommitRecord& record, const VolumeContext& context, const proto::Root& next_root,
+                 const proto::RootChanges& changes) {
+  record.generation = get_open_generation(context.root);
+  record.sequence = Sequence{next_root.destaged_sequence()};
+  record.changes = changes;
+  // A later program must not replay a change that this one has ignored.
+  record.changes.DiscardUnknownFields();
+}
+
 // The caller holds commit_mutex until the record is published.
-LoadedCommitRecord create_record(const VolumeContext& context, const StripeBatch& batch,
+LoadedCommitRecord create_record(const VolumeContext& context, std::span<const StripeDescriptor> stripes,
                                  const OverlayContents& contents) {
   LoadedCommitRecord loaded{{.number = context.get_record_number() + 1,
                              .predecessor = get_last_commit(context.root),
                              .zero_entries = contents.zero_entries}};
-  for (const StripeDescriptor& stripe : batch.get_written_stripes()) {
+  for (const StripeDescriptor& stripe : stripes) {
     loaded.record.added_stripes.push_back({stripe, contents.get_referenced_pages(stripe.ordinal)});
   }
   return loaded;
@@ -42,9 +64,12 @@ Future<Result<StoredStripe>> write_in_own_stripes(VolumeContext& context,
 }
 
 Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
-                              const LoadedCommitRecord& loaded, const Overlay& changes) {
+                              const LoadedCommitRecord& loaded, const Overlay& changes, CatalogPointer catalog) {
   const Status status = co_await context.publish_root(root);
   CO_RETURN_IF_ERROR(status);
+  if (catalog) {
+    context.set_catalog(std::move(catalog));
+  }
   co_await apply_overlay(context.loop, changes, context.committed);
   context.add_record(loaded);
   context.update_memory_usage();
@@ -52,6 +77,9 @@ Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
 }
 
 proto::Root advance_sequences(proto::Root root, Sequence destaged, Sequence acknowledged) {
+  if (to_integer(destaged) > root.destaged_sequence()) {
+    root.clear_has_inherited_sequence();
+  }
   root.set_destaged_sequence(to_integer(destaged));
   root.set_acknowledged_sequence(std::max(root.acknowledged_sequence(), to_integer(acknowledged)));
   return root;
@@ -66,18 +94,21 @@ CommitState get_commit_state(const proto::Root& root) {
 
 Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
                                                 Sequence destaged_sequence,
-                                                Sequence acknowledged_sequence) {
+                                                Sequence acknowledged_sequence, const proto::RootChanges& changes) {
   const OverlayContents contents = co_await summarize_overlay(context.loop, context.sealed);
   while (true) {
     co_await batch.wait_for_writes();
     const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
     proto::Root root = advance_sequences(context.root, destaged_sequence, acknowledged_sequence);
-    if (context.sealed.is_empty()) {
+    const Result<CatalogPointer> catalog = prepare_changes(context, changes, root);
+    CO_RETURN_IF_ERROR(catalog);
+    if (context.sealed.is_empty() && !*catalog) {
       const Status status = co_await context.publish_root(std::move(root));
       CO_RETURN_IF_ERROR(status);
       co_return get_commit_state(context.root);
     }
-    LoadedCommitRecord loaded = create_record(context, batch, contents);
+    LoadedCommitRecord loaded = create_record(context, batch.get_written_stripes(), contents);
+    add_changes(loaded.record, context, root, changes);
     Future<Result<StoredStripe>> write = batch.has_open_stripe()
                                              ? write_in_open_stripe(batch, contents, loaded.record)
                                              : write_in_own_stripes(context, loaded);
@@ -85,7 +116,7 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
     CO_RETURN_IF_ERROR(context.failure);
     if (last_stripe.is_ok()) {
       set_last_commit(root, *last_stripe);
-      const Status status = co_await publish_record(context, root, loaded, context.sealed);
+      const Status status = co_await publish_record(context, root, loaded, context.sealed, *catalog);
       CO_RETURN_IF_ERROR(status);
       co_return get_commit_state(context.root);
     }
@@ -93,6 +124,34 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
     COUNT_PROBE("stripe_volume.separated_record");
     batch.close_stripe();
   }
+}
+
+Status validate_changes(const VolumeContext& context, const proto::RootChanges& changes) {
+  proto::Root root = context.root;
+  return prepare_changes(context, changes, root).get_status();
+}
+
+Future<Result<CommitState>> commit_root_changes(VolumeContext& context,
+                                                const proto::RootChanges& changes) {
+  const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
+  CO_RETURN_IF_ERROR(context.failure);
+  proto::Root root = context.root;
+  const Result<CatalogPointer> catalog = prepare_changes(context, changes, root);
+  CO_RETURN_IF_ERROR(catalog);
+  Status status;
+  if (*catalog) {
+    LoadedCommitRecord loaded = create_record(context, {}, {});
+    add_changes(loaded.record, context, root, changes);
+    const Result<StoredStripe> last_stripe = co_await write_in_own_stripes(context, loaded);
+    CO_RETURN_IF_ERROR(last_stripe);
+    set_last_commit(root, *last_stripe);
+    const Overlay no_entries;
+    status = co_await publish_record(context, root, loaded, no_entries, *catalog);
+  } else {
+    status = co_await context.publish_root(std::move(root));
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return get_commit_state(context.root);
 }
 
 Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
@@ -104,7 +163,7 @@ Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
   Overlay changes;
   for (BlockRange remainder = kAllBlocks; remainder.count > 0;) {
     for (const MapEntry& entry : relocations.list_next_slice(remainder)) {
-      if (context.committed.find_location(entry.first_block)) {
+      if (context.committed.find_location(entry)) {
         COUNT_PROBE("stripe_volume.skipped_relocation");
       } else {
         changes.assign_entry(entry);
@@ -113,13 +172,13 @@ Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
     co_await context.loop.yield_to_requests();
   }
   const OverlayContents contents = co_await summarize_overlay(context.loop, changes);
-  LoadedCommitRecord loaded = create_record(context, batch, contents);
+  LoadedCommitRecord loaded = create_record(context, batch.get_written_stripes(), contents);
   loaded.record.removed_stripes = std::move(removed_stripes);
   const Result<StoredStripe> last_stripe = co_await write_in_own_stripes(context, loaded);
   CO_RETURN_IF_ERROR(last_stripe);
   proto::Root root = context.root;
   set_last_commit(root, *last_stripe);
-  co_return co_await publish_record(context, root, loaded, changes);
+  co_return co_await publish_record(context, root, loaded, changes, nullptr);
 }
 
 }  // namespace twinblk::stripe

@@ -66,8 +66,12 @@ Status validate_ordinals(const VolumeContext& context, const Checkpoint& checkpo
   return is_valid ? Status{} : make_corruption_error(context, "a stripe ordinal is invalid");
 }
 
+// Skips the records above `max_generation`.
 Future<Result<Overlay>> replay_records(VolumeContext& context,
-                                       const std::vector<LoadedCommitRecord>& records) {
+                                       std::vector<LoadedCommitRecord> records, Generation max_generation) {
+  std::erase_if(records, [max_generation](const LoadedCommitRecord& loaded) {
+    return loaded.record.generation > max_generation;
+  });
   std::vector<StripeDescriptor> stripes;
   for (const LoadedCommitRecord& loaded : records) {
     for (const AddedStripe& stripe : loaded.record.added_stripes) {
@@ -141,6 +145,10 @@ Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
   }
   auto tree = std::make_shared<MapTree>(
       MapTree{std::move(*leaves), checkpoint.index_pages, checkpoint.bitmap_pages});
+  tree->catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
+  for (const PageReference& leaf : tree->leaves) {
+    tree->snapshot_block_count += leaf.summary.snapshot_block_count;
+  }
   for (const MapEntry& entry : checkpoint.deferred_entries) {
     tree->deferred.assign_entry(entry);
   }
@@ -162,7 +170,7 @@ void adopt_checkpoints(VolumeContext& context, std::vector<StoredStripe> record_
 }
 
 // It changes `context` only if it succeeds.
-Future<Status> load_entries(VolumeContext& context) {
+Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
   Result<LoadedCheckpoint> loaded = LoadedCheckpoint{};
   if (const std::optional<StoredStripe> stripe = get_checkpoint(context.root)) {
     loaded = co_await read_checkpoint(context.store, stripe->pointer, Traffic::kGuestRead);
@@ -174,7 +182,12 @@ Future<Status> load_entries(VolumeContext& context) {
       co_await read_records(context, checkpoint.record_number);
   CO_RETURN_IF_ERROR(records);
   CO_RETURN_IF_ERROR(validate_ordinals(context, checkpoint, *records));
-  Result<Overlay> overlay = co_await replay_records(context, *records);
+  const auto catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
+  for (const LoadedCommitRecord& item : *records) {
+    const CommitRecord& record = item.record;
+    CO_RETURN_IF_ERROR(apply_catalog_changes(record.changes, record.sequence, record.generation, *catalog));
+  }
+  Result<Overlay> overlay = co_await replay_records(context, *records, max_generation);
   CO_RETURN_IF_ERROR(overlay);
   Result<std::shared_ptr<MapTree>> tree = co_await tree_read;
   CO_RETURN_IF_ERROR(tree);
@@ -192,6 +205,7 @@ Future<Status> load_entries(VolumeContext& context) {
   adopt_checkpoints(context, std::move(loaded->record_parts));
   context.committed = std::move(*overlay);
   context.tree = std::move(*tree);
+  context.set_catalog(catalog);
   context.update_memory_usage();
   co_return Status{};
 }
@@ -213,7 +227,9 @@ Future<Status> load_bitmaps(VolumeContext& context) {
   co_return Status{};
 }
 
-constexpr std::array kLoadSteps = {load_entries, load_bitmaps};
+Future<Status> load_all_entries(VolumeContext& context) { return load_entries(context, kMaxGeneration); }
+
+constexpr std::array kLoadSteps = {load_all_entries, load_bitmaps};
 
 // A later holder may have deleted the stripes that the load needs.
 Future<> detect_fence(VolumeContext& context) {
@@ -225,6 +241,15 @@ Future<> detect_fence(VolumeContext& context) {
 }
 
 }  // namespace
+
+Future<Status> load_snapshot_map(VolumeContext& context) {
+  const Status status = co_await load_entries(context, get_open_generation(context.root) - 1);
+  CO_RETURN_IF_ERROR(status);
+  // No checkpoint frees a reader's overlay.
+  context.frozen = std::exchange(context.committed, {});
+  context.update_memory_usage();
+  co_return Status{};
+}
 
 Future<> load_map(VolumeContext& context) {
   Backoff backoff(milliseconds(100), milliseconds(5000));

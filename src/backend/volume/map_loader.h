@@ -9,4 +9,8 @@ namespace twinblk::stripe {
 // or the volume has failed.
 Future<> load_map(VolumeContext& context);
 
+// Makes one attempt to load what the root's snapshots need: neither the live bitmaps nor the
+// commits of the open generation.
+Future<Status> load_snapshot_map(VolumeContext& context);
+
 }  // namespace twinblk::stripe

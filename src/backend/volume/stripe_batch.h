@@ -19,7 +19,7 @@ class StripeBuffer {
   ~StripeBuffer();
 
   // Returns the new summary entries.
-  std::span<const MapEntry> append_blocks(std::uint64_t first_block, BlockData data);
+  std::span<const MapEntry> append_blocks(std::uint64_t first_block, Generation generation, BlockData data);
   BlockData get_page(std::uint32_t page) const;
 
   Ordinal get_ordinal() const { return ordinal_; }
@@ -40,7 +40,7 @@ class StripeBuffer {
 // watermark covers its stripes (B7).
 class StripeBatch {
  public:
-  enum class Contents : std::uint8_t { kGuestBlocks, kRelocatedBlocks, kMapPages };
+  enum class Contents : std::uint8_t { kGuestBlocks, kBaseBlocks, kRelocatedBlocks, kMapPages };
 
   StripeBatch(VolumeContext& context, Contents contents);
   StripeBatch(const StripeBatch&) = delete;
@@ -50,7 +50,7 @@ class StripeBatch {
   // The most blocks that append_blocks() accepts.
   std::uint32_t get_free_page_count() const;
   // Assigns the blocks' entries in `changes`.
-  void append_blocks(std::uint64_t first_block, BlockData data, Overlay& changes);
+  void append_blocks(std::uint64_t first_block, Generation generation, BlockData data, Overlay& changes);
   PageReference append_map_page(std::uint64_t first_key, Buffer page);
   // Sets the age of the stripes that are closed from now on.
   void set_origin(Ordinal origin) { origin_ = origin; }

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "backend/api/extents.h"
 #include "backend/volume/block_reader.h"
 #include "backend/volume/committer.h"
 #include "backend/volume/maintenance/maintenance_scheduler.h"
 #include "backend/volume/maintenance/stripe_deleter.h"
+#include "base/block_ranges.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -46,21 +48,34 @@ Future<Status> convert_checksums(EventLoop& loop, std::vector<Extent>& extents) 
   co_return Status{};
 }
 
+// Appends as many blocks from `offset` on as fit in the open stripe, and returns their number.
+std::uint64_t append_next_blocks(const Extent& extent, std::uint64_t offset, Generation generation,
+                                 StripeBatch& batch, Overlay& entries) {
+  const std::uint64_t count =
+      std::min<std::uint64_t>(extent.range.count - offset, batch.get_free_page_count());
+  batch.append_blocks(extent.range.first + offset, generation, extent.data.get_slice(offset, count),
+                      entries);
+  return count;
+}
+
 class OpenStripeVolume final : public StripeVolume {
  public:
   OpenStripeVolume(EventLoop& loop, StripeStore& store, RootRegister& root_register,
                    VolumeOptions options, proto::Root root)
-      : context_(loop, store, root_register, std::move(options), std::move(root)) {}
+      : context_(loop, store, root_register, std::move(options), std::move(root)) {
+    root_register.set_commit_check([this] { return context_.verify_recent_stripes(); });
+  }
+  ~OpenStripeVolume() override { context_.root_register.set_commit_check(nullptr); }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return reader_.read_blocks(range);
+    return reader_.read_blocks(range, {context_.store, context_.volume_generations});
   }
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
-    return reader_.find_written_ranges(range);
+    return reader_.find_written_ranges(range, {context_.store, context_.volume_generations});
   }
 
-  // Without snapshots, no entry needs its sequence.
+  // A snapshot ends a commit, so an entry needs only its generation.
   Future<Status> stage_extents(Sequence /*sequence*/, std::vector<Extent> extents) override {
     return fail_if_abandoned(stage_in_order(std::move(extents)));
   }
@@ -68,26 +83,25 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
                                              Sequence acknowledged_sequence,
                                              proto::RootChanges changes) override {
-    if (changes.ByteSizeLong() > 0) {
-      return commit_changes(std::move(changes));
-    }
-    return fail_if_abandoned(seal_and_commit(destaged_sequence, acknowledged_sequence));
+    return fail_if_abandoned(seal_and_commit(destaged_sequence, acknowledged_sequence, std::move(changes)));
   }
 
-  Future<Result<CommitState>> commit_changes(proto::RootChanges /*changes*/) override {
-    co_return make_error(ErrorCode::kUnsupported, "root changes are not implemented");
+  Future<Result<CommitState>> commit_changes(proto::RootChanges changes) override {
+    return continue_if_abandoned(commit_changes_alone(std::move(changes)));
   }
 
-  Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange /*range*/) override {
-    co_return make_error(ErrorCode::kUnsupported, "flattening is not implemented");
+  Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) override {
+    return reader_.find_inherited_ranges(range);
   }
 
-  Future<Result<CommitState>> commit_base_extents(std::vector<Extent> /*extents*/) override {
-    co_return make_error(ErrorCode::kUnsupported, "flattening is not implemented");
+  Future<Result<CommitState>> commit_base_extents(std::vector<Extent> extents) override {
+    return continue_if_abandoned(insert_base_extents(std::move(extents)));
   }
 
   Future<Result<proto::SnapshotCatalog>> get_catalog() override {
-    co_return proto::SnapshotCatalog();
+    const Status status = co_await reader_.prepare_lookup(kAllBlocks);
+    CO_RETURN_IF_ERROR(status);
+    co_return *context_.catalog;
   }
 
   const proto::Root& get_root() const override { return context_.root; }
@@ -118,7 +132,7 @@ class OpenStripeVolume final : public StripeVolume {
     const StripeTable::Totals& totals = context_.stripes.get_totals();
     VolumeUsage usage{totals.live_page_count * kBlockSize, totals.page_count * kBlockSize,
                       totals.data_raw_bytes + totals.map_raw_bytes,
-                      context_.stripes.get_stripe_count()};
+                      context_.stripes.get_stripe_count(), context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);
@@ -149,6 +163,83 @@ class OpenStripeVolume final : public StripeVolume {
     co_return co_await operation;
   }
 
+  Future<Result<CommitState>> continue_if_abandoned(Future<Result<CommitState>> commit) {
+    Promise<Result<CommitState>> promise;
+    Future<Result<CommitState>> result = promise.get_future();
+    independent_commits_.add_task(forward_result(std::move(commit), std::move(promise)));
+    return result;
+  }
+
+  static Future<> forward_result(Future<Result<CommitState>> commit,
+                                 Promise<Result<CommitState>> promise) {
+    Result<CommitState> state = co_await commit;
+    promise.set_value(std::move(state));
+  }
+
+  // Completes when the map is loaded, or with the volume's failure.
+  Future<Status> wait_for_map() {
+    while (!context_.tree && context_.failure.is_ok()) {
+      co_await context_.changed.wait();
+    }
+    co_return context_.failure;
+  }
+
+  Future<Result<CommitState>> commit_changes_alone(proto::RootChanges changes) {
+    if (closes_generation(changes)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "volume_id={}: a snapshot or a revert must end a commit of writes",
+                           context_.options.volume_id);
+    }
+    const Semaphore::Permit permit = co_await changes_mutex_.acquire();
+    const Status status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(status);
+    co_await scheduler_.wait_for_commit_capacity(/*adds_entries=*/false);
+    co_return co_await commit_root_changes(context_, changes);
+  }
+
+  Future<Result<CommitState>> insert_base_extents(std::vector<Extent> extents) {
+    const Semaphore::Permit permit = co_await base_mutex_.acquire();
+    std::erase_if(extents, [](const Extent& extent) { return extent.is_unwritten; });
+    Status status = co_await convert_checksums(context_.loop, extents);
+    CO_RETURN_IF_ERROR(status);
+    status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(status);
+    Result<std::vector<BlockRange>> inherited = merge_ranges(list_ranges(extents));
+    if (!inherited->empty()) {
+      const BlockRange range{inherited->front().first, inherited->back().get_end() - inherited->front().first};
+      inherited = co_await reader_.find_inherited_ranges(range);
+      CO_RETURN_IF_ERROR(inherited);
+    }
+    StripeBatch batch(context_, StripeBatch::Contents::kBaseBlocks);
+    Overlay entries;
+    for (const Extent& extent : extents) {
+      for (const BlockRange& part : clip_ranges(*inherited, extent.range)) {
+        co_await append_base_extent(slice_extent(extent, part), batch, entries);
+      }
+    }
+    if (!entries.is_empty()) {
+      batch.close_stripe();
+      co_await batch.wait_for_writes();
+      co_await scheduler_.wait_for_commit_capacity(/*adds_entries=*/true);
+      status = co_await commit_relocations(context_, batch, entries, std::vector<Ordinal>());
+      CO_RETURN_IF_ERROR(status);
+    }
+    co_return get_commit_state();
+  }
+
+  Future<> append_base_extent(Extent extent, StripeBatch& batch, Overlay& entries) {
+    if (extent.is_zero()) {
+      entries.assign_entry({narrow_to_32_bits(extent.range.first), narrow_to_32_bits(extent.range.count),
+                            Location::kZeroed, 0, kBaseGeneration});
+      co_return;
+    }
+    for (std::uint64_t offset = 0; offset < extent.range.count;) {
+      offset += append_next_blocks(extent, offset, kBaseGeneration, batch, entries);
+      co_await batch.wait_for_capacity();
+      co_await context_.loop.yield_to_requests();
+    }
+  }
+
   Future<Status> stage_in_order(std::vector<Extent> extents) {
     const Semaphore::Permit permit = co_await staging_mutex_.acquire();
     const Status status = co_await convert_checksums(context_.loop, extents);
@@ -171,9 +262,9 @@ class OpenStripeVolume final : public StripeVolume {
     const std::uint32_t first = narrow_to_32_bits(range.first);
     const std::uint32_t end = narrow_to_32_bits(range.get_end());
     const std::uint32_t boundary = narrow_to_32_bits(
-        std::clamp<std::uint64_t>(context_.options.parent_block_count, first, end));
-    context_.staged.assign_entry({first, boundary - first, Location::kZeroed});
-    context_.staged.assign_entry({boundary, end - boundary, Location::kUnwritten});
+        std::clamp<std::uint64_t>(get_lower_block_count(context_.root), first, end));
+    context_.staged.assign_entry({first, boundary - first, Location::kZeroed, 0, staging_generation_});
+    context_.staged.assign_entry({boundary, end - boundary, Location::kUnwritten, 0, staging_generation_});
   }
 
   Future<> stage_blocks(Extent extent) {
@@ -183,10 +274,7 @@ class OpenStripeVolume final : public StripeVolume {
         co_await context_.changed.wait();
       }
       StripeBatch& batch = get_batch();
-      const std::uint64_t count =
-          std::min<std::uint64_t>(extent.range.count - offset, batch.get_free_page_count());
-      batch.append_blocks(extent.range.first + offset, extent.data.get_slice(offset, count),
-                          context_.staged);
+      const std::uint64_t count = append_next_blocks(extent, offset, staging_generation_, batch, context_.staged);
       offset += count;
       context_.guest_block_count += count;
       if (context_.staging_credit) {
@@ -206,8 +294,22 @@ class OpenStripeVolume final : public StripeVolume {
     return *batch_;
   }
 
+  // Validates `changes`, which then stay valid while the result exists.
+  Future<Result<Semaphore::Permit>> reserve_changes(const proto::RootChanges& changes) {
+    Semaphore::Permit permit = co_await changes_mutex_.acquire();
+    const Status status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(validate_changes(context_, changes));
+    // Only these need a snapshot that commit_changes() could delete.
+    if (changes.has_revert() || !changes.added_references().empty()) {
+      co_return std::move(permit);
+    }
+    co_return Semaphore::Permit();
+  }
+
   Future<Result<CommitState>> seal_and_commit(Sequence destaged_sequence,
-                                              Sequence acknowledged_sequence) {
+                                              Sequence acknowledged_sequence, proto::RootChanges changes) {
+    Result<Semaphore::Permit> changes_permit = Semaphore::Permit();
     {
       const Semaphore::Permit permit = co_await staging_mutex_.acquire();
       CO_RETURN_IF_ERROR(context_.failure);
@@ -217,18 +319,22 @@ class OpenStripeVolume final : public StripeVolume {
                              "destaged_sequence={} is below the root's {}", destaged_sequence,
                              context_.root.destaged_sequence());
       }
+      if (changes.ByteSizeLong() > 0) {
+        changes_permit = co_await reserve_changes(changes);
+        CO_RETURN_IF_ERROR(changes_permit);
+      }
+      staging_generation_ += closes_generation(changes) ? 1 : 0;
       get_batch();
       sealed_batch_ = std::move(batch_);
       context_.sealed = std::exchange(context_.staged, {});
     }
-    while (!context_.tree && context_.failure.is_ok()) {
-      co_await context_.changed.wait();
-    }
-    if (!context_.sealed.is_empty()) {
-      co_await scheduler_.wait_for_commit_capacity();
+    const Status status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(status);
+    if (!context_.sealed.is_empty() || changes.ByteSizeLong() > 0) {
+      co_await scheduler_.wait_for_commit_capacity(!context_.sealed.is_empty());
     }
     Result<CommitState> state = co_await commit_guest_blocks(
-        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence);
+        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence, changes);
     if (state.is_ok()) {
       sealed_batch_.reset();
       context_.sealed = {};
@@ -239,12 +345,16 @@ class OpenStripeVolume final : public StripeVolume {
 
   VolumeContext context_;
   Semaphore staging_mutex_{1};
+  Semaphore changes_mutex_{1};
+  Semaphore base_mutex_{1};
+  Generation staging_generation_ = get_open_generation(context_.root);
   std::unique_ptr<StripeBatch> batch_;
   std::unique_ptr<StripeBatch> sealed_batch_;
   BlockReader reader_{context_};
   MaintenanceScheduler scheduler_{context_};
   Future<> deletions_ = delete_retired_stripes(context_);
   Future<> anchored_checkpoints_ = publish_anchored_checkpoints(context_);
+  TaskSet independent_commits_;
 };
 
 }  // namespace

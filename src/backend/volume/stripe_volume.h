@@ -23,9 +23,6 @@ struct VolumeOptions {
   std::shared_ptr<MapMemory> memory;
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
-  // Zeroes below this block index are stored, since they hide a parent's data. Other zeroes remove
-  // their blocks from the map, which then reports them as unwritten.
-  std::uint64_t parent_block_count = 0;
   // The period over which a volume counts as idle, and the longest delay of a checkpoint.
   Duration idle_interval = std::chrono::minutes(5);
 };
@@ -37,7 +34,7 @@ struct CommitState {
   Sequence acknowledged_sequence{};
 };
 
-// A hash of every entry of a committed map: its address, location and checksum.
+// A hash of every entry of a committed map: its address, generation, location and checksum.
 struct MapDigest {
   RootVersion version;
   std::uint64_t value = 0;
@@ -72,7 +69,8 @@ class StripeVolume {
   // Adds sorted, disjoint extents to the commit that will end at `sequence`. Calls take effect in
   // call order, and several may be outstanding. It completes when reads see the extents and the
   // stripes in flight are within their limit. The checksums are XXH3 or CRC32C. After a wrong
-  // checksum (kCorruption) or range (kInvalidArgument), the call has staged nothing.
+  // checksum (kCorruption) or range (kInvalidArgument), the call has staged nothing. Zeroes are
+  // stored where they hide a lower layer of the root, and elsewhere become unwritten.
   virtual Future<Status> stage_extents(Sequence sequence, std::vector<Extent> extents) = 0;
   // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
   // One call is outstanding at a time. Extents that are staged after the call belong to the next.

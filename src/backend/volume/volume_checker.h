@@ -26,7 +26,9 @@ struct CheckReport {
   CommitState state;  // Of the root that was checked.
   bool is_tombstone = false;
   MapDigest map_digest;
-  VolumeUsage usage;                          // live_bytes is exact.
+  VolumeUsage usage;  // live_bytes is exact, except for deletions and reverts since the checkpoint.
+  std::uint32_t snapshot_count = 0;  // With the hidden ones.
+  std::uint32_t reference_count = 0;
   std::uint64_t commit_record_count = 0;      // To replay.
   std::uint64_t undersized_stripe_count = 0;  // With fewer than 256 pages.
 

@@ -15,11 +15,7 @@ VolumeContext::VolumeContext(EventLoop& event_loop, StripeStore& stripe_store,
       memory(options.memory, changed),
       root(std::move(acquired_root)),
       stripes(options.stripe_data_page_count),
-      next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {
-  root_register.set_commit_check([this] { return verify_recent_stripes(); });
-}
-
-VolumeContext::~VolumeContext() { root_register.set_commit_check(nullptr); }
+      next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {}
 
 Future<Status> VolumeContext::verify_recent_stripes() {
   const std::map<std::uint64_t, StripePointer> pointers = recent_stripes;
@@ -85,8 +81,17 @@ void VolumeContext::add_record(const LoadedCommitRecord& loaded) {
   for (const MapEntry& entry : record.zero_entries) {
     replayed.zeroed_block_count += entry.block_count;
   }
+  const proto::RootChanges& changes = record.changes;
+  replayed.may_remove_state = changes.has_revert() || changes.deletes_volume() ||
+                              !changes.deleted_snapshot_ids().empty() ||
+                              !changes.removed_references().empty();
   records.push_back(std::move(replayed));
   retire_stripes(record.removed_stripes, {});
+}
+
+void VolumeContext::set_catalog(std::shared_ptr<const proto::SnapshotCatalog> next_catalog) {
+  catalog = std::move(next_catalog);
+  volume_generations = std::make_shared<GenerationSet>(list_volume_generations(*catalog));
 }
 
 void VolumeContext::update_memory_usage() {

@@ -12,6 +12,7 @@
 
 #include "backend/volume/map/map_memory.h"
 #include "backend/volume/map/map_tree.h"
+#include "backend/volume/map/snapshot_catalog.h"
 #include "backend/volume/map/stripe_table.h"
 #include "backend/volume/stripe_volume.h"
 #include "base/synchronization.h"
@@ -26,6 +27,7 @@ struct ReplayedRecord {
   std::uint64_t entry_count = 0;  // Data pages and zero ranges.
   std::uint64_t zeroed_block_count = 0;
   std::vector<StoredStripe> record_stripes;  // They hold no data.
+  bool may_remove_state = false;  // Of a snapshot, or the volume's by a revert or its deletion.
 };
 
 // Stripes that the root with `version` no longer needs.
@@ -44,7 +46,7 @@ struct CommittedCheckpoint {
 
 // The state that the parts of one open volume share.
 //
-// A block's entry is in the first of these layers that has one: staged, sealed, committed, frozen,
+// A block's entry of a generation is in the first of these layers that has one: staged, sealed, committed, frozen,
 // tree->deferred and the tree's leaves. One task alternates between checkpoints and collection, so
 // `tree` is constant, and `frozen` empty, during a round of collection.
 struct VolumeContext {
@@ -53,7 +55,6 @@ struct VolumeContext {
 
   VolumeContext(const VolumeContext&) = delete;
   VolumeContext& operator=(const VolumeContext&) = delete;
-  ~VolumeContext();
 
   // Fails with kFenced if a stripe that a commit may add is gone. A new lease then writes it again.
   Future<Status> verify_recent_stripes();
@@ -66,6 +67,7 @@ struct VolumeContext {
                       const std::vector<StoredStripe>& record_stripes);
   // Accounts for a record that `root` leads to. It has been applied to `committed`.
   void add_record(const LoadedCommitRecord& loaded);
+  void set_catalog(std::shared_ptr<const proto::SnapshotCatalog> next_catalog);
   void update_memory_usage();
 
   std::uint64_t get_record_number() const { return checkpoint_record_number + records.size(); }
@@ -83,6 +85,9 @@ struct VolumeContext {
   Semaphore commit_mutex{1};
   proto::Root root;
   RootVersion anchor;
+  // Of `root`. Both are null until the map is loaded.
+  std::shared_ptr<const proto::SnapshotCatalog> catalog;
+  std::shared_ptr<const GenerationSet> volume_generations;
 
   Overlay staged;
   Overlay sealed;  // The guest's commit in progress.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "backend/volume/map/snapshot_catalog.h"
+
 namespace twinblk::stripe {
 namespace {
 
@@ -60,6 +62,10 @@ Future<Result<Catalog>> load_catalog(StripeStore& store, proto::Root root) {
                                   loaded->record_stripes.end());
   }
   CO_RETURN_IF_ERROR(list_live_stripes(catalog));
+  catalog.snapshots = catalog.checkpoint.catalog;
+  for (const CommitRecord& record : catalog.records) {
+    CO_RETURN_IF_ERROR(apply_catalog_changes(record.changes, record.sequence, record.generation, catalog.snapshots));
+  }
   co_return std::move(catalog);
 }
 

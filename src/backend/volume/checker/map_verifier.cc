@@ -4,6 +4,8 @@
 #include <deque>
 #include <utility>
 
+#include "backend/volume/map/block_versions.h"
+#include "backend/volume/map/snapshot_catalog.h"
 #include "base/interval_map.h"
 
 namespace twinblk::stripe {
@@ -21,16 +23,19 @@ class MapVerifier {
   Future<Result<std::map<Ordinal, StripeReferences>>> verify_entries() {
     for (const MapEntry& entry : checkpoint_.deferred_entries) {
       add_checkpoint_entry(entry);
-      assign_range(changes_, entry.get_range(), entry);
+      add_change(entry);
     }
     for (const CommitRecord& record : catalog_.records) {
       const Status status = co_await replay_record(record);
       CO_RETURN_IF_ERROR(status);
     }
-    for (auto [last_block, entry] : changes_) {
-      entry.block_count = last_block - entry.first_block + 1;
-      add_visible_entry(entry);
+    for (const auto& [generation, intervals] : changes_) {
+      for (auto [last_block, entry] : intervals) {
+        entry.block_count = last_block - entry.first_block + 1;
+        add_current_entry(entry);
+      }
     }
+    verify_snapshots();
     co_await visit_pages(checkpoint_.index_pages, &MapVerifier::verify_index_page);
     co_await visit_pages(leaves_, &MapVerifier::verify_leaf);
     co_await visit_pages(checkpoint_.bitmap_pages, &MapVerifier::verify_bitmap_page);
@@ -48,6 +53,30 @@ class MapVerifier {
   };
   using PageVerifier = Status (MapVerifier::*)(std::span<const std::byte>, KeyRange);
 
+  void add_change(const MapEntry& entry) {
+    assign_range(changes_[entry.generation], entry.get_range(), entry);
+  }
+
+  // A tombstone trusts the root's counts (B10), and a write must not reach a snapshot (B9).
+  void verify_snapshots() {
+    const proto::Root& root = catalog_.root;
+    const proto::SnapshotCatalog& snapshots = catalog_.snapshots;
+    report_.snapshot_count = static_cast<std::uint32_t>(snapshots.snapshots_size());
+    report_.reference_count = static_cast<std::uint32_t>(snapshots.references_size());
+    if (!root.is_tombstone() && (root.snapshot_count() != report_.snapshot_count ||
+                                 root.reference_count() != report_.reference_count)) {
+      add_inconsistency(report_, fmt::format("the root has snapshot_count={} and reference_count={}, and its catalog has {} and {}",
+                                             root.snapshot_count(), root.reference_count(),
+                                             report_.snapshot_count, report_.reference_count));
+    }
+    for (const auto& snapshot : snapshots.snapshots()) {
+      if (snapshot.generation() >= get_open_generation(root)) {
+        add_inconsistency(report_, fmt::format("snapshot_id={:x} has generation={}, which is not closed",
+                                               snapshot.id(), snapshot.generation()));
+      }
+    }
+  }
+
   Future<Status> replay_record(const CommitRecord& record) {
     std::deque<Future<Result<std::vector<MapEntry>>>> reads;
     auto next = record.added_stripes.begin();
@@ -60,12 +89,12 @@ class MapVerifier {
       CO_RETURN_IF_ERROR(summary);
       for (std::uint32_t page = 0; page < summary->size(); ++page) {
         if (stripe.applied_pages.has_page(page)) {
-          assign_range(changes_, (*summary)[page].get_range(), (*summary)[page]);
+          add_change((*summary)[page]);
         }
       }
     }
     for (const MapEntry& entry : record.zero_entries) {
-      assign_range(changes_, entry.get_range(), entry);
+      add_change(entry);
     }
     co_return Status{};
   }
@@ -122,7 +151,10 @@ class MapVerifier {
     const Result<std::vector<PageReference>> leaves = decode_index_page(page);
     RETURN_IF_ERROR(leaves);
     RETURN_IF_ERROR(verify_keys({leaves->front().first_key, leaves->back().first_key + 1}, keys));
-    leaves_.insert(leaves_.end(), leaves->begin(), leaves->end());
+    for (const PageReference& leaf : *leaves) {
+      leaves_.push_back(leaf);
+      report_.usage.snapshot_bytes += leaf.summary.snapshot_block_count * kBlockSize;
+    }
     return {};
   }
 
@@ -132,16 +164,17 @@ class MapVerifier {
     if (entries->empty()) {
       return make_error(ErrorCode::kCorruption, "it is empty");
     }
-    RETURN_IF_ERROR(verify_keys({entries->front().first_block, entries->back().get_end()}, keys));
+    RETURN_IF_ERROR(add_leaf_page(*entries, keys));
     for (const MapEntry& entry : *entries) {
       add_checkpoint_entry(entry);
+      const IntervalMap<MapEntry>& changes = changes_[entry.generation];
       std::uint64_t next_block = entry.first_block;
-      for (auto change = changes_.lower_bound(entry.first_block); next_block < entry.get_end();
+      for (auto change = changes.lower_bound(entry.first_block); next_block < entry.get_end();
            ++change) {
-        const bool is_last = change == changes_.end();
+        const bool is_last = change == changes.end();
         const std::uint64_t end = is_last ? entry.get_end() : change->second.first_block;
         if (end > next_block) {
-          add_visible_entry(entry.clip_to_range({next_block, end - next_block}));
+          add_current_entry(entry.clip_to_range({next_block, end - next_block}));
         }
         if (is_last) {
           break;
@@ -150,6 +183,55 @@ class MapVerifier {
       }
     }
     return {};
+  }
+
+  // Verifies a leaf at its last page, unless another of its pages is unreadable.
+  Status add_leaf_page(const std::vector<MapEntry>& entries, KeyRange keys) {
+    const KeyRange blocks{keys.first >> kLeafPageBits, keys.end >> kLeafPageBits};
+    if (std::exchange(leaf_block_, blocks.first) != blocks.first) {
+      leaf_pages_.clear();
+    }
+    leaf_pages_.push_back(entries);
+    if (blocks.end == blocks.first ||
+        keys.first + 1 != make_leaf_key(blocks.first) + leaf_pages_.size()) {
+      return {};
+    }
+    std::vector<MapEntry> leaf_entries;
+    for (const std::vector<MapEntry>& page : leaf_pages_) {
+      for (const MapEntry& entry : page) {
+        RETURN_IF_ERROR(verify_keys({entry.first_block, entry.get_end()}, blocks));
+        if (leaf_pages_.size() > 1 && !leaf_entries.empty() &&
+            (entry.get_range() != leaf_entries.back().get_range() ||
+             entry.generation >= leaf_entries.back().generation)) {
+          return make_error(ErrorCode::kCorruption, "its leaf has several pages and segments");
+        }
+        leaf_entries.push_back(entry);
+      }
+    }
+    verify_versions(leaf_entries);
+    return {};
+  }
+
+  // Reads, diffs and deletions trust the summaries, and no checkpoint revisits an unneeded entry.
+  void verify_versions(const std::vector<MapEntry>& leaf_entries) {
+    const std::span<const PageReference> pages(
+        std::ranges::lower_bound(leaves_, make_leaf_key(leaf_block_), {}, &PageReference::first_key),
+        leaf_pages_.size());
+    const bool is_stale = pages.back().summary.is_stale;
+    for (std::size_t index = 0; index < pages.size(); ++index) {
+      const LeafSummary& stored = pages[index].summary;
+      const LeafSummary expected =
+          summarize_leaf_page(leaf_pages_[index], leaf_entries, volume_generations_);
+      if (stored.max_generation != expected.max_generation ||
+          stored.generation_mask != expected.generation_mask || (!is_stale && stored != expected)) {
+        add_inconsistency(report_, fmt::format("the leaf of block={} differs from its summary", leaf_block_));
+      }
+    }
+    visit_segments(leaf_entries, [&](BlockRange segment, Versions versions) {
+      if (!is_stale && generation_tree_.select_needed_versions(versions).size() < versions.size()) {
+        add_inconsistency(report_, fmt::format("block={} has an entry that neither the volume nor a snapshot needs", segment.first));
+      }
+    });
   }
 
   Status verify_bitmap_page(std::span<const std::byte> page, KeyRange keys) {
@@ -169,8 +251,11 @@ class MapVerifier {
     }
   }
 
-  void add_visible_entry(const MapEntry& entry) {
+  void add_current_entry(const MapEntry& entry) {
     report_.map_digest.value += hash_entry(entry);
+    if (entry.generation > get_open_generation(catalog_.root)) {
+      add_inconsistency(report_, fmt::format("block={} has generation={}, which is above the root's", entry.first_block, entry.generation));
+    }
     if (!entry.has_data()) {
       return;
     }
@@ -216,7 +301,12 @@ class MapVerifier {
   const Catalog& catalog_;
   const Checkpoint& checkpoint_;
   CheckReport& report_;
-  IntervalMap<MapEntry> changes_;  // They hide the leaves' entries.
+  std::map<Generation, IntervalMap<MapEntry>> changes_;  // They replace the leaves' entries.
+  GenerationTree generation_tree_{checkpoint_.catalog};
+  const GenerationSet volume_generations_ = list_volume_generations(checkpoint_.catalog);
+  // The first block of the current leaf, and the entries of its pages so far.
+  std::uint64_t leaf_block_ = 0;
+  std::vector<std::vector<MapEntry>> leaf_pages_;
   std::vector<PageReference> leaves_;
   std::set<Ordinal> map_stripes_;
   std::map<Ordinal, PageBitmap> checkpoint_pages_;

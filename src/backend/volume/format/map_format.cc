@@ -10,10 +10,10 @@ enum class PageType : std::uint8_t { kLeaf = 1, kIndex = 2, kBitmap = 3 };
 // The low bits of a run's header. The other bits are its block count.
 constexpr std::uint64_t kHasGap = 1;
 constexpr std::uint64_t kHasNoData = 2;
-constexpr std::uint64_t kHasSequence = 4;
+constexpr std::uint64_t kHasGeneration = 4;
 constexpr int kRunFlagBits = 3;
-// A header, a gap, a location and the terminator of the list.
-constexpr std::size_t kMaxRunOverhead = 5 + 5 + ByteWriter::kMaxVarintSize + 1;
+// A header, a gap, a generation, a location and the terminator of the list.
+constexpr std::size_t kMaxRunOverhead = 5 + 5 + 5 + ByteWriter::kMaxVarintSize + 1;
 
 std::uint64_t mix_bits(std::uint64_t value) {
   value = (value ^ (value >> 32)) * 0x9e3779b97f4a7c15;
@@ -48,10 +48,17 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
   std::vector<MapEntry> entries;
   std::uint64_t next_block = 0;
   std::uint64_t next_location = 0;
+  Generation generation = kFirstGeneration;
   for (std::uint64_t header = reader.read_varint(); header != 0; header = reader.read_varint()) {
-    reader.require_support((header & kHasSequence) == 0);
     const BlockRange run{(header & kHasGap) != 0 ? reader.read_delta(next_block) : next_block,
                          header >> kRunFlagBits};
+    if ((header & kHasGeneration) != 0) {
+      const std::uint64_t next_generation = reader.read_delta(generation);
+      reader.require_condition(next_generation <= kMaxGeneration &&
+                               (!is_sorted || next_block == 0 || next_generation < generation));
+      generation = static_cast<Generation>(next_generation);
+      next_block = 0;
+    }
     if (!reader.require_condition(run.count > 0 && run.first < kAllBlocks.count &&
                                   run.get_end() <= kAllBlocks.count &&
                                   (!is_sorted || run.first >= next_block))) {
@@ -63,7 +70,7 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
       const Location state{reader.read_varint(to_integer(Location::kZeroed))};
       if (part.count > 0) {
         entries.push_back({static_cast<std::uint32_t>(part.first),
-                           static_cast<std::uint32_t>(part.count), state});
+                           static_cast<std::uint32_t>(part.count), state, 0, generation});
       }
       continue;
     }
@@ -76,7 +83,7 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
     for (std::uint64_t block = part.first; block < part.get_end() && reader.is_valid(); ++block) {
       entries.push_back({static_cast<std::uint32_t>(block), 1,
                          Location{to_integer(first) + block - run.first},
-                         checksums.read_fixed<std::uint32_t>()});
+                         checksums.read_fixed<std::uint32_t>(), generation});
     }
   }
   return entries;
@@ -84,14 +91,30 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
 
 }  // namespace
 
-std::uint64_t hash_entry(const MapEntry& entry) {
-  if (entry.has_data()) {
-    return mix_bits(mix_bits(std::uint64_t{entry.first_block} << 32 | entry.checksum) +
-                    to_integer(entry.location));
+bool has_generation(const GenerationSet& generations, Generation generation) {
+  const auto range = std::ranges::upper_bound(generations, generation, {}, &BlockRange::get_end);
+  return range != generations.end() && range->first <= generation;
+}
+
+bool LeafSummary::may_have_generations(const GenerationSet& generations) const {
+  for (const BlockRange& range : generations) {
+    const std::uint64_t end =
+        std::min({range.get_end(), range.first + 32, std::uint64_t{max_generation} + 1});
+    for (std::uint64_t generation = range.first; generation < end; ++generation) {
+      if ((generation_mask & get_generation_bit(generation)) != 0) {
+        return true;
+      }
+    }
   }
-  return entry.location == Location::kZeroed
-             ? mix_bits(entry.get_end()) - mix_bits(entry.first_block)
-             : 0;
+  return false;
+}
+
+std::uint64_t hash_entry(const MapEntry& entry) {
+  const std::uint64_t seed = mix_bits(entry.generation) + to_integer(entry.location);
+  if (entry.has_data()) {
+    return mix_bits(mix_bits(std::uint64_t{entry.first_block} << 32 | entry.checksum) + seed);
+  }
+  return mix_bits(mix_bits(entry.get_end()) + seed) - mix_bits(mix_bits(entry.first_block) + seed);
 }
 
 PageBitmap PageBitmap::create_full(std::uint32_t page_count) {
@@ -111,10 +134,16 @@ std::uint32_t PageBitmap::count_pages() const {
   return count;
 }
 
+PageBitmap PageBitmap::intersect(PageBitmap other) const {
+  std::ranges::transform(words, other.words, other.words.begin(), std::bit_and());
+  return other;
+}
+
 std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
                           std::size_t size_limit) {
   std::uint64_t next_block = 0;
   std::uint64_t next_location = 0;
+  Generation generation = kFirstGeneration;
   std::size_t index = 0;
   while (index < entries.size() &&
          writer.get_size() + kMaxRunOverhead + sizeof(std::uint32_t) <= size_limit) {
@@ -123,15 +152,18 @@ std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
         std::min(entries.size() - index,
                  (size_limit - writer.get_size() - kMaxRunOverhead) / sizeof(std::uint32_t));
     std::size_t count = 1;
-    while (count < max_count && entries[index + count].continues_run(entries[index + count - 1])) {
+    while (count < max_count && entries[index + count].generation == first.generation && entries[index + count].continues_run(entries[index + count - 1])) {
       ++count;
     }
     const std::uint64_t block_count = first.has_data() ? count : first.block_count;
     const bool has_gap = first.first_block != next_block;
     writer.write_varint(block_count << kRunFlagBits | (first.has_data() ? 0 : kHasNoData) |
-                        (has_gap ? kHasGap : 0));
+                        (has_gap ? kHasGap : 0) | (first.generation != generation ? kHasGeneration : 0));
     if (has_gap) {
       writer.write_delta(first.first_block, next_block);
+    }
+    if (first.generation != generation) {
+      writer.write_delta(first.generation, std::exchange(generation, first.generation));
     }
     if (first.has_data()) {
       writer.write_delta(to_integer(first.location), next_location);
@@ -161,7 +193,14 @@ void write_references(ByteWriter& writer, std::span<const PageReference> referen
   writer.write_varint(references.size());
   PageReference previous;
   for (const PageReference& reference : references) {
-    writer.write_varint((reference.first_key - previous.first_key) << 1);
+    const LeafSummary& summary = reference.summary;
+    const bool has_summary = summary != LeafSummary{};
+    writer.write_varint((reference.first_key - previous.first_key) << 1 | (has_summary ? 1 : 0));
+    if (has_summary) {
+      writer.write_varint(summary.max_generation);
+      writer.write_fixed(summary.generation_mask);
+      writer.write_varint(summary.snapshot_block_count * 2U + (summary.is_stale ? 1 : 0));
+    }
     writer.write_delta(to_integer(reference.location), to_integer(previous.location));
     writer.write_fixed(reference.checksum);
     previous = reference;
@@ -173,11 +212,16 @@ std::vector<PageReference> read_references(ByteReader& reader) {
   PageReference previous;
   for (PageReference& reference : references) {
     const std::uint64_t header = reader.read_varint(kMaxOrdinal << 1 | 1);
-    reader.require_support((header & 1) == 0);  // The key has a sequence.
+    if ((header & 1) != 0) {
+      reference.summary = {reader.read_varint32(kMaxGeneration), reader.read_fixed<std::uint32_t>()};
+      const std::uint64_t value = reader.read_varint(2 * kMaxDataPageCount + 1);
+      reference.summary.snapshot_block_count = static_cast<std::uint16_t>(value / 2);
+      reference.summary.is_stale = value % 2 != 0;
+    }
     reference.first_key = previous.first_key + (header >> 1);
     reference.location = Location{reader.read_delta(to_integer(previous.location))};
     reference.checksum = reader.read_fixed<std::uint32_t>();
-    reader.require_condition((header > 0 || &reference == references.data()) &&
+    reader.require_condition((header > 1 || &reference == references.data()) &&
                              reference.first_key <= kMaxOrdinal &&
                              is_valid_page_location(reference.location));
     previous = reference;
@@ -231,7 +275,7 @@ Result<std::vector<MapEntry>> decode_leaf(std::span<const std::byte> page, Block
 Result<std::vector<PageReference>> decode_index_page(std::span<const std::byte> page) {
   ByteReader reader = open_page(page, PageType::kIndex);
   std::vector<PageReference> leaves = read_references(reader);
-  reader.require_condition(!leaves.empty() && leaves.back().first_key < kAllBlocks.count);
+  reader.require_condition(!leaves.empty() && leaves.back().get_first_block() < kAllBlocks.count);
   RETURN_IF_ERROR(reader.get_status("map index page"));
   return leaves;
 }

@@ -36,12 +36,25 @@ constexpr std::uint32_t get_page(Location location) {
   return static_cast<std::uint32_t>(to_integer(location) & ((1U << kPageIndexBits) - 1));
 }
 
+// Numbers the intervals between a volume's snapshots and reverts. A block has at most one entry of
+// each generation.
+using Generation = std::uint32_t;
+inline constexpr Generation kBaseGeneration = 0;  // Of flattened blocks.
+inline constexpr Generation kFirstGeneration = 1;
+inline constexpr Generation kMaxGeneration = INT32_MAX;  // No snapshot has it.
+
+// Sorted, disjoint ranges of generations.
+using GenerationSet = std::vector<BlockRange>;
+inline constexpr BlockRange kAllGenerations{0, std::uint64_t{kMaxGeneration} + 1};
+bool has_generation(const GenerationSet& generations, Generation generation);
+
 // One block with data, or a range without.
 struct MapEntry {
   std::uint32_t first_block = 0;
   std::uint32_t block_count = 1;
   Location location = Location::kUnwritten;
   std::uint32_t checksum = 0;
+  Generation generation = kFirstGeneration;
 
   bool has_data() const { return get_ordinal(location) != Ordinal{0}; }
   std::uint32_t get_end() const { return first_block + block_count; }
@@ -55,7 +68,7 @@ struct MapEntry {
   MapEntry clip_to_range(BlockRange range) const {
     const BlockRange part = range.intersect(get_range());
     return {static_cast<std::uint32_t>(part.first), static_cast<std::uint32_t>(part.count),
-            location, checksum};
+            location, checksum, generation};
   }
   bool operator==(const MapEntry&) const = default;
 };
@@ -63,13 +76,35 @@ struct MapEntry {
 // Sums of it over a map's entries do not depend on how ranges are divided.
 std::uint64_t hash_entry(const MapEntry& entry);
 
-// A map page that holds the keys from `first_key` up to the next reference's. The key of a leaf or
-// an index page is a block index, and that of a bitmap page is an ordinal.
+// What a page of a leaf contains, so that diffs and deletions need not read the others.
+struct LeafSummary {
+  Generation max_generation = kFirstGeneration;
+  std::uint32_t generation_mask = get_generation_bit(kFirstGeneration);
+  std::uint16_t snapshot_block_count = 0;  // Its entries with data that the volume does not see.
+  bool is_stale = false;  // It was unreadable when a checkpoint had to remove unneeded entries.
+
+  // The first two generations are in most leaves, so they share their bits with no others.
+  static constexpr std::uint32_t get_generation_bit(std::uint64_t generation) {
+    return 1U << (generation < 2 ? generation : 2 + generation % 30);
+  }
+  // False only if the page has no entry of `generations`.
+  bool may_have_generations(const GenerationSet& generations) const;
+  bool operator==(const LeafSummary&) const = default;
+};
+
+// A leaf has one page, unless the entries of a single segment need more.
+inline constexpr int kLeafPageBits = 16;
+constexpr std::uint64_t make_leaf_key(std::uint64_t block) { return block << kLeafPageBits; }
+
+// A map page that holds the keys from `first_key` up to the next reference's. The key of a leaf's
+// page is make_leaf_key() plus its index within the leaf, and that of a bitmap page is an ordinal.
 struct PageReference {
   std::uint64_t first_key = 0;
   Location location{};
   std::uint32_t checksum = 0;
+  LeafSummary summary;
 
+  std::uint64_t get_first_block() const { return first_key >> kLeafPageBits; }
   bool operator==(const PageReference&) const = default;
 };
 
@@ -87,6 +122,7 @@ struct PageBitmap {
     words.at(page / 64) &= ~(std::uint64_t{1} << (page % 64));
   }
   std::uint32_t count_pages() const;
+  PageBitmap intersect(PageBitmap other) const;
   bool operator==(const PageBitmap&) const = default;
 };
 
@@ -102,7 +138,8 @@ std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
                           std::size_t size_limit = SIZE_MAX);
 // Returns the parts of the entries that are inside `filter`.
 std::vector<MapEntry> read_entries(ByteReader& reader, BlockRange filter = kAllBlocks);
-// The same for entries that must be sorted and disjoint.
+// The same for entries that must be in map order: by descending generation, and within one sorted
+// and disjoint.
 std::vector<MapEntry> read_sorted_entries(ByteReader& reader, BlockRange filter = kAllBlocks);
 
 void write_references(ByteWriter& writer, std::span<const PageReference> references);
@@ -112,6 +149,7 @@ void write_bitmap(ByteWriter& writer, const PageBitmap& bitmap);
 PageBitmap read_bitmap(ByteReader& reader);
 
 inline constexpr std::size_t kIndexPageCapacity = 200;
+inline constexpr std::size_t kSummarizedIndexPageCapacity = 125;  // With summaries of any value.
 inline constexpr std::size_t kBitmapPageCapacity = 30;
 
 struct EncodedLeaf {

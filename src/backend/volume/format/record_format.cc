@@ -1,5 +1,7 @@
 #include "backend/volume/format/record_format.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "backend/api/root_register.h"
@@ -100,6 +102,39 @@ ByteReader open_record(std::span<const std::byte> bytes, RecordType type) {
   reader.require_condition(reader.read_varint() == to_integer(type));
   reader.require_support(reader.read_varint() == 0);
   return reader;
+}
+
+void write_message(ByteWriter& writer, const google::protobuf::MessageLite& message) {
+  const std::string bytes = message.SerializeAsString();
+  writer.write_varint(bytes.size());
+  writer.write_bytes(std::as_bytes(std::span(bytes)));
+}
+
+void read_message(ByteReader& reader, google::protobuf::MessageLite& message) {
+  const std::span<const std::byte> bytes = reader.read_bytes(reader.read_varint(INT32_MAX));
+  reader.require_condition(bytes.empty() ||
+                           message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+}
+
+bool is_valid_catalog(const proto::SnapshotCatalog& catalog) {
+  bool is_valid = true;
+  absl::flat_hash_set<std::uint64_t> ids;
+  Generation previous = kFirstGeneration;
+  for (const auto& snapshot : catalog.snapshots()) {
+    is_valid &= ids.insert(snapshot.id()).second && snapshot.generation() >= previous &&
+                snapshot.generation() < kMaxGeneration;
+    previous = snapshot.generation();
+  }
+  for (const auto& reference : catalog.references()) {
+    is_valid &= ids.contains(reference.snapshot_id());
+  }
+  previous = kFirstGeneration;
+  for (const auto& range : catalog.hidden_ranges()) {
+    is_valid &= range.next_generation() > std::max(previous, range.target_generation()) &&
+                range.next_generation() <= kMaxGeneration;
+    previous = range.next_generation();
+  }
+  return is_valid;
 }
 
 Bytes encode_tail_payload(const StripeTail& tail) {
@@ -219,6 +254,9 @@ Bytes encode_commit_record(const CommitRecord& record) {
     writer.write_varint(to_integer(ordinal));
   }
   write_entries(writer, record.zero_entries);
+  writer.write_varint(record.generation);
+  writer.write_varint(to_integer(record.sequence));
+  write_message(writer, record.changes);
   return writer.take_bytes();
 }
 
@@ -240,6 +278,9 @@ Result<CommitRecord> decode_commit_record(std::span<const std::byte> bytes, Volu
     ordinal = Ordinal{reader.read_varint(kMaxOrdinal)};
   }
   record.zero_entries = read_sorted_entries(reader);
+  record.generation = reader.read_varint32(kMaxGeneration - 1);
+  record.sequence = Sequence{reader.read_varint()};
+  read_message(reader, record.changes);
   reader.require_condition(record.number > 0 && reader.is_at_end() &&
                            std::ranges::none_of(record.zero_entries, &MapEntry::has_data));
   RETURN_IF_ERROR(reader.get_status("commit record"));
@@ -260,6 +301,7 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   write_references(writer, checkpoint.index_pages);
   write_references(writer, checkpoint.bitmap_pages);
   write_entries(writer, checkpoint.deferred_entries);
+  write_message(writer, checkpoint.catalog);
   return writer.take_bytes();
 }
 
@@ -277,13 +319,15 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes, VolumeId 
   checkpoint.index_pages = read_references(reader);
   checkpoint.bitmap_pages = read_references(reader);
   checkpoint.deferred_entries = read_sorted_entries(reader);
-  reader.require_condition(reader.is_at_end());
+  read_message(reader, checkpoint.catalog);
+  reader.require_condition(reader.is_at_end() && is_valid_catalog(checkpoint.catalog));
   RETURN_IF_ERROR(reader.get_status("checkpoint"));
   return checkpoint;
 }
 
 Status validate_root(const proto::Root& root) {
-  if (root.format_version() != kRootFormatVersion || root.required_features() != 0) {
+  constexpr std::uint64_t kFeatures = kSnapshotFeature | kLegacyLayerFeature | kParentFeature;
+  if (root.format_version() != kRootFormatVersion || (root.required_features() & ~kFeatures) != 0) {
     return make_error(ErrorCode::kUnsupported,
                       "volume_id={}: format_version={} with required_features={:#x} needs a later "
                       "version of twinblk",
@@ -299,6 +343,10 @@ Status validate_root(const proto::Root& root) {
   if (root.next_stripe_ordinal() > kMaxOrdinal / 2) {
     return make_error(ErrorCode::kCorruption, "volume_id={}: next_stripe_ordinal={} is too high",
                       root.volume_id(), root.next_stripe_ordinal());
+  }
+  if (root.closed_generation_count() > kMaxGeneration / 2) {
+    return make_error(ErrorCode::kCorruption, "volume_id={}: closed_generation_count={} is too high",
+                      root.volume_id(), root.closed_generation_count());
   }
   return {};
 }

@@ -11,6 +11,7 @@
 #include "backend/api/stripe_store.h"
 #include "backend/volume/deletion_evidence.h"
 #include "backend/volume/format/map_format.h"
+#include "proto/snapshot.pb.h"
 #include "proto/stripe_root.pb.h"
 
 namespace twinblk::stripe {
@@ -47,6 +48,11 @@ struct CommitRecord {
   PageBitmap own_applied_pages;  // Of the stripe that ends in this record.
   std::vector<Ordinal> removed_stripes;
   std::vector<MapEntry> zero_entries;
+  // The open generation before the commit, which all its entries have. It is kBaseGeneration for
+  // relocated and flattened blocks, whose entries keep their own.
+  Generation generation = kBaseGeneration;
+  Sequence sequence{};  // Of the snapshots that it adds.
+  proto::RootChanges changes;
 };
 
 struct Checkpoint {
@@ -57,6 +63,7 @@ struct Checkpoint {
   std::vector<PageReference> bitmap_pages;
   // Changes to leaves that were unreadable. They take precedence over the leaves.
   std::vector<MapEntry> deferred_entries;
+  proto::SnapshotCatalog catalog;
 };
 
 // The end of a tail's last page.

@@ -29,7 +29,7 @@ class Checkpointer {
     co_await freeze_overlay();
     StripeBatch batch(context_, StripeBatch::Contents::kMapPages);
     co_await choose_sparse_stripes();
-    MergedLeaves merged = co_await merge_leaves(context_, batch, sparse_stripes_);
+    MergedLeaves merged = co_await merge_leaves(context_, batch, *tree_->catalog, sparse_stripes_);
     tree_->leaves = std::move(merged.leaves);
     tree_->deferred = std::move(merged.deferred);
     co_await write_index_pages(batch, std::move(merged.changed_keys));
@@ -51,6 +51,8 @@ class Checkpointer {
     const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
     context_.frozen = std::exchange(context_.committed, {});
     context_.update_memory_usage();
+    tree_->catalog = context_.catalog;
+    checkpoint_.catalog = *context_.catalog;
     checkpoint_.record_number = context_.get_record_number();
     checkpoint_.watermark = {Epoch{context_.root.epoch()}, WriterId{context_.root.writer_id()},
                              context_.open_batch_counters.empty()
@@ -138,6 +140,10 @@ class Checkpointer {
     PagedItems items{.changed_keys = std::move(changed_keys), .page_capacity = kIndexPageCapacity};
     for (const PageReference& leaf : tree_->leaves) {
       items.keys.push_back(leaf.first_key);
+      tree_->snapshot_block_count += leaf.summary.snapshot_block_count;
+      if (leaf.summary != LeafSummary{}) {
+        items.page_capacity = kSummarizedIndexPageCapacity;
+      }
     }
     items.encode_page = [this](std::size_t first_index, std::size_t count) {
       return encode_index_page(std::span(tree_->leaves).subspan(first_index, count));
@@ -160,7 +166,8 @@ class Checkpointer {
       }
       const bool is_new = stripe.record_number > context_.checkpoint_record_number;
       if (is_new) {
-        context_.stripes.set_live_pages(stripe, contents.get_referenced_pages(ordinal));
+        // The merge has removed the pages of the overlay's unneeded entries.
+        context_.stripes.set_live_pages(stripe, stripe.live_pages.intersect(contents.get_referenced_pages(ordinal)));
       }
       const bool is_stored =
           stripe.live_page_count > 0 && stripe.live_page_count < stripe.descriptor.data_page_count;

@@ -51,10 +51,10 @@ double get_gain_bytes(const LiveStripe& stripe, const StorePolicy& policy) {
 // An upper bound for the stripes of a round, with their summaries and its commit record.
 std::uint64_t estimate_written_bytes(const VolumeContext& context, const StorePolicy& policy,
                                      std::uint64_t block_count) {
-  constexpr std::uint32_t kMinSummaryEntriesPerPage = 360;
-  const auto estimate_stripe = [&policy](std::uint64_t data_page_count) {
+  const std::uint32_t min_entries_per_page = context.root.closed_generation_count() > 0 ? 250 : 360;
+  const auto estimate_stripe = [&](std::uint64_t data_page_count) {
     const std::uint32_t page_count =
-        narrow_to_32_bits(data_page_count + 1 + data_page_count / kMinSummaryEntriesPerPage);
+        narrow_to_32_bits(data_page_count + 1 + data_page_count / min_entries_per_page);
     return (page_count < policy.min_coded_page_count ? ErasureCode{} : policy.usual_code)
         .get_raw_bytes(page_count);
   };
@@ -117,8 +117,8 @@ struct VictimBlocks {
 // Uncommitted changes do not count, since a crash drops them (B3).
 bool is_live_entry(const VolumeContext& context, const LiveStripe& stripe, const MapEntry& entry) {
   return stripe.live_pages.has_page(get_page(entry.location)) &&
-         !context.committed.find_location(entry.first_block) &&
-         context.tree->deferred.find_location(entry.first_block).value_or(entry.location) ==
+         !context.committed.find_location(entry) &&
+         context.tree->deferred.find_location(entry).value_or(entry.location) ==
              entry.location;
 }
 
@@ -241,10 +241,10 @@ class CollectionRound {
     }
     batch_.set_origin(
         Ordinal{static_cast<std::uint64_t>(origin_sum / static_cast<double>(blocks.size()))});
-    std::ranges::sort(blocks, {}, [](const LiveBlock& block) { return block.entry.first_block; });
+    std::ranges::sort(blocks, {}, [](const LiveBlock& block) { return std::pair(block.entry.generation, block.entry.first_block); });
     for (std::size_t index = 0; index < blocks.size(); ++index) {
       LiveBlock& block = blocks[index];
-      batch_.append_blocks(block.entry.first_block,
+      batch_.append_blocks(block.entry.first_block, block.entry.generation,
                            {std::move(block.bytes), {block.entry.checksum}}, relocations_);
       if (index % kSliceLength == 0) {
         co_await batch_.wait_for_capacity();

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
+#include "backend/volume/map/block_versions.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -21,82 +23,91 @@ std::size_t measure_entries(std::span<const MapEntry> entries) {
   return writer.get_size();
 }
 
-// Applies sorted changes to sorted entries.
-class EntryMerger {
- public:
-  EntryMerger(StripeTable& stripes, std::vector<MapEntry> entries, std::vector<MapEntry>& output,
-              bool keeps_unwritten)
-      : stripes_(stripes),
-        entries_(std::move(entries)),
-        output_(output),
-        keeps_unwritten_(keeps_unwritten) {}
-
-  void apply_change(const MapEntry& change) {
-    for (; index_ < entries_.size() && entries_[index_].first_block < change.get_end(); ++index_) {
-      MapEntry& entry = entries_[index_];
-      if (entry.first_block < change.first_block) {
-        append_entry(entry.clip_to_range({0, change.first_block}));
-      } else if (entry.has_data()) {
-        stripes_.remove_live_page(entry.location);
-      }
-      if (entry.get_end() > change.get_end()) {
-        entry = entry.clip_to_range({change.get_end(), kAllBlocks.count});
-        break;
-      }
-    }
-    append_entry(change);
+// Extends the last of `entries` if `entry` continues it without data. Returns false otherwise.
+bool extend_last_entry(std::vector<MapEntry>& entries, const MapEntry& entry) {
+  if (entry.has_data() || entries.empty() || entries.back().location != entry.location ||
+      entries.back().generation != entry.generation ||
+      entries.back().get_end() != entry.first_block) {
+    return false;
   }
+  entries.back().block_count += entry.block_count;
+  return true;
+}
 
-  void append_remainder() {
-    for (; index_ < entries_.size(); ++index_) {
-      append_entry(entries_[index_]);
+bool has_one_generation(std::span<const MapEntry> entries) {
+  return std::ranges::adjacent_find(entries, std::not_equal_to(), &MapEntry::generation) ==
+         entries.end();
+}
+
+// Converts the entries of consecutive segments to map order.
+std::vector<MapEntry> sort_by_generation(std::span<const MapEntry> entries) {
+  std::vector<MapEntry> sorted(entries.begin(), entries.end());
+  std::ranges::stable_sort(sorted, std::greater(), &MapEntry::generation);
+  std::vector<MapEntry> joined;
+  joined.reserve(sorted.size());
+  for (const MapEntry& entry : sorted) {
+    if (!extend_last_entry(joined, entry)) {
+      joined.push_back(entry);
     }
   }
+  return joined;
+}
 
- private:
-  void append_entry(const MapEntry& entry) {
-    if (!entry.has_data() && !output_.empty() && output_.back().location == entry.location &&
-        output_.back().get_end() == entry.first_block) {
-      output_.back().block_count += entry.block_count;
-    } else if (keeps_unwritten_ || entry.location != Location::kUnwritten) {
-      output_.push_back(entry);
+std::size_t measure_segments(std::span<const MapEntry> entries) {
+  return has_one_generation(entries) ? measure_entries(entries)
+                                     : measure_entries(sort_by_generation(entries));
+}
+
+// Removes whole segments of about `size_limit` bytes from the start of `pending`, and returns their
+// entries in map order. They fit in a page unless they are one segment.
+std::vector<MapEntry> take_segments(std::vector<MapEntry>& pending, std::size_t size_limit) {
+  std::size_t count = std::min(pending.size(), kBlockSize / sizeof(std::uint32_t));
+  const auto first_end =
+      std::ranges::upper_bound(pending, pending.front().first_block, {}, &MapEntry::first_block);
+  while (true) {
+    const auto end = count == pending.size()
+                         ? pending.end()
+                         : std::ranges::lower_bound(first_end, pending.end(), pending[count].first_block, {},
+                                                    &MapEntry::first_block);
+    const std::span<const MapEntry> segments(pending.begin(), end);
+    std::vector<MapEntry> entries = sort_by_generation(segments);
+    const std::size_t size_bytes = measure_entries(entries);
+    if (size_bytes <= kBlockSize - kLeafSizeSlack / 2 || end == first_end) {
+      pending.erase(pending.begin(), end);
+      return entries;
     }
+    count = segments.size() * (size_limit - kLeafSizeSlack) / size_bytes;
   }
-
-  StripeTable& stripes_;
-  std::vector<MapEntry> entries_;
-  std::size_t index_ = 0;
-  std::vector<MapEntry>& output_;
-  bool keeps_unwritten_;
-};
+}
 
 class LeafMerger {
  public:
-  LeafMerger(VolumeContext& context, StripeBatch& batch)
-      : context_(context), tree_(*context.tree), batch_(batch) {}
+  LeafMerger(VolumeContext& context, StripeBatch& batch, const proto::SnapshotCatalog& catalog)
+      : context_(context),
+        tree_(*context.tree),
+        batch_(batch),
+        generation_tree_(catalog),
+        volume_generations_(list_volume_generations(catalog)),
+        affected_generations_(list_affected_generations(*tree_.catalog, catalog)) {}
 
   Future<MergedLeaves> merge_all(const absl::flat_hash_set<Ordinal>& sparse_stripes) {
-    std::vector<std::size_t> dirty_indexes;
-    for (std::size_t index = 0; index < tree_.leaves.size(); ++index) {
-      const BlockRange range = tree_.get_leaf_range(index);
-      if (context_.frozen.overlaps_range(range) || tree_.deferred.overlaps_range(range) ||
-          sparse_stripes.contains(get_ordinal(tree_.leaves[index].location))) {
-        dirty_indexes.push_back(index);
-      }
-      if (index % kSliceLength == 0) {
-        co_await context_.loop.yield_to_requests();
-      }
-    }
     if (tree_.leaves.empty()) {
       co_await merge_range(kAllBlocks, std::vector<MapEntry>());
     }
-    for (std::span<const std::size_t> remainder = dirty_indexes; !remainder.empty();) {
-      const auto indexes = remainder.first(std::min(remainder.size(), kMaxLeafReadCount));
-      remainder = remainder.subspan(indexes.size());
-      const std::vector<Result<Buffer>> pages = co_await read_leaves(indexes);
-      for (std::size_t position = 0; position < indexes.size(); ++position) {
-        co_await skip_to_leaf(indexes[position]);
-        co_await merge_next_leaf(pages[position]);
+    std::vector<std::size_t> dirty_indexes;
+    for (std::size_t index = 0; index < tree_.leaves.size();) {
+      const std::size_t end = tree_.find_next_leaf(index);
+      if (index / kSliceLength != end / kSliceLength) {
+        co_await context_.loop.yield_to_requests();
+      }
+      for (const bool is_dirty = is_leaf_dirty(index, sparse_stripes); index < end; ++index) {
+        if (is_dirty) {
+          dirty_indexes.push_back(index);
+        }
+      }
+      if (dirty_indexes.size() >= kMaxLeafReadCount || end == tree_.leaves.size()) {
+        co_await merge_dirty_leaves(dirty_indexes);
+        dirty_indexes.clear();
       }
     }
     co_await skip_to_leaf(tree_.leaves.size());
@@ -105,6 +116,29 @@ class LeafMerger {
   }
 
  private:
+  bool is_leaf_dirty(std::size_t index, const absl::flat_hash_set<Ordinal>& sparse_stripes) const {
+    const BlockRange range = tree_.get_leaf_range(index);
+    const auto is_page_dirty = [&](const PageReference& page) {
+      return page.summary.is_stale || page.summary.may_have_generations(affected_generations_) ||
+             sparse_stripes.contains(get_ordinal(page.location));
+    };
+    return context_.frozen.overlaps_range(range) || tree_.deferred.overlaps_range(range) ||
+           std::ranges::any_of(
+               std::span(tree_.leaves).subspan(index, tree_.find_next_leaf(index) - index),
+               is_page_dirty);
+  }
+
+  // `indexes` has every page of its leaves.
+  Future<> merge_dirty_leaves(std::span<const std::size_t> indexes) {
+    const std::vector<Result<Buffer>> pages = co_await read_leaves(indexes);
+    for (std::size_t position = 0; position < indexes.size();) {
+      co_await skip_to_leaf(indexes[position]);
+      const std::size_t page_count = tree_.find_next_leaf(next_index_) - next_index_;
+      co_await merge_next_leaf(std::span(pages).subspan(position, page_count));
+      position += page_count;
+    }
+  }
+
   Future<std::vector<Result<Buffer>>> read_leaves(std::span<const std::size_t> indexes) {
     std::vector<Result<Buffer>> pages;
     std::vector<RunRequest> requests;
@@ -129,10 +163,12 @@ class LeafMerger {
 
   // Keeps the unchanged leaves before `index`, except those that fill up a nearly empty leaf.
   Future<> skip_to_leaf(std::size_t index) {
-    while (next_index_ < index && !pending_.empty() && measure_entries(pending_) < kBlockSize / 4) {
+    while (next_index_ < index && !pending_.empty() && measure_segments(pending_) < kBlockSize / 4) {
       COUNT_PROBE("stripe_volume.joined_leaves");
-      const std::vector<Result<Buffer>> pages = co_await read_leaves(std::span(&next_index_, 1));
-      co_await merge_next_leaf(pages[0]);
+      std::vector<std::size_t> indexes(tree_.find_next_leaf(next_index_) - next_index_);
+      std::iota(indexes.begin(), indexes.end(), next_index_);
+      const std::vector<Result<Buffer>> pages = co_await read_leaves(indexes);
+      co_await merge_next_leaf(pages);
     }
     keep_leaves(index);
   }
@@ -146,61 +182,103 @@ class LeafMerger {
     }
   }
 
-  Future<> merge_next_leaf(const Result<Buffer>& page) {
+  static Result<std::vector<MapEntry>> decode_pages(std::span<const Result<Buffer>> pages,
+                                                    BlockRange range) {
+    std::vector<MapEntry> entries;
+    for (const Result<Buffer>& page : pages) {
+      RETURN_IF_ERROR(page);
+      const Result<std::vector<MapEntry>> page_entries = decode_leaf(page->get_bytes(), range);
+      RETURN_IF_ERROR(page_entries);
+      entries.insert(entries.end(), page_entries->begin(), page_entries->end());
+    }
+    return entries;
+  }
+
+  Future<> merge_next_leaf(std::span<const Result<Buffer>> pages) {
     const PageReference& leaf = tree_.leaves[next_index_];
     const BlockRange range = tree_.get_leaf_range(next_index_);
-    Result<std::vector<MapEntry>> entries =
-        page.is_ok() ? decode_leaf(page->get_bytes(), range) : page.get_status();
+    for (const PageReference& page : std::span(tree_.leaves).subspan(next_index_, pages.size())) {
+      result_.changed_keys.push_back(page.first_key);
+    }
+    Result<std::vector<MapEntry>> entries = decode_pages(pages, range);
     if (!entries.is_ok()) {
       defer_changes(range, entries.get_status());
-      keep_leaves(next_index_ + 1);
+      keep_leaves(next_index_ + pages.size());
+      result_.leaves.back().summary.is_stale |= !affected_generations_.empty();
       co_return;
     }
     if (!context_.memory.find_leaf(leaf.location, /*is_use=*/false).is_empty()) {
       cached_ranges_.push_back(range);
     }
     // An unreadable predecessor must not come to cover these blocks.
-    if (pending_.empty() && next_index_ > 0) {
-      pending_key_ = leaf.first_key;
+    if (pending_.empty() && next_index_ > 0 && !pending_key_) {
+      pending_key_ = make_leaf_key(range.first);
     }
-    result_.changed_keys.push_back(leaf.first_key);
-    ++next_index_;
-    if (tree_.deferred.overlaps_range(range)) {
-      entries = merge_changes(std::move(*entries), tree_.deferred.list_entries(range));
-    }
+    next_index_ += pages.size();
     co_await merge_range(range, std::move(*entries));
   }
 
-  std::vector<MapEntry> merge_changes(std::vector<MapEntry> entries,
-                                      const std::vector<MapEntry>& changes) {
-    std::vector<MapEntry> output;
-    EntryMerger merger(context_.stripes, std::move(entries), output, /*keeps_unwritten=*/true);
-    for (const MapEntry& change : changes) {
-      merger.apply_change(change);
+  // Removes the pages of `entries` from the live bitmaps, except those of the entries that
+  // `keep_versions` returns for a segment.
+  void drop_entries(const std::vector<MapEntry>& entries,
+                    absl::FunctionRef<Versions(BlockRange, Versions)> keep_versions) {
+    std::vector<bool> is_kept(entries.size());
+    visit_segments(entries, [&](BlockRange segment, Versions versions) {
+      for (const MapEntry* entry : keep_versions(segment, versions)) {
+        is_kept[static_cast<std::size_t>(entry - entries.data())] = true;
+      }
+    });
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      if (!is_kept[index] && entries[index].has_data()) {
+        context_.stripes.remove_live_page(entries[index].location);
+      }
     }
-    merger.append_remainder();
-    return output;
   }
 
   void defer_changes(BlockRange range, const Status& status) {
     COUNT_PROBE("stripe_volume.deferred_changes");
     spdlog::warn("volume_id={}: the map leaf of block={} count={} is unreadable: {}",
                  context_.options.volume_id, range.first, range.count, status);
-    for (const MapEntry& entry :
-         merge_changes(tree_.deferred.list_entries(range), context_.frozen.list_entries(range))) {
-      result_.deferred.assign_entry(entry);
-    }
+    std::vector<MapEntry> entries = context_.frozen.list_entries(range);
+    tree_.deferred.append_entries(range, entries);
+    drop_entries(entries, [this](BlockRange segment, Versions versions) {
+      for (const MapEntry* entry : versions) {
+        result_.deferred.assign_entry(entry->clip_to_range(segment));
+      }
+      return versions;
+    });
   }
 
-  Future<> merge_range(BlockRange range, std::vector<MapEntry> entries) {
-    EntryMerger merger(context_.stripes, std::move(entries), pending_, /*keeps_unwritten=*/false);
+  Versions append_segment(BlockRange segment, Versions versions) {
+    const Versions needed = generation_tree_.select_needed_versions(versions);
+    // Two segments become one only if each has one entry.
+    const std::size_t count = pending_.size();
+    const bool may_join = needed.size() == 1 && (count < 2 || pending_[count - 2].first_block !=
+                                                                  pending_.back().first_block);
+    for (const MapEntry* version : needed) {
+      const MapEntry entry = version->clip_to_range(segment);
+      if (!may_join || !extend_last_entry(pending_, entry)) {
+        pending_.push_back(entry);
+      }
+    }
+    return needed;
+  }
+
+  Future<> merge_range(BlockRange range, std::vector<MapEntry> leaf_entries) {
     while (range.count > 0) {
-      for (const MapEntry& change : context_.frozen.list_next_slice(range)) {
-        merger.apply_change(change);
+      const BlockRange slice = context_.frozen.limit_range(range, kSliceLength);
+      range = {slice.get_end(), range.count - slice.count};
+      std::vector<MapEntry> entries = context_.frozen.list_entries(slice);
+      tree_.deferred.append_entries(slice, entries);
+      entries.reserve(entries.size() + leaf_entries.size());
+      for (const MapEntry& entry : leaf_entries) {
+        if (entry.get_range().overlaps(slice)) {
+          entries.push_back(entry.clip_to_range(slice));
+        }
       }
-      if (range.count == 0) {
-        merger.append_remainder();
-      }
+      drop_entries(entries, [this](BlockRange segment, Versions versions) {
+        return append_segment(segment, versions);
+      });
       while (pending_.size() > kMaxPendingEntryCount) {
         write_leaf(kBlockSize);
       }
@@ -212,7 +290,7 @@ class LeafMerger {
   // Divides the pending entries evenly, so that one insertion does not create a tiny leaf.
   void flush_entries() {
     while (!pending_.empty()) {
-      const std::size_t size_bytes = measure_entries(pending_);
+      const std::size_t size_bytes = measure_segments(pending_);
       const std::size_t leaf_count = divide_rounding_up(size_bytes, kBlockSize - kLeafSizeSlack);
       write_leaf(size_bytes / leaf_count + kLeafSizeSlack);
     }
@@ -220,27 +298,47 @@ class LeafMerger {
   }
 
   void write_leaf(std::size_t size_limit) {
-    const EncodedLeaf encoded = encode_leaf(pending_, size_limit);
-    const std::uint64_t key = pending_key_.value_or(pending_.front().first_block);
+    std::uint64_t key = pending_key_.value_or(make_leaf_key(pending_.front().first_block));
     pending_key_.reset();
-    const PageReference leaf = batch_.append_map_page(key, encoded.page);
-    result_.leaves.push_back(leaf);
+    if (has_one_generation(pending_)) {
+      const EncodedLeaf encoded = encode_leaf(pending_, size_limit);
+      const auto entries = std::span(pending_).first(encoded.entry_count);
+      append_page(key, encoded.page, entries, entries);
+      pending_.erase(pending_.begin(), pending_.begin() + std::ssize(entries));
+      return;
+    }
+    const std::vector<MapEntry> entries = take_segments(pending_, size_limit);
+    for (std::span<const MapEntry> remainder = entries; !remainder.empty(); ++key) {
+      const EncodedLeaf encoded = encode_leaf(remainder, kBlockSize);
+      append_page(key, encoded.page, remainder.first(encoded.entry_count), entries);
+      remainder = remainder.subspan(encoded.entry_count);
+      if (!remainder.empty()) {
+        COUNT_PROBE("stripe_volume.continued_leaf");
+      }
+    }
+  }
+
+  void append_page(std::uint64_t key, const Buffer& page, std::span<const MapEntry> page_entries,
+                   std::span<const MapEntry> leaf_entries) {
+    PageReference& reference = result_.leaves.emplace_back(batch_.append_map_page(key, page));
+    reference.summary = summarize_leaf_page(page_entries, leaf_entries, volume_generations_);
     result_.changed_keys.push_back(key);
     // A new leaf is cached if it replaces a cached one.
-    const std::uint32_t middle = pending_[encoded.entry_count / 2].first_block;
+    const std::uint32_t middle = page_entries[page_entries.size() / 2].first_block;
     const auto cached = std::ranges::upper_bound(cached_ranges_, middle, {}, &BlockRange::get_end);
     if (cached != cached_ranges_.end() && cached->first <= middle) {
-      context_.memory.insert_leaf(leaf.location, encoded.page);
+      context_.memory.insert_leaf(reference.location, page);
     }
-    pending_.erase(pending_.begin(),
-                   pending_.begin() + static_cast<std::ptrdiff_t>(encoded.entry_count));
   }
 
   VolumeContext& context_;
   const MapTree& tree_;
   StripeBatch& batch_;
+  GenerationTree generation_tree_;
+  const GenerationSet volume_generations_;
+  const GenerationSet affected_generations_;
   std::size_t next_index_ = 0;     // Of the first old leaf that is neither kept nor merged.
-  std::vector<MapEntry> pending_;  // Merged, but in no new leaf yet.
+  std::vector<MapEntry> pending_;  // Of merged segments that are in no new leaf yet.
   std::optional<std::uint64_t> pending_key_;
   std::vector<BlockRange> cached_ranges_;
   MergedLeaves result_;
@@ -248,9 +346,9 @@ class LeafMerger {
 
 }  // namespace
 
-Future<MergedLeaves> merge_leaves(VolumeContext& context, StripeBatch& batch,
+Future<MergedLeaves> merge_leaves(VolumeContext& context, StripeBatch& batch, const proto::SnapshotCatalog& catalog,
                                   const absl::flat_hash_set<Ordinal>& sparse_stripes) {
-  LeafMerger merger(context, batch);
+  LeafMerger merger(context, batch, catalog);
   co_return co_await merger.merge_all(sparse_stripes);
 }
 

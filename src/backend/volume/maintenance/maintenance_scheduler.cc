@@ -16,7 +16,7 @@ namespace {
 
 // A checkpoint starts at the first of each pair, and the guest's commits wait at the second.
 constexpr std::size_t kCheckpointRecordCount = 40;
-constexpr std::size_t kMaxRecordCount = 62;
+constexpr std::size_t kMaxRecordCount = 61;
 constexpr std::size_t kCheckpointUndersizedCount = 48;
 constexpr std::size_t kMaxUndersizedCount = 56;
 constexpr std::uint64_t kCheckpointEntryCount = 2'000'000;
@@ -51,13 +51,13 @@ Future<> MaintenanceScheduler::wait_for_step() {
   }
 }
 
-Future<> MaintenanceScheduler::wait_for_commit_capacity() {
+Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
   while (context_.failure.is_ok() &&
          (context_.records.size() >= kMaxRecordCount ||
-          context_.count_replayed_entries() >=
-              std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold()) ||
+          (adds_entries && context_.count_replayed_entries() >=
+              std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold())) ||
           (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
            step_count_ < max_step_count))) {
     COUNT_PROBE("stripe_volume.delayed_commit");
@@ -160,7 +160,7 @@ std::uint64_t MaintenanceScheduler::get_checkpoint_threshold() const {
 }
 
 bool MaintenanceScheduler::is_checkpoint_urgent() const {
-  // Only a checkpoint finds out which stripes a discard has emptied.
+  // Only a checkpoint finds out which stripes a discard, a revert or a deletion has emptied.
   std::uint64_t zeroed_block_count = 0;
   for (const ReplayedRecord& record : context_.records) {
     zeroed_block_count += record.zeroed_block_count;
@@ -168,6 +168,7 @@ bool MaintenanceScheduler::is_checkpoint_urgent() const {
   const std::size_t record_count = context_.records.size();
   return !has_own_checkpoint_ || record_count >= kCheckpointRecordCount ||
          context_.count_replayed_entries() + zeroed_block_count >= get_checkpoint_threshold() ||
+         std::ranges::any_of(context_.records, &ReplayedRecord::may_remove_state) ||
          (zeroed_block_count > 0 && is_cluster_full()) ||
          (record_count >= kMinUndersizedRecordCount &&
           context_.count_undersized_stripes() >= kCheckpointUndersizedCount) ||

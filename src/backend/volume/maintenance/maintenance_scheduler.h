@@ -12,8 +12,8 @@ class MaintenanceScheduler {
  public:
   explicit MaintenanceScheduler(VolumeContext& context);
 
-  // Completes when the guest may add a commit record, or the volume has failed.
-  Future<> wait_for_commit_capacity();
+  // Completes when the caller may add a commit record, or the volume has failed.
+  Future<> wait_for_commit_capacity(bool adds_entries);
   // See StripeVolume.
   Future<Status> collect_before_release();
 

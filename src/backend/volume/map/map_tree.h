@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "backend/volume/map/overlay.h"
+#include "proto/snapshot.pb.h"
 
 namespace twinblk::stripe {
 
@@ -17,16 +19,34 @@ inline std::size_t find_page_index(std::span<const PageReference> pages, std::ui
 
 // The resident part of a checkpoint's map: everything but the contents of its leaves.
 struct MapTree {
-  std::vector<PageReference> leaves;
+  std::vector<PageReference> leaves;  // Each page of each leaf.
   std::vector<PageReference> index_pages;
   std::vector<PageReference> bitmap_pages;
   Overlay deferred;  // Changes to leaves that were unreadable.
+  // The checkpoint's catalog, which needs every entry of the leaves that are not stale.
+  std::shared_ptr<const proto::SnapshotCatalog> catalog;
+  std::uint64_t snapshot_block_count = 0;  // The sum over the leaves' summaries.
 
-  // Without leaves, index 0 covers every block.
+  // A leaf's index is that of its first page. Without leaves, index 0 covers every block.
+  std::size_t find_leaf(std::uint64_t block) const {
+    std::size_t index = find_page_index(leaves, make_leaf_key(block));
+    while (index > 0 && leaves[index - 1].get_first_block() == leaves[index].get_first_block()) {
+      --index;
+    }
+    return index;
+  }
+  std::size_t find_next_leaf(std::size_t index) const {
+    std::size_t end = index + 1;
+    while (end < leaves.size() && leaves[end].get_first_block() == leaves[index].get_first_block()) {
+      ++end;
+    }
+    return end;
+  }
+  // `index` is that of any page of the leaf.
   BlockRange get_leaf_range(std::size_t index) const {
-    const std::uint64_t first = index == 0 ? 0 : leaves[index].first_key;
-    const std::uint64_t end =
-        index + 1 < leaves.size() ? leaves[index + 1].first_key : kAllBlocks.count;
+    const std::size_t next = find_next_leaf(index);
+    const std::uint64_t first = index < find_next_leaf(0) ? 0 : leaves[index].get_first_block();
+    const std::uint64_t end = next < leaves.size() ? leaves[next].get_first_block() : kAllBlocks.count;
     return {first, end - first};
   }
   std::uint64_t get_memory_bytes() const {

@@ -3,42 +3,75 @@
 namespace twinblk::stripe {
 
 void Overlay::assign_entry(const MapEntry& entry) {
-  assign_range(intervals_, entry.get_range(), Interval{0, entry.checksum, entry.location});
+  if (entry.block_count > 0) {
+    assign_range(generations_[entry.generation], entry.get_range(),
+                 Interval{0, entry.checksum, entry.location});
+  }
 }
 
-std::optional<Location> Overlay::find_location(std::uint32_t block) const {
-  const auto found = intervals_.lower_bound(block);
-  if (found == intervals_.end() || found->second.first_block > block) {
+std::optional<Location> Overlay::find_location(const MapEntry& key) const {
+  const auto intervals = generations_.find(key.generation);
+  if (intervals == generations_.end()) {
+    return std::nullopt;
+  }
+  const auto found = intervals->second.lower_bound(key.first_block);
+  if (found == intervals->second.end() || found->second.first_block > key.first_block) {
     return std::nullopt;
   }
   return found->second.location;
 }
 
 bool Overlay::overlaps_range(BlockRange range) const {
-  const auto found = intervals_.lower_bound(narrow_to_32_bits(range.first));
-  return found != intervals_.end() && found->second.first_block < range.get_end();
+  return std::ranges::any_of(generations_, [range](const auto& item) {
+    const auto found = item.second.lower_bound(narrow_to_32_bits(range.first));
+    return found != item.second.end() && found->second.first_block < range.get_end();
+  });
 }
 
-std::vector<MapEntry> Overlay::list_entries(BlockRange range, std::size_t max_count) const {
-  std::vector<MapEntry> entries;
-  for (auto found = intervals_.lower_bound(narrow_to_32_bits(range.first));
-       range.count > 0 && entries.size() < max_count && found != intervals_.end() &&
-       found->second.first_block < range.get_end();
-       ++found) {
-    const auto& [last_block, interval] = *found;
-    const MapEntry entry{interval.first_block, last_block - interval.first_block + 1,
-                         interval.location, interval.checksum};
-    entries.push_back(entry.clip_to_range(range));
+void Overlay::append_entries(BlockRange range, std::vector<MapEntry>& entries) const {
+  for (const auto& [generation, intervals] : generations_) {
+    for (auto found = intervals.lower_bound(narrow_to_32_bits(range.first));
+         range.count > 0 && found != intervals.end() && found->second.first_block < range.get_end();
+         ++found) {
+      const auto& [last_block, interval] = *found;
+      const MapEntry entry{interval.first_block, last_block - interval.first_block + 1,
+                           interval.location, interval.checksum, generation};
+      entries.push_back(entry.clip_to_range(range));
+    }
   }
+}
+
+std::vector<MapEntry> Overlay::list_entries(BlockRange range) const {
+  std::vector<MapEntry> entries;
+  append_entries(range, entries);
   return entries;
+}
+
+BlockRange Overlay::limit_range(BlockRange range, std::size_t max_count) const {
+  for (const auto& [generation, intervals] : generations_) {
+    std::size_t count = divide_rounding_up(max_count, generations_.size());
+    for (auto found = intervals.lower_bound(narrow_to_32_bits(range.first));
+         found != intervals.end() && found->first < range.get_end(); ++found) {
+      if (--count == 0) {
+        range.count = found->first + 1 - range.first;
+      }
+    }
+  }
+  return range;
 }
 
 std::vector<MapEntry> Overlay::list_next_slice(BlockRange& remainder) const {
-  std::vector<MapEntry> entries = list_entries(remainder, kSliceLength);
-  const std::uint64_t end =
-      entries.size() < kSliceLength ? remainder.get_end() : entries.back().get_end();
-  remainder = {end, remainder.get_end() - end};
-  return entries;
+  const BlockRange slice = limit_range(remainder, kSliceLength);
+  remainder = {slice.get_end(), remainder.count - slice.count};
+  return list_entries(slice);
+}
+
+std::uint64_t Overlay::get_memory_bytes() const {
+  std::uint64_t entry_count = 0;
+  for (const auto& [generation, intervals] : generations_) {
+    entry_count += intervals.size();
+  }
+  return entry_count * kBytesPerEntry;
 }
 
 PageBitmap OverlayContents::get_referenced_pages(Ordinal ordinal) const {

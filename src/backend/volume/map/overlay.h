@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,20 +16,25 @@ namespace twinblk::stripe {
 // Long loops yield after this many entries or stripes.
 inline constexpr std::size_t kSliceLength = 256;
 
-// Changes to a map, in memory. An entry that is kUnwritten hides those of lower layers.
+// Changes to a map, in memory. An entry replaces those of its generation in lower layers, even if
+// it is kUnwritten. Lists are in map order.
 class Overlay {
  public:
   void assign_entry(const MapEntry& entry);
 
-  std::optional<Location> find_location(std::uint32_t block) const;
+  // Returns the location of the entry with the first block and the generation of `key`.
+  std::optional<Location> find_location(const MapEntry& key) const;
   bool overlaps_range(BlockRange range) const;
-  // Returns the first `max_count` entries of `range`, clipped to it.
-  std::vector<MapEntry> list_entries(BlockRange range, std::size_t max_count = SIZE_MAX) const;
-  // Returns the next kSliceLength entries, and removes their blocks from the start of `remainder`.
+  // Appends the entries of `range`, clipped to it.
+  void append_entries(BlockRange range, std::vector<MapEntry>& entries) const;
+  std::vector<MapEntry> list_entries(BlockRange range) const;
+  // Returns a prefix of `range` with at most `max_count` entries, or one of each generation.
+  BlockRange limit_range(BlockRange range, std::size_t max_count) const;
+  // Returns up to kSliceLength entries, and removes their blocks from the start of `remainder`.
   std::vector<MapEntry> list_next_slice(BlockRange& remainder) const;
 
-  bool is_empty() const { return intervals_.empty(); }
-  std::uint64_t get_memory_bytes() const { return intervals_.size() * kBytesPerEntry; }
+  bool is_empty() const { return generations_.empty(); }
+  std::uint64_t get_memory_bytes() const;
 
  private:
   static constexpr std::uint64_t kBytesPerEntry = 34;  // With the B-tree's unused slots.
@@ -39,7 +45,7 @@ class Overlay {
     Location location{};
   };
 
-  IntervalMap<Interval> intervals_;
+  std::map<Generation, IntervalMap<Interval>, std::greater<>> generations_;
 };
 
 struct OverlayContents {

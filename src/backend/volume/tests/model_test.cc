@@ -8,7 +8,6 @@
 namespace twinblk::stripe {
 namespace {
 
-using std::chrono::milliseconds;
 using Values = std::vector<std::uint64_t>;
 
 constexpr int kOperationCount = 600;
@@ -16,20 +15,9 @@ constexpr int kOperationCount = 600;
 class ModelRun : public VolumeFixture {
  public:
   explicit ModelRun(std::uint64_t seed) : VolumeFixture(seed), random_(simulator.get_random()) {
-    constexpr std::array<std::uint32_t, 5> kStripeSizes = {1, 8, 16, 64, 256};
-    options.stripe_data_page_count = random_.choose_element(kStripeSizes);
-    const std::uint64_t block_count =
-        std::min<std::uint64_t>(2500, 40 * options.stripe_data_page_count + 150);
-    current_.resize(random_.generate_between(block_count / 4, block_count));
-    first_block_ = random_.generate_bool(0.5) ? 0 : kMaxVolumeSizeBytes / kBlockSize - 2500;
-    options.parent_block_count =
-        random_.generate_bool(0.5) ? 0 : first_block_ + random_.generate_below(current_.size());
-    options.memory = create_map_memory(random_.generate_bool(0.3) ? 20 * kKiB : kGiB);
-    options.idle_interval = milliseconds(random_.generate_between(50, 5000));
-    anchor_delay = random_.generate_duration(milliseconds(1), milliseconds(50));
-    storage.max_delay = random_.generate_duration(milliseconds(0), milliseconds(10));
-    storage.write_failure_probability = random_.generate_bool(0.5) ? 0.1 : 0;
-    storage.delete_failure_probability = random_.generate_bool(0.5) ? 0.2 : 0;
+    const BlockRange blocks = randomize_configuration();
+    first_block_ = blocks.first;
+    current_.resize(blocks.count);
     storage.observe_root = [this] { roots_.push_back(*storage.root); };
     states_[sequence] = current_;
     open_volume();
@@ -68,10 +56,7 @@ class ModelRun : public VolumeFixture {
   BlockRange get_all_blocks() const { return {first_block_, current_.size()}; }
 
   BlockRange generate_range(std::uint64_t max_count) {
-    const std::uint64_t limit = random_.generate_bool(0.3) ? current_.size() / 16 : current_.size();
-    const std::uint64_t offset = random_.generate_below(limit);
-    return {first_block_ + offset,
-            random_.generate_between(1, std::min(max_count, current_.size() - offset))};
+    return generate_skewed_range(get_all_blocks(), max_count);
   }
 
   void run_random_operation() {
@@ -115,7 +100,7 @@ class ModelRun : public VolumeFixture {
       ++next_value_;
       for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
         const std::uint64_t zero =
-            block < options.parent_block_count ? kZeroedValue : kUnwrittenValue;
+            block < storage.root->parent().block_count() ? kZeroedValue : kUnwrittenValue;
         current_[block - first_block_] = is_zero ? zero : next_value_;
         for (PendingRead& read : reads_) {
           if (read.range.overlaps({block, 1})) {

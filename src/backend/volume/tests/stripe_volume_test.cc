@@ -384,8 +384,9 @@ TEST_F(StripeVolumeTest, IdleVolumeRecodesReplicatedStripesByItself) {
 }
 
 TEST_F(StripeVolumeTest, DiscardsLeaveNoEntriesExceptOverAParent) {
-  options.parent_block_count = 5000;
-  crash_and_reopen();
+  holder.reset();
+  set_parent(5000);
+  open_volume();
   for (std::uint64_t parity = 0; parity < 2; ++parity) {
     for (std::uint64_t block = parity; block < 20000; block += 2) {
       stage_zeroes({block, 1});
@@ -449,7 +450,7 @@ TEST_F(StripeVolumeTest, GarbageStaysBoundedUnderAWriterThatOutrunsTheCheckpoint
 
 TEST_F(StripeVolumeTest, RootWithUnknownFeaturesIsRefused) {
   holder.reset();
-  storage.root->set_required_features(1);
+  storage.root->set_required_features(8);
   options.epoch = Epoch{2};
   EXPECT_EQ(run_operation(open_stripe_volume(loop, observer.store, observer.root, options))
                 .get_status()

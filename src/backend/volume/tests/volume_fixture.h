@@ -83,6 +83,36 @@ class VolumeFixture {
     return simulator.run_until_ready(operation, std::chrono::hours(1));
   }
 
+  // Chooses sizes, delays and fault rates for a model test, and returns the blocks to use.
+  BlockRange randomize_configuration() {
+    using std::chrono::milliseconds;
+    RandomSource& random = simulator.get_random();
+    constexpr std::array<std::uint32_t, 5> kStripeSizes = {1, 8, 16, 64, 256};
+    options.stripe_data_page_count = random.choose_element(kStripeSizes);
+    const std::uint64_t max_block_count =
+        std::min<std::uint64_t>(2500, 40 * options.stripe_data_page_count + 150);
+    BlockRange blocks{.count = random.generate_between(max_block_count / 4, max_block_count)};
+    blocks.first = random.generate_bool(0.5) ? 0 : kMaxVolumeSizeBytes / kBlockSize - 2500;
+    if (!random.generate_bool(0.5)) {
+      set_parent(blocks.first + random.generate_below(blocks.count));
+    }
+    options.memory = create_map_memory(random.generate_bool(0.3) ? 20 * kKiB : kGiB);
+    options.idle_interval = milliseconds(random.generate_between(50, 5000));
+    anchor_delay = random.generate_duration(milliseconds(1), milliseconds(50));
+    storage.max_delay = random.generate_duration(milliseconds(0), milliseconds(10));
+    storage.write_failure_probability = random.generate_bool(0.5) ? 0.1 : 0;
+    storage.delete_failure_probability = random.generate_bool(0.5) ? 0.2 : 0;
+    return blocks;
+  }
+
+  // Returns a random part of `blocks`, often near their start.
+  BlockRange generate_skewed_range(BlockRange blocks, std::uint64_t max_count) {
+    RandomSource& random = simulator.get_random();
+    const std::uint64_t offset =
+        random.generate_below(random.generate_bool(0.3) ? blocks.count / 16 : blocks.count);
+    return {blocks.first + offset, random.generate_between(1, std::min(max_count, blocks.count - offset))};
+  }
+
   // Returns the previous holder, which is now fenced.
   std::unique_ptr<Holder> open_volume() {
     auto next = std::make_unique<Holder>(loop, storage);
@@ -96,6 +126,11 @@ class VolumeFixture {
     holder.reset();
     open_volume();
   }
+  // Call it while there is no holder.
+  void set_parent(std::uint64_t block_count) {
+    storage.root->mutable_parent()->set_block_count(block_count);
+    set_required_features(*storage.root);
+  }
   StripeVolume& get_volume() const { return *holder->volume; }
 
   void stage_extents(std::vector<Extent> extents) {
@@ -107,9 +142,9 @@ class VolumeFixture {
     stage_extents({create_extent(range, value)});
   }
   void stage_zeroes(BlockRange range) { stage_extents({Extent{range}}); }
-  Future<Result<CommitState>> start_commit() {
+  Future<Result<CommitState>> start_commit(proto::RootChanges changes = {}) {
     ++sequence;
-    return get_volume().commit_extents(sequence, sequence);
+    return get_volume().commit_extents(sequence, sequence, std::move(changes));
   }
   CommitState commit_extents() { return *run_operation(start_commit()); }
   void write_blocks(BlockRange range, std::uint64_t value) {
