@@ -2,6 +2,8 @@
 #include <span>
 
 #include "backend/volume/format/stripe_reader.h"
+#include "backend/volume/map/block_versions.h"
+#include "backend/volume/snapshot_reader.h"
 #include "backend/volume/volume_checker.h"
 #include "fuzz_targets.h"
 #include "support/fake_storage/fake_storage.h"
@@ -42,6 +44,8 @@ bool decode_structure(std::string_view input) {
         const EncodedLeaf leaf = encode_leaf(*entries, kBlockSize);
         CHECK(std::ranges::equal(*decode_leaf(leaf.page.get_bytes()),
                                  std::span(*entries).first(leaf.entry_count)));
+        const std::vector<MapEntry> visible = list_visible_entries(*entries, {kAllGenerations});
+        CHECK(std::ranges::is_sorted(visible, {}, &MapEntry::first_block));
       }
       CHECK(decode_leaf(bytes, {3, 4}).is_ok() == entries.is_ok());
       return entries.is_ok();
@@ -88,14 +92,14 @@ struct VolumeDriver {
   }
 
   // Overwrites every `stride`th block, and discards the last one. A damaged volume may not finish.
-  void write_blocks(std::uint64_t stride) {
+  void write_blocks(std::uint64_t stride, const proto::RootChanges& changes) {
     std::vector<Extent> extents;
     for (std::uint64_t block = 0; block < kBlockCount; block += stride) {
       extents.push_back({{block, 1}, BlockData::from_bytes(Buffer::allocate_zeroed(kBlockSize))});
     }
     extents.push_back({{kBlockCount, 1}});
     const Future<Status> stage = volume->stage_extents({}, std::move(extents));
-    const Future<Result<CommitState>> commit = volume->commit_extents({}, {});
+    const Future<Result<CommitState>> commit = volume->commit_extents({}, {}, changes);
     simulator.run_for(std::chrono::milliseconds(200));
   }
 
@@ -110,7 +114,22 @@ struct VolumeDriver {
   std::unique_ptr<StripeVolume> volume;
 };
 
-// It has a checkpoint with every kind of map page, and one commit record.
+// Adds a referenced snapshot, and reverts to snapshot 1 if `is_reverted`.
+proto::RootChanges create_changes(std::uint64_t snapshot_id, bool is_reverted) {
+  proto::RootChanges changes;
+  changes.add_added_snapshot_ids(snapshot_id);
+  proto::SnapshotReference& reference = *changes.add_added_references();
+  reference.set_snapshot_id(snapshot_id);
+  reference.set_kind(proto::SnapshotReference::IMAGE);
+  if (is_reverted) {
+    changes.mutable_revert()->set_snapshot_id(1);
+    changes.mutable_revert()->set_request_id(snapshot_id);
+    changes.add_deleted_snapshot_ids(snapshot_id);
+  }
+  return changes;
+}
+
+// It has a checkpoint with snapshots and every kind of map page, and one commit record.
 const FakeStorage& get_initial_storage() {
   static const FakeStorage storage = [] {
     VolumeDriver driver(FakeStorage(kVolumeId), Epoch{1});
@@ -118,7 +137,7 @@ const FakeStorage& get_initial_storage() {
     driver.storage.root->mutable_parent()->set_block_count(2 * kBlockCount);
     driver.open_volume();
     for (const std::uint64_t stride : {1U, 2U, 3U, 5U}) {
-      driver.write_blocks(stride);
+      driver.write_blocks(stride, create_changes(stride, /*is_reverted=*/stride == 3));
     }
     driver.storage.policy.garbage_allowance = 0.1;
     return driver.storage;
@@ -145,7 +164,12 @@ bool use_volume_with_record(std::string_view input) {
   static_cast<void>(simulator.run_until_ready(check_volume(driver.store, driver.root)));
   driver.open_volume();
   static_cast<void>(simulator.run_until_ready(driver.volume->read({0, 2 * kBlockCount})));
-  driver.write_blocks(1);
+  const auto reader = simulator.run_until_ready(open_snapshot_reader(driver.loop, driver.store, driver.root, {kVolumeId, 5, driver.options.memory}));
+  if (reader.is_ok()) {
+    static_cast<void>(simulator.run_until_ready((*reader)->read({0, 2 * kBlockCount})));
+    static_cast<void>(simulator.run_until_ready((*reader)->find_changed_ranges(2, kAllBlocks)));
+  }
+  driver.write_blocks(1, create_changes(6, /*is_reverted=*/true));
   return decode_structure(input);
 }
 
@@ -156,7 +180,9 @@ std::vector<std::string> create_record_inputs() {
   };
   const proto::Root& root = *driver.storage.root;
   CHECK(root.has_checkpoint() && root.has_last_commit());
-  return {create_input(Structure::kCheckpoint, read_record(get_checkpoint(root))),
+  CommitRecord revert = *decode_commit_record(read_record(get_last_commit(root)), kVolumeId);
+  revert.changes = create_changes(5, /*is_reverted=*/true);
+  return {create_input(Structure::kCommitRecord, encode_commit_record(revert)), create_input(Structure::kCheckpoint, read_record(get_checkpoint(root))),
           create_input(Structure::kCommitRecord, read_record(get_last_commit(root)))};
 }
 

@@ -126,6 +126,25 @@ TEST_F(VolumeCheckerTest, DetectsEvidenceAgainstANeededStripe) {
   EXPECT_THAT(check_forged_checkpoint().problems, Contains(HasSubstr("excludes stripe")));
 }
 
+TEST_F(VolumeCheckerTest, DetectsAnUncountedSnapshotThatWritesCanChange) {
+  checkpoint_.catalog.add_snapshots()->set_generation(kFirstGeneration);
+  const CheckReport report = check_forged_checkpoint();
+  EXPECT_THAT(report.problems, Contains(HasSubstr("snapshot_count=0")));
+  EXPECT_THAT(report.problems, Contains(HasSubstr("is not closed")));
+}
+
+TEST_F(VolumeCheckerTest, DetectsEntriesThatNoStateNeeds) {
+  checkpoint_.catalog.set_is_volume_deleted(true);
+  const CheckReport report = check_forged_checkpoint();
+  EXPECT_THAT(report.problems, Contains(HasSubstr("neither the volume nor a snapshot")));
+  EXPECT_THAT(report.problems, Contains(HasSubstr("differs from its summary")));
+}
+
+TEST_F(VolumeCheckerTest, DetectsAnEntryThatWouldHideLaterWrites) {
+  checkpoint_.deferred_entries = {{.generation = kFirstGeneration + 1}};
+  EXPECT_THAT(check_forged_checkpoint().problems, Contains(HasSubstr("above the root's")));
+}
+
 TEST_F(VolumeCheckerTest, TombstoneMakesEveryStripeGarbage) {
   storage.root->set_is_tombstone(true);
   const CheckReport report = *run_checker({.is_released = true});

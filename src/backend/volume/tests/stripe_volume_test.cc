@@ -50,20 +50,6 @@ class StripeVolumeTest : public VolumeTest {
     };
     ASSERT_TRUE(simulator.run_until([&] { return get_probe_count("collection") > count; }));
   }
-
-  // Returns the stripe and the page of the newest leaf with block 0.
-  std::pair<FakeStripe*, std::uint32_t> find_first_leaf() {
-    for (auto next = storage.stripes.rbegin(); next != storage.stripes.rend(); ++next) {
-      FakeStripe& stripe = next->second;
-      for (std::uint32_t page = 0; page < stripe.pages.size(); ++page) {
-        const auto entries = decode_leaf(stripe.pages[page].bytes.get_bytes());
-        if (entries.is_ok() && entries->size() > 100 && entries->front().first_block == 0) {
-          return {&stripe, page};
-        }
-      }
-    }
-    return {nullptr, 0};
-  }
 };
 
 TEST_F(StripeVolumeTest, WrongChecksumOrRangeStagesNothing) {

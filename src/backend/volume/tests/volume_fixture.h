@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "backend/volume/deletion_evidence.h"
+#include "backend/volume/format/map_format.h"
 #include "backend/volume/volume_checker.h"
 #include "base/probe.h"
 #include "support/fake_storage/fake_storage.h"
@@ -191,6 +192,20 @@ class VolumeFixture {
     for (auto& [id, stripe] : storage.stripes) {
       for (std::uint32_t page = 0; page < stripe.pages.size(); ++page) {
         if (stripe.pages[page].checksums[0] == checksum) {
+          return {&stripe, page};
+        }
+      }
+    }
+    return {nullptr, 0};
+  }
+
+  // Returns the stripe and the page of the newest leaf with block 0.
+  std::pair<FakeStripe*, std::uint32_t> find_first_leaf() {
+    for (auto next = storage.stripes.rbegin(); next != storage.stripes.rend(); ++next) {
+      FakeStripe& stripe = next->second;
+      for (std::uint32_t page = 0; page < stripe.pages.size(); ++page) {
+        const auto entries = decode_leaf(stripe.pages[page].bytes.get_bytes());
+        if (entries.is_ok() && entries->size() > 100 && entries->front().first_block == 0) {
           return {&stripe, page};
         }
       }
