@@ -86,7 +86,7 @@ def test_history_is_valid_under_random_faults(scenario: FaultScenario, seed: int
     scenario.start(
         "--hosts", 4, "--racks", 4, "--storage-nodes", 5, "--managers", 2, "--etcd-members", 3,
         "--host-shards", generator.choice([1, 2]), "--storage-shards", generator.choice([1, 2]),
-        "--destage-delay", generator.choice(["200ms", "1h"]),
+        "--storage-drives", 2, "--destage-delay", generator.choice(["200ms", "1h"]),
         volume_hosts=["host0", "host0", "host1"],
     )
     run_random_faults(scenario, generator, DURATION_SECONDS)

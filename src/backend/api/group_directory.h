@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -63,6 +64,8 @@ class GroupDirectory {
   virtual ErasureCode get_usual_code() const = 0;
   // The unit groups of `code` that accept new stripes.
   virtual const std::vector<GroupId>& list_writable_groups(ErasureCode code) const = 0;
+  // The unit groups whose stripes must be rewritten elsewhere.
+  virtual std::set<GroupId> list_closed_groups() const { return {}; }
   // DriveStatus.available_bytes, as a manager last reported it.
   virtual std::uint64_t get_available_bytes(DriveId drive_id) const = 0;
   virtual ClusterSpace get_space() const = 0;

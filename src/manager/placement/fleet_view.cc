@@ -18,8 +18,9 @@ bool is_drive_needed(const GroupTable& table, DriveId drive_id) {
              other.state() == proto::GroupMember::JOINING &&
              other.unit_index() == member.unit_index();
     };
-    return is_active_member(member) ||
-           std::ranges::any_of(group.members(), is_unfinished_replacement);
+    return group.state() != proto::StripeGroup::RETIRED &&
+           (is_active_member(member) ||
+            std::ranges::any_of(group.members(), is_unfinished_replacement));
   });
 }
 

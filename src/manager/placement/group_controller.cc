@@ -46,6 +46,9 @@ std::set<GroupId> list_dependent_groups(const GroupTable& table, DriveId drive_i
   std::set<GroupId> group_ids;
   for (const GroupId group_id : table.list_groups_of_drive(drive_id)) {
     const proto::StripeGroup& group = *table.find_group(group_id);
+    if (group.state() == proto::StripeGroup::RETIRED) {
+      continue;
+    }
     if (group.kind() != proto::StripeGroup::ROOTS || !table.find_drive(drive_id)->is_suspended() ||
         find_member(group, drive_id)->state() != Member::OUTGOING) {
       group_ids.insert(group_id);
@@ -131,7 +134,9 @@ class ActiveController final : public GroupController {
     };
     return static_cast<std::uint32_t>(
         std::ranges::count_if(list_groups_on_node(node_name), [&](GroupId group_id) {
-          return std::ranges::any_of(get_table().find_group(group_id)->members(), is_changing);
+          const proto::StripeGroup& group = *get_table().find_group(group_id);
+          return group.state() == proto::StripeGroup::CLOSED ||
+                 std::ranges::any_of(group.members(), is_changing);
         }));
   }
 
@@ -216,6 +221,12 @@ class ActiveController final : public GroupController {
     if (!status.is_ok()) {
       report.level = std::max(report.level, RedundancyLevel::kDegraded);
       report.problems.push_back(fmt::format("cannot read the group table: {}", status));
+    }
+    if (const std::size_t count = get_table().list_closed_groups().size(); count > 0) {
+      report.warnings.push_back(fmt::format(
+          "{} groups are too wide for the nodes that remain after the drain; their stripes are "
+          "rewritten while the backend is under 85% full",
+          count));
     }
     assessment.is_provisional =
         report.level == RedundancyLevel::kOk && has_differing_members(get_table(), view);

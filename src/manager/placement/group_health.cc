@@ -88,6 +88,12 @@ class HealthAssessor {
       }
     }
     lost_count_ += has_lost_units ? 1 : 0;
+    for (const Member& member : group.members()) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      if (has_lost_units && drive.report == nullptr) {
+        required_nodes_.insert(drive.record.node_name());
+      }
+    }
   }
 
   void describe_problems(RedundancyReport& report) const {
@@ -113,6 +119,7 @@ class HealthAssessor {
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");
     add_problem(degraded_root_count_, RedundancyLevel::kDegraded,
                 "have fewer than three verified replicas of their roots");
+    report.required_nodes = required_nodes_;
     std::size_t listed_count = 0;
     for (const auto& [subject, problem] : problems_) {
       report.level = std::max(report.level, RedundancyLevel::kDegraded);
@@ -170,6 +177,7 @@ class HealthAssessor {
   int blocked_count_ = 0;
   std::set<std::string> blocking_nodes_;
   int lost_count_ = 0;
+  std::set<std::string> required_nodes_;  // The silent members of the groups with lost units.
   int unwritable_count_ = 0;
   int degraded_unit_count_ = 0;
   int degraded_root_count_ = 0;
@@ -223,6 +231,9 @@ bool has_differing_members(const GroupTable& table, const FleetView& view) {
 }
 
 bool depends_on_unreachable_drives(const Group& group, const FleetView& view) {
+  if (group.state() == Group::RETIRED) {
+    return false;
+  }
   if (group.kind() == Group::ROOTS) {
     return count_serving_root_replicas(group, view) < kMinInSyncRootReplicaCount;
   }
@@ -246,7 +257,9 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
   HealthAssessor assessor(table, view);
   assessor.assess_drives(servers);
   for (const auto& [group_id, group] : table.get_groups()) {
-    assessor.assess_group(group);
+    if (group.state() != Group::RETIRED) {
+      assessor.assess_group(group);
+    }
   }
   assessor.describe_problems(report);
   add_load(view, report);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "manager/placement/group_retirement.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -49,6 +50,12 @@ class UnitGroupPlanner {
       : group_(group), view_(environment.view), environment_(environment) {}
 
   std::optional<proto::StripeGroup> plan_next_version() {
+    if (const auto state = plan_group_state(group_, view_); state != group_.state()) {
+      edit_group().set_state(state);
+    }
+    if (next_ || group_.state() == proto::StripeGroup::RETIRED) {
+      return std::move(next_);
+    }
     add_unlisted_holders();
     replace_members();
     // The members' reports say nothing about a holder or a replacement that was just added.

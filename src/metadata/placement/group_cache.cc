@@ -86,8 +86,13 @@ class PolledGroupCache final : public GroupCache {
     return drive_ids;
   }
   std::vector<GroupId> list_groups_of_drive(DriveId drive_id) const override {
-    return table_.list_groups_of_drive(drive_id);
+    std::vector<GroupId> group_ids = table_.list_groups_of_drive(drive_id);
+    std::erase_if(group_ids, [this](GroupId group_id) {
+      return find_group(group_id)->state() == proto::StripeGroup::RETIRED;
+    });
+    return group_ids;
   }
+  std::set<GroupId> list_closed_groups() const override { return table_.list_closed_groups(); }
   ErasureCode get_usual_code() const override { return table_.get_usual_code(); }
   const std::vector<GroupId>& list_writable_groups(ErasureCode code) const override {
     return table_.list_unit_groups(code);

@@ -136,12 +136,22 @@ void GroupTable::store_group(const proto::StripeGroup& group) {
   if (stored.version() >= group.version()) {
     return;
   }
-  if (stored.version() == 0) {
-    groups_by_id_[group_id] = &stored;
-    (group.kind() == proto::StripeGroup::ROOTS
-         ? root_group_ids_
-         : unit_group_ids_by_code_[{group.data_count(), group.parity_count()}])
-        .push_back(group_id);
+  groups_by_id_[group_id] = &stored;
+  if (stored.version() == 0 || stored.state() != group.state()) {
+    std::vector<GroupId>& open_ids =
+        group.kind() == proto::StripeGroup::ROOTS
+            ? root_group_ids_
+            : unit_group_ids_by_code_[{group.data_count(), group.parity_count()}];
+    if (group.state() == proto::StripeGroup::OPEN) {
+      open_ids.push_back(group_id);
+    } else {
+      std::erase(open_ids, group_id);
+    }
+    if (group.state() == proto::StripeGroup::CLOSED) {
+      closed_group_ids_.insert(group_id);
+    } else {
+      closed_group_ids_.erase(group_id);
+    }
   }
   for (const Member& member : stored.members()) {
     std::erase(group_ids_by_drive_[DriveId{member.drive_id()}], group_id);

@@ -54,7 +54,8 @@ class GroupTable {
   const proto::Drive* find_drive(DriveId drive_id) const;
   const proto::StripeGroup* find_group(GroupId group_id) const;
   const std::vector<GroupId>& list_groups_of_drive(DriveId drive_id) const;
-  const std::vector<GroupId>& list_unit_groups(ErasureCode code) const;
+  const std::vector<GroupId>& list_unit_groups(ErasureCode code) const;  // The open ones.
+  const std::set<GroupId>& list_closed_groups() const { return closed_group_ids_; }
   const std::vector<GroupId>& list_root_groups() const { return root_group_ids_; }
 
  private:
@@ -80,6 +81,7 @@ class GroupTable {
   absl::flat_hash_map<DriveId, std::vector<GroupId>> group_ids_by_drive_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<GroupId>> unit_group_ids_by_code_;
   std::vector<GroupId> root_group_ids_;
+  std::set<GroupId> closed_group_ids_;
 };
 
 }  // namespace twinblk::stripe

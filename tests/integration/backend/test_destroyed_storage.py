@@ -1,4 +1,4 @@
-"""The operator's way out when every device of a placement group is destroyed."""
+"""The operator's way out when every device of a group is destroyed."""
 
 import shutil
 from collections.abc import Callable
@@ -8,7 +8,6 @@ import pytest
 
 from local_cluster import MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
-from volume_state import pause_copies_of_new_write
 
 
 def abandon_destroyed_storage(cluster: LocalCluster, write_meanwhile: Callable[[], None]) -> None:
@@ -24,7 +23,7 @@ def abandon_destroyed_storage(cluster: LocalCluster, write_meanwhile: Callable[[
     assert cluster.run_json("node", "abandon", *nodes, "--accept-data-loss")["lost_group_count"] > 0
 
 
-def test_destage_resumes_and_lost_blocks_fail_after_abandon(
+def test_volume_without_root_is_refused_and_new_volumes_work_after_abandon(
     unstarted_cluster: LocalCluster,
 ) -> None:
     cluster = unstarted_cluster
@@ -40,36 +39,18 @@ def test_destage_resumes_and_lost_blocks_fail_after_abandon(
 
     abandon_destroyed_storage(cluster, lambda: write_bytes(volume.nbd_uri, b"b" * 4096))
 
-    volume.destage()
-    cluster.wait_until_healthy()
-    volume.detach()
-    volume.attach("host1")
-    verify_bytes(volume.nbd_uri, b"b" * 4096)
+    wait_until(lambda: volume.get_report()["state"] == "refused", "the volume is refused")
+    assert "root" in volume.get_report()["problem"]
     with connect_nbd(volume.nbd_uri) as guest:
         with pytest.raises(nbd.Error, match="Input/output error"):
             guest.pread(4096, 4096)
-        guest.pwrite(b"c" * 4096, 4096)
-    volume.destage()
-    verify_bytes(volume.nbd_uri, b"b" * 4096 + b"c" * 4096)
-    verify_bytes(cluster.create_volume(MIB).attach().nbd_uri, bytes(MIB))
-
-
-@pytest.mark.parametrize("is_refused", [True, False])
-def test_salvage_lists_the_blocks_of_abandoned_groups(
-    unstarted_cluster: LocalCluster, is_refused: bool
-) -> None:
-    cluster = unstarted_cluster
-    cluster.start("--hosts", 4, "--storage-nodes", 3, "--destage-delay", "1h")
-    volume = cluster.create_volume(MIB).attach()
-    write_bytes(volume.nbd_uri, b"a" * 8192)
-    volume.destage()
-    abandon_destroyed_storage(cluster, lambda: write_bytes(volume.nbd_uri, b"b" * 4096))
-    volume.destage()
+    assert "root" in cluster.run("volume", "salvage", volume.name, expected_exit_code=1).stderr
+    volume.detach()
+    for report in cluster.run_json("volume", "list"):
+        cluster.run("volume", "delete", report["name"])
     cluster.wait_until_healthy()
-    if is_refused:
-        cluster.kill_nodes(pause_copies_of_new_write(volume, b"c" * 4096))
-        wait_until(lambda: volume.get_report()["state"] == "refused", "the volume is refused")
-
-    report = cluster.run_json("volume", "salvage", volume.name)
-
-    assert report["unreadable_ranges"] == [{"offset_bytes": 4096, "size_bytes": MIB - 4096}]
+    new_volume = cluster.create_volume(MIB).attach()
+    write_bytes(new_volume.nbd_uri, b"c" * 4096)
+    new_volume.destage()
+    new_volume.detach()
+    verify_bytes(new_volume.attach("host1").nbd_uri, b"c" * 4096 + bytes(MIB - 4096))

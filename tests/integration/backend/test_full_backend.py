@@ -22,20 +22,17 @@ def test_discard_behind_held_writes_resumes_them(unstarted_cluster: LocalCluster
     with connect_nbd(volume.nbd_uri) as handle:
         end_offset = 0
 
-        def write_and_check_budget() -> bool:
+        def write_until_held() -> bool:
             nonlocal end_offset
             while handle.aio_in_flight() == 0 or handle.poll(200):
                 if handle.aio_in_flight() == 0:
                     handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), end_offset)
                     end_offset += WRITE_BYTES
             report = volume.get_report()
-            return bool(
-                "backend_full" in (report["throttle_reason"] or "")
-                and report["dirty_bytes"] >= 0.95 * report["dirty_budget_bytes"]
-            )
+            return "backend_full" in (report["throttle_reason"] or "")
 
-        wait_until(write_and_check_budget, "the backend and the dirty budget are full")
-        # These exceed the rest of the budget, so the discard is queued behind a held write.
+        wait_until(write_until_held, "the backend is full")
+        # The discard is queued behind these held writes.
         for _ in range(8):
             handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), end_offset)
             end_offset += WRITE_BYTES

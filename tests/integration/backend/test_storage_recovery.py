@@ -6,7 +6,7 @@ from pathlib import Path
 
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
-from test_torn_blocks import overwrite_stored_block
+from test_corrupt_blocks import overwrite_stored_block
 from volume_state import pause_copies_of_new_write
 
 
@@ -32,11 +32,11 @@ def test_removal_of_lost_nodes_lets_restarted_last_replica_serve(
     for name in spare_nodes:
         cluster.run("node", "undrain", name)
 
-    # The first removal cannot finish before the second has been accepted.
+    # The restarted replica may be old, so it serves only after both removals.
     flags = ["--accept-rollback-risk", "--accept-metadata-loss"]
-    cluster.run("node", "remove", lost_nodes[0], *flags, "--timeout", "5s", expected_exit_code=1)
-    for name in reversed(lost_nodes):
-        cluster.run("node", "remove", name, *flags, "--timeout", "90s")
+    cluster.run("node", "remove", lost_nodes[0], *flags, "--timeout", "90s")
+    cluster.run("volume", "check", volume.name, "--timeout", "5s", expected_exit_code=1)
+    cluster.run("node", "remove", lost_nodes[1], *flags, "--timeout", "90s")
 
     verify_bytes(volume.attach("host1").nbd_uri, data)
     cluster.wait_until_healthy()
@@ -67,7 +67,7 @@ def test_salvage_fails_until_absent_devices_return(unstarted_cluster: LocalClust
         shutil.rmtree(directory)
         directory.with_suffix(".absent").rename(directory)
         cluster.start_node(name)
-    wait_until(lambda: "placement groups" not in str(cluster.run_json("status")["problems"]),
+    wait_until(lambda: " groups " not in str(cluster.run_json("status")["problems"]),
                "the groups recover")
     assert cluster.run_json("volume", "salvage", volume.name)["unreadable_bytes"] == 0
     cluster.run("cluster", "up", cluster.directory)

@@ -25,7 +25,7 @@ def test_writes_during_the_absence_survive_the_return(unstarted_cluster: LocalCl
     cluster.run("volume", "destage", volume.name, "--timeout", "3s", expected_exit_code=1)
     assert volume.get_report()["dirty_bytes"] == 4096
     wait_until(
-        lambda: "runs on an empty or outdated device" in str(cluster.run_json("status")),
+        lambda: "check the mounts" in str(cluster.run_json("status")),
         "status names the cause",
     )
 

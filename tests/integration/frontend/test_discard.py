@@ -15,11 +15,10 @@ def discard_volume(uri: str, first_offset: int) -> None:
             handle.trim(min(GIB, VOLUME_BYTES - offset), offset)
 
 
-def test_discards_of_more_chunks_than_records_stop_no_write(
+def test_discards_far_beyond_the_capacity_stop_no_write(
     unstarted_cluster: LocalCluster,
 ) -> None:
     cluster = unstarted_cluster
-    # A device has about 3,000 records, and a volume has 65,536 chunks.
     cluster.start(
         "--storage-nodes", 3, "--storage-size", "64MiB",
         "--host-shards", 1, "--storage-shards", 1,

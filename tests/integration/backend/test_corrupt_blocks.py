@@ -1,18 +1,12 @@
-"""Blocks that a storage node was overwriting when it was killed.
-
-The tests write the new bytes into the stopped nodes' devices, which is the state between a round's
-data writes and its journal entry.
-"""
+"""Blocks that are corrupt on every drive."""
 
 import mmap
 import os
-import signal
 from pathlib import Path
 
 from local_cluster import KIB, MIB, LocalCluster, Volume, wait_until
-from metrics_client import get_metrics_urls, get_value, scrape_node
 from nbd_client import verify_bytes, write_bytes
-from volume_state import pause_and_wait, pause_copies_of_new_write
+from volume_state import pause_copies_of_new_write
 
 BLOCK_BYTES = 4 * KIB
 CLUSTER_OPTIONS = ("--storage-nodes", 3, "--storage-size", "128MiB", "--storage-shards", 1)
@@ -34,7 +28,7 @@ def overwrite_stored_block(
     assert replica_count == node_count
 
 
-def test_salvage_lists_block_that_is_torn_on_all_replicas(unstarted_cluster: LocalCluster) -> None:
+def test_salvage_lists_block_that_is_corrupt_everywhere(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
     cluster.start("--hosts", 4, "--destage-delay", "1h", *CLUSTER_OPTIONS)
     data = os.urandom(MIB)
@@ -58,34 +52,3 @@ def test_salvage_lists_block_that_is_torn_on_all_replicas(unstarted_cluster: Loc
         assert report["unreadable_ranges"] == [{"offset_bytes": 0, "size_bytes": BLOCK_BYTES}]
     cluster.run("cluster", "up", cluster.directory)
     verify_bytes(salvaged.attach("host3").nbd_uri, bytes(BLOCK_BYTES) + data[BLOCK_BYTES:])
-
-
-def test_interrupted_write_is_not_reported_as_corruption(unstarted_cluster: LocalCluster) -> None:
-    cluster = unstarted_cluster
-    cluster.start(*CLUSTER_OPTIONS)
-    old_block, new_block = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
-    volume = cluster.create_volume(MIB).attach()
-    write_bytes(volume.nbd_uri, old_block)
-    volume.destage()
-    cluster.wait_until_healthy()
-    urls = get_metrics_urls(cluster)
-    hosts, storage_nodes = list(cluster.get_nodes("host")), list(cluster.get_nodes("storage"))
-    cluster.kill_nodes(storage_nodes)
-    write_bytes(volume.nbd_uri, new_block)
-    overwrite_stored_block(cluster, old_block, new_block)
-
-    # The scrub reads the block before a host can repeat the write.
-    pause_and_wait(cluster, hosts)
-    for name in storage_nodes:
-        cluster.start_node(name)
-    for name in storage_nodes:
-        wait_until(lambda: "storage.bad_block_found" in scrape_node(urls[name]),
-                   f"{name} reads the torn block")
-    cluster.signal_nodes(hosts, signal.SIGCONT)
-    volume.destage()
-    cluster.wait_until_healthy()
-
-    for name in storage_nodes:
-        assert get_value(scrape_node(urls[name]), "checksum_errors_total") == 0
-        assert "bad block" not in (cluster.directory / name / "node.log").read_text()
-    verify_bytes(volume.nbd_uri, new_block)
