@@ -24,7 +24,7 @@ FuzzTarget create_rpc_server_target();
 FuzzTarget create_rpc_client_target();
 FuzzTarget create_mirror_target();
 FuzzTarget create_storage_target();
-FuzzTarget create_placement_map_target();
+FuzzTarget create_group_table_target();
 FuzzTarget create_storage_device_target();
 FuzzTarget create_frozen_store_target();
 FuzzTarget create_conversion_message_target();
@@ -37,7 +37,7 @@ inline std::vector<FuzzTarget> create_fuzz_targets() {
           create_rpc_client_target(),
           create_mirror_target(),
           create_storage_target(),
-          create_placement_map_target(),
+          create_group_table_target(),
           create_storage_device_target(),
           create_frozen_store_target(),
           create_conversion_message_target(),

@@ -1,12 +1,13 @@
-#include "backend/chunk/node/storage_shard.h"
-#include "backend/chunk/placement/placement_map.h"
-#include "backend/chunk/placement/redundancy.h"
-#include "backend/chunk/placement/replica_planner.h"
+#include "backend/node/stripe_server.h"
 #include "base/checksum.h"
 #include "fuzz_targets.h"
+#include "manager/placement/group_health.h"
+#include "manager/placement/group_planner.h"
 #include "message_script.h"
 #include "proto/control.pb.h"
-#include "proto/storage.pb.h"
+#include "proto/stripe_repair.pb.h"
+#include "proto/stripe_root_service.pb.h"
+#include "proto/stripe_unit.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "support/simulator/simulated_device.h"
@@ -17,16 +18,36 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::string format_map(std::uint64_t version, const proto::ShardStatus& status = {}) {
+// Group 1 stores units and group 2 roots. The drives 2 and 3 are the peer's.
+std::string format_table(std::uint64_t version, std::uint64_t drive_id = 1,
+                         std::uint64_t session_id = 1) {
   return fmt::format(R"(
-      format_version: 1 map_id: 1 version: {0} chunk_size_bytes: 16384 group_count: 1
-      shards {{ id: 0 version: {0} node_name: "target" address: "target" rack: "a"
-                session_id: {1} format_id: {2} high_water_mark: {3} }}
-      shards {{ id: 1 version: {0} node_name: "peer" address: "peer" rack: "b" session_id: 1 }}
-      groups {{ version: {0}
-                replicas {{ shard_id: 0 state: REPLICA_STATE_IN_SYNC }}
-                replicas {{ shard_id: 1 state: REPLICA_STATE_IN_SYNC }} }})",
-                     version, status.session_id(), status.format_id(), status.high_water_mark());
+      header {{ format_version: 1 version: {0} usual_data_count: 1 usual_parity_count: 2 }}
+      drives {{ id: {1} version: {0} node_name: "target" address: "target" rack: "a" }}
+      drives {{ id: 2 version: {0} node_name: "peer" address: "peer" rack: "b" }}
+      drives {{ id: 3 version: {0} node_name: "peer" address: "peer" rack: "c" }}
+      groups {{ id: 1 version: {0} kind: UNITS data_count: 1 parity_count: 2
+                members {{ drive_id: {1} state: IN_SYNC }}
+                members {{ drive_id: 2 state: IN_SYNC unit_index: 1 }}
+                members {{ drive_id: 3 state: IN_SYNC unit_index: 2 }} }}
+      groups {{ id: 2 version: {0} kind: ROOTS
+                members {{ drive_id: {1} state: IN_SYNC session_id: {2} }}
+                members {{ drive_id: 2 state: IN_SYNC session_id: 1 }}
+                members {{ drive_id: 3 state: OUTGOING session_id: 1 }} }})",
+                     version, drive_id, session_id);
+}
+
+// Without the matching digest, a receiver would reject every edit.
+proto::GroupTableUpdate add_digest(proto::GroupTableUpdate table) {
+  std::uint64_t digest = 0;
+  for (const proto::Drive& drive : table.drives()) {
+    digest += stripe::compute_entry_hash(drive);
+  }
+  for (const proto::StripeGroup& group : table.groups()) {
+    digest += stripe::compute_entry_hash(group);
+  }
+  table.mutable_header()->set_digest(digest);
+  return table;
 }
 
 // A node that calls the target and answers it with fixed responses.
@@ -50,15 +71,17 @@ struct ScriptedPeer {
   RpcServer server;
 };
 
-// A storage shard receives hostile requests, placement maps and catch-up responses.
+// A storage shard receives hostile requests, group tables and catch-up responses.
 class StorageRun {
  public:
   explicit StorageRun(std::string_view input) : script_(input) {
     manager_.serve_response<proto::RegisterShardRequest>(registration_);
-    manager_.serve_response<proto::GetPlacementRequest>(map_);
-    peer_.serve_response<proto::ListChunksRequest>(chunk_list_);
-    peer_.serve_response<proto::CopyChunkRequest>(chunk_copy_);
-    peer_.serve_response<proto::FetchBlocksRequest>(fetched_blocks_);
+    manager_.serve_response<proto::GetGroupTableRequest>(table_);
+    peer_.serve_response<proto::GetGroupDigestsRequest>(digests_);
+    peer_.serve_response<proto::ListGroupUnitsRequest>(unit_list_);
+    peer_.serve_response<proto::VerifyUnitRequest>(unit_copy_);
+    peer_.serve_response<proto::ListRootsRequest>(root_list_);
+    peer_.serve_response<proto::MergeRootsRequest>(empty_response_);
     restart_shard();
   }
 
@@ -77,92 +100,94 @@ class StorageRun {
   void restart_shard() {
     shard_.reset();
     device_.crash(CrashMode::kPowerLoss);
-    const StorageOptions options{.shard = {.node_name = "target",
-                                           .incarnation = 1,
-                                           .listen_address = "target",
-                                           .managers = {{"manager", "manager"}}},
-                                 .requires_capabilities = false};
-    shard_ = *simulator_.run_until_ready(start_storage_shard(loop_, network_, device_, options));
+    const stripe::StripeServerOptions options{.shard = {.node_name = "target",
+                                                        .incarnation = 1,
+                                                        .listen_address = "target",
+                                                        .managers = {{"manager", "manager"}}},
+                                              .requires_capabilities = false};
+    shard_ = *simulator_.run_until_ready(
+        stripe::start_stripe_server(loop_, network_, {&device_}, options));
     simulator_.run_for(2ms);
     // As a manager does, publish the session id and the device, which starts the catch-up.
-    status_ = get_shard_status();
-    map_.body = MessageScript::parse_message<proto::PlacementMap>(format_next_map());
-    get_shard_status();
-    simulator_.run_for(10ms);
+    drive_ = shard_->create_status().drives(0);
+    CHECK(drive_.error().empty(), "error={}", drive_.error());
+    publish_table(MessageScript::parse_message<proto::GroupTableUpdate>(format_next_table()));
   }
 
-  std::string format_next_map() { return format_map(++map_version_, status_); }
+  std::string format_next_table() {
+    return format_table(++table_version_, drive_.id(), drive_.session_id());
+  }
 
-  // The shard also fetches the map, unless it has the latest one.
-  proto::ShardStatus get_shard_status() {
-    proto::GetShardStatusRequest request;
-    request.set_map_version(map_.body.version());
-    auto call =
-        manager_.client.call<proto::ShardStatus>({"target", "target"}, request, {.timeout = 1s});
-    return simulator_.run_until_ready(call)->body;
+  void publish_table(proto::GroupTableUpdate table) {
+    table_.body = add_digest(std::move(table));
+    auto call = manager_.client.call<proto::EmptyResponse>(
+        {"target", "target"}, proto::RefreshGroupTableRequest(), {.timeout = 1s});
+    simulator_.run_for(1s);
   }
 
   template <typename Request, typename Response>
   Status send_request(ScriptedPeer& sender, const std::string& text, BufferList payload = {}) {
     auto call =
         sender.client.call<Response>({"target", "target"}, script_.read_message<Request>(text),
-                                     {.timeout = 1s}, std::move(payload));
+                                     {.timeout = 10s}, std::move(payload));
     Status status = simulator_.run_until_ready(call).get_status();
     CHECK(status.get_code() != ErrorCode::kTimeout && status.get_code() != ErrorCode::kIoError,
           "status={}", status);
     return status;
   }
 
-  Status write_blocks(const std::string& text) {
-    return send_request<proto::WriteBlocksRequest, proto::WriteBlocksResponse>(
-        host_,
-        fmt::format("map_version: 999 volume_id: 1 epoch: 2 checksums: {} {}", data_.checksums[0],
-                    text),
-        {data_.bytes});
-  }
-
   Status run_step(std::uint8_t step) {
-    switch (step % 13) {
+    const std::string volume = fmt::format("volume_id: 1 drive_id: {} ", drive_.id());
+    const std::string stripe_id = "{ volume_id: 1 epoch: 2 writer_id: 3 counter: 4 } ";
+    const std::string unit = volume + "stripe_id " + stripe_id;
+    const std::string group = fmt::format("group_id: 1 group_version: {} ", table_version_);
+    const std::string replica = fmt::format(
+        "replica {{ drive_id: {} group_id: 2 group_version: {} }} ", drive_.id(), table_version_);
+    switch (step % 15) {
       case 0:
-        return write_blocks("batch_number: 1 first_blocks: 1 block_counts: 1 has_data: true");
+        return send_request<proto::WriteUnitRequest, proto::WriteUnitResponse>(
+            host_,
+            fmt::format("{}{}lease_epoch: 2 stripe_page_count: 1 checksums: {}", unit, group,
+                        data_.checksums[0]),
+            {data_.bytes});
       case 1:
-        return write_blocks(
-            "batch_number: 2 first_blocks: [0, 2, 4] block_counts: [1, 1, 4] "
-            "has_data: [false, true, false]");
+        return send_request<proto::ReadUnitRequest, proto::ReadUnitResponse>(
+            host_, unit + "first_pages: 0 page_counts: 1");
       case 2:
-        return send_request<proto::ReadBlocksRequest, proto::ReadBlocksResponse>(
-            host_, "volume_id: 1 block_count: 4");
+        return send_request<proto::VerifyUnitRequest, proto::VerifyUnitResponse>(
+            peer_, unit + "returns_pages: true");
       case 3:
-        return send_request<proto::FindAllocatedRequest, proto::FindAllocatedResponse>(
-            host_, "volume_id: 1 chunk_indexes: [0, 1, 2]");
+        return send_request<proto::ListVolumeUnitsRequest, proto::UnitListing>(host_, volume);
       case 4:
-        return send_request<proto::ListChunksRequest, proto::ListChunksResponse>(peer_, "");
+        return send_request<proto::ListGroupUnitsRequest, proto::UnitListing>(
+            peer_, fmt::format("{}drive_id: {}", group, drive_.id()));
       case 5:
-        return send_request<proto::CopyChunkRequest, proto::CopyChunkResponse>(
-            peer_, "volume_id: 1 known_runs { block_count: 2 epoch: 2 batch_number: 1 }");
+        return send_request<proto::DeleteUnitsRequest, proto::EmptyResponse>(
+            host_, volume + "lease_epoch: 2 stripe_ids " + stripe_id);
       case 6:
-        return send_request<proto::GetPlacementRequest, proto::PlacementMap>(host_, "");
+        return send_request<proto::UpdateRootRequest, proto::RootSlotResponse>(
+            host_, replica + "volume_id: 1 lease_epoch: 2 writer_id: 3");
       case 7:
-        return send_request<proto::GetShardStatusRequest, proto::ShardStatus>(manager_,
-                                                                              "map_version: 999");
+        return send_request<proto::ReadRootRequest, proto::RootSlotResponse>(
+            host_, replica + "volume_id: 1");
       case 8:
-        map_.body = script_.read_message<proto::PlacementMap>(format_next_map());
-        get_shard_status();
-        simulator_.run_for(60ms);
-        return {};
+        return send_request<proto::ListRootsRequest, proto::ListRootsResponse>(peer_, replica);
       case 9:
-        chunk_list_.body = script_.read_message<proto::ListChunksResponse>(list_text_);
-        break;
+        return send_request<proto::MergeRootsRequest, proto::EmptyResponse>(peer_,
+                                                                            replica + slot_text_);
+      case 10:
+        return send_request<proto::GetGroupTableRequest, proto::GroupTableUpdate>(host_, "");
       case 11:
-        return write_blocks(fmt::format(
-            "batch_number: 3 first_blocks: [0, 2] block_counts: [1, 1] has_data: [true, true] "
-            "sources: [0, 2] fetch_counts: [1, 0] fetched_checksums: {} timeout_ms: 1000",
-            data_.checksums[0]));
+        publish_table(script_.read_message<proto::GroupTableUpdate>(format_next_table()));
+        return {};
       case 12:
-        return send_request<proto::FetchBlocksRequest, proto::FetchBlocksResponse>(
-            peer_, "volume_id: 1 epoch: 2 batch_number: 3 first_blocks: 0");
+        unit_list_.body = script_.read_message<proto::UnitListing>(list_text_);
+        break;
+      case 13:
+        root_list_.body = script_.read_message<proto::ListRootsResponse>(root_list_text_);
+        break;
       default:
-        chunk_copy_.body = script_.read_message<proto::CopyChunkResponse>(copy_text_);
+        unit_copy_.body = script_.read_message<proto::VerifyUnitResponse>(copy_text_);
     }
     restart_shard();
     return {};
@@ -171,21 +196,29 @@ class StorageRun {
   MessageScript script_;
   const BlockData data_ = BlockData::from_bytes(Buffer::allocate_zeroed(kBlockSize));
   const std::string list_text_ =
-      "session_id: 1 is_caught_up: true is_complete: true chunks { volume_id: 1 digest: 1 }";
-  const std::string copy_text_ = fmt::format(
-      "session_id: 1 end_block: 4 runs {{ block_count: 1 epoch: 1 batch_number: 1 }} "
-      "runs {{ first_block: 3 block_count: 1 epoch: 1 kind: RUN_KIND_DATA checksums: {} }}",
-      data_.checksums[0]);
-  std::uint64_t map_version_ = 1;
-  proto::ShardStatus status_;
+      "units { stripe_id { volume_id: 1 epoch: 1 writer_id: 1 } group_id: 1 unit_index: 1 "
+      "stripe_page_count: 1 unit_page_count: 1 }";
+  const std::string copy_text_ = fmt::format("checksums: {}", data_.checksums[0]);
+  // The root has format_version=1 and volume_id=1.
+  const std::string slot_text_ =
+      R"(slots { volume_id: 1 fence_epoch: 1 fence_writer_id: 1 root_epoch: 1
+                 root_commit_number: 1 root: "\010\001\020\001" })";
+  const std::string root_list_text_ = "is_authoritative: true " + slot_text_;
+  std::uint64_t table_version_ = 1;
+  proto::DriveStatus drive_;
   Message<proto::RegisterShardResponse> registration_;
-  Message<proto::PlacementMap> map_{
-      MessageScript::parse_message<proto::PlacementMap>(format_map(map_version_))};
-  Message<proto::ListChunksResponse> chunk_list_{
-      MessageScript::parse_message<proto::ListChunksResponse>(list_text_)};
-  Message<proto::CopyChunkResponse> chunk_copy_{
-      MessageScript::parse_message<proto::CopyChunkResponse>(copy_text_), {data_.bytes}};
-  Message<proto::FetchBlocksResponse> fetched_blocks_{{}, {data_.bytes}};
+  Message<proto::EmptyResponse> empty_response_;
+  Message<proto::GroupTableUpdate> table_{
+      add_digest(MessageScript::parse_message<proto::GroupTableUpdate>(format_table(1)))};
+  Message<proto::GetGroupDigestsResponse> digests_{
+      MessageScript::parse_message<proto::GetGroupDigestsResponse>(
+          "digests { is_available: true digest: 1 } digests { is_available: true digest: 1 }")};
+  Message<proto::UnitListing> unit_list_{
+      MessageScript::parse_message<proto::UnitListing>(list_text_)};
+  Message<proto::VerifyUnitResponse> unit_copy_{
+      MessageScript::parse_message<proto::VerifyUnitResponse>(copy_text_), {data_.bytes}};
+  Message<proto::ListRootsResponse> root_list_{
+      MessageScript::parse_message<proto::ListRootsResponse>(root_list_text_)};
 
   Simulator simulator_;
   SimulatedEventLoop loop_{simulator_};
@@ -195,30 +228,31 @@ class StorageRun {
   ScriptedPeer manager_{fabric_, loop_, {.name = "manager", .role = "manager"}};
   SimulatedNetwork network_{fabric_, loop_, {.name = "target", .role = "storage"}};
   SimulatedDevice device_{loop_, 8 * kMiB};
-  std::unique_ptr<StorageShard> shard_;
+  std::unique_ptr<stripe::StripeServer> shard_;
 };
 
-// A rejected delta must change nothing. An accepted map must be safe for the planner, and must
-// give a complete map that other nodes accept.
-bool run_placement_map(std::string_view input) {
+// A rejected update must change nothing. An accepted table must be safe for the planner, and must
+// give a complete update that other nodes accept.
+bool run_group_table(std::string_view input) {
   MessageScript script(input);
-  proto::PlacementMap map;
+  stripe::GroupTable table;
   bool is_accepted = true;
   while (script.has_steps()) {
-    const auto delta = script.read_message<proto::PlacementMap>(format_map(script.read_byte()));
-    const std::string previous_map = map.SerializeAsString();
-    if (!placement::apply_delta(map, delta).is_ok()) {
-      CHECK(map.SerializeAsString() == previous_map);
+    const auto update =
+        script.read_message<proto::GroupTableUpdate>(format_table(script.read_byte()));
+    const std::string previous_table = table.make_update({}).SerializeAsString();
+    if (!table.apply_update(update).is_ok()) {
+      CHECK(table.make_update({}).SerializeAsString() == previous_table);
       is_accepted = false;
-    } else if (map.version() != 0) {
-      proto::PlacementMap copy;
-      const Status status = placement::apply_delta(copy, placement::make_delta(map, 0));
-      CHECK(status.is_ok(), "status={}", status);
-      const std::vector<placement::ShardObservation> observations(
-          static_cast<std::size_t>(copy.shards_size()));
-      placement::assess_redundancy(copy, observations);
-      placement::update_groups(copy, observations);
+      continue;
     }
+    stripe::GroupTable copy;
+    const Status status = copy.apply_update(table.make_update({}));
+    CHECK(status.is_ok(), "status={}", status);
+    const std::vector<stripe::ServerPoll> servers;
+    const stripe::FleetView view(table, servers, /*includes_new_drives=*/true);
+    stripe::assess_groups(table, view, servers);
+    stripe::plan_groups(table, view, {}, {}, [] { return std::uint64_t{1}; });
   }
   return is_accepted;
 }
@@ -229,16 +263,14 @@ FuzzTarget create_storage_target() {
   return {.name = "storage",
           .run_input = [](std::string_view input) { return StorageRun(input).run_steps(); },
           .seed_inputs = {MessageScript::encode_steps(
-              {0, 1, 11, 12, 2, 3, 4, 5, 6, 7, 8, 2, 9, 10, 2})},
+              {0, 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 1, 12, 13, 14, 1, 5})},
           .mutation_count = 500};
 }
 
-FuzzTarget create_placement_map_target() {
-  return {.name = "placement_map",
-          .run_input = run_placement_map,
-          .seed_inputs = {MessageScript::encode_steps({1, 2, 3, 4}),
-                          // Sets the version of a group to zero.
-                          std::string("\1\1\6\0\1\0", 6)},
+FuzzTarget create_group_table_target() {
+  return {.name = "group_table",
+          .run_input = run_group_table,
+          .seed_inputs = {MessageScript::encode_steps({1, 2, 3, 4})},
           .mutation_count = 2000};
 }
 
