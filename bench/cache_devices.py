@@ -28,6 +28,14 @@ def get_cache_paths(cluster: LocalCluster) -> list[Path]:
             for node in cluster.get_nodes("host").values()]
 
 
+def configure_emulated_drives(cluster: LocalCluster, cpus: list[int]) -> None:
+    """It takes effect at the hosts' next start."""
+    for node in cluster.get_nodes("host").values():
+        path = Path(node["config_file"])
+        path.write_text(path.read_text().replace(
+            "[device]", f"[device]\nemulated_drive_cpus = '{','.join(map(str, cpus))}'"))
+
+
 @contextlib.contextmanager
 def attach_loop_device(path: Path) -> Iterator[None]:
     """Replaces a file on tmpfs with a link to a loop device over it. Requires root.

@@ -20,8 +20,8 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/integration"))
 from local_cluster import LocalCluster, run_program, run_twinblk  # noqa: E402
 
-from cache_devices import (attach_loop_device, find_device_counters, get_cache_paths,  # noqa: E402
-                           read_device_counters)
+from cache_devices import (attach_loop_device, configure_emulated_drives,  # noqa: E402
+                           find_device_counters, get_cache_paths, read_device_counters)
 
 Figures = dict[str, Any]
 
@@ -32,7 +32,7 @@ CONTROL_CPUS, CLIENT_CPUS, NODE_CPUS = CPUS[:2], CPUS[2:len(CPUS) // 4], CPUS[le
 
 @dataclass(frozen=True)
 class Settings:
-    """`medium` is tmpfs, all-disk, or that of the caches beside storage on tmpfs: disk or loop."""
+    """`medium` is tmpfs, all-disk, or that of the caches alone: disk, loop or emulated."""
 
     medium: str
     disk_directory: Path
@@ -90,6 +90,12 @@ def start_cluster(
             for path in get_cache_paths(cluster):
                 loop_devices.enter_context(attach_loop_device(path))
             cluster.start()
+        if settings.medium == "emulated":
+            cluster.stop()
+            # The nodes take their CPUs from the start of that list.
+            drive_cpus = NODE_CPUS[-len(cluster.get_nodes("host")):]
+            configure_emulated_drives(cluster, drive_cpus if settings.is_pinned else CPUS)
+            cluster.start()
         if settings.is_pinned:
             for node in [*cluster.get_nodes("manager"), *cluster.get_nodes("etcd")]:
                 run_program("taskset", "--all-tasks", "--cpu-list", "--pid",
@@ -112,12 +118,13 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def read_thread_cpu_seconds(pid: int) -> dict[str, float]:
-    """Sums by thread name. The workers of io_uring are one entry."""
+    """Sums by thread name, without an emulated drive. The workers of io_uring are one entry."""
     seconds: dict[str, float] = defaultdict(float)
     for task in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):  # A worker may exit while it is read.
             name = re.sub(r"^(iou-wrk)-.*", r"\1", (task / "comm").read_text().strip())
             seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+    seconds.pop("emulated-drive", None)
     return seconds
 
 

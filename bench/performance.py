@@ -35,7 +35,8 @@ def measure_full_host(settings: Settings) -> Figures:
     # Hosts that share one disk would measure each other's syncs, so on disk only one is loaded.
     options = ["--single-host"] if settings.medium.endswith("disk") else []
     # With two hosts, each mirrors all of the other's writes.
-    with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB") as cluster:
+    with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB",
+                       "--storage-nodes", 11, "--racks", 6) as cluster:
         return run_bench(cluster, settings, "--working-set", "6GiB", "--warm-up", WARM_UP_SECONDS,
                          *options)
 
@@ -135,9 +136,10 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, *FIO_JOBS])
-    parser.add_argument("--medium", choices=["tmpfs", "loop", "disk", "all-disk"], default="tmpfs",
-                        help="loop (a block device over tmpfs, which requires root) and disk keep "
-                             "the storage nodes on tmpfs")
+    parser.add_argument("--medium", choices=["emulated", "tmpfs", "loop", "disk", "all-disk"],
+                        default="tmpfs",
+                        help="emulated (a modelled NVMe drive), loop (a block device over tmpfs, "
+                             "which requires root) and disk keep the storage nodes on tmpfs")
     parser.add_argument("--disk-directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--tmpfs-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--duration", type=int, default=20, help="measured seconds")

@@ -243,6 +243,11 @@ Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
   state->is_inline = state->is_memory_backed && !(options.should_map_tmpfs && is_uring_forced());
   if (state->is_inline && options.should_map_tmpfs && state->size_bytes > 0) {
     RETURN_IF_ERROR(map_file(*state));
+    if (!options.emulated_drive_cpus.empty()) {
+      state->is_inline = false;
+      state->emulated_drive = std::make_unique<file_device_internal::EmulatedDrive>(
+          std::move(state->mapping), options.emulated_drive_cpus);
+    }
   }
   return DeviceFile(std::move(state));
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "io/device/emulated_drive.h"
 #include "io/device/file_device.h"
 #include "io/file_descriptor.h"
 
@@ -19,6 +20,7 @@ struct DeviceFile::State {
   bool has_blocking_file_system = false;  // A regular file that is not on tmpfs.
   bool is_sparse = false;  // A regular file that was opened with FileAllocation::kSparse.
   std::shared_ptr<std::byte> mapping;  // Of the whole file; see should_map_tmpfs.
+  std::unique_ptr<file_device_internal::EmulatedDrive> emulated_drive;  // It owns the mapping.
   // The errno of the first failed write or sync, or zero.
   std::atomic<int> failure_errno = 0;
 };

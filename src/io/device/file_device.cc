@@ -41,9 +41,17 @@ class FileDevice final : public Device {
         file_(std::move(file)),
         mapping_(file_->mapping.get()),
         base_offset_(offset),
-        size_bytes_(size_bytes) {}
+        size_bytes_(size_bytes) {
+    if (file_->emulated_drive) {
+      emulated_queue_ = std::make_unique<EmulatedDrive::Queue>(*file_->emulated_drive, *reactor_);
+    }
+  }
 
   ~FileDevice() override {
+    while (emulated_queue_ && submitted_count_ > 0) {
+      reactor_->run_small_tasks();
+      emulated_queue_->poll_memory();
+    }
     while (file_->is_inline && submitted_count_ > 0) {
       reactor_->run_small_tasks();
       reactor_->run_blocking_slice();
@@ -153,6 +161,8 @@ class FileDevice final : public Device {
     void submit() {
       if (device.file_->is_inline) {
         device.reactor_->schedule_task(*this);
+      } else if (device.emulated_queue_) {
+        device.emulated_queue_->submit_transfer(transfer, *this);
       } else {
         io_uring_sqe* entry = device.reactor_->allocate_submission(*this);
         transfer.prepare_submission(entry, device.file_->descriptor.get());
@@ -203,7 +213,7 @@ class FileDevice final : public Device {
 
   std::size_t get_slice_bytes(int flags) const {
     if (!file_->is_inline) {
-      return SIZE_MAX;
+      return emulated_queue_ ? kMappedSliceBytes : SIZE_MAX;
     }
     if (mapping_ == nullptr) {
       return kInlineSliceBytes;
@@ -322,6 +332,7 @@ class FileDevice final : public Device {
   std::uint64_t submitted_count_ = 0;
   std::uint64_t discard_count_ = 0;
   std::uint64_t inline_bytes_ = 0;
+  std::unique_ptr<EmulatedDrive::Queue> emulated_queue_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "io/cpu_affinity.h"
 #include "io/device/device.h"
 #include "io/loop/uring_event_loop.h"
 
@@ -28,6 +29,9 @@ struct DeviceFileOptions {
   Duration lock_timeout = std::chrono::seconds(2);
   // It takes no lock and creates no file, so another process may change the contents meanwhile.
   bool is_read_only = false;
+  // For benchmarks only: a mapped file is accessed through an EmulatedDrive on these CPUs. It runs
+  // the code of an NVMe device, but a kill can tear a sector (journal/decisions/emulated-drive.md).
+  CpuList emulated_drive_cpus;
 };
 
 // A regular file or block device, opened exclusively. Copies share the descriptor, which stays open

@@ -1,6 +1,6 @@
 #pragma once
 
-// One operation of a FileDevice. Private to file_device.cc.
+// One operation of a FileDevice. Private to this directory.
 
 #include <sys/uio.h>
 #include <unistd.h>
@@ -10,6 +10,7 @@
 #include <cstring>
 #include <span>
 
+#include "io/device/device.h"
 #include "io/device/mapped_copy.h"
 #include "io/loop/reactor.h"
 
