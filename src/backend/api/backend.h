@@ -124,6 +124,10 @@ class BackendVolume {
   virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) {
     return Future<Result<WrittenRanges>>::make_ready(WrittenRanges{.allocated = {range}});
   }
+  virtual Future<Result<WrittenRanges>> find_written_ranges_for_payer(BlockRange range,
+                                                                      ReadPayer /*payer*/) {
+    return find_written_ranges(range);
+  }
   // Returns the highest version in the chunks of the sorted `ranges`. It waits for silent nodes,
   // and omits only chunks whose reads fail. The default claims nothing.
   virtual Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> /*ranges*/) {

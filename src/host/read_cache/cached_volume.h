@@ -34,6 +34,7 @@ class CachedVolume final : public CacheView {
   void record_split_reads(std::uint64_t paid_io_count) override {
     backend_->record_split_reads(paid_io_count);
   }
+  void invalidate_all_fetches() override { invalidate_fetches({Extent{volume_range_}}); }
   void mark_shared() override { is_shared_ = true; }
   void set_rate(const VolumeRate& rate) override;
   Future<BackendThrottling> wait_for_throttling() override {

@@ -37,6 +37,9 @@ class CacheView : public BackendVolume {
   // States that the view's rate is that of other views, so it does not reduce their reservations.
   virtual void mark_shared() = 0;
 
+  // Makes later reads ask the backend instead of sharing one of its earlier answers.
+  virtual void invalidate_all_fetches() = 0;
+
   virtual HotSet get_hot_set() = 0;
   // A view that was created without a backend offers only its hot set until this call. The caller
   // ensures that those blocks are current or shadowed by dirty data (I20).

@@ -13,6 +13,8 @@
 namespace twinblk {
 
 inline constexpr std::string_view kImageKeyPrefix = "images/";
+// The records of deleted images whose references are not yet removed, by id.
+inline constexpr std::string_view kReleasedImageKeyPrefix = "released_images/";
 
 std::string make_image_key(std::string_view image_name);
 
