@@ -3,12 +3,13 @@
 
 amplification: the bytes that the storage nodes serve for 30 boots on a cold host, over those for
     one. Exits with 1 above 1.2.
-spread: the busiest storage node's share when every host reads the start of an image, and of a plain
-    volume, which is laid out and read as an image would be without striping.
+spread: the busiest storage node's share when every host reads the same part of an image.
+space: the raw bytes of a clone with 1% of its blocks overwritten at random, over its image's, for
+    each code. Exits with 1 above 3%.
 rate: the read rates of a clone and a plain volume with equal paid rates, on a saturated backend.
 latency: cached reads of a clone and of a plain volume, and writes while images are being created.
 
-Example: bench/image_boot.py amplification spread rate latency
+Example: bench/image_boot.py amplification spread space rate latency
 """
 
 from __future__ import annotations
@@ -30,6 +31,7 @@ IMAGE_SIZE = 512 * MIB
 BOOT_SIZE = 96 * MIB
 CLONE_COUNT = 30
 MAX_AMPLIFICATION = 1.2
+MAX_CLONE_SPACE_PERCENT = 3
 SPREAD_HOST_COUNT = 6
 SPREAD_STORAGE_COUNT = 18
 
@@ -103,20 +105,38 @@ def measure_amplification(settings: Settings) -> Iterator[Figures]:
 def measure_spread(settings: Settings) -> Iterator[Figures]:
     with start_cluster(settings, "--hosts", SPREAD_HOST_COUNT, "--cache-size", "128MiB",
                        "--storage-nodes", SPREAD_STORAGE_COUNT, "--storage-shards", 1) as cluster:
-        source, contents, _ = create_image(cluster)
-        source.destage()
+        _, contents, _ = create_image(cluster)
         for offset, size in ((0, MIB), (16 * MIB, 4 * MIB), (32 * MIB, 32 * MIB)):
-            for case in ("plain volume", "image"):
-                initial_bytes = cluster.get_storage_figures("read_bytes")
-                for host in cluster.get_nodes("host"):
-                    volume = cluster.create_clone("base") if case == "image" else source
-                    volume.attach(host, "--force")
-                    verify_bytes(volume.nbd_uri, contents[offset:offset + size], offset)
-                served = [count - initial_bytes[name]
-                          for name, count in cluster.get_storage_figures("read_bytes").items()]
-                yield {"case": case, "hot_bytes": size, "node_count": len(served),
-                       "used_node_count": sum(count > 0 for count in served),
-                       "busiest_node_percent": round(100 * max(served) / sum(served), 1)}
+            initial_bytes = cluster.get_storage_figures("read_bytes")
+            for host in cluster.get_nodes("host"):
+                clone = cluster.create_clone("base").attach(host)
+                verify_bytes(clone.nbd_uri, contents[offset:offset + size], offset)
+            served = [count - initial_bytes[name]
+                      for name, count in cluster.get_storage_figures("read_bytes").items()]
+            yield {"case": "spread", "hot_bytes": size, "node_count": len(served),
+                   "used_node_count": sum(count > 0 for count in served),
+                   "busiest_node_percent": round(100 * max(served) / sum(served), 1)}
+
+
+def measure_space(settings: Settings) -> Iterator[Figures]:
+    for node_count, rack_count in ((3, 3), (6, 3), (12, 6)):
+        with start_cluster(settings, "--cache-size", "128MiB", "--storage-nodes", node_count,
+                           "--racks", rack_count) as cluster:
+            source, _, _ = create_image(cluster)
+            start_time = time.monotonic()
+            clone = cluster.create_clone("base")
+            seconds = round(time.monotonic() - start_time, 3)
+            offsets = range(0, IMAGE_SIZE, 4 * KIB)
+            with connect_nbd(clone.attach("host1").nbd_uri) as handle:
+                for offset in random.sample(offsets, len(offsets) // 100):
+                    handle.pwrite(random.randbytes(4 * KIB), offset)
+            clone.destage()
+            image_bytes, clone_bytes = (
+                cluster.run_json("volume", "check", volume.name)["raw_bytes"]
+                for volume in (source, clone))
+            yield {"case": "space", "node_count": node_count, "creation_seconds": seconds,
+                   "image_bytes": image_bytes, "clone_bytes": clone_bytes,
+                   "clone_percent": round(100 * clone_bytes / image_bytes, 2)}
 
 
 def run_jobs(*options: str) -> list[Figures]:
@@ -172,7 +192,7 @@ def measure_latency(settings: Settings) -> Iterator[Figures]:
 
 def main() -> int:
     measurements = {"amplification": measure_amplification, "spread": measure_spread,
-                    "rate": measure_rate, "latency": measure_latency}
+                    "space": measure_space, "rate": measure_rate, "latency": measure_latency}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measurements", nargs="+", choices=measurements)
@@ -184,6 +204,7 @@ def main() -> int:
         for figures in measurements[name](settings):
             print(json.dumps(figures), file=sys.__stdout__, flush=True)
             exit_code |= figures.get("amplification", 0) > MAX_AMPLIFICATION
+            exit_code |= figures.get("clone_percent", 0) > MAX_CLONE_SPACE_PERCENT
     return exit_code
 
 

@@ -1,6 +1,6 @@
 add_component(manager
-  LIBRARIES twinblk_image twinblk_metadata twinblk_placement twinblk_rpc twinblk_stripe_placement
-    twinblk_stripe_client twinblk_stripe_volume
+  LIBRARIES twinblk_backend twinblk_layers twinblk_metadata twinblk_placement twinblk_rpc
+    twinblk_stripe_placement twinblk_stripe_client twinblk_stripe_volume
   TEST_LIBRARIES twinblk_simulation twinblk_storage twinblk_stripe_node)
 
 # g++ 12 reports a false overflow in std::string's move constructor.

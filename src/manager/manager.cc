@@ -12,6 +12,7 @@
 #include "manager/control/control_service.h"
 #include "manager/images/image_catalog.h"
 #include "manager/images/image_creation.h"
+#include "manager/images/snapshot_references.h"
 #include "manager/nodes/connection_keeper.h"
 #include "manager/nodes/drive_commands.h"
 #include "manager/nodes/node_commands.h"
@@ -64,6 +65,7 @@ class ActiveManager final : public Manager {
         services_{context_, *placement_, *backend_} {
     if (group_controller_ != nullptr) {
       volume_roots_.emplace(context_, *group_controller_, own_client_);
+      reference_maintenance_ = maintain_references(services_);
       root_maintenance_.emplace(services_, volume_roots_->get_groups());
     }
     context_.has_metadata_replicas = options.has_metadata_replicas;
@@ -296,6 +298,7 @@ class ActiveManager final : public Manager {
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
   std::optional<RootMaintenance> root_maintenance_;
+  Future<> reference_maintenance_;
   Future<> registration_;
   Future<> connection_keeper_;
   Future<> keeper_changes_;

@@ -74,18 +74,14 @@ class Operation {
   std::optional<std::uint64_t> replaceable_generation;
   std::optional<std::uint64_t> migration_id;  // The migration that the command acts on.
   std::optional<TimePoint> first_refusal_time;
-  // The creation that the image's record belonged to at first, and its last build that failed.
+  // The creation that the image's record belonged to at first.
   std::optional<std::uint64_t> image_request_id;
-  std::uint64_t failed_image_id = 0;
-  std::set<std::uint64_t> started_image_ids;  // Also those whose commit has an unknown outcome.
-  bool needs_replicas = true;                 // False for a command that changes no record.
+  bool needs_replicas = true;  // False for a command that changes no record.
   // It has adopted the command's only record, so its journal can stand in for the replicas.
   std::string adopting_host;
   // A restore waits for this storage node, so its replica can stand in for the others.
   std::string undrained_node;
   bool has_set_draining = false;
-  // Another call of the same command has taken the work over, so this call must not retry.
-  bool is_preempted = false;
 
  private:
   bool is_first_attempt_ = true;

@@ -30,7 +30,7 @@ Status create_image(const Invocation& invocation, const CreateImageRequest& argu
   request.set_request_id(std::uniform_int_distribution<std::uint64_t>(1)(random_source));
   const Result<Image> image = call_cluster<Image>(
       invocation, request,
-      fmt::format("copying {} to image {}", request.volume_name(), request.name()));
+      fmt::format("creating image {} from {}", request.name(), request.volume_name()));
   RETURN_IF_ERROR(image);
   Json value = convert_to_json(*image);
   value["was_present"] = image->was_present();
@@ -68,18 +68,19 @@ Status delete_image(const Invocation& invocation, const DeleteImageRequest& requ
 void add_image_commands(Command root) {
   const Command group = root.add_group({"image", "Manage the immutable bases of cloned volumes",
                                         "image create debian --from-volume template"});
-  const auto [create, create_request] =
-      add_request_command(group,
-                          {"create", "Copy a volume, which may be in use, as it is at one instant",
-                           "image create debian --from-volume template", kCreationTimeout},
-                          create_image);
+  const auto [create, create_request] = add_request_command(
+      group,
+      {"create", "Capture a volume, which may be in use, as it is at one instant",
+       "image create debian --from-volume template", kCreationTimeout},
+      create_image);
   create
-      .add_value({"--from-volume", "VOLUME", "The volume to copy"}, parse_api_name,
+      .add_value({"--from-volume", "VOLUME", "The volume to capture"}, parse_api_name,
                  *create_request->mutable_volume_name())
       .set_required();
   group.add_command({"list", "List all images", "image list --json"}, print_image_list);
   add_request_command(
-      group, {"delete", "Delete an image that has no clones", "image delete debian"}, delete_image);
+      group, {"delete", "Delete an image; its clones keep their data", "image delete debian"},
+      delete_image);
 }
 
 }  // namespace twinblk

@@ -75,6 +75,7 @@ Json convert_to_json(const Volume& volume) {
               {"image", make_nullable(volume.image())},
               {"is_flattening", volume.is_flattening()},
               {"flatten_remaining_bytes", make_statistic(volume.flatten_remaining_bytes())},
+              {"parent_snapshot", make_nullable(volume.parent_snapshot())},
               {"salvaged_from", make_nullable(volume.salvaged_from())},
               {"unreadable_bytes", volume.unreadable_bytes()},
               {"unreadable_ranges", convert_unreadable_ranges(volume)},
@@ -100,8 +101,9 @@ Status change_volume(const Invocation& invocation, const Request& request,
 }
 
 Status create_volume(const Invocation& invocation, const CreateVolumeRequest& request) {
-  if (request.size_bytes() == 0 && request.image().empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "--size is required without --image");
+  if (request.size_bytes() == 0 && request.image().empty() && request.snapshot().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--size is required without --image or --snapshot");
   }
   const auto volume = call_cluster<Volume>(invocation, request, "creating " + request.name());
   RETURN_IF_ERROR(volume);
@@ -310,6 +312,8 @@ void add_volume_commands(Command root) {
   add_volume_parameters(create, create_request, true);
   create.add_value({"--image", "IMAGE", "Make it a clone, by default of the image's size"},
                    parse_api_name, *create_request->mutable_image());
+  create.add_value({"--snapshot", "VOLUME@SNAPSHOT", "Make it a clone of this snapshot"},
+                   parse_api_name, *create_request->mutable_snapshot());
 
   const auto [attach, attach_request] = add_request_command(
       group,

@@ -73,12 +73,8 @@ class HostBackend : public Backend {
 
   // Opens a snapshot with its whole chain. It sends nothing. The HostBackend outlives the result.
   virtual std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) = 0;
-  // The same for the layers below a volume's own blocks, as its root names them. After a flatten
-  // has removed one of them, its blocks may be reported as unwritten.
-  std::unique_ptr<LayeredVolume> open_lower_layers(VolumeId volume_id,
-                                                   std::uint64_t root_group_id) {
-    return open_snapshot({volume_id, root_group_id, /*snapshot_id=*/0});
-  }
+  // The same for a volume's legacy layer alone; see conversion::LegacyClient.
+  virtual std::unique_ptr<BackendVolume> open_legacy_layer(const proto::LegacyLayer& layer) = 0;
 };
 
 }  // namespace twinblk

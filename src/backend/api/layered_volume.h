@@ -5,10 +5,11 @@
 #include <cstdint>
 
 #include "backend/api/read_only_volume.h"
+#include "proto/stripe_root.pb.h"
 
 namespace twinblk {
 
-// A volume has at most this many ancestors.
+// A clone has at most this many ancestors. A salvage that exceeds it flattens its target.
 inline constexpr std::size_t kMaxParentCount = 16;
 
 struct SnapshotAddress {
@@ -18,6 +19,10 @@ struct SnapshotAddress {
 
   auto operator<=>(const SnapshotAddress&) const = default;
 };
+
+inline SnapshotAddress decode_snapshot_address(const proto::ParentSnapshot& parent) {
+  return {VolumeId{parent.volume_id()}, parent.root_group_id(), parent.snapshot_id()};
+}
 
 // Immutable contents that are read through a stack of layers: a snapshot's own blocks, its volume's
 // legacy layer, and then the same for each ancestor. It fences none of them (B10).
@@ -30,6 +35,9 @@ class LayeredVolume : public ReadOnlyVolume {
   // while one of the host's present volumes that use the chain keeps its lease, so call it for each
   // new lease. Without a call, the first read does the same.
   virtual Future<Status> renew_access() = 0;
+  // Returns the sorted parts of `range` that differ from another snapshot of the same volume.
+  virtual Future<Result<std::vector<BlockRange>>> find_changed_ranges(
+      std::uint64_t other_snapshot_id, BlockRange range) = 0;
 };
 
 }  // namespace twinblk

@@ -157,6 +157,12 @@ class ThreadedLayeredVolume final : public ThreadedVolume<LayeredVolume> {
   Future<Status> renew_access() override {
     return get_channel().call<Status>([slot = get_slot()] { return (*slot)->renew_access(); });
   }
+
+  Future<Result<std::vector<BlockRange>>> find_changed_ranges(std::uint64_t other_snapshot_id,
+                                                              BlockRange range) override {
+    return get_channel().call<Result<std::vector<BlockRange>>>(
+        [=, slot = get_slot()] { return (*slot)->find_changed_ranges(other_snapshot_id, range); });
+  }
 };
 
 class ThreadedBackend final : public HostBackend {
@@ -187,6 +193,14 @@ class ThreadedBackend final : public HostBackend {
     auto volume = std::make_unique<ThreadedLayeredVolume>(*channel_);
     channel_->post([snapshot, backend = &backend_, slot = volume->get_slot()] {
       *slot = backend->open_snapshot(snapshot);
+    });
+    return volume;
+  }
+
+  std::unique_ptr<BackendVolume> open_legacy_layer(const proto::LegacyLayer& layer) override {
+    auto volume = std::make_unique<ThreadedVolume<BackendVolume>>(*channel_);
+    channel_->post([layer, backend = &backend_, slot = volume->get_slot()] {
+      *slot = backend->open_legacy_layer(layer);
     });
     return volume;
   }

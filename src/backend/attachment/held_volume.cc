@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "backend/layers/own_layers.h"
 #include "backend/root/root_client.h"
 #include "base/synchronization.h"
 
@@ -28,19 +29,20 @@ class HeldVolume final : public CommittingVolume {
         co_await open_stripe_volume(clients_.loop, *store_, *root_register_, options_);
     CO_RETURN_IF_ERROR(volume);
     volume_ = *std::move(volume);
+    layers_.emplace(*volume_, clients_.legacy_client);
     co_return make_root_state();
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return volume_->read(range);
+    return layers_->read(range);
   }
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
-    return volume_->find_written_ranges(range);
+    return layers_->find_written_ranges(range);
   }
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    Result<WrittenRanges> ranges = co_await volume_->find_written_ranges(range);
+    Result<WrittenRanges> ranges = co_await layers_->find_written_ranges(range);
     CO_RETURN_IF_ERROR(ranges);
     co_return std::move(ranges->allocated);
   }
@@ -105,7 +107,10 @@ class HeldVolume final : public CommittingVolume {
 
   void record_anchor(RootVersion version) override { volume_->record_anchor(version); }
   Future<Status> collect_before_release() override { return volume_->collect_before_release(); }
-  void set_rate(const VolumeRate& rate) override { store_->set_rate(rate); }
+  void set_rate(const VolumeRate& rate) override {
+    store_->set_rate(rate);
+    layers_->set_rate(rate);
+  }
   Future<BackendThrottling> wait_for_throttling() override { return store_->wait_for_throttling(); }
 
  private:
@@ -163,6 +168,7 @@ class HeldVolume final : public CommittingVolume {
   std::unique_ptr<PacedStripeStore> store_;
   std::unique_ptr<RootRegister> root_register_;
   std::unique_ptr<StripeVolume> volume_;  // Null until the root is acquired.
+  std::optional<OwnLayers> layers_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "backend/api/committing_volume.h"
 #include "backend/client/stripe_client.h"
+#include "backend/conversion/legacy_client.h"
 #include "backend/volume/stripe_volume.h"
 #include "metadata/lease/capability_fetcher.h"
 
@@ -16,6 +17,7 @@ struct HostClients {
   CapabilityFetcher& capability_fetcher;
   GroupDirectory& groups;
   StripeClient& stripe_client;
+  conversion::LegacyClient& legacy_client;
 };
 
 // Combines one lease's stripe store, root register and map.

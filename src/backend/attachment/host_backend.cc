@@ -4,24 +4,12 @@
 #include <utility>
 
 #include "backend/attachment/held_volume.h"
+#include "backend/layers/snapshot_opener.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/placement/group_cache.h"
 
 namespace twinblk {
 namespace {
-
-class UnsupportedSnapshot final : public LayeredVolume {
- public:
-  Future<Status> renew_access() override { co_return error_; }
-  Future<Result<std::vector<Extent>>> read(BlockRange /*range*/) override { co_return error_; }
-  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange /*range*/) override {
-    co_return error_;
-  }
-  void set_rate(const VolumeRate& /*rate*/) override {}
-
- private:
-  Status error_{ErrorCode::kUnsupported, "reading a snapshot is not implemented"};
-};
 
 class ConnectedBackend final : public HostBackend {
  public:
@@ -43,13 +31,9 @@ class ConnectedBackend final : public HostBackend {
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id) override {
-    if (!groups_) {
-      groups_ = stripe::create_group_directory(loop_, rpc_client_, manager_client_);
-      stripe_client_.emplace(loop_, rpc_client_, *groups_);
-      map_memory_ = stripe::create_map_memory(stripe_options_.map_memory_bytes);
-    }
+    create_stripe_clients();
     return stripe::create_held_volume(
-        {loop_, rpc_client_, capability_fetcher_, *groups_, *stripe_client_},
+        {loop_, rpc_client_, capability_fetcher_, *groups_, *stripe_client_, *legacy_client_},
         stripe::GroupId{root_group_id},
         {.volume_id = volume_id,
          .epoch = epoch,
@@ -57,11 +41,29 @@ class ConnectedBackend final : public HostBackend {
          .stripe_data_page_count = stripe_options_.stripe_data_page_count});
   }
 
-  std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress /*snapshot*/) override {
-    return std::make_unique<UnsupportedSnapshot>();
+  std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) override {
+    create_stripe_clients();
+    return snapshot_opener_->open_snapshot(snapshot);
+  }
+
+  std::unique_ptr<BackendVolume> open_legacy_layer(const proto::LegacyLayer& layer) override {
+    create_stripe_clients();
+    return legacy_client_->open_legacy_layer(layer);
   }
 
  private:
+  void create_stripe_clients() {
+    if (!groups_) {
+      groups_ = stripe::create_group_directory(loop_, rpc_client_, manager_client_);
+      stripe_client_.emplace(loop_, rpc_client_, *groups_);
+      map_memory_ = stripe::create_map_memory(stripe_options_.map_memory_bytes);
+      legacy_client_ = conversion::create_legacy_client(loop_, rpc_client_, manager_client_);
+      snapshot_opener_.emplace(stripe::SnapshotClients{loop_, rpc_client_, *groups_,
+                                                       *stripe_client_, *legacy_client_,
+                                                       map_memory_, &capability_fetcher_});
+    }
+  }
+
   EventLoop& loop_;
   std::shared_ptr<Network> network_;
   RpcClient rpc_client_;
@@ -73,6 +75,8 @@ class ConnectedBackend final : public HostBackend {
   std::unique_ptr<stripe::GroupDirectory> groups_;
   std::optional<stripe::StripeClient> stripe_client_;
   std::shared_ptr<stripe::MapMemory> map_memory_;
+  std::unique_ptr<conversion::LegacyClient> legacy_client_;
+  std::optional<stripe::SnapshotOpener> snapshot_opener_;
 };
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "backend/chunk/image/clone_volume.h"
+#include "backend/layers/clone_volume.h"
 #include "host/destage/hole_cache.h"
 
 namespace twinblk {
@@ -29,21 +29,28 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
       cache->adopt_kept_blocks(make_stamp(record, last_sequence));
     }
   }
-  backend->set_image_size(divide_rounding_up(record.image().size_bytes(), kBlockSize));
+  backend->set_image_size(record.parent().block_count());
   BackendVolume* const object = backend.get();
   cache->set_backend(std::move(backend));
   cache_ = cache.get();
   backend = std::move(cache);
-  if (record.has_image()) {
-    backend = std::make_unique<CloneVolume>(
+  if (record.has_parent()) {
+    auto clone = std::make_unique<CloneVolume>(
         std::move(backend),
-        context.image_cache.create_view(record.image(), VolumeId{record.id()}, statistics, object),
-        record.image().size_bytes(), &context.loop);
+        context.image_cache.create_view(record.parent(), VolumeId{record.id()}, statistics, object),
+        record.parent().block_count() * kBlockSize, &context.loop);
+    clone_ = clone.get();
+    backend = std::move(clone);
   }
-  auto gate = std::make_unique<GatedVolume>(
-      std::make_unique<HoleCache>(context.loop, std::move(backend), statistics.hit_bytes));
-  gate_ = gate.get();
-  return gate;
+  return std::make_unique<HoleCache>(context.loop, std::move(backend), statistics.hit_bytes);
+}
+
+void BackendLayers::drop_parent() {
+  if (CloneVolume* clone = std::exchange(clone_, nullptr)) {
+    // Their answers may report blocks as unwritten that flattening has stored since.
+    cache_->invalidate_all_fetches();
+    clone->drop_image();
+  }
 }
 
 void BackendLayers::keep_cached_blocks(const proto::VolumeRecord& record, const DirtyIndex& index,

@@ -2,17 +2,18 @@
 
 #include <memory>
 
-#include "host/destage/gated_volume.h"
 #include "host/volume/dirty_index.h"
 #include "host/volume/shard_context.h"
 #include "host/write/commit_queue.h"
 
 namespace twinblk {
 
+class CloneVolume;
+
 // Builds what lies between one lease's dirty data and the storage nodes, and refers to its parts:
 //
-//   GatedVolume -> HoleCache -> [CloneVolume ->] CacheView -> backend object
-//                                     `-> the host's ImageCache
+//   HoleCache -> [CloneVolume ->] CacheView -> the volume's own blocks and its legacy layer
+//                      `-> the host's ImageCache -> the parent snapshot and its chain
 class BackendLayers {
  public:
   // Call once, before the lease opens a fragment. `last_sequence` ends the recovered log. `cache`
@@ -25,8 +26,10 @@ class BackendLayers {
                                               std::unique_ptr<CacheView> cache,
                                               ReadStatistics& statistics);
 
-  GatedVolume& get_gate() { return *gate_; }
   CacheView& get_cache() { return *cache_; }
+
+  // States that the root has no parent. Call it before the parent's reference can be removed.
+  void drop_parent();
 
   // Keeps the cached blocks that stay current until another fragment is opened (I20): those that
   // none of this one's records, committed or not, has yet to change on the backend.
@@ -34,7 +37,7 @@ class BackendLayers {
                           const CommitQueue& commit_queue);
 
  private:
-  GatedVolume* gate_ = nullptr;
+  CloneVolume* clone_ = nullptr;  // Null without a parent.
   CacheView* cache_ = nullptr;
 };
 

@@ -7,14 +7,13 @@
 
 #include "backend/api/extents.h"
 #include "backend/api/read_only_volume.h"
-#include "backend/chunk/image/clone_volume.h"
-#include "backend/chunk/image/image_layout.h"
 #include "base/back_thread_count.h"
 #include "base/backoff.h"
 #include "base/paid_io.h"
 #include "base/probe.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
+#include "host/image_cache/image_partition.h"
 #include "host/read_cache/cache_index.h"
 #include "rpc/rpc_server.h"
 
@@ -38,8 +37,8 @@ constexpr Duration kRateRenewalInterval = 3s;
 constexpr Duration kRateUpdateInterval = 1s;
 constexpr std::size_t kMaxUnusedImageCount = 64;
 
-BlockRange get_image_range(const proto::ImageReference& image) {
-  return {0, divide_rounding_up(std::min(image.size_bytes(), kMaxVolumeSizeBytes), kBlockSize)};
+BlockRange get_image_range(const proto::ParentSnapshot& image) {
+  return {0, std::min(image.block_count(), kMaxVolumeSizeBytes / kBlockSize)};
 }
 
 Message<proto::ReadImageResponse> encode_extents(std::vector<Extent> extents) {
@@ -62,10 +61,13 @@ Message<proto::ReadImageResponse> encode_extents(std::vector<Extent> extents) {
 // One image on this shard. Views and reads in progress share its ownership.
 class ImageCache::OpenImage {
  public:
-  OpenImage(ImageCache& cache, proto::ImageReference image)
-      : cache_(cache), image_(std::move(image)), opening_(open_backend()) {}
+  OpenImage(ImageCache& cache, proto::ParentSnapshot image)
+      : cache_(cache),
+        image_(std::move(image)),
+        backend_(cache.backend_.open_snapshot(decode_snapshot_address(image_))),
+        opening_(open_backend()) {}
 
-  bool is_open() const { return backend_ != nullptr; }
+  bool is_open() const { return is_open_; }
   TimePoint get_use_time() const { return use_time_; }
 
   Future<> wait_until_open() {
@@ -79,17 +81,9 @@ class ImageCache::OpenImage {
     return wait_at_most(cache_.loop_, open_deadline_ - cache_.loop_.get_time(), wait_until_open());
   }
 
-  // A clone's later reads then need no manager.
-  void open_on_other_shards() {
-    if (!other_openings_.is_empty()) {
-      return;
-    }
-    for (std::uint32_t index = 0; index < cache_.shard_.shard_count; ++index) {
-      if (index != cache_.shard_.shard_index) {
-        other_openings_.add_task(open_on_shard(index));
-      }
-    }
-  }
+  // Extends this shard's capabilities to the host's present leases, whose reads then need no
+  // manager.
+  void renew_access() { renewal_ = backend_->renew_access(); }
 
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range, ReadPayer payer) {
     co_await wait_until_open();
@@ -108,9 +102,12 @@ class ImageCache::OpenImage {
     co_return co_await partition.read_blocks(range, payer);
   }
 
-  void renew_rate(const proto::ReadImageRequest& request) {
+  // With a clone it renews that clone's rate, and without one it announces a new view.
+  void handle_empty_request(const proto::ReadImageRequest& request) {
     if (request.volume_id() != 0) {
       record_rate(request);
+    } else {
+      renew_access();
     }
   }
 
@@ -127,28 +124,10 @@ class ImageCache::OpenImage {
   };
 
   Future<> open_backend() {
-    Future<std::unique_ptr<BackendVolume>> opening = open_image(cache_.backend_, image_);
-    backend_ = co_await opening;
+    // After an error, each read makes another attempt.
+    std::ignore = co_await backend_->renew_access();
+    is_open_ = true;
     opened_.notify_all();
-  }
-
-  // The other shard may still be starting. A read opens the image there if every attempt fails.
-  Future<> open_on_shard(std::uint32_t shard_index) {
-    proto::ReadImageRequest request;
-    *request.mutable_image() = image_;
-    request.set_partition_index(shard_index);
-    for (Backoff backoff(20ms, kIdleTimeout); backoff.get_delay() < kIdleTimeout;) {
-      const std::optional<Endpoint> endpoint =
-          cache_.directory_.find_endpoint(cache_.shard_.node_name, shard_index);
-      if (endpoint) {
-        const auto response = co_await cache_.rpc_client_.call<proto::ReadImageResponse>(
-            *endpoint, request, kCallOptions);
-        if (response.is_ok()) {
-          co_return;
-        }
-      }
-      co_await cache_.loop_.sleep_for(backoff.take_delay());
-    }
   }
 
   Future<> clear_rate_when_idle() {
@@ -166,7 +145,7 @@ class ImageCache::OpenImage {
       view = std::make_unique<ImagePartitionCache>(
           cache_.read_cache_, partition.create_view(backend_),
           partition.select_range(get_image_range(image_)).get_size_bytes(),
-          CacheStamp{image_.id(), index, partition.count});
+          CacheStamp{image_.snapshot_id(), index, partition.count});
       rate_update_time_ = TimePoint::min();
     }
     return *view;
@@ -202,32 +181,37 @@ class ImageCache::OpenImage {
   }
 
   ImageCache& cache_;
-  proto::ImageReference image_;
+  proto::ParentSnapshot image_;
   std::map<std::uint64_t, CloneRate> clone_rates_;  // By volume id.
   TimePoint use_time_ = cache_.loop_.get_time();
   TimePoint open_deadline_ = use_time_ + kOpenTimeout;
   TimePoint rate_update_time_;
   std::uint64_t read_count_ = 0;  // In progress.
   Condition opened_;
-  std::shared_ptr<BackendVolume> backend_;
+  bool is_open_ = false;
+  std::shared_ptr<LayeredVolume> backend_;
   std::map<std::uint32_t, std::unique_ptr<ImagePartitionCache>> partitions_;
   Future<> opening_;
   Future<> rate_expiry_;
-  TaskSet other_openings_;
+  Future<Status> renewal_;
 };
 
 class ImageCache::View final : public ReadOnlyVolume {
  public:
-  View(ImageCache& cache, const proto::ImageReference& image, VolumeId volume_id,
+  View(ImageCache& cache, const proto::ParentSnapshot& image, VolumeId volume_id,
        ReadStatistics& statistics, BackendVolume* object)
       : cache_(cache),
         image_(cache.find_or_open_image(image)),
         statistics_(statistics),
         object_(object) {
     *request_.mutable_image() = image;
-    request_.mutable_image()->clear_name();
     request_.set_volume_id(to_integer(volume_id));
-    image_->open_on_other_shards();
+    image_->renew_access();
+    for (std::uint32_t index = 0; index < cache_.shard_.shard_count; ++index) {
+      if (index != cache_.shard_.shard_index) {
+        other_openings_.add_task(open_on_shard(index));
+      }
+    }
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
@@ -272,7 +256,7 @@ class ImageCache::View final : public ReadOnlyVolume {
         range, {VolumeId{request_.volume_id()}, rate_.paid_iops, rate_.weight});
   }
 
-  // The stripes are small, so any pattern of reads divides evenly among the partitions.
+  // The slices are small, so any pattern of reads divides evenly among the partitions.
   void set_rate(const VolumeRate& rate) override {
     rate_ = {rate.paid_iops, rate.weight};
     request_.set_paid_iops(divide_rounding_up(rate.paid_iops, cache_.shard_.shard_count));
@@ -280,6 +264,25 @@ class ImageCache::View final : public ReadOnlyVolume {
   }
 
  private:
+  // The other shard may still be starting. A read opens the image there if every attempt fails.
+  Future<> open_on_shard(std::uint32_t shard_index) {
+    proto::ReadImageRequest request;
+    *request.mutable_image() = request_.image();
+    request.set_partition_index(shard_index);
+    for (Backoff backoff(20ms, kIdleTimeout); backoff.get_delay() < kIdleTimeout;) {
+      const std::optional<Endpoint> endpoint =
+          cache_.directory_.find_endpoint(cache_.shard_.node_name, shard_index);
+      if (endpoint) {
+        const auto response = co_await cache_.rpc_client_.call<proto::ReadImageResponse>(
+            *endpoint, request, kCallOptions);
+        if (response.is_ok()) {
+          co_return;
+        }
+      }
+      co_await cache_.loop_.sleep_for(backoff.take_delay());
+    }
+  }
+
   Future<> renew_rate_periodically() {
     std::vector<Future<Result<Message<proto::ReadImageResponse>>>> calls;
     while (cache_.loop_.get_time() < read_time_ + kReservationTimeout) {
@@ -287,7 +290,7 @@ class ImageCache::View final : public ReadOnlyVolume {
       calls.clear();
       request_.clear_first_block();
       request_.clear_block_count();
-      image_->renew_rate(request_);
+      image_->handle_empty_request(request_);
       for (std::uint32_t index = 0; index < cache_.shard_.shard_count; ++index) {
         const auto endpoint = cache_.directory_.find_endpoint(cache_.shard_.node_name, index);
         if (endpoint && index != cache_.shard_.shard_index) {
@@ -307,10 +310,11 @@ class ImageCache::View final : public ReadOnlyVolume {
   proto::ReadImageRequest request_;
   TimePoint read_time_;
   Future<> rate_renewal_;
+  TaskSet other_openings_;
 };
 
 ImageCache::ImageCache(EventLoop& loop, const ShardOptions& shard, RpcClient& rpc_client,
-                       const HostDirectory& directory, Backend& backend, ReadCache& read_cache)
+                       const HostDirectory& directory, HostBackend& backend, ReadCache& read_cache)
     : loop_(loop),
       shard_(shard),
       rpc_client_(rpc_client),
@@ -328,7 +332,7 @@ void ImageCache::register_methods(RpcServer& server) {
       });
 }
 
-std::unique_ptr<BackendVolume> ImageCache::create_view(const proto::ImageReference& image,
+std::unique_ptr<BackendVolume> ImageCache::create_view(const proto::ParentSnapshot& image,
                                                        VolumeId volume_id,
                                                        ReadStatistics& statistics,
                                                        BackendVolume* object) {
@@ -342,11 +346,12 @@ void ImageCache::keep_cached_blocks() {
 }
 
 std::shared_ptr<ImageCache::OpenImage> ImageCache::find_or_open_image(
-    const proto::ImageReference& image) {
-  if (const auto entry = images_.find(image.id()); entry != images_.end()) {
+    const proto::ParentSnapshot& image) {
+  const SnapshotAddress address = decode_snapshot_address(image);
+  if (const auto entry = images_.find(address); entry != images_.end()) {
     return entry->second;
   }
-  std::vector<std::pair<TimePoint, std::uint64_t>> unused_images;
+  std::vector<std::pair<TimePoint, SnapshotAddress>> unused_images;
   for (const auto& [id, other] : images_) {
     if (other.use_count() == 1) {
       unused_images.emplace_back(other->get_use_time(), id);
@@ -355,7 +360,7 @@ std::shared_ptr<ImageCache::OpenImage> ImageCache::find_or_open_image(
   if (unused_images.size() >= kMaxUnusedImageCount) {
     images_.erase(std::ranges::min(unused_images).second);
   }
-  return images_[image.id()] = std::make_shared<OpenImage>(*this, image);
+  return images_[address] = std::make_shared<OpenImage>(*this, image);
 }
 
 Future<Result<PartitionRead>> ImageCache::read_partition(proto::ReadImageRequest request) {
@@ -412,15 +417,15 @@ Future<Result<Message<proto::ReadImageResponse>>> ImageCache::serve_read(
   }
   const std::shared_ptr<OpenImage> image = find_or_open_image(request.image());
   if (request.block_count() == 0) {
-    image->renew_rate(request);
+    image->handle_empty_request(request);
     co_return Message<proto::ReadImageResponse>();
   }
   if (!image->is_open()) {
     co_await image->wait_until_open_or_deadline();
   }
   if (!image->is_open()) {
-    co_return make_error(ErrorCode::kUnavailable, "image_id={} is not open yet",
-                         request.image().id());
+    co_return make_error(ErrorCode::kUnavailable, "snapshot_id={} is not open yet",
+                         request.image().snapshot_id());
   }
   Future<Result<PartitionRead>> read = image->read_partition(request);
   Result<PartitionRead> result = co_await read;

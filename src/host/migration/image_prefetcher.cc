@@ -13,8 +13,8 @@ constexpr int kMaxReaderCount = 16;
 }  // namespace
 
 ImagePrefetcher::ImagePrefetcher(ShardContext& context, const VolumeMetadata& metadata)
-    : block_count_(divide_rounding_up(metadata.get_record().image().size_bytes(), kBlockSize)),
-      image_(context.image_cache.create_view(metadata.get_record().image(), metadata.get_id(),
+    : block_count_(metadata.get_record().parent().block_count()),
+      image_(context.image_cache.create_view(metadata.get_record().parent(), metadata.get_id(),
                                              statistics_)) {
   image_->set_rate(metadata.get_rate());
 }

@@ -22,7 +22,7 @@ MigrationFeed::MigrationFeed(LeaseScope& scope, VolumeContents& contents, HotSet
       stream_id_(stream_id),
       last_transfer_time_(scope.context.loop.get_time()),
       sender_(scope.context.loop, contents, hot_set,
-              scope.metadata.get_record().image().size_bytes() / kBlockSize) {}
+              scope.metadata.get_record().parent().block_count()) {}
 
 Sequence MigrationFeed::get_first_retained_sequence() const {
   return index_.get_committed_sequence() + 1 - retained_headers_.size();

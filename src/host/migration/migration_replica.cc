@@ -46,7 +46,7 @@ MigrationReplica::MigrationReplica(ShardContext& context, VolumeMetadata& metada
       migration_id_(metadata.get_record().migration().id()),
       hot_set_deadline_(context.loop.get_time() + kMaxHotSetWait) {
   reset_state(Sequence{0});
-  if (metadata.get_record().has_image()) {
+  if (metadata.get_record().has_parent()) {
     image_prefetcher_.emplace(context, metadata);
   }
   probes_ = probe_continuously();

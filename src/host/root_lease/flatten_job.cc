@@ -81,8 +81,7 @@ Future<Status> FlattenJob::flatten_layer() {
   BlockRange range;
   proto::RootChanges removal;
   if (pass.is_legacy_layer) {
-    pass.source = scope_.context.backend.open_lower_layers(
-        scope_.metadata.get_id(), scope_.metadata.get_record().root_group_id());
+    pass.source = scope_.context.backend.open_legacy_layer(*root_.legacy_layer);
     const std::uint64_t end = root_.legacy_layer->block_count();
     const std::uint64_t first = std::min(scope_.metadata.get_record().converted_block_count(), end);
     range = {first, end - first};

@@ -264,7 +264,7 @@ bool AttachedVolume::predict_image_miss(std::uint64_t size_bytes) {
   const std::uint64_t new_bytes =
       reads_.miss_bytes - std::exchange(credited_miss_bytes_, reads_.miss_bytes);
   miss_credit_bytes_ = std::min(miss_credit_bytes_ + 2 * new_bytes, kMaxMissCreditBytes);
-  if (!metadata_.get_record().has_image() || miss_credit_bytes_ < size_bytes) {
+  if (!metadata_.get_record().has_parent() || miss_credit_bytes_ < size_bytes) {
     return false;
   }
   miss_credit_bytes_ -= size_bytes;

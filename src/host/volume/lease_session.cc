@@ -74,7 +74,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   const TimePoint start_time = scope_.context.loop.get_time();
   const proto::VolumeRecord& record = scope_.metadata.get_record();
   if (record.root_group_id() != 0) {
-    root_session_.emplace(scope_, acquisition_.emplace(scope_), [] {});
+    root_session_.emplace(scope_, acquisition_.emplace(scope_), [this] { layers_.drop_parent(); });
   }
   if (is_hidden(record) || is_unproven(record)) {
     root_session_->start_without_log();
@@ -216,7 +216,6 @@ void LeaseSession::start_background_work(const RootState& root) {
   } else {
     destager_ =
         std::make_unique<RoundDestager>(scope_, *contents_, statistics_, std::move(callbacks));
-    image_builder_.emplace(scope_, *contents_, layers_.get_gate(), *destager_);
   }
   scope_.metadata.notify_changed();
 }
@@ -287,7 +286,6 @@ void LeaseSession::stop_activity() {
   task_ = {};
   feed_.reset();
   supervisor_.reset();
-  image_builder_.reset();
   destager_.reset();
   trimmer_.reset();
   repairer_.reset();

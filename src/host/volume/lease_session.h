@@ -7,7 +7,6 @@
 
 #include "host/destage/backend_layers.h"
 #include "host/destage/destager.h"
-#include "host/destage/image_builder.h"
 #include "host/destage/log_trimmer.h"
 #include "host/migration/migration_feed.h"
 #include "host/migration/migration_replica.h"
@@ -57,8 +56,6 @@ class LeaseSession {
   Result<RootSession*> prepare_root_change(std::uint64_t destage_operation_id,
                                            Sequence min_destaged_sequence);
   void fill_report(proto::VolumeReport& report) const;
-  // Null until the log is recovered, and on the stripe backend.
-  ImageBuilder* get_image_builder() { return image_builder_ ? &*image_builder_ : nullptr; }
   // For a planned stop: ends the attachment's service and seals its fragment. It has no effect
   // while the log is being recovered.
   void close_log();
@@ -116,7 +113,6 @@ class LeaseSession {
   std::optional<FragmentRepairer> repairer_;
   std::optional<LogTrimmer> trimmer_;
   std::unique_ptr<Destager> destager_;
-  std::optional<ImageBuilder> image_builder_;
   std::optional<FragmentSupervisor> supervisor_;
   std::optional<MigrationFeed> feed_;
   bool has_written_ = false;

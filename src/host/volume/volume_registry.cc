@@ -34,7 +34,6 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   const std::vector<std::string> roles{"manager"};
   server.register_method<proto::AdoptVolumeRequest, proto::AdoptVolumeResponse>(roles, handler);
   server.register_method<proto::DestageVolumeRequest, proto::EmptyResponse>(roles, handler);
-  server.register_method<proto::BuildImageRequest, proto::BuildImageResponse>(roles, handler);
   server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
   register_migration_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
@@ -229,20 +228,6 @@ VolumeRegistry::Reply<proto::EmptyResponse> VolumeRegistry::handle_request(
   const Status status = co_await controller->wait_until_destaged(operation_id);
   CO_RETURN_IF_ERROR(status);
   co_return Message<proto::EmptyResponse>();
-}
-
-VolumeRegistry::Reply<proto::BuildImageResponse> VolumeRegistry::handle_request(
-    Message<proto::BuildImageRequest> request) {
-  VolumeController* controller = find_controller(VolumeId{request.body.volume_id()});
-  LeaseSession* session = controller != nullptr ? controller->get_session() : nullptr;
-  if (session == nullptr || session->get_lease_epoch() != Epoch{request.body.lease_epoch()} ||
-      session->get_image_builder() == nullptr) {
-    co_return make_error(ErrorCode::kUnavailable, "{} has no recovered log under lease_epoch={}",
-                         context_.identity.host(), request.body.lease_epoch());
-  }
-  auto response = session->get_image_builder()->poll_build(request.body);
-  CO_RETURN_IF_ERROR(response);
-  co_return Message<proto::BuildImageResponse>{.body = std::move(*response)};
 }
 
 VolumeRegistry::Reply<proto::ChangeRootResponse> VolumeRegistry::handle_request(

@@ -43,7 +43,6 @@ class VolumeRegistry {
 
   Reply<proto::AdoptVolumeResponse> handle_request(Message<proto::AdoptVolumeRequest> request);
   Reply<proto::EmptyResponse> handle_request(Message<proto::DestageVolumeRequest> request);
-  Reply<proto::BuildImageResponse> handle_request(Message<proto::BuildImageRequest> request);
   Reply<proto::ChangeRootResponse> handle_request(Message<proto::ChangeRootRequest> request);
   Reply<proto::HostReport> handle_request(Message<proto::GetHostReportRequest> request);
 

@@ -7,15 +7,7 @@ namespace twinblk {
 AccessVersionIndex::Entry AccessVersionIndex::decode_record(const KeyValue& record) {
   if (record.key.starts_with(kVolumeKeyPrefix)) {
     if (const auto volume = parse_record<proto::VolumeRecord>(record); volume.is_ok()) {
-      // The release of a lease raises the epoch, and so does the next grant.
-      const bool has_holder = !volume->lease().host().empty();
-      return {volume->id(), has_holder ? volume->lease().epoch() : volume->epoch(),
-              record.revision};
-    }
-  } else if (record.key.starts_with(kImageKeyPrefix)) {
-    if (const auto image = parse_record<proto::ImageRecord>(record);
-        image.is_ok() && image->is_complete()) {
-      return {image->image().id(), kCompleteImageVersion, record.revision};
+      return {volume->id(), get_access_version(*volume), record.revision};
     }
   }
   return {};

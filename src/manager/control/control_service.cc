@@ -214,7 +214,7 @@ Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
 
 Future<Result<proto::SignedCapability>> ControlService::get_capability(
     const PeerIdentity& peer, proto::GetCapabilityRequest request) {
-  return issue_capability(context_, peer.name, request.object_id());
+  return issue_capability(context_, peer.name, std::move(request));
 }
 
 }  // namespace twinblk

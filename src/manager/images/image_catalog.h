@@ -13,17 +13,6 @@ namespace twinblk {
 
 // A linearizable read. A name that does not exist gives an empty record with revision zero.
 Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::string name);
-// Fails with kConflict if the record has changed. It does not look for clones.
-Future<Result<Revision>> delete_image_record(Operation& operation, const proto::ImageRecord& record,
-                                             Transaction transaction = {});
-
-// Makes the new `volume` a clone, whose size defaults to the image's.
-Future<Status> set_clone_image(ManagerContext& context, std::string image_name,
-                               proto::VolumeRecord& volume);
-// Makes the `transaction` that creates a clone of `image` fail if that was deleted, and fail a
-// concurrent deletion. It does nothing for an empty `image`.
-Future<Status> add_clone_condition(ManagerContext& context, proto::ImageReference image,
-                                   Transaction& transaction);
 
 admin::v1::Image describe_image(const proto::ImageRecord& record, std::uint64_t clone_count);
 std::uint64_t count_clones(const MetadataCache& cache, std::uint64_t image_id);

@@ -1,40 +1,23 @@
 #include "manager/images/image_creation.h"
 
-#include <algorithm>
 #include <memory>
 #include <utility>
 
-#include "backend/chunk/image/clone_volume.h"
-#include "backend/chunk/image/image_copier.h"
-#include "backend/chunk/image/image_layout.h"
 #include "base/probe.h"
 #include "manager/command_binding.h"
 #include "manager/images/image_catalog.h"
+#include "manager/images/snapshot_access.h"
+#include "manager/images/snapshot_references.h"
 #include "manager/store/image_table.h"
 #include "manager/volumes/attachment.h"
+#include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_roots.h"
 
 namespace twinblk {
 namespace {
 
-using namespace std::chrono_literals;
-using BuildResult = Result<proto::BuildImageResponse>;
-
-constexpr Duration kMinPollInterval = 4ms;
-constexpr Duration kMaxPollInterval = 200ms;
-constexpr Duration kHostCallTimeout = 2s;
-
-// It changes whenever another host, or another session, may write to the volume's backend object.
-std::uint64_t get_source_epoch(const proto::VolumeRecord& volume) {
-  return volume.lease().host().empty() ? volume.epoch() : volume.lease().epoch();
-}
-
-Status make_lease_change_error(const proto::VolumeRecord& source) {
-  COUNT_PROBE("image.lease_changed_during_build");
-  return make_error(ErrorCode::kConflict,
-                    "the lease of volume {} changed, so the copy starts again", source.name());
-}
+constexpr std::uint64_t kQueryBlockCount = kGiB / kBlockSize;
 
 Future<Status> require_not_refused(Operation& operation, const proto::VolumeRecord& volume) {
   const VolumeHealth health = co_await check_lasting_refusal(operation, volume);
@@ -45,178 +28,108 @@ Future<Status> require_not_refused(Operation& operation, const proto::VolumeReco
   co_return Status();
 }
 
-// Builds the image that `record` names, and publishes it.
-class ImageCreation {
- public:
-  ImageCreation(Operation& operation, const proto::VolumeView& view, proto::ImageRecord record)
-      : operation_(operation),
-        context_(operation.context),
-        view_(view),
-        source_(view.volume()),
-        record_(std::move(record)) {}
+// Stores `record` with a new id, and releases the snapshot of its previous one.
+Future<Status> assign_new_id(Operation& operation, const proto::VolumeRecord& source,
+                             proto::ImageRecord& record) {
+  const std::string key = make_image_key(record.image().name());
+  Result<Transaction> conditions = Transaction();
+  if (record.revision() == 0) {
+    conditions = co_await check_tombstones(operation, key);
+    CO_RETURN_IF_ERROR(conditions);
+  } else {
+    add_image_release(record, *conditions);
+  }
+  record.set_source_name(source.name());
+  record.set_source_volume_id(source.id());
+  VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t id) {
+    record.mutable_image()->set_id(id);
+    Transaction transaction = *conditions;
+    operation.add_fence_comparison(transaction);
+    add_conditional_write(transaction, key, record);
+    return transaction;
+  };
+  const Result<Revision> revision =
+      co_await operation.services.id_allocator.commit_creation(std::move(make_transaction));
+  CO_RETURN_IF_ERROR(revision);
+  record.set_revision(*revision);
+  co_return Status();
+}
 
-  // Stores the record with a new id, which releases the chunks of its previous one.
-  Future<Status> start_new_build() {
-    record_.set_source_name(source_.name());
-    record_.set_source_volume_id(source_.id());
-    record_.set_source_epoch(get_source_epoch(source_));
-    Result<Transaction> conditions = Transaction();
-    if (record_.revision() == 0) {
-      conditions = co_await check_tombstones(operation_, make_image_key(record_.image().name()));
-      CO_RETURN_IF_ERROR(conditions);
-    }
-    VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t id) {
-      record_.mutable_image()->set_id(id);
-      operation_.started_image_ids.insert(id);
-      Transaction transaction = *conditions;
-      operation_.add_fence_comparison(transaction);
-      add_conditional_write(transaction, make_image_key(record_.image().name()), record_);
-      return transaction;
-    };
-    const Result<Revision> revision =
-        co_await operation_.services.id_allocator.commit_creation(std::move(make_transaction));
-    CO_RETURN_IF_ERROR(revision);
-    record_.set_revision(*revision);
+// Fails with kConflict if the stored record has changed.
+Future<Status> require_unchanged_record(ManagerContext& context, const proto::ImageRecord& record,
+                                        bool may_have_reference) {
+  const Result<proto::ImageRecord> current = co_await read_image(context, record.image().name());
+  CO_RETURN_IF_ERROR(current);
+  if (current->revision() == record.revision()) {
     co_return Status();
   }
-
-  // Fails with kConflict if this build can never complete.
-  Future<Status> finish_build() {
-    Future<BuildResult> build = run_build();
-    Future<Status> obsolescence = wait_until_obsolete();
-    co_await wait_for_any(build, obsolescence);
-    if (!build.is_ready()) {
-      co_return obsolescence.take_value();
-    }
-    const BuildResult result = build.take_value();
-    if (!result.is_ok() && result.get_status().get_code() != ErrorCode::kConflict) {
-      // The partial copy may be what has filled the storage nodes.
-      auto deletion = delete_image_record(operation_, record_);
-      co_await wait_for_any(deletion);
-    }
-    CO_RETURN_IF_ERROR(result);
-    record_.mutable_image()->set_size_bytes(result->size_bytes());
-    record_.mutable_image()->set_stripe_exponents(result->stripe_exponents());
-    record_.set_data_bytes(result->data_bytes());
-    record_.set_is_complete(true);
-
-    // I18: only this comparison shows that no other holder wrote while the copy was reading.
-    const Result<proto::VolumeRecord> current = co_await context_.records.read_volume(source_.id());
-    CO_RETURN_IF_ERROR(current);
-    if (get_source_epoch(*current) != record_.source_epoch()) {
-      co_return make_lease_change_error(source_);
-    }
+  // The image's release may have ended before this call added the reference.
+  if (may_have_reference && current->image().id() != record.image().id()) {
+    COUNT_PROBE("image.deleted_during_creation");
     Transaction transaction;
-    co_return co_await commit_record(std::move(transaction));
-  }
-
-  const proto::ImageRecord& get_record() const { return record_; }
-
- private:
-  Future<Status> commit_record(Transaction transaction) {
-    add_conditional_write(transaction, make_image_key(record_.image().name()), record_);
-    const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));
+    add_image_release(record, transaction);
+    const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
     CO_RETURN_IF_ERROR(revision);
-    record_.set_revision(*revision);
-    co_return Status();
   }
+  co_return make_error(ErrorCode::kConflict, "another call changed image {}",
+                       record.image().name());
+}
 
-  void report_progress(std::uint64_t data_bytes) {
-    operation_.pending_step =
-        fmt::format("the copy of volume {} has reached data_bytes={}", source_.name(), data_bytes);
-  }
+// The destage has a request of its own. One that also added the reference could outlast the command
+// and the image's deletion.
+Future<Status> take_snapshot(Operation& operation, const proto::ImageRecord& record) {
+  proto::RootChanges changes;
+  const RootChangeOptions options{.should_destage = true};
+  auto catalog = co_await change_root(operation, record.source_volume_id(), changes, options);
+  CO_RETURN_IF_ERROR(catalog);
+  Status status =
+      co_await require_unchanged_record(operation.context, record, /*may_have_reference=*/false);
+  CO_RETURN_IF_ERROR(status);
+  changes = make_hidden_snapshot_changes(make_image_reference(record));
+  catalog = co_await change_root(operation, record.source_volume_id(), changes);
+  status =
+      co_await require_unchanged_record(operation.context, record, /*may_have_reference=*/true);
+  CO_RETURN_IF_ERROR(status);
+  co_return catalog.get_status();
+}
 
-  // It uses the cache, so an outage of etcd does not end a long copy.
-  Future<Status> wait_until_obsolete() {
-    while (true) {
-      co_await context_.loop.sleep_for(kMaxPollInterval);
-      const MetadataCache& cache = context_.cache;
-      const proto::VolumeRecord* current = cache.find_volume(source_.id());
-      if (cache.is_volume_deleted(record_.image().id()) || cache.is_volume_deleted(source_.id())) {
-        co_return Status(ErrorCode::kConflict, "another command changed the image or its volume");
-      }
-      if (current != nullptr && current->revision() > source_.revision() &&
-          (get_source_epoch(*current) != record_.source_epoch() || !current->refusal().empty())) {
-        co_return make_lease_change_error(source_);
-      }
+// It reads the maps of the image's chain, and no data.
+Future<Result<std::uint64_t>> count_data_bytes(ManagerContext& context,
+                                               const proto::VolumeRecord& source,
+                                               std::uint64_t image_id) {
+  const std::unique_ptr<LayeredVolume> image =
+      open_snapshot(context, {VolumeId{source.id()}, source.root_group_id(), image_id});
+  image->set_rate({source.paid_iops(), source.weight()});
+  const BlockRange image_range{0, divide_rounding_up(source.size_bytes(), kBlockSize)};
+  std::uint64_t data_bytes = 0;
+  for (std::uint64_t first = 0; first < image_range.count; first += kQueryBlockCount) {
+    const BlockRange region = image_range.intersect({first, kQueryBlockCount});
+    const auto allocated = co_await image->find_allocated_ranges(region);
+    CO_RETURN_IF_ERROR(allocated);
+    for (const BlockRange& range : *allocated) {
+      data_bytes += range.get_size_bytes();
     }
   }
+  co_return data_bytes;
+}
 
-  Future<BuildResult> run_build() {
-    const Status status = co_await operation_.confirm_allocation();
-    CO_RETURN_IF_ERROR(status);
-    Future<BuildResult> build = source_.lease().host().empty() ? copy_here() : poll_holder();
-    co_return co_await build;
-  }
-
-  Future<BuildResult> poll_holder() {
-    const std::string& host = source_.lease().host();
-    proto::BuildImageRequest request;
-    request.set_volume_id(source_.id());
-    request.set_lease_epoch(record_.source_epoch());
-    request.set_image_id(record_.image().id());
-    request.set_image_name(record_.image().name());
-    const proto::NodeRecord* node = find_view_node(view_, host);
-    const Endpoint endpoint = node == nullptr ? Endpoint() : get_volume_endpoint(*node, source_);
-    for (Duration interval = kMinPollInterval;;
-         interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
-      BuildResult response = co_await context_.call_shard<proto::BuildImageResponse>(
-          endpoint, request, kHostCallTimeout);
-      const ErrorCode code = response.get_status().get_code();
-      if (code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout) {
-        operation_.pending_step = fmt::format("lease holder {} of volume {} is not copying it ({})",
-                                              host, source_.name(), response.get_status());
-        const Status status = co_await require_not_refused(operation_, source_);
-        CO_RETURN_IF_ERROR(status);
-      } else if (!response.is_ok() || response->is_complete()) {
-        co_return std::move(response);
-      } else {
-        report_progress(response->data_bytes());
-      }
-      co_await context_.loop.sleep_for(interval);
-    }
-  }
-
-  // Without a lease the volume has no dirty data and no writer.
-  Future<BuildResult> copy_here() {
-    COUNT_PROBE("image.copied_by_manager");
-    operation_.pending_step = "the storage nodes are not ready";
-    Backend& backend = operation_.services.backend;
-    const std::uint64_t block_count = divide_rounding_up(source_.size_bytes(), kBlockSize);
-    auto source_opening = open_stored_volume(backend, source_);
-    const std::unique_ptr<BackendVolume> stored = co_await source_opening;
-    const VolumeRate rate{source_.paid_iops(), source_.weight()};
-    stored->set_rate(rate);
-    auto layout = choose_stripe_exponents(
-        context_.loop, std::bind_front(&BackendVolume::find_allocated_ranges, stored.get()),
-        block_count);
-    const Result<std::string> exponents = co_await layout;
-    CO_RETURN_IF_ERROR(exponents);
-    auto image_opening = open_new_image(backend, VolumeId{record_.image().id()}, *exponents);
-    std::unique_ptr<BackendVolume> image = co_await image_opening;
-    image->set_rate(rate);
-    ImageCopier copier(context_.loop, *stored, std::move(image), block_count);
-    Future<Status> copy = copier.copy_blocks(rate.paid_iops);
-    while (!copy.is_ready()) {
-      CO_RETURN_IF_ERROR(copier.check_progress());
-      report_progress(copier.get_data_bytes());
-      Future<> timer = context_.loop.sleep_for(kMaxPollInterval);
-      co_await wait_for_any(copy, timer);
-    }
-    CO_RETURN_IF_ERROR(copy.get_value());
-    proto::BuildImageResponse response;
-    response.set_size_bytes(source_.size_bytes());
-    response.set_stripe_exponents(*exponents);
-    response.set_data_bytes(copier.get_data_bytes());
-    co_return std::move(response);
-  }
-
-  Operation& operation_;
-  ManagerContext& context_;
-  const proto::VolumeView& view_;
-  const proto::VolumeRecord& source_;
-  proto::ImageRecord record_;
-};
+Future<Status> complete_image(Operation& operation, proto::ImageRecord& record) {
+  ManagerContext& context = operation.context;
+  const Status status = co_await take_snapshot(operation, record);
+  CO_RETURN_IF_ERROR(status);
+  // The volume may have grown before the snapshot.
+  const auto source = co_await context.records.read_volume(record.source_volume_id());
+  CO_RETURN_IF_ERROR(source);
+  operation.pending_step = fmt::format("the map of volume {} has not been read", source->name());
+  const auto data_bytes = co_await count_data_bytes(context, *source, record.image().id());
+  CO_RETURN_IF_ERROR(data_bytes);
+  record.mutable_image()->set_size_bytes(source->size_bytes());
+  record.set_data_bytes(*data_bytes);
+  record.set_is_complete(true);
+  const std::string key = make_image_key(record.image().name());
+  const Result<proto::ImageRecord> stored = co_await context.records.write_record(key, record);
+  co_return stored.get_status();
+}
 
 Status check_source(const NamedVolume& volume) {
   const proto::VolumeRecord& record = volume.get_record();
@@ -226,11 +139,6 @@ Status check_source(const NamedVolume& volume) {
   }
   if (!record.refusal().empty()) {
     return Status(ErrorCode::kRefused, record.refusal());
-  }
-  // A holder without the attachment releases the lease as soon as it has destaged the log.
-  if (!record.lease().host().empty() && record.lease().host() != record.attachment().host()) {
-    return make_error(ErrorCode::kTimeout, "lease holder {} has not finished destaging volume {}",
-                      record.lease().host(), record.name());
   }
   return {};
 }
@@ -244,13 +152,7 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
                       "`twinblk image delete {0}`",
                       request.name(), record.source_name());
   }
-  // Only a restore of the metadata leaves clones of an incomplete image.
-  if (record.revision() != 0 && !record.is_complete() &&
-      count_clones(operation.context.cache, record.image().id()) > 0) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "image {} is incomplete but has clones; choose another name", request.name());
-  }
-  // Two commands must not restart each other's builds indefinitely.
+  // Two commands must not restart each other indefinitely.
   if (!record.is_complete() && operation.image_request_id &&
       record.request_id() != *operation.image_request_id) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -273,17 +175,20 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
 
 Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request) {
-  CO_RETURN_IF_ERROR(require_chunk_backend(operation.context, "images"));
+  CO_RETURN_IF_ERROR(require_stripe_backend(operation.context, "images"));
   Result<proto::ImageRecord> record = co_await read_image(operation.context, request.name());
   CO_RETURN_IF_ERROR(record);
   const std::uint64_t request_id =
       request.request_id() != 0 ? request.request_id() : operation.get_command_id();
   CO_RETURN_IF_ERROR(check_existing_image(operation, *record, request, request_id));
-  const Result<NamedVolume> volume = co_await read_named_volume(operation, request.volume_name());
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.volume_name());
   CO_RETURN_IF_ERROR(volume);
-  const proto::VolumeRecord& source = volume->get_record();
+  const proto::VolumeRecord source = volume->get_record();
   if (record->is_complete()) {
-    if (record->source_volume_id() != source.id()) {
+    // A converted image has a hidden volume of its own, and was made from any older volume.
+    const bool is_converted = record->source_volume_id() == record->image().id();
+    if (is_converted ? source.id() > record->image().id()
+                     : record->source_volume_id() != source.id()) {
       co_return make_error(ErrorCode::kAlreadyExists,
                            "image {} already exists from an earlier volume named {}",
                            request.name(), source.name());
@@ -298,36 +203,19 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
     co_return refusal.is_ok() ? status : refusal;
   }
 
-  // Only a lease holder can continue a build, and only for the command whose cut it has.
-  const bool can_continue = record->request_id() == request_id && !source.lease().host().empty() &&
-                            record->source_volume_id() == source.id() &&
-                            record->source_epoch() == get_source_epoch(source) &&
-                            record->image().id() != operation.failed_image_id;
-  // Each call replaces another call's build at most once. The client repeats the call that it waits
-  // for, and an abandoned one ends here.
-  if (!can_continue && operation.image_request_id &&
-      !operation.started_image_ids.contains(record->image().id())) {
-    COUNT_PROBE("image.call_preempted");
-    operation.is_preempted = true;
-    co_return make_error(ErrorCode::kUnavailable,
-                         "another call of this command is creating image {}; repeat the call",
-                         request.name());
-  }
-  record->mutable_image()->set_name(request.name());
-  record->set_request_id(request_id);
-  ImageCreation creation(operation, volume->view, *std::move(record));
-  if (!can_continue) {
-    const Status status = co_await creation.start_new_build();
+  Status status = co_await complete_root_creation(operation, volume->view);
+  CO_RETURN_IF_ERROR(status);
+  // Another command's snapshot may be older than this command.
+  if (record->request_id() != request_id || record->source_volume_id() != source.id()) {
+    record->mutable_image()->set_name(request.name());
+    record->set_request_id(request_id);
+    status = co_await assign_new_id(operation, source, *record);
     CO_RETURN_IF_ERROR(status);
   }
   operation.image_request_id = request_id;
-  operation.started_image_ids.insert(creation.get_record().image().id());
-  const Status status = co_await creation.finish_build();
-  if (status.get_code() == ErrorCode::kConflict) {
-    operation.failed_image_id = creation.get_record().image().id();
-  }
+  status = co_await complete_image(operation, *record);
   CO_RETURN_IF_ERROR(status);
-  co_return describe_image(creation.get_record(), 0);
+  co_return describe_image(*record, 0);
 }
 
 }  // namespace twinblk

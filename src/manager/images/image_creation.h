@@ -5,8 +5,8 @@
 
 namespace twinblk {
 
-// Has the lease holder copy the volume, or copies it here if it has none. A build that is
-// interrupted, or whose volume changes its lease, is replaced by one with a new id and a new cut.
+// Destages the volume, and names a snapshot of it whose id is the image's (I18). Another command
+// replaces an incomplete image by one with a new id and a new snapshot.
 Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request);
 

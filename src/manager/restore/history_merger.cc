@@ -89,6 +89,17 @@ void merge_updates(const proto::VolumeRecord& other, const PlanValues& other_val
   }
 }
 
+// Returns null unless `keys` has that id under `prefix`.
+const std::string* find_object_key(const std::multimap<std::uint64_t, std::string>& keys,
+                                   std::uint64_t id, std::string_view prefix) {
+  for (auto [entry, end] = keys.equal_range(id); entry != end; ++entry) {
+    if (entry->second.starts_with(prefix)) {
+      return &entry->second;
+    }
+  }
+  return nullptr;
+}
+
 class HistoryMerger {
  public:
   HistoryMerger(const MergeInput& input, PlanValues& values)
@@ -105,9 +116,12 @@ class HistoryMerger {
     }
     nodes_.merge_nodes();
     erase_outdated_update_keys();
-    const std::map<std::uint64_t, std::string> former_keys = list_object_keys(input_.former);
+    const auto former_keys = list_object_keys(input_.former);
     for (const auto& [id, key] : keys_) {
-      if (!former_keys.contains(id) && is_volume_id_allocated(former_cluster_, id)) {
+      const std::string_view prefix =
+          key.starts_with(kImageKeyPrefix) ? kImageKeyPrefix : kVolumeKeyPrefix;
+      if (find_object_key(former_keys, id, prefix) == nullptr &&
+          is_volume_id_allocated(former_cluster_, id)) {
         if (const auto volume = find_record<proto::VolumeRecord>(values_, make_volume_key(id))) {
           obsolete_volumes_[volume->name()] = *volume;
         }
@@ -146,14 +160,14 @@ class HistoryMerger {
       if (key.starts_with(kUpdateKeyPrefix) &&
           read_update_revision(input_.former, key) > read_update_revision(values_, key)) {
         values_[key] = value;
-      } else if (key.starts_with(kRefusalKeyPrefix)) {
+      } else if (key.starts_with(kRefusalKeyPrefix) || key.starts_with(kReleasedImageKeyPrefix)) {
         values_.emplace(key, value);
       }
     }
   }
 
-  bool was_deleted_since(std::uint64_t id) const {
-    return !keys_.contains(id) && is_volume_id_allocated(cluster_, id);
+  bool was_deleted_since(std::uint64_t id, std::string_view prefix) const {
+    return find_object_key(keys_, id, prefix) == nullptr && is_volume_id_allocated(cluster_, id);
   }
 
   bool merge_maps() {
@@ -219,16 +233,15 @@ class HistoryMerger {
 
   void add_image(proto::ImageRecord record) {
     proto::ImageReference& image = *record.mutable_image();
-    if (was_deleted_since(image.id())) {
+    if (was_deleted_since(image.id(), kImageKeyPrefix)) {
       return;
     }
-    if (const auto key = keys_.find(image.id()); key != keys_.end()) {
+    if (const std::string* key = find_object_key(keys_, image.id(), kImageKeyPrefix)) {
       // The lift of an earlier refusal has completed it.
-      if (!record.is_complete() &&
-          find_record<proto::ImageRecord>(values_, key->second)->is_complete()) {
+      if (!record.is_complete() && find_record<proto::ImageRecord>(values_, *key)->is_complete()) {
         return;
       }
-      values_.erase(key->second);
+      values_.erase(*key);
     }
     image.set_name(choose_name(image.name(), image.id(), make_image_key));
     image_names_[image.id()] = image.name();
@@ -238,7 +251,7 @@ class HistoryMerger {
   void add_volume(proto::VolumeRecord volume) {
     const std::string key = make_volume_key(volume.id());
     auto current = find_record<proto::VolumeRecord>(values_, key);
-    if (was_deleted_since(volume.id())) {
+    if (was_deleted_since(volume.id(), kVolumeKeyPrefix)) {
       return;
     }
     if (current && !is_unproven(*current)) {
@@ -249,6 +262,9 @@ class HistoryMerger {
     if (current) {
       COUNT_PROBE("manager.restore_lifted_refusal");
       end_exports(volume);
+      // A salvage may have added a reference since.
+      volume.set_may_have_references(volume.may_have_references() ||
+                                     current->may_have_references());
       merge_updates(*current, values_, input_.former, volume);
       erase_object(values_, key);
     } else if (const auto obsolete = obsolete_volumes_.find(volume.name());
@@ -258,15 +274,14 @@ class HistoryMerger {
     if (const auto name = image_names_.find(volume.image().id()); name != image_names_.end()) {
       volume.mutable_image()->set_name(name->second);
     }
-    auto name_record = find_record<proto::NameRecord>(input_.former, make_name_key(volume.name()))
-                           .value_or(proto::NameRecord());
-    name_record.set_volume_id(volume.id());
-    volume.set_name(choose_name(volume.name(), volume.id(), make_name_key));
-    store_record(values_, make_name_key(volume.name()), std::move(name_record));
-    // A clone that the refusal did not list has not protected its image.
-    if (volume.has_image() && was_deleted_since(volume.image().id())) {
-      refuse_volume(volume, fmt::format("its image {} was deleted", volume.image().name()));
-    } else if (!is_unproven(volume)) {
+    if (volume.deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
+      auto name_record = find_record<proto::NameRecord>(input_.former, make_name_key(volume.name()))
+                             .value_or(proto::NameRecord());
+      name_record.set_volume_id(volume.id());
+      volume.set_name(choose_name(volume.name(), volume.id(), make_name_key));
+      store_record(values_, make_name_key(volume.name()), std::move(name_record));
+    }
+    if (!is_unproven(volume)) {
       volume.set_epoch(get_generation_base(input_.generation));
       nodes_.translate_copies(volume);
     }
@@ -278,7 +293,7 @@ class HistoryMerger {
   const proto::ClusterRecord former_cluster_;
   // These describe the current history before the merge.
   const proto::ClusterRecord cluster_;
-  const std::map<std::uint64_t, std::string> keys_;
+  const std::multimap<std::uint64_t, std::string> keys_;
   NodeMerger nodes_;
   std::map<std::uint64_t, std::string> image_names_;  // By id.
   // By name: the listed volumes that the former history had deleted.

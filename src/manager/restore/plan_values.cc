@@ -6,13 +6,13 @@
 
 namespace twinblk {
 
-std::map<std::uint64_t, std::string> list_object_keys(const PlanValues& values) {
-  std::map<std::uint64_t, std::string> keys;
+std::multimap<std::uint64_t, std::string> list_object_keys(const PlanValues& values) {
+  std::multimap<std::uint64_t, std::string> keys;
   for (const auto& volume : list_records<proto::VolumeRecord>(values, kVolumeKeyPrefix)) {
-    keys[volume.id()] = make_volume_key(volume.id());
+    keys.emplace(volume.id(), make_volume_key(volume.id()));
   }
   for (const auto& record : list_records<proto::ImageRecord>(values, kImageKeyPrefix)) {
-    keys[record.image().id()] = make_image_key(record.image().name());
+    keys.emplace(record.image().id(), make_image_key(record.image().name()));
   }
   return keys;
 }
@@ -21,7 +21,10 @@ void erase_object(PlanValues& values, const std::string& key) {
   if (key.starts_with(kImageKeyPrefix)) {
     values.erase(key);
   } else if (const auto volume = find_record<proto::VolumeRecord>(values, key)) {
-    values.erase(make_name_key(volume->name()));
+    // A hidden volume's name may be another's.
+    if (volume->deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
+      values.erase(make_name_key(volume->name()));
+    }
     values.erase(key);
   }
 }

@@ -51,8 +51,8 @@ void store_record(PlanValues& values, const std::string& key, Record record) {
   values[key] = record.SerializeAsString();
 }
 
-// The keys of the volumes and images, by id.
-std::map<std::uint64_t, std::string> list_object_keys(const PlanValues& values);
+// The keys of the volumes and images, by id. A converted image has the id of its hidden volume.
+std::multimap<std::uint64_t, std::string> list_object_keys(const PlanValues& values);
 // Erases an image, or a volume and its name.
 void erase_object(PlanValues& values, const std::string& key);
 

@@ -399,7 +399,9 @@ class RestorePlanner {
       const std::string name_key = make_name_key(volume.name());
       proto::NameRecord name =
           find_record<proto::NameRecord>(plan_.values, name_key).value_or(proto::NameRecord());
-      if (name.volume_id() != volume.id()) {
+      if (volume.deletion_phase() != proto::VolumeRecord::NOT_DELETED) {
+        erase_object(plan_.values, entry.key());
+      } else if (name.volume_id() != volume.id()) {
         // A name is free only after its volume was deleted.
         delete_object(make_volume_key(name.volume_id()));
         name.Clear();
@@ -610,32 +612,17 @@ class RestorePlanner {
     }
   }
 
-  // The journals hold no image record, but they show a deletion, and a proven clone shows a
-  // completion.
+  // Without a proof, an image may have been deleted with its snapshot, so it must get no new clone.
   void restore_images() {
-    for (const proto::VolumeRecord& volume :
-         list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
-      const std::string key = make_image_key(volume.image().name());
-      auto record =
-          find_record<proto::ImageRecord>(plan_.values, key).value_or(proto::ImageRecord());
-      if (volume.has_image() && !is_unproven(volume) &&
-          volume.image().id() >= record.image().id()) {
-        *record.mutable_image() = volume.image();
-        record.set_is_complete(true);
-        store_record(plan_.values, key, std::move(record));
-      }
+    if (general_cause_.empty()) {
+      return;
     }
     for (proto::ImageRecord& record :
          list_records<proto::ImageRecord>(plan_.values, kImageKeyPrefix)) {
       const std::string key = make_image_key(record.image().name());
-      if (deleted_keys_.contains(make_volume_key(record.image().id()))) {
-        plan_.values.erase(key);
-      } else if (!general_cause_.empty()) {
-        // Its chunks may have been released, so it must get no new clone.
-        record.set_is_complete(false);
-        record.clear_request_id();
-        store_record(plan_.values, key, std::move(record));
-      }
+      record.set_is_complete(false);
+      record.clear_request_id();
+      store_record(plan_.values, key, std::move(record));
     }
   }
 

@@ -34,20 +34,15 @@ bool TransactionMerger::add_transaction(const Transaction& transaction) {
                mutations_.size() + transaction.mutations.size()) > kMaxMergedKeyCount) {
     return false;
   }
-  const auto is_shared = [&](const std::string& key) {
-    const auto own = std::ranges::find(transaction.mutations, key, &Transaction::Mutation::key);
-    return shares_identical_writes_ && own != transaction.mutations.end() &&
-           mutations_.contains(key) && mutations_.at(key) == own->value;
-  };
   for (const auto& [key, revision] : transaction.comparisons) {
     const auto compared = comparisons_.find(key);
-    if ((mutations_.contains(key) && !is_shared(key)) ||
+    if (mutations_.contains(key) ||
         (compared != comparisons_.end() && compared->second != revision)) {
       return false;
     }
   }
   for (const auto& [key, value] : transaction.mutations) {
-    if ((mutations_.contains(key) || comparisons_.contains(key)) && !is_shared(key)) {
+    if (mutations_.contains(key) || comparisons_.contains(key)) {
       return false;
     }
   }

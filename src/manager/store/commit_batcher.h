@@ -17,18 +17,12 @@ namespace twinblk {
 // Combines transactions into one whose success equals the success of each.
 class TransactionMerger {
  public:
-  // With `shares_identical_writes`, transactions that write the same value to a key are merged as
-  // if they had written it once.
-  explicit TransactionMerger(bool shares_identical_writes = false)
-      : shares_identical_writes_(shares_identical_writes) {}
-
   // Returns false, and adds nothing, if `transaction` does not fit, uses a key that an earlier one
   // writes, or writes a key that an earlier one compares.
   bool add_transaction(const Transaction& transaction);
   Transaction take_transaction();
 
  private:
-  bool shares_identical_writes_;
   std::map<std::string, Revision> comparisons_;
   std::map<std::string, std::optional<std::string>> mutations_;
 };

@@ -57,10 +57,20 @@ bool is_position_accepted(const MetadataHistory& history, const proto::MetadataP
                                                  position.restore_id() == generation.restore_id());
 }
 
-// A new build of an image replaces the previous one in its record.
+bool is_hidden_volume(const KeyValue& entry) {
+  const auto volume = parse_record<proto::VolumeRecord>(entry);
+  return volume.is_ok() && volume->deletion_phase() != proto::VolumeRecord::NOT_DELETED;
+}
+
+// A deleted volume may keep a hidden record, and a new image replaces an incomplete one in its
+// record.
 bool ends_object(const MetadataReplica& replica, const Transaction::Mutation& mutation) {
+  if (mutation.key.starts_with(kVolumeKeyPrefix)) {
+    return !mutation.value || (is_hidden_volume({mutation.key, mutation.value}) &&
+                               !is_hidden_volume(replica.find_entry(mutation.key)));
+  }
   if (!mutation.key.starts_with(kImageKeyPrefix)) {
-    return mutation.key.starts_with(kVolumeKeyPrefix) && !mutation.value;
+    return false;
   }
   const auto previous = parse_record<proto::ImageRecord>(replica.find_entry(mutation.key));
   const auto next = parse_record<proto::ImageRecord>({mutation.key, mutation.value});

@@ -29,6 +29,7 @@ class MetadataCache {
   MetadataCache(EventLoop& loop, MetadataStore& store);
 
   EventLoop& get_loop() const { return loop_; }
+  Revision get_revision() const { return revision_; }
   bool is_loaded() const { return is_loaded_; }
   // Fails with kUnavailable before the first load, and once the watch has failed for some time.
   Status check_freshness() const;

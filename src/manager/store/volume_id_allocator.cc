@@ -37,8 +37,7 @@ Future<> VolumeIdAllocator::commit_batch(proto::ClusterRecord cluster) {
     cluster.set_first_volume_id(prefix << kVolumeCounterBits);
     cluster.set_next_volume_id(cluster.first_volume_id());
   }
-  // Each clone rewrites the unchanged record of its image.
-  TransactionMerger merger(/*shares_identical_writes=*/true);
+  TransactionMerger merger;
   std::vector<Promise<Result<Revision>>> results;
   for (; !queue_.empty(); queue_.pop_front()) {
     Request& request = queue_.front();

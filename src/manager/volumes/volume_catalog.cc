@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "manager/command_binding.h"
-#include "manager/images/image_catalog.h"
+#include "manager/images/clone_creation.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/volumes/attachment.h"
@@ -54,7 +54,7 @@ Status validate_parameters(const proto::VolumeRecord& volume) {
 bool has_same_parameters(const proto::VolumeRecord& left, const proto::VolumeRecord& right) {
   return left.size_bytes() == right.size_bytes() && left.paid_iops() == right.paid_iops() &&
          left.weight() == right.weight() && left.limit_iops() == right.limit_iops() &&
-         left.image().id() == right.image().id();
+         left.parent().snapshot_id() == right.parent().snapshot_id();
 }
 
 Status apply_update(proto::VolumeRecord& volume, const admin::v1::UpdateVolumeRequest& request) {
@@ -164,17 +164,22 @@ Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string 
   co_return NamedVolume{*std::move(name_record), *std::move(view)};
 }
 
-Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume) {
-  Result<Transaction> conditions =
+Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume,
+                                          Transaction conditions) {
+  const Result<Transaction> tombstones =
       co_await check_tombstones(operation, make_name_key(volume.get_record().name()));
-  CO_RETURN_IF_ERROR(conditions);
-  const Status status =
-      co_await add_clone_condition(operation.context, volume.get_record().image(), *conditions);
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(tombstones);
+  std::ranges::copy(tombstones->comparisons, std::back_inserter(conditions.comparisons));
+  const bool is_salvage =
+      volume.get_record().has_parent() && volume.get_record().parent().snapshot_id() == 0;
   VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t volume_id) {
     volume.name.set_volume_id(volume_id);
     volume.view.mutable_volume()->set_id(volume_id);
-    Transaction transaction = *conditions;
+    if (is_salvage) {
+      volume.view.mutable_volume()->mutable_parent()->set_snapshot_id(
+          make_salvage_snapshot_id(volume_id));
+    }
+    Transaction transaction = conditions;
     operation.add_fence_comparison(transaction);
     add_conditional_write(transaction, make_name_key(volume.get_record().name()), volume.name);
     add_conditional_write(transaction, make_volume_key(volume_id), volume.get_record());
@@ -215,6 +220,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_problem(record.refusal());
   volume.set_is_flattening(needs_flattening(record));
   volume.set_image(record.image().name());
+  volume.set_parent_snapshot(record.parent_name());
   volume.set_salvaged_from(name.salvage().source_name());
   volume.set_unreadable_bytes(name.salvage().unreadable_block_count() * kBlockSize);
   if (!record.refusal().empty()) {
@@ -285,11 +291,9 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   record.set_paid_iops(request.paid_iops());
   record.set_weight(request.weight() != 0 ? request.weight() : request.paid_iops());
   record.set_limit_iops(request.limit_iops());
-  if (!request.image().empty()) {
-    CO_RETURN_IF_ERROR(require_chunk_backend(operation.context, "clones"));
-    const Status status = co_await set_clone_image(operation.context, request.image(), record);
-    CO_RETURN_IF_ERROR(status);
-  }
+  const Result<Transaction> conditions =
+      co_await set_clone_parent(operation.context, request, record);
+  CO_RETURN_IF_ERROR(conditions);
   CO_RETURN_IF_ERROR(validate_parameters(record));
 
   operation.volume_id.reset();
@@ -299,18 +303,19 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
       co_return operation.make_superseded_error("deleted volume " + request.name());
     }
     CO_RETURN_IF_ERROR(assign_root_group(operation, record));
-    volume = co_await insert_volume(operation, requested);
+    volume = co_await insert_volume(operation, requested, *conditions);
   }
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& stored = volume->get_record();
   if (!has_same_parameters(stored, record) || volume->name.has_salvage()) {
-    co_return make_error(ErrorCode::kAlreadyExists,
-                         "volume {} already exists{} with size_bytes={} paid_iops={} weight={} "
-                         "limit_iops={}{}{}; choose another name or use `twinblk volume update`",
-                         stored.name(), volume->name.has_salvage() ? " as a salvaged copy" : "",
-                         stored.size_bytes(), stored.paid_iops(), stored.weight(),
-                         stored.limit_iops(), stored.has_image() ? " image=" : "",
-                         stored.image().name());
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "volume {} already exists{} with size_bytes={} paid_iops={} weight={} "
+        "limit_iops={}{}{}{}{}; choose another name or use `twinblk volume update`",
+        stored.name(), volume->name.has_salvage() ? " as a salvaged copy" : "", stored.size_bytes(),
+        stored.paid_iops(), stored.weight(), stored.limit_iops(),
+        stored.has_image() ? " image=" : "", stored.image().name(),
+        stored.parent_name().empty() ? "" : " snapshot=", stored.parent_name());
   }
   const Status status = co_await complete_root_creation(operation, volume->view);
   CO_RETURN_IF_ERROR(status);
@@ -437,6 +442,20 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   co_return describe_volume(volume->name, record);
 }
 
+Future<Status> delete_volume_record(Operation& operation, const proto::VolumeRecord& record) {
+  Transaction transaction;
+  operation.add_fence_comparison(transaction);
+  transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
+  add_volume_deletion(record, operation.context.store.get_history().generation.generation(),
+                      transaction);
+  if (is_unproven(record)) {
+    mark_deleted_name(operation.context, make_name_key(record.name()), transaction);
+  }
+  const Result<Revision> revision = co_await commit_deletion(
+      operation.context, make_name_key(record.name()), record.id(), std::move(transaction));
+  co_return revision.get_status();
+}
+
 Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     Operation& operation, const admin::v1::DeleteVolumeRequest& request) {
   const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
@@ -445,17 +464,8 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     const proto::VolumeRecord& record = volume->get_record();
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
-    Transaction transaction;
-    operation.add_fence_comparison(transaction);
-    transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
-    add_volume_deletion(record, operation.context.store.get_history().generation.generation(),
-                        transaction);
-    if (is_unproven(record)) {
-      mark_deleted_name(operation.context, make_name_key(record.name()), transaction);
-    }
-    const Result<Revision> revision = co_await commit_deletion(
-        operation.context, make_name_key(record.name()), record.id(), std::move(transaction));
-    CO_RETURN_IF_ERROR(revision);
+    const Status status = co_await delete_volume_record(operation, record);
+    CO_RETURN_IF_ERROR(status);
   }
   admin::v1::DeleteVolumeResponse response;
   response.set_was_present(operation.volume_id.value_or(0) != 0);

@@ -29,8 +29,12 @@ Future<> deliver_change(Operation& operation, proto::VolumeView view, std::strin
 // than in an earlier attempt of `operation`.
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name);
 
-// Allocates an id and stores both records. Fails with kConflict if the name exists.
-Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume);
+// Allocates an id and stores both records. Fails with kConflict if the name exists, or if one of
+// the `conditions` fails. A parent without a snapshot id gets make_salvage_snapshot_id().
+Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume,
+                                          Transaction conditions);
+// Deletes a detached volume and its name. Fails with kConflict if `record` has changed.
+Future<Status> delete_volume_record(Operation& operation, const proto::VolumeRecord& record);
 
 bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRecord& record);
 // `action` is the command's verb, for the error.

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "backend/root/root_client.h"
+#include "manager/images/clone_creation.h"
+#include "manager/images/snapshot_access.h"
 #include "manager/volumes/attachment.h"
 
 namespace twinblk {
@@ -11,7 +13,8 @@ VolumeRoots::VolumeRoots(ManagerContext& context, stripe::GroupController& contr
                          ManagerClient& manager_client)
     : context_(context),
       controller_(controller),
-      groups_(stripe::create_group_directory(context.loop, context.rpc_client, manager_client)) {
+      groups_(stripe::create_group_directory(context.loop, context.rpc_client, manager_client)),
+      snapshot_access_(std::make_unique<SnapshotAccess>(context, *groups_, manager_client)) {
   context_.volume_roots = this;
 }
 
@@ -34,7 +37,7 @@ Status assign_root_group(Operation& operation, proto::VolumeRecord& record) {
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view) {
   const proto::VolumeRecord& record = view.volume();
   if (record.root_group_id() == 0 || record.root_commit_number() != 0) {
-    co_return Status();
+    co_return co_await complete_clone(operation, view);
   }
   ManagerContext& context = operation.context;
   if (context.volume_roots == nullptr) {
@@ -52,16 +55,22 @@ Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& v
   const std::unique_ptr<stripe::RootRegister> root_register = stripe::create_root_register(
       context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{record.id()},
       stripe::GroupId{record.root_group_id()});
-  status = co_await root_register->create_root();
+  proto::Root root;
+  if (record.has_parent()) {
+    *root.mutable_parent() = record.parent();
+  }
+  status = co_await root_register->create_root(root);
   CO_RETURN_IF_ERROR(status);
   encode_root_anchor(stripe::kCreatedRootVersion, *view.mutable_volume());
   Transaction transaction;
-  co_return co_await commit_volume(operation, view, std::move(transaction));
+  status = co_await commit_volume(operation, view, std::move(transaction));
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await complete_clone(operation, view);
 }
 
-Status require_chunk_backend(const ManagerContext& context, std::string_view feature) {
-  if (context.volume_roots != nullptr) {
-    return make_error(ErrorCode::kFailedPrecondition, "the stripe backend does not support {}",
+Status require_stripe_backend(const ManagerContext& context, std::string_view feature) {
+  if (context.volume_roots == nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition, "the chunk backend does not support {}",
                       feature);
   }
   return {};

@@ -13,6 +13,8 @@
 
 namespace twinblk {
 
+struct SnapshotAccess;
+
 // While it exists, new volumes are on the stripe backend. The references outlive it.
 class VolumeRoots {
  public:
@@ -24,21 +26,24 @@ class VolumeRoots {
 
   stripe::GroupController& get_controller() { return controller_; }
   stripe::GroupDirectory& get_groups() { return *groups_; }
+  SnapshotAccess& get_snapshot_access() { return *snapshot_access_; }
 
  private:
   ManagerContext& context_;
   stripe::GroupController& controller_;
   std::unique_ptr<stripe::GroupCache> groups_;
+  std::unique_ptr<SnapshotAccess> snapshot_access_;
 };
 
 // Sets root_group_id in the record of a new volume, if the cluster has the stripe backend.
 Status assign_root_group(Operation& operation, proto::VolumeRecord& record);
 
 // Creates the root of a stored volume whose record has no anchor yet, and stores the anchor. From
-// then on a missing root is an error (B5). No volume is attached before it succeeds.
+// then on a missing root is an error (B5). It also completes a clone. No volume is attached before
+// it succeeds.
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view);
 
-// Fails on the stripe backend, which lacks `feature`.
-Status require_chunk_backend(const ManagerContext& context, std::string_view feature);
+// Fails on the chunk backend, which lacks `feature`.
+Status require_stripe_backend(const ManagerContext& context, std::string_view feature);
 
 }  // namespace twinblk

@@ -80,16 +80,5 @@ TEST_F(VolumeRootsTest, RestoredVolumeGetsNoTombstone) {
   EXPECT_FALSE(read_root(record)->is_tombstone());
 }
 
-TEST_F(VolumeRootsTest, ImagesClonesAndSalvageAreRefused) {
-  api::CreateVolumeRequest clone = make_creation("a");
-  clone.set_image("image");
-  for (const Status& status :
-       {wait_for(get_manager().create_volume(clone, kTestTimeout)).get_status(),
-        run_command(&Manager::create_image, "image").get_status(),
-        run_command(&Manager::salvage_volume, "a").get_status()}) {
-    EXPECT_THAT(std::string(status.get_message()), HasSubstr("stripe backend does not support"));
-  }
-}
-
 }  // namespace
 }  // namespace twinblk

@@ -44,7 +44,6 @@ def test_clones_are_independent_of_source_and_each_other(shared_cluster: LocalCl
         for offset in (100, 16 * MIB, 40 * MIB):
             expected[offset:offset + 1000] = random.randbytes(1000)
             handle.pwrite(bytes(expected[offset:offset + 1000]), offset)
-        # One discard covers a part of a chunk, and the other a whole one.
         for offset, size_bytes in ((MIB, MIB), (4 * MIB, 4 * MIB)):
             expected[offset:offset + size_bytes] = bytes(size_bytes)
             handle.trim(size_bytes, offset)
@@ -54,15 +53,8 @@ def test_clones_are_independent_of_source_and_each_other(shared_cluster: LocalCl
     verify_bytes(first.nbd_uri, contents + bytes(8 * MIB + 512))
     data_extents = [(0, MIB), (2 * MIB, 4 * MIB),
                     (16 * MIB, 16 * MIB + BLOCK_SIZE), (40 * MIB, 40 * MIB + BLOCK_SIZE)]
-
-    # The chunks of a storage node that answers late count as data, until the next destage.
-    def is_block_status_exact() -> bool:
-        write_bytes(second.nbd_uri, bytes(expected[:BLOCK_SIZE]))
-        second.destage()
-        with connect_nbd(second.nbd_uri) as handle:
-            return find_data_extents(handle, 0, 64 * MIB) == data_extents
-
-    wait_until(is_block_status_exact, "block status is exact")
+    with connect_nbd(second.nbd_uri) as handle:
+        assert find_data_extents(handle, 0, 64 * MIB) == data_extents
     second.detach()
     grandchild = shared_cluster.create_clone(create_image(second)).attach("host2")
     second.delete()
@@ -94,10 +86,38 @@ def test_commands_are_repeatable_and_name_the_cause_of_a_refusal(
     expect_error(1, "does not exist", *clone, "--image", "missing")
     expect_error(2, "smaller than image", *clone, "--image", "base", "--size", "1MiB")
     expect_error(2, "--size", *clone)
-    expect_error(1, "such as volume clone", "image", "delete", "base")
-    shared_cluster.run("volume", "delete", "clone")
+    expect_error(2, "exclude each other", *clone, "--image", "base", "--snapshot", "a@b")
+    expect_error(1, "does not exist", *clone, "--snapshot", f"{volume.name}@missing")
     assert shared_cluster.run_json("image", "delete", "base")["was_present"]
     assert not shared_cluster.run_json("image", "delete", "base")["was_present"]
+    shared_cluster.run("volume", "delete", "clone")
+
+
+def test_clone_of_snapshot_outlives_it_and_stores_only_its_own_writes(
+    shared_cluster: LocalCluster,
+) -> None:
+    def get_raw_bytes(volume: Volume) -> int:
+        volume.destage()
+        return int(shared_cluster.run_json("volume", "check", volume.name)["raw_bytes"])
+
+    expected = bytearray(random.randbytes(64 * MIB))
+    source = create_source(shared_cluster, bytes(expected))
+    snapshot = f"{source.name}@base"
+    shared_cluster.run("snapshot", "create", snapshot)
+    source_bytes = get_raw_bytes(source)
+    clone = Volume(shared_cluster, f"clone-of-{source.name}")
+    report = shared_cluster.run_json(
+        "volume", "create", clone.name, "--snapshot", snapshot, "--iops", 20000)
+    assert (report["size_bytes"], report["parent_snapshot"]) == (len(expected), snapshot)
+    source.detach()
+    source.delete()
+    offsets = range(0, len(expected), BLOCK_SIZE)
+    with connect_nbd(clone.attach("host1").nbd_uri) as handle:
+        for offset in random.sample(offsets, len(offsets) // 100):
+            expected[offset:offset + BLOCK_SIZE] = random.randbytes(BLOCK_SIZE)
+            handle.pwrite(bytes(expected[offset:offset + BLOCK_SIZE]), offset)
+    assert get_raw_bytes(clone) <= 0.03 * source_bytes
+    verify_bytes(clone.attach("host2", "--force").nbd_uri, expected)
 
 
 def test_image_of_busy_volume_is_a_prefix_of_its_writes(shared_cluster: LocalCluster) -> None:
@@ -202,12 +222,13 @@ def test_discards_and_deletions_free_storage_space(cluster: LocalCluster) -> Non
     max_empty_bytes = get_file_bytes() + 16 * MIB
     source = create_source(cluster, random.randbytes(32 * MIB))
     source.destage()
-    image = create_image(source)
-    wait_until(lambda: get_allocated_bytes() >= 3 * 64 * MIB, "status shows the data")
+    raw_bytes = cluster.run_json("volume", "check", source.name)["raw_bytes"]
+    wait_until(lambda: get_allocated_bytes() >= raw_bytes, "status shows the data")
     with connect_nbd(source.nbd_uri) as handle:
         for offset in range(0, 32 * MIB, 4 * MIB):
             handle.trim(3 * MIB, offset)
-    wait_until(lambda: get_file_bytes() < max_empty_bytes + 3 * 40 * MIB, "the files shrink")
+    image = create_image(source)
+    wait_until(lambda: get_file_bytes() < max_empty_bytes + raw_bytes // 4, "the files shrink")
     source.detach()
     source.delete()
     cluster.run("image", "delete", image)

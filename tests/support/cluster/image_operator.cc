@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "backend/attachment/host_backend.h"
-#include "backend/chunk/image/clone_volume.h"
 #include "base/probe.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
@@ -41,9 +40,14 @@ Future<Result<Buffer>> ImageOperator::read_image(std::string image_name) {
   const Result<proto::ImageRecord> record = parse_record<proto::ImageRecord>(
       cluster_.get_metadata_server().read_key(make_image_key(image_name)));
   CO_RETURN_IF_ERROR(record);
-  auto opening = open_image(*backend_, record->image());
-  const std::unique_ptr<BackendVolume> image = co_await opening;
-  // The default is 1 IOPS, which applies as soon as a storage shard has a price.
+  const Result<proto::VolumeRecord> source = parse_record<proto::VolumeRecord>(
+      cluster_.get_metadata_server().read_key(make_volume_key(record->source_volume_id())));
+  CO_RETURN_IF_ERROR(source);
+  if (source->revision() == 0) {
+    co_return make_error(ErrorCode::kNotFound, "image {} has no volume record", image_name);
+  }
+  const std::unique_ptr<BackendVolume> image = backend_->open_snapshot(
+      {VolumeId{source->id()}, source->root_group_id(), record->image().id()});
   image->set_rate({.paid_iops = 1000, .weight = 1000});
   const BlockRange range{0, divide_rounding_up(record->image().size_bytes(), kBlockSize)};
   const Result<std::vector<Extent>> extents = co_await image->read(range);
@@ -64,6 +68,15 @@ Future<Status> ImageOperator::read_unchecked_images() {
     COUNT_PROBE("operator.image_read_after_faults");
     const Result<Buffer> contents = co_await read_image(name);
     CO_RETURN_IF_ERROR(contents);
+  }
+  for (const auto& entry : images_) {
+    if (!entry.second.is_deletion_requested) {
+      const Result<Buffer> contents = co_await read_image(entry.first);
+      CO_RETURN_IF_ERROR(contents);
+      if (!std::ranges::equal(contents->get_bytes(), entry.second.contents.get_bytes())) {
+        co_return make_error(ErrorCode::kInternal, "image {} has changed", entry.first);
+      }
+    }
   }
   co_return Status();
 }
@@ -122,11 +135,6 @@ Future<VolumeWorkload*> ImageOperator::create_clone(std::string image_name,
     co_return nullptr;
   }
   COUNT_PROBE("operator.clone_created");
-  image.has_clone = true;
-  if (cluster_.get_metadata_server().read_key(make_image_key(image_name)).revision == 0) {
-    cluster_.record_violation(
-        make_error(ErrorCode::kInternal, "{} is a clone of a deleted image", clone->get_name()));
-  }
   co_return &scenario_.add_volume(std::move(clone));
 }
 
@@ -137,12 +145,7 @@ Future<Status> ImageOperator::delete_image(std::string image_name) {
   request.set_name(image_name);
   spdlog::info("operator: deleting {}", image_name);
   auto call = cluster_.call_manager_with_retries(&Manager::delete_image, request, kTimeout);
-  const Status status = get_status(co_await call);
-  if (status.is_ok() && image.has_clone) {
-    cluster_.record_violation(
-        make_error(ErrorCode::kInternal, "{} was deleted although it has a clone", image_name));
-  }
-  co_return status;
+  co_return get_status(co_await call);
 }
 
 }  // namespace twinblk

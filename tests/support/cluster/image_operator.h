@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "backend/api/backend.h"
+#include "backend/api/committing_volume.h"
 #include "support/cluster/scenario.h"
 
 namespace twinblk {
@@ -22,25 +22,24 @@ class ImageOperator {
   Future<std::string> create_image(VolumeWorkload& volume, Duration first_timeout);
   // Returns null if the creation failed or may have failed.
   Future<VolumeWorkload*> create_clone(std::string image_name, WorkloadOptions options);
-  // Records a violation if it deletes an image that has a clone.
   Future<Status> delete_image(std::string image_name);
 
   Future<Result<Buffer>> read_image(std::string image_name);
   std::vector<std::string> list_image_names() const;
-  // Fails unless every image that could not be read after its creation is readable now.
+  // Fails unless every image that could not be read after its creation is readable now, and
+  // every other one that is not deleted still has its contents.
   Future<Status> read_unchecked_images();
 
  private:
   struct Image {
     VolumeWorkload* source;
     Buffer contents;
-    bool has_clone = false;
     bool is_deletion_requested = false;
   };
 
   Scenario& scenario_;
   SimulatedCluster& cluster_;
-  std::shared_ptr<Backend> backend_;
+  std::shared_ptr<HostBackend> backend_;
   std::uint64_t name_count_ = 0;
   std::map<std::string, Image> images_;
   std::vector<std::string> unchecked_names_;

@@ -4,8 +4,7 @@
 
 #include "backend/api/extents.h"
 #include "backend/api/read_only_volume.h"
-#include "backend/chunk/image/clone_volume.h"
-#include "backend/chunk/image/image_copier.h"
+#include "backend/layers/clone_volume.h"
 #include "qos/signals.h"
 #include "stamped_blocks.h"
 #include "support/checkers/targets/target_check.h"
@@ -170,17 +169,6 @@ TEST_F(AllocationQueryTest, ColdCloneKeepsItsRateOnANearlySoldBackend) {
   remove_spare_capacity(/*neighbour_iops=*/5000);
   expect_at_least("clone_share", measure_cold_clone_share(), 0.9,
                   ExpectedFailure{.regression_limit = 0.75});
-}
-
-TEST_F(AllocationQueryTest, ImageCopyPreservesBlocksWhileItsListingIsPaced) {
-  remove_spare_capacity();
-  ImageCopier copier(host_->loop, *volume_, open_volume(3, Epoch{1}), kVolumeRange.count);
-  const Future<Status> copy = copier.copy_blocks(kRate.paid_iops);
-  const Future<> preservation =
-      copier.preserve_ranges({{kVolumeRange.count - kChunkBlockCount, 1}});
-  simulator_.run_for(100ms);
-  EXPECT_TRUE(preservation.is_ready());
-  EXPECT_EQ(copier.get_data_bytes(), kBlockSize);
 }
 
 TEST_F(AllocationQueryTest, ColdCloneReadsConcurrentlyFromIdleDevicesWithAHighLatency) {

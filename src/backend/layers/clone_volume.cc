@@ -1,11 +1,10 @@
-#include "backend/chunk/image/clone_volume.h"
+#include "backend/layers/clone_volume.h"
 
 #include <algorithm>
 #include <iterator>
 #include <utility>
 
 #include "backend/api/extents.h"
-#include "backend/chunk/image/image_layout.h"
 #include "base/block_ranges.h"
 #include "base/paid_io.h"
 #include "base/probe.h"
@@ -94,7 +93,7 @@ Future<CloneVolume::ReadResult> CloneVolume::read(BlockRange range) {
     while (run.get_end() < range.get_end() && is_known_unwritten(run.get_end()) == is_unwritten) {
       ++run.count;
     }
-    reads.push_back(is_unwritten ? image_->read(run) : read_through_object(run));
+    reads.push_back(is_unwritten ? read_image(run) : read_through_object(run));
     io_count += count_paid_ios(run.get_size_bytes());
     first = run.get_end();
   }
@@ -105,17 +104,28 @@ Future<CloneVolume::ReadResult> CloneVolume::read(BlockRange range) {
   return reads.size() == 1 ? std::move(reads.front()) : collect_extents(std::move(reads), {});
 }
 
+Future<CloneVolume::ReadResult> CloneVolume::read_image(BlockRange range) {
+  ReadResult extents = co_await image_->read(range);
+  if (!extents.is_ok() && image_range_.count == 0) {
+    COUNT_PROBE("image.read_repeated_after_flatten");
+    extents = co_await object_->read(range);
+  }
+  co_return std::move(extents);
+}
+
 Future<CloneVolume::ReadResult> CloneVolume::read_through_object(BlockRange range) {
+  // The object's answer may be from before a drop_image() that precedes its arrival.
+  const BlockRange image_range = image_range_;
   const std::uint64_t initial_write_count = completed_write_count_;
   ReadResult stored = co_await object_->read(range);
   CO_RETURN_IF_ERROR(stored);
   std::vector<Extent> extents;
   ExtentReads reads;
   for (Extent& extent : *stored) {
-    if (extent.is_unwritten && extent.range.overlaps(image_range_)) {
+    if (extent.is_unwritten && extent.range.first < image_range.count) {
       COUNT_PROBE("image.unwritten_block_found_by_read");
-      const BlockRange inherited = extent.range.intersect(image_range_);
-      reads.push_back(image_->read(inherited));
+      const BlockRange inherited = extent.range.intersect(image_range);
+      reads.push_back(read_image(inherited));
       if (started_write_count_ == initial_write_count) {
         mark_blocks(inherited, false);
       }
@@ -146,11 +156,14 @@ Future<Status> CloneVolume::write(std::vector<Extent> extents) {
 }
 
 Future<Result<std::vector<BlockRange>>> CloneVolume::find_allocated_ranges(BlockRange range) {
-  if (!range.overlaps(image_range_)) {
+  if (range.first >= image_range_.count) {
     co_return co_await object_->find_allocated_ranges(range);
   }
   Future<Result<WrittenRanges>> object_query = object_->find_written_ranges(range);
   const auto inherited = co_await image_->find_allocated_ranges(range.intersect(image_range_));
+  if (image_range_.count == 0) {
+    co_return co_await object_->find_allocated_ranges(range);
+  }
   CO_RETURN_IF_ERROR(inherited);
   Result<WrittenRanges> written = co_await object_query;
   CO_RETURN_IF_ERROR(written);
@@ -162,25 +175,6 @@ Future<Result<std::vector<BlockRange>>> CloneVolume::find_allocated_ranges(Block
 void CloneVolume::set_rate(const VolumeRate& rate) {
   object_->set_rate(rate);
   image_->set_rate(rate);
-}
-
-Future<std::unique_ptr<BackendVolume>> open_image(Backend& backend, proto::ImageReference image) {
-  const VolumeId image_id{image.id()};
-  std::unique_ptr<BackendVolume> object = co_await backend.open_volume(image_id, kImmutableEpoch);
-  co_return create_striped_view(std::move(object), image.stripe_exponents());
-}
-
-Future<std::unique_ptr<BackendVolume>> open_stored_volume(Backend& backend,
-                                                          proto::VolumeRecord volume) {
-  std::unique_ptr<BackendVolume> object =
-      co_await backend.open_volume(VolumeId{volume.id()}, Epoch{volume.epoch()});
-  if (!volume.has_image()) {
-    co_return std::move(object);
-  }
-  Future<std::unique_ptr<BackendVolume>> opening = open_image(backend, volume.image());
-  std::unique_ptr<BackendVolume> image = co_await opening;
-  co_return std::make_unique<CloneVolume>(std::move(object), std::move(image),
-                                          volume.image().size_bytes());
 }
 
 }  // namespace twinblk

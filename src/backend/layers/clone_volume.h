@@ -9,13 +9,13 @@
 #include "backend/api/backend.h"
 #include "base/synchronization.h"
 #include "io/loop/event_loop.h"
-#include "proto/metadata.pb.h"
 
 namespace twinblk {
 
-// A clone's destaged data: its own backend object, and its image wherever that is unwritten.
+// A clone's destaged data: its own layers (`object`), and its parent snapshot (`image`) wherever
+// those are unwritten.
 //
-// The storage nodes decide which blocks are unwritten. To spare that request it remembers them, in
+// The object decides which blocks are unwritten. To spare that request it remembers them, in
 // at most 32 KiB for each GiB of the image. So a block that it has read may afterwards be written
 // only through it.
 class CloneVolume final : public BackendVolume {
@@ -31,6 +31,10 @@ class CloneVolume final : public BackendVolume {
   Future<BackendThrottling> wait_for_throttling() override {
     return object_->wait_for_throttling();
   }
+
+  // States that flattening has given the object every block of the image, and that its later reads
+  // return them. An earlier read that fails, because the image is gone, is repeated.
+  void drop_image() { image_range_ = {}; }
 
  private:
   using ReadResult = Result<std::vector<Extent>>;
@@ -52,6 +56,7 @@ class CloneVolume final : public BackendVolume {
   bool start_loads(BlockRange range);
   Future<> load_region(std::uint64_t region_index);
   Future<ReadResult> read_after_loads(BlockRange range);
+  Future<ReadResult> read_image(BlockRange range);
   Future<ReadResult> read_through_object(BlockRange range);
 
   std::unique_ptr<BackendVolume> object_;
@@ -68,12 +73,5 @@ class CloneVolume final : public BackendVolume {
   Condition region_loaded_;
   std::map<std::uint64_t, Region> regions_;
 };
-
-// Opens an image without any cache.
-Future<std::unique_ptr<BackendVolume>> open_image(Backend& backend, proto::ImageReference image);
-
-// Opens the destaged data of a volume or a clone for reading, without any cache.
-Future<std::unique_ptr<BackendVolume>> open_stored_volume(Backend& backend,
-                                                          proto::VolumeRecord volume);
 
 }  // namespace twinblk

@@ -25,7 +25,6 @@ class ImageTest : public ScenarioFixture {
     images.emplace(*scenario);
   }
 
-  // A copy then takes about half a second.
   void set_storage_latency(Duration latency) {
     for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
       cluster->get_fabric().set_extra_latency(node->name, latency);
@@ -65,98 +64,46 @@ class ImageTest : public ScenarioFixture {
 TEST_F(ImageTest, I18CutIsExactWhileDestageOverwritesTheSourceAndGuestIsNotDelayed) {
   start_with_images();
   set_storage_latency(10ms);
-  const std::uint64_t preserved_count = get_probe_counter("image.blocks_preserved");
   for (int count = 0; count < 4; ++count) {
     ASSERT_NE(create_image(), "");
   }
-  EXPECT_GT(get_probe_counter("image.blocks_preserved"), preserved_count + 4);
   // A partial write waits for one backend read.
   expect_latencies_below(60ms, 60ms);
 }
 
-TEST_F(ImageTest, I18ManagerDiscardsItsCopyIfTheVolumeWasWrittenMeanwhile) {
+TEST_F(ImageTest, I18CutOfDetachedVolumeIsExactIfItIsWrittenWhileTheManagerIsPaused) {
   start_with_images();
   ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
   ASSERT_TRUE(wait_for_volume([](const auto& report) { return report.lease_holder().empty(); }));
-  SimulatedNode& copier = cluster->get_node("manager0");
+  SimulatedNode& creator = cluster->get_node("manager0");
   SimulatedNode& other = cluster->get_node("manager1");
   cluster->set_paused(other, true);
-  const std::uint64_t copy_count = get_probe_counter("image.copied_by_manager");
   Future<std::string> name = images->create_image(*volume, Scenario::kProgressTimeout);
-  simulator->run_until([&] { return get_probe_counter("image.copied_by_manager") > copy_count; },
-                       10s);
+  simulator->run_until(
+      [&] { return cluster->get_metadata_server().read_key("images/image0").revision != 0; }, 10s);
   simulator->run_for(6ms);
-  // Only the final linearizable read can then tell it of the new lease.
-  cluster->set_metadata_reachable(copier, false);
-  cluster->set_paused(copier, true);
+  cluster->set_metadata_reachable(creator, false);
+  cluster->set_paused(creator, true);
   cluster->set_paused(other, false);
   ASSERT_OK(scenario->run_step("attach", volume->change_attachment("host1", 10s)));
   simulator->run_for(2s);
   cluster->get_metadata_server().get_options().max_watch_lag = 3s;
-  cluster->set_metadata_reachable(copier, true);
-  cluster->set_paused(copier, false);
+  cluster->set_metadata_reachable(creator, true);
+  cluster->set_paused(creator, false);
   EXPECT_NE(simulator->run_until_ready(std::move(name)), "");
   cluster->get_metadata_server().get_options() = {};
 }
 
-class FullStorageImageTest : public ImageTest {
- protected:
-  void start_with_small_storage() {
-    options.cluster.storage_count = 3;
-    options.cluster.storage_size_bytes = 8 * kMiB;
-    options.volumes[0].size_bytes = 3 * kMiB;
-    start_with_images();
-    simulator->run_for(5s);
-  }
-
-  void create_images_until_one_stalls() {
-    const std::uint64_t stall_count = get_probe_counter("image.build_stalled");
-    admin::v1::CreateImageRequest request;
-    request.set_volume_name(volume->get_name());
-    Status status;
-    for (int index = 0; index < 3 && status.is_ok(); ++index) {
-      request.set_name(fmt::format("full{}", index));
-      status = call_manager(&Manager::create_image, request);
-    }
-    EXPECT_THAT(status.get_message(), testing::HasSubstr("no progress"));
-    EXPECT_EQ(get_probe_counter("image.build_stalled"), stall_count + 1);
-  }
-};
-
-TEST_F(FullStorageImageTest, CopyOfDetachedVolumeThatDoesNotFitFails) {
-  start_with_small_storage();
-  ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
-  create_images_until_one_stalls();
-  is_recovery_expected = false;
-}
-
-TEST_F(FullStorageImageTest, CopyThatDoesNotFitFailsAndLeavesTheVolumeWorking) {
-  start_with_small_storage();
-  create_images_until_one_stalls();
-  ASSERT_OK(scenario->run_step("destage", volume->destage_volume(30s)));
-  for (const char* name : {"full0", "full1", "full2"}) {
-    admin::v1::DeleteImageRequest deletion;
-    deletion.set_name(name);
-    ASSERT_OK(call_manager(&Manager::delete_image, deletion));
-  }
-  simulator->run_for(25s);
-  EXPECT_LE(sum_storage_field(&admin::v1::Node::allocated_bytes),
-            3 * options.volumes[0].size_bytes);
-}
-
-TEST_F(ImageTest, ExactlyOneOfConcurrentCloningAndDeletionSucceeds) {
-  options.volumes[0].size_bytes = 64 * kKiB;
+TEST_F(ImageTest, ImagesOfAnUnchangedVolumeTakeNoSpace) {
   start_with_images();
-  std::array<int, 2> outcome_counts{};
-  for (Duration delay = 0us; delay < 6ms; delay += 200us) {
-    const std::string name = create_image();
-    Future<VolumeWorkload*> clone = images->create_clone(name, volume->get_options());
-    simulator->run_for(delay);
-    const bool is_deleted = simulator->run_until_ready(images->delete_image(name)).is_ok();
-    EXPECT_EQ(simulator->run_until_ready(std::move(clone)) == nullptr, is_deleted);
-    ++outcome_counts.at(is_deleted ? 1 : 0);
+  ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
+  ASSERT_TRUE(wait_for_volume([](const auto& report) { return report.lease_holder().empty(); }));
+  const std::uint64_t initial_bytes = sum_storage_field(&admin::v1::Node::allocated_bytes);
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_NE(create_image(), "");
   }
-  EXPECT_THAT(outcome_counts, testing::Each(testing::Gt(0)));
+  ASSERT_TRUE(wait_for_volume([](const auto& report) { return report.lease_holder().empty(); }));
+  EXPECT_LT(sum_storage_field(&admin::v1::Node::allocated_bytes), initial_bytes * 105 / 100);
   is_recovery_expected = false;
 }
 
@@ -243,7 +190,7 @@ TEST_F(ImageTest, RestoreFromAnOlderBackupKeepsANewImageAndForgetsADeletedOne) {
 
 class ImageFaultTest : public ImageTest, public testing::WithParamInterface<NodeFault> {
  protected:
-  // Injects the fault at several points of a copy, and ends it after `fault_duration`.
+  // Injects the fault at several points of the creation.
   void create_images_with_fault(SimulatedNode& (ImageFaultTest::*choose_node)(), bool should_move) {
     start_with_images();
     for (const Duration delay : {30ms, 120ms, 300ms}) {

@@ -1,1 +1,0 @@
-add_component(image LIBRARIES twinblk_backend TEST_LIBRARIES twinblk_simulation)

@@ -1,0 +1,286 @@
+#include "backend/layers/snapshot_opener.h"
+
+#include <chrono>
+#include <utility>
+
+#include "backend/layers/lower_layer.h"
+#include "backend/root/root_client.h"
+#include "backend/volume/snapshot_reader.h"
+#include "base/backoff.h"
+#include "base/probe.h"
+#include "metadata/coalesced_read.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using namespace std::chrono_literals;
+using Extents = std::vector<Extent>;
+using Ranges = std::vector<BlockRange>;
+
+// A read of a deleted stripe waits while one of its drives is down, although a newer root no longer
+// needs that stripe. The delay doubles, so that a read that is only slow completes.
+constexpr Backoff kStallBackoff{2s, 10min};
+
+bool is_denial(const Status& status) {
+  return status.get_code() == ErrorCode::kFenced ||
+         status.get_code() == ErrorCode::kPermissionDenied;
+}
+
+// A LayeredVolume whose operations without a payer are charged to its own rate.
+class PayerVolume : public LayeredVolume {
+ public:
+  explicit PayerVolume(VolumeId payer_id) : payer_{payer_id, kDefaultPaidIops, kDefaultPaidIops} {}
+
+  Future<Result<Extents>> read(BlockRange range) final { return read_for_payer(range, payer_); }
+
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) final {
+    return find_written_ranges_for_payer(range, payer_);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) final {
+    return find_allocated_ranges_for_payer(range, payer_);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(BlockRange range,
+                                                                          ReadPayer payer) final {
+    Result<WrittenRanges> written = co_await find_written_ranges_for_payer(range, payer);
+    CO_RETURN_IF_ERROR(written);
+    co_return std::move(written->allocated);
+  }
+
+  void set_rate(const VolumeRate& rate) final {
+    payer_ = {payer_.volume_id, rate.paid_iops, rate.weight};
+  }
+
+ private:
+  static constexpr std::uint64_t kDefaultPaidIops = 500;
+
+  ReadPayer payer_;
+};
+
+// One caller's rate for shared layers. The snapshot's id names the payer, so that these reads never
+// use the rate of the snapshot's volume.
+class SnapshotView final : public PayerVolume {
+ public:
+  SnapshotView(std::shared_ptr<LayeredVolume> layers, std::uint64_t snapshot_id)
+      : PayerVolume(VolumeId{snapshot_id}), layers_(std::move(layers)) {}
+
+  Future<Status> renew_access() override { return layers_->renew_access(); }
+
+  Future<Result<Ranges>> find_changed_ranges(std::uint64_t other_snapshot_id,
+                                             BlockRange range) override {
+    return layers_->find_changed_ranges(other_snapshot_id, range);
+  }
+
+  Future<Result<Extents>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    return layers_->read_for_payer(range, payer);
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges_for_payer(BlockRange range,
+                                                              ReadPayer payer) override {
+    return layers_->find_written_ranges_for_payer(range, payer);
+  }
+
+ private:
+  std::shared_ptr<LayeredVolume> layers_;
+};
+
+}  // namespace
+
+// One snapshot's own layer, its volume's legacy layer, and the SnapshotLayers of its parent.
+//
+// A lower layer is released only after the root above it has dropped it. So an operation that fails
+// below repeats itself if this root has changed, and otherwise passes the error to its child (B10).
+class SnapshotLayers final : public PayerVolume {
+ public:
+  SnapshotLayers(SnapshotOpener& opener, SnapshotAddress address)
+      : PayerVolume(VolumeId{address.snapshot_id}),
+        opener_(opener),
+        clients_(opener.clients_),
+        address_(address),
+        store_(clients_.stripe_client.open_store(address.volume_id, Epoch{0})),
+        root_register_(create_root_register(clients_.loop, clients_.rpc_client, clients_.groups,
+                                            address.volume_id, GroupId{address.root_group_id})) {}
+  SnapshotLayers(const SnapshotLayers&) = delete;
+  SnapshotLayers& operator=(const SnapshotLayers&) = delete;
+  ~SnapshotLayers() override { opener_.layers_.erase(address_); }
+
+  Future<Status> renew_access() override { return renewal_.request_read(); }
+
+  Future<Result<Extents>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    return run_query<Extents>([=, this] { return query_layers<Extents>(range, payer); });
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges_for_payer(BlockRange range,
+                                                              ReadPayer payer) override {
+    return run_query<WrittenRanges>(
+        [=, this] { return query_layers<WrittenRanges>(range, payer); });
+  }
+
+  Future<Result<Ranges>> find_changed_ranges(std::uint64_t other_snapshot_id,
+                                             BlockRange range) override {
+    return run_query<Ranges>(
+        [=, this] { return reader_->find_changed_ranges(other_snapshot_id, range); });
+  }
+
+ private:
+  RootVersion get_version() const { return get_root_version(reader_->get_root()); }
+
+  Future<Status> fetch_capability() {
+    return clients_.capability_fetcher == nullptr
+               ? Future<Status>::make_ready()
+               : clients_.capability_fetcher->fetch_reader_capability(
+                     to_integer(address_.volume_id));
+  }
+
+  Future<Status> load_root() {
+    if (reader_) {
+      co_return co_await reader_->reload_root();
+    }
+    const SnapshotReaderOptions options{address_.volume_id, address_.snapshot_id, clients_.memory};
+    auto reader = co_await open_snapshot_reader(clients_.loop, *store_, *root_register_, options);
+    CO_RETURN_IF_ERROR(reader);
+    reader_ = *std::move(reader);
+    co_return Status();
+  }
+
+  Future<Status> load_root_with_access() {
+    Status status = co_await load_root();
+    if (is_denial(status)) {
+      status = co_await fetch_capability();
+      CO_RETURN_IF_ERROR(status);
+      status = co_await load_root();
+    }
+    // kFenced would end the lease of the clone that reads.
+    co_return is_denial(status) ? make_error(ErrorCode::kPermissionDenied, "{}", status) : status;
+  }
+
+  // Makes the lower layers those of the reader's present root.
+  Status update_lower_layers() {
+    const proto::Root& root = reader_->get_root();
+    if (!root.has_legacy_layer()) {
+      legacy_layer_.reset();
+    } else if (!legacy_layer_) {
+      legacy_layer_ = clients_.legacy_client.open_legacy_layer(root.legacy_layer());
+    }
+    if (!root.has_parent()) {
+      parent_.reset();
+    } else if (!parent_) {
+      auto parent = opener_.find_or_open_layers(decode_snapshot_address(root.parent()));
+      for (const SnapshotLayers* layers = parent.get(); layers != nullptr;
+           layers = layers->parent_.get()) {
+        if (layers == this) {
+          return make_error(ErrorCode::kCorruption, "volume_id={} is its own ancestor",
+                            address_.volume_id);
+        }
+      }
+      parent_ = std::move(parent);
+    }
+    return {};
+  }
+
+  Future<Status> renew_chain() {
+    Future<Status> capability = fetch_capability();
+    if (!reader_) {
+      co_await clients_.groups.read_current_groups();
+    }
+    Status status = co_await capability;
+    CO_RETURN_IF_ERROR(status);
+    if (!reader_) {
+      status = co_await reload_.request_read();
+      CO_RETURN_IF_ERROR(status);
+    }
+    CO_RETURN_IF_ERROR(update_lower_layers());
+    if (const std::shared_ptr<SnapshotLayers> parent = parent_) {
+      status = co_await parent->renew_access();
+    }
+    if (status.is_ok()) {
+      co_return status;
+    }
+    const Status reload_status = co_await reload_.request_read();
+    co_return reader_->get_root().has_parent() ? status : reload_status;
+  }
+
+  template <typename Value>
+  Future<Result<Value>> query_layers(BlockRange range, ReadPayer payer) {
+    CO_RETURN_IF_ERROR(update_lower_layers());
+    const proto::Root& root = reader_->get_root();
+    const std::array lower_layers{LowerLayer{legacy_layer_, root.legacy_layer().block_count()},
+                                  LowerLayer{parent_, root.parent().block_count()}};
+    Result<Value> value = Value();
+    if constexpr (std::is_same_v<Value, Extents>) {
+      value = co_await reader_->read(range);
+    } else {
+      value = co_await reader_->find_written_ranges(range);
+    }
+    for (const LowerLayer& layer : lower_layers) {
+      if (value.is_ok() && layer.volume) {
+        Future<Result<Value>> query = add_lower_layer(*std::move(value), range, layer, payer);
+        value = co_await query;
+      }
+    }
+    co_return std::move(value);
+  }
+
+  template <typename Value, typename StartQuery>
+  Future<Result<Value>> run_query(StartQuery start_query) {
+    if (!reader_) {
+      const Status status = co_await renew_access();
+      CO_RETURN_IF_ERROR(reader_ ? Status() : status);
+    }
+    RootVersion version = get_version();
+    Future<Result<Value>> query = start_query();
+    for (Backoff backoff = kStallBackoff;;) {
+      Future<> timer = clients_.loop.sleep_for(backoff.take_delay());
+      co_await wait_for_any(query, timer);
+      const bool is_complete = query.is_ready();
+      const Status error = is_complete ? query.get_value().get_status() : Status();
+      if (is_complete && error.get_code() != ErrorCode::kNotFound && !is_denial(error)) {
+        co_return query.take_value();
+      }
+      Future<Status> reload = reload_.request_read();
+      if (!is_complete) {
+        co_await wait_for_any(query, reload);
+        if (query.is_ready()) {
+          continue;
+        }
+      }
+      const Status status = co_await reload;
+      CO_RETURN_IF_ERROR(status);
+      // The reader's own reload reports kFenced for a capability that has been replaced since.
+      if (std::exchange(version, get_version()) != get_version() ||
+          error.get_code() == ErrorCode::kFenced) {
+        COUNT_PROBE("layers.query_repeated_after_reload");
+        query = start_query();
+      } else if (is_complete) {
+        co_return error;
+      }
+    }
+  }
+
+  SnapshotOpener& opener_;
+  const SnapshotClients& clients_;
+  const SnapshotAddress address_;
+  std::unique_ptr<PacedStripeStore> store_;  // For loading the map.
+  std::unique_ptr<RootRegister> root_register_;
+  std::unique_ptr<SnapshotReader> reader_;  // Null until the first load has succeeded.
+  std::shared_ptr<BackendVolume> legacy_layer_;
+  std::shared_ptr<SnapshotLayers> parent_;
+  CoalescedRead reload_{[this] { return load_root_with_access(); }};
+  CoalescedRead renewal_{[this] { return renew_chain(); }};
+};
+
+std::shared_ptr<SnapshotLayers> SnapshotOpener::find_or_open_layers(SnapshotAddress address) {
+  std::shared_ptr<SnapshotLayers> layers = layers_[address].lock();
+  if (!layers) {
+    layers = std::make_shared<SnapshotLayers>(*this, address);
+    layers_[address] = layers;
+  }
+  return layers;
+}
+
+std::unique_ptr<LayeredVolume> SnapshotOpener::open_snapshot(SnapshotAddress address) {
+  return std::make_unique<SnapshotView>(find_or_open_layers(address), address.snapshot_id);
+}
+
+}  // namespace twinblk::stripe

@@ -1,7 +1,0 @@
-#include "support/cluster/chunk_pins.h"
-
-static const bool kIsPinned = twinblk::pin_to_chunks({
-    "salvage_test.cc",
-    "TwoCallsOfOneImageCreationDoNotRestartEachOther",
-    "CommandBindingTest.LateCallsOf",
-});

@@ -1,0 +1,205 @@
+#include "manager/volumes/salvage_scan.h"
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "backend/root/root_client.h"
+#include "base/block_ranges.h"
+#include "base/probe.h"
+#include "manager/images/parent_chain.h"
+#include "manager/images/snapshot_access.h"
+#include "manager/volumes/unreadable_ranges.h"
+#include "manager/volumes/volume_roots.h"
+
+namespace twinblk {
+namespace {
+
+using Ranges = std::vector<BlockRange>;
+
+constexpr std::uint64_t kBatchBlockCount = 8 * kMiB / kBlockSize;
+constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
+// A range that fails is read again in this many concurrent parts, so a batch takes three more
+// steps.
+constexpr std::uint64_t kSplitCount = 16;
+
+Future<Result<Ranges>> find_unreadable_ranges(BackendVolume& volume, BlockRange range) {
+  const Result<std::vector<Extent>> extents = co_await volume.read(range);
+  Ranges unreadable;
+  if (extents.get_status().get_code() != ErrorCode::kCorruption) {
+    CO_RETURN_IF_ERROR(extents);
+    co_return unreadable;
+  }
+  if (range.count == 1) {
+    COUNT_PROBE("manager.unreadable_block_salvaged");
+    unreadable.push_back(range);
+    co_return unreadable;
+  }
+  const std::uint64_t part_block_count = divide_rounding_up(range.count, kSplitCount);
+  std::vector<Future<Result<Ranges>>> reads;
+  for (std::uint64_t first = range.first; first < range.get_end(); first += part_block_count) {
+    reads.push_back(find_unreadable_ranges(volume, range.intersect({first, part_block_count})));
+  }
+  for (Future<Result<Ranges>>& read : reads) {
+    const Result<Ranges> part = co_await read;
+    CO_RETURN_IF_ERROR(part);
+    unreadable.insert(unreadable.end(), part->begin(), part->end());
+  }
+  co_return merge_ranges(std::move(unreadable));
+}
+
+// A batch is contiguous, holes included.
+Ranges split_into_batches(const Ranges& ranges) {
+  Ranges batches;
+  for (const BlockRange& range : ranges) {
+    for (std::uint64_t block = range.first; block < range.get_end();
+         block = batches.back().get_end()) {
+      if (batches.empty() || block >= batches.back().first + kBatchBlockCount) {
+        batches.push_back({block, 0});
+      }
+      batches.back().count = std::min(range.get_end() - batches.back().first, kBatchBlockCount);
+    }
+  }
+  return batches;
+}
+
+class SalvageScan {
+ public:
+  SalvageScan(Operation& operation, NamedVolume& target)
+      : operation_(operation),
+        context_(operation.context),
+        access_(context_.volume_roots->get_snapshot_access()),
+        name_(target.name),
+        target_(*target.view.mutable_volume()),
+        source_(open_snapshot(context_, decode_snapshot_address(target_.parent()))),
+        root_register_(stripe::create_root_register(
+            context_.loop, context_.rpc_client, context_.volume_roots->get_groups(),
+            VolumeId{target_.id()}, stripe::GroupId{target_.root_group_id()})) {
+    source_->set_rate({target_.paid_iops(), target_.weight()});
+  }
+
+  Future<Status> scan_source() {
+    Status status = co_await acquire_target();
+    CO_RETURN_IF_ERROR(status);
+    const BlockRange source_range{0, target_.parent().block_count()};
+    if (name_.salvage().verified_block_count() > 0) {
+      COUNT_PROBE("manager.salvage_resumed");
+    }
+    for (std::uint64_t first = name_.salvage().verified_block_count(); first < source_range.count;
+         first += kRegionBlockCount) {
+      status = co_await scan_region(source_range.intersect({first, kRegionBlockCount}));
+      CO_RETURN_IF_ERROR(status);
+    }
+    name_.mutable_salvage()->set_is_complete(true);
+    encode_root_anchor(writer_->get_commit_state().version, target_);
+    // Otherwise the target would keep the source's lost stripes, or exceed the depth of a chain.
+    target_.set_should_flatten(name_.salvage().unreadable_block_count() > 0 ||
+                               list_ancestor_ids(context_.cache, target_).size() > kMaxParentCount);
+    writer_.reset();
+    co_return co_await advance_epoch();
+  }
+
+ private:
+  Future<Status> acquire_target() {
+    if (!target_.lease().host().empty()) {
+      co_return make_error(ErrorCode::kTimeout, "{} holds the lease of volume {}",
+                           target_.lease().host(), target_.name());
+    }
+    name_.mutable_salvage()->set_command_id(operation_.get_command_id());
+    Status status = co_await advance_epoch();
+    CO_RETURN_IF_ERROR(status);
+    status = co_await operation_.confirm_allocation();
+    CO_RETURN_IF_ERROR(status);
+    operation_.pending_step = "the storage nodes are not ready";
+    co_await context_.volume_roots->get_groups().read_current_groups();
+    const stripe::VolumeOptions options{.volume_id = VolumeId{target_.id()},
+                                        .epoch = Epoch{target_.epoch()},
+                                        .requirement = {decode_root_anchor(target_)},
+                                        .memory = access_.memory};
+    store_ = access_.stripe_client.open_store(options.volume_id, options.epoch);
+    auto writer =
+        co_await stripe::open_stripe_volume(context_.loop, *store_, *root_register_, options);
+    CO_RETURN_IF_ERROR(writer);
+    writer_ = *std::move(writer);
+    co_return Status();
+  }
+
+  // Also stores the name record, so that the next commit of any other attempt fails.
+  Future<Status> advance_epoch() {
+    target_.set_epoch(target_.epoch() + 1);
+    Transaction transaction;
+    add_conditional_write(transaction, make_name_key(target_.name()), name_);
+    add_conditional_write(transaction, make_volume_key(target_.id()), target_);
+    const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));
+    CO_RETURN_IF_ERROR(revision);
+    name_.set_revision(*revision);
+    target_.set_revision(*revision);
+    co_return Status();
+  }
+
+  Future<Status> scan_region(BlockRange region) {
+    operation_.pending_step = fmt::format("the salvage has reached offset {} of {} bytes",
+                                          region.first * kBlockSize, target_.size_bytes());
+    Result<Ranges> allocated = co_await source_->find_allocated_ranges(region);
+    // The reads then find the blocks of the lost map pages.
+    if (allocated.get_status().get_code() == ErrorCode::kCorruption) {
+      allocated = Ranges(1, region);
+    }
+    CO_RETURN_IF_ERROR(allocated);
+    const Ranges batches = split_into_batches(*allocated);
+    for (const BlockRange batch : batches) {
+      const Status status = co_await scan_batch(batch);
+      CO_RETURN_IF_ERROR(status);
+    }
+    co_return Status();
+  }
+
+  Future<Status> scan_batch(BlockRange batch) {
+    const Result<Ranges> unreadable = co_await find_unreadable_ranges(*source_, batch);
+    CO_RETURN_IF_ERROR(unreadable);
+    if (!unreadable->empty()) {
+      std::vector<Extent> zeroes;
+      for (const BlockRange& range : *unreadable) {
+        zeroes.push_back({range});
+      }
+      const auto state = co_await writer_->commit_base_extents(std::move(zeroes));
+      CO_RETURN_IF_ERROR(state);
+      append_unreadable_ranges(*unreadable, *name_.mutable_salvage());
+    }
+    name_.mutable_salvage()->set_verified_block_count(batch.get_end());
+    const Result<proto::NameRecord> stored =
+        co_await context_.records.write_record(make_name_key(target_.name()), name_);
+    if (stored.get_status().get_code() == ErrorCode::kConflict) {
+      co_return Status(ErrorCode::kFenced, "the name record has changed");
+    }
+    CO_RETURN_IF_ERROR(stored);
+    name_ = *stored;
+    co_return Status();
+  }
+
+  Operation& operation_;
+  ManagerContext& context_;
+  SnapshotAccess& access_;
+  proto::NameRecord& name_;
+  proto::VolumeRecord& target_;
+  std::unique_ptr<LayeredVolume> source_;
+  std::unique_ptr<stripe::RootRegister> root_register_;
+  std::unique_ptr<stripe::PacedStripeStore> store_;
+  std::unique_ptr<stripe::StripeVolume> writer_;
+};
+
+}  // namespace
+
+Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& target) {
+  SalvageScan scan(operation, target);
+  const Status status = co_await scan.scan_source();
+  if (status.get_code() == ErrorCode::kFenced) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "another command took over the salvage or deleted its target; see "
+                         "`twinblk volume show {}`",
+                         target.get_record().name());
+  }
+  co_return status;
+}
+
+}  // namespace twinblk
