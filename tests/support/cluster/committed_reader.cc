@@ -33,7 +33,8 @@ Future<Result<std::vector<Extent>>> CommittedReader::read_blocks(proto::VolumeRe
     stripe::VolumeContext context(loop_, *store, *root_register, options, *root);
     stripe::BlockReader reader(context);
     const Future<> load = stripe::load_map(context);
-    Result<std::vector<Extent>> extents = co_await reader.read_blocks(range);
+    const stripe::ReadSource source{*store, context.volume_generations};
+    Result<std::vector<Extent>> extents = co_await reader.read_blocks(range, source);
     if (!extents.is_ok()) {
       // The holder deletes the stripes that a later root does not need.
       root = co_await root_register->read_root();
