@@ -161,7 +161,9 @@ Future<Status> complete_clone(Operation& operation, proto::VolumeView& view) {
     co_return co_await repeat_deletion(operation.context, clone);
   }
   CO_RETURN_IF_ERROR(current);
-  view = *std::move(current);
+  // Callers keep references to the record.
+  *view.mutable_volume() = current->volume();
+  *view.mutable_nodes() = current->nodes();
   if (!view.volume().parent().is_incomplete()) {
     co_return Status();
   }

@@ -4,10 +4,10 @@
 
 #include <utility>
 
-#include "backend/attachment/host_backend.h"
 #include "base/probe.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
+#include "metadata/placement/group_cache.h"
 
 namespace twinblk {
 namespace {
@@ -19,13 +19,17 @@ constexpr Duration kTimeout = 20s;
 }  // namespace
 
 ImageOperator::ImageOperator(Scenario& scenario)
-    : scenario_(scenario), cluster_(scenario.get_cluster()) {
-  const PeerIdentity identity{"image-reader", "manager"};
-  backend_ = connect_to_backend(cluster_.get_operator_loop(),
-                                std::make_shared<SimulatedNetwork>(
-                                    cluster_.get_fabric(), cluster_.get_operator_loop(), identity),
-                                cluster_.get_manager_endpoints());
-}
+    : scenario_(scenario),
+      cluster_(scenario.get_cluster()),
+      loop_(cluster_.get_operator_loop()),
+      network_(cluster_.get_fabric(), loop_, {"image-reader", "manager"}),
+      rpc_client_(loop_, network_),
+      manager_client_(loop_, rpc_client_, cluster_.get_manager_endpoints()),
+      groups_(stripe::create_group_directory(loop_, rpc_client_, manager_client_)),
+      stripe_client_(loop_, rpc_client_, *groups_),
+      legacy_client_(conversion::create_legacy_client(loop_, rpc_client_, manager_client_)),
+      opener_({loop_, rpc_client_, *groups_, stripe_client_, *legacy_client_,
+               stripe::create_map_memory(64 * kMiB)}) {}
 
 std::vector<std::string> ImageOperator::list_image_names() const {
   std::vector<std::string> names;
@@ -46,7 +50,7 @@ Future<Result<Buffer>> ImageOperator::read_image(std::string image_name) {
   if (source->revision() == 0) {
     co_return make_error(ErrorCode::kNotFound, "image {} has no volume record", image_name);
   }
-  const std::unique_ptr<BackendVolume> image = backend_->open_snapshot(
+  const std::unique_ptr<BackendVolume> image = opener_.open_snapshot(
       {VolumeId{source->id()}, source->root_group_id(), record->image().id()});
   image->set_rate({.paid_iops = 1000, .weight = 1000});
   const BlockRange range{0, divide_rounding_up(record->image().size_bytes(), kBlockSize)};

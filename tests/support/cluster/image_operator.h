@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "backend/api/committing_volume.h"
+#include "backend/layers/snapshot_opener.h"
 #include "support/cluster/scenario.h"
 
 namespace twinblk {
@@ -39,7 +39,14 @@ class ImageOperator {
 
   Scenario& scenario_;
   SimulatedCluster& cluster_;
-  std::shared_ptr<HostBackend> backend_;
+  SimulatedEventLoop& loop_;
+  SimulatedNetwork network_;  // With a manager's certificate.
+  RpcClient rpc_client_;
+  ManagerClient manager_client_;
+  std::unique_ptr<stripe::GroupDirectory> groups_;
+  stripe::StripeClient stripe_client_;
+  std::unique_ptr<conversion::LegacyClient> legacy_client_;
+  stripe::SnapshotOpener opener_;
   std::uint64_t name_count_ = 0;
   std::map<std::string, Image> images_;
   std::vector<std::string> unchecked_names_;
