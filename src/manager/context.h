@@ -14,6 +14,7 @@
 
 namespace twinblk {
 
+class Converter;
 class VolumeRoots;
 
 // What every part of a manager uses. It outlives them.
@@ -70,6 +71,7 @@ struct ManagerContext {
   RecordStore records;
   ReplicaQuorum replicas{*this};
   VolumeRoots* volume_roots = nullptr;  // Null on the chunk backend.
+  Converter* converter = nullptr;
   // When lease holders last missed a ping; see update_lease().
   std::map<Endpoint, TimePoint> holder_silence_times;
 };

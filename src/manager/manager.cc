@@ -10,6 +10,7 @@
 #include "backend/chunk/client/replicated_backend.h"
 #include "manager/command_binding.h"
 #include "manager/control/control_service.h"
+#include "manager/conversion/converter.h"
 #include "manager/images/image_catalog.h"
 #include "manager/images/image_creation.h"
 #include "manager/images/snapshot_references.h"
@@ -299,6 +300,7 @@ class ActiveManager final : public Manager {
   AdminServices services_;
   std::optional<RootMaintenance> root_maintenance_;
   Future<> reference_maintenance_;
+  Converter converter_{services_};
   Future<> registration_;
   Future<> connection_keeper_;
   Future<> keeper_changes_;

@@ -12,14 +12,14 @@ import argparse
 import contextlib
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 from tempfile import mkdtemp
 
 import local_cluster
-from local_cluster import COMMAND_TIMEOUT_SECONDS, GIB, LocalCluster, wait_until
+from local_cluster import GIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest
+from upgraded_cluster import NodeProcesses, is_converted, remove_obsolete_settings
 
 # docs/guide/operations.md#upgrade gives the reason for this order.
 DOCUMENTED_STEPS = [
@@ -33,41 +33,20 @@ START_COLD_READER = (
 )
 
 
-class NodeRestarter:
-    """Runs the new nodes itself, since `cluster start` waits for peers of the same protocol."""
-
-    def __init__(self, cluster: LocalCluster, new_binary: Path) -> None:
-        self.cluster = cluster
-        self.new_binary = new_binary
-        self.nodes = cluster.get_nodes()
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-
-    def stop_old_node(self, name: str) -> None:
-        os.kill(self.nodes[name]["pid"], signal.SIGTERM)
-        wait_until(lambda: self.cluster.get_pids()[name] is None, f"{name} exits")
-
-    def start_new_node(self, name: str) -> None:
-        node = self.nodes[name]
-        with open(node["log_file"], "a") as log:
-            self.processes[name] = subprocess.Popen(
-                [self.new_binary, node["role"], "--config", node["config_file"]],
-                stdout=log, stderr=log)
-
-    def execute_step(self, step: str, delay_seconds: float) -> None:
-        action, selector = step.split(":")
-        names = [name for name, node in self.nodes.items() if selector in (name, node["role"])]
-        assert names and action in ("stop", "start", "restart"), f"invalid step={step}"
-        for name in names:
-            if action != "start":
-                self.stop_old_node(name)
-            if action != "stop":
-                self.start_new_node(name)
-            time.sleep(delay_seconds)
-
-    def stop_new_nodes(self) -> None:
-        for process in self.processes.values():
-            process.kill()
-            process.wait(timeout=COMMAND_TIMEOUT_SECONDS)
+def execute_step(
+    cluster: LocalCluster, processes: NodeProcesses, step: str, delay_seconds: float
+) -> None:
+    action, selector = step.split(":")
+    names = [name for name, node in processes.nodes.items() if selector in (name, node["role"])]
+    assert names and action in ("stop", "start", "restart"), f"invalid step={step}"
+    for name in names:
+        if action != "start":
+            os.kill(processes.nodes[name]["pid"], signal.SIGTERM)
+            wait_until(lambda: cluster.get_pids()[name] is None, f"{name} exits")
+        if action != "stop":
+            remove_obsolete_settings(Path(processes.nodes[name]["config_file"]))
+            processes.start_node(name)
+        time.sleep(delay_seconds)
 
 
 def verify_guests(guests: list[MigratingGuest], is_pause_allowed: bool) -> None:
@@ -83,9 +62,8 @@ def verify_guests(guests: list[MigratingGuest], is_pause_allowed: bool) -> None:
 
 def upgrade_cluster(cluster: LocalCluster, new_binary: Path, arguments: argparse.Namespace) -> None:
     cluster.start("--managers", 2, "--etcd-members", 3, "--destage-delay", "10s")
-    restarter = NodeRestarter(cluster, new_binary)
     with contextlib.ExitStack() as stack:
-        stack.callback(restarter.stop_new_nodes)
+        processes = stack.enter_context(NodeProcesses(cluster, new_binary))
         guests = []
         for host in cluster.get_nodes("host"):
             for protocol in ("nbd", "vhost-user"):
@@ -102,14 +80,15 @@ def upgrade_cluster(cluster: LocalCluster, new_binary: Path, arguments: argparse
         start_time = time.monotonic()
         for step in arguments.steps:
             print(f"{time.monotonic() - start_time:5.1f} s: {step}", flush=True)
-            restarter.execute_step(step, arguments.delay)
-        assert restarter.processes.keys() == restarter.nodes.keys(), "the steps omit a node"
+            execute_step(cluster, processes, step, arguments.delay)
+        assert processes.processes.keys() == processes.nodes.keys(), "the steps omit a node"
         local_cluster.BINARY = new_binary
         cluster.wait_until_healthy()
         print(f"{time.monotonic() - start_time:5.1f} s: health is ok", flush=True)
         for guest in paused_guests:
             guest.source.execute_qmp("cont")
         verify_guests(guests, arguments.allow_pause)
+        wait_until(lambda: is_converted(cluster), "the conversion ends")
         for guest in guests:
             guest.volume.destage()
             guest.verify_final_contents()

@@ -169,6 +169,11 @@ class ReplicatedRootRegister final : public RootRegister {
       Result<proto::Root> root =
           decode_present_root(std::ranges::max(*responses, {}, &get_response_version).slot());
       CO_RETURN_IF_ERROR(root);
+      if (root->has_inherited_sequence()) {
+        const std::uint64_t trim_sequence = to_integer(requirement.trim_sequence);
+        root->set_destaged_sequence(std::max(root->destaged_sequence(), trim_sequence));
+        root->set_acknowledged_sequence(std::max(root->acknowledged_sequence(), trim_sequence));
+      }
       CO_RETURN_IF_ERROR(check_requirement(*root, requirement));
       // An earlier write-back may be on an evicted replica, so its version is not used again.
       commit_number_ = std::max(root->commit_number(), commit_number_ + 1);

@@ -45,11 +45,12 @@ Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) 
   // A copy that answered after the attempt began may know more.
   if (root.is_ok() &&
       (root->destaged_sequence < trim_sequence || !root->version.satisfies_anchor(anchor))) {
-    root = make_error(ErrorCode::kRefused,
-                      "commit_number={} with destaged_sequence={} is older than commit_number={} "
-                      "with trim_sequence={}",
-                      root->version.commit_number, root->destaged_sequence, anchor.commit_number,
-                      trim_sequence);
+    // A trim point without a newer anchor is a released version's, which the next lease inherits.
+    root = make_error(
+        root->version.satisfies_anchor(anchor) ? ErrorCode::kConflict : ErrorCode::kRefused,
+        "commit_number={} with destaged_sequence={} is older than commit_number={} "
+        "with trim_sequence={}",
+        root->version.commit_number, root->destaged_sequence, anchor.commit_number, trim_sequence);
   }
   const std::string& name = scope_.metadata.get_record().name();
   refusal_ = Status();

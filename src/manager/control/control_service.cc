@@ -7,6 +7,7 @@
 
 #include "manager/control/capability_issuer.h"
 #include "manager/control/lease_updater.h"
+#include "manager/conversion/converter.h"
 #include "manager/nodes/stop_registration.h"
 #include "metadata/lease/lease_transitions.h"
 
@@ -118,6 +119,8 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host", "storage"}, &ControlService::get_node);
   add_method({"host"}, &ControlService::sync_host);
   add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
+  add_method({"host", "manager"}, &ControlService::get_freeze_record);
+  add_method({"storage"}, &ControlService::get_conversion_progress);
   add_method({"host"}, &ControlService::get_volume);
   add_method({"host"}, &ControlService::update_volume_lease);
   add_method({"host"}, &ControlService::get_capability);
@@ -187,6 +190,16 @@ Future<Result<proto::FindDeletedVolumesResponse>> ControlService::find_deleted_v
     }
   }
   co_return std::move(response);
+}
+
+Future<Result<proto::FreezeRecord>> ControlService::get_freeze_record(
+    const PeerIdentity& /*peer*/, proto::GetFreezeRecordRequest /*request*/) {
+  co_return context_.converter->get_freeze_record();
+}
+
+Future<Result<proto::ConversionProgress>> ControlService::get_conversion_progress(
+    const PeerIdentity& /*peer*/, proto::GetConversionProgressRequest request) {
+  return context_.converter->get_progress(std::move(request));
 }
 
 Future<Result<proto::VolumeView>> ControlService::get_volume(const PeerIdentity& /*peer*/,

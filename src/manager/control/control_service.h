@@ -4,6 +4,7 @@
 #include "manager/control/access_version_index.h"
 #include "manager/nodes/node_registry.h"
 #include "proto/control.pb.h"
+#include "proto/conversion.pb.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -26,6 +27,10 @@ class ControlService {
                                                     proto::SyncHostRequest request);
   Future<Result<proto::FindDeletedVolumesResponse>> find_deleted_volumes(
       const PeerIdentity& peer, proto::FindDeletedVolumesRequest request);
+  Future<Result<proto::FreezeRecord>> get_freeze_record(const PeerIdentity& peer,
+                                                        proto::GetFreezeRecordRequest request);
+  Future<Result<proto::ConversionProgress>> get_conversion_progress(
+      const PeerIdentity& peer, proto::GetConversionProgressRequest request);
   Future<Result<proto::VolumeView>> get_volume(const PeerIdentity& peer,
                                                proto::GetVolumeRequest request);
   Future<Result<proto::VolumeView>> update_volume_lease(const PeerIdentity& peer,

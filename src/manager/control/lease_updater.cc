@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/probe.h"
+#include "manager/conversion/legacy_volumes.h"
 #include "metadata/incarnation.h"
 #include "metadata/lease/lease_transitions.h"
 
@@ -186,6 +187,7 @@ Future<Result<proto::VolumeView>> commit_update(ManagerContext& context,
       CO_RETURN_IF_ERROR(stored);
       view = *std::move(stored);
     }
+    CO_RETURN_IF_ERROR(require_converted_root(context, view->volume()));
     if (!request.has_migration_step() && find_open_fragment(view->volume()) == nullptr) {
       CO_RETURN_IF_ERROR(quorum_status);
     }

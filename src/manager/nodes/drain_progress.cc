@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "manager/conversion/converter.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
 #include "metadata/lease/lease_transitions.h"
@@ -165,6 +166,9 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
                                                     bool is_removed) {
   BackendController& placement = services.placement;
   DrainProgress progress;
+  if (services.context.converter->needs_node(name) && !is_removed) {
+    progress.add_wait_reasons("it holds chunks until the conversion to stripes ends");
+  }
   if (!placement.is_ready()) {
     // The count is also zero while the controller has not loaded the map.
     const Result<bool> has_map =

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backend/conversion/freeze_record.h"
 #include "base/probe.h"
 #include "metadata/generation.h"
 #include "metadata/record_keys.h"
@@ -236,10 +237,12 @@ Status TableStore::apply_entries(const std::vector<KeyValue>& entries, GroupTabl
       RETURN_IF_ERROR(parse_entry(entry, kGroupKeyPrefix, *update.add_groups()));
     } else if (entry.key == kTableVersionKey && absl::SimpleAtoi(*entry.value, &min_version_)) {
       revision_ = entry.revision;
-    } else if (entry.key == "placement/map") {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "this manager has backend = \"stripes\", but the cluster was created with "
-                        "backend = \"replicated\"; correct its configuration and restart it");
+    } else if (entry.key == conversion::kChunkPlacementKey) {
+      // Until then, a manager of a released version may write the version key too.
+      if (proto::ChunkPlacement map; !map.ParseFromString(*entry.value) ||
+                                     map.format_version() != conversion::kFrozenPlacementVersion) {
+        return make_error(ErrorCode::kUnavailable, "the conversion to stripes has not begun");
+      }
     } else if (entry.key != kTableHeaderKey ||
                !update.mutable_header()->ParseFromString(*entry.value)) {
       return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", entry.key);

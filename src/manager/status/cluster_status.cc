@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "backend/chunk/placement/placement_map.h"
+#include "manager/conversion/converter.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/nodes/node_commands.h"
 #include "manager/status/certificate_expiry.h"
@@ -280,6 +281,11 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   status.set_saturated_shard_count(backend.load.saturated_shard_count);
   status.set_has_partial_view(!visibility.is_ok());
   add_backend_problems(cache, survey, backend, visibility, problems);
+  const RedundancyReport conversion = context.converter->describe_conversion();
+  status.mutable_warnings()->Add(conversion.warnings.begin(), conversion.warnings.end());
+  for (const std::string& problem : conversion.problems) {
+    problems.push_back({conversion.level, problem, /*is_cause=*/true});
+  }
   if (!visibility.is_ok()) {
     problems.push_back({.description = std::string(visibility.get_message()), .is_cause = true});
   }

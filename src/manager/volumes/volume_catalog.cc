@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "manager/command_binding.h"
+#include "manager/conversion/legacy_volumes.h"
 #include "manager/images/clone_creation.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/status/manager_visibility.h"
@@ -463,6 +464,7 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     CO_RETURN_IF_ERROR(volume);
     const proto::VolumeRecord& record = volume->get_record();
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
+    CO_RETURN_IF_ERROR(require_converted_root(operation.context, record));
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
     const Status status = co_await delete_volume_record(operation, record);
     CO_RETURN_IF_ERROR(status);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "backend/root/root_client.h"
+#include "manager/conversion/legacy_volumes.h"
 #include "manager/images/clone_creation.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/volumes/attachment.h"
@@ -36,6 +37,7 @@ Status assign_root_group(Operation& operation, proto::VolumeRecord& record) {
 
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view) {
   const proto::VolumeRecord& record = view.volume();
+  CO_RETURN_IF_ERROR(require_converted_root(operation.context, record));
   if (record.root_group_id() == 0 || record.root_commit_number() != 0) {
     co_return co_await complete_clone(operation, view);
   }

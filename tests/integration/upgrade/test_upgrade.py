@@ -1,108 +1,27 @@
-"""The current binary opens the crashed cluster of each release. See docs/design/testing.md#upgrades."""
+"""The current binary converts the crashed cluster of each release.
+
+See docs/design/testing.md#upgrades.
+"""
 
 import hashlib
-import json
-import tomllib
-import urllib.parse
+import os
+import random
+import time
 from collections.abc import Iterator
 from contextlib import nullcontext
-from pathlib import Path
-from typing import Any
 
 import nbd
 import pytest
 
 from guest import Guest
-from local_cluster import MIB, LocalCluster, Volume, wait_until
+from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
+from namespaces import enter_namespace
 from nbd_client import connect_nbd
 from upgrade_fixture import (
-    BACKUP_NAME, REFUSED_VOLUME_HOST, RELEASED_CONFIG_NAME, RELEASES_DIRECTORY,
-    SOCKET_DIRECTORY_PLACEHOLDER, VolumeModel, extract_fixture, use_archived_machine,
+    BACKUP_NAME, REFUSED_VOLUME_HOST, RELEASED_CONFIG_NAME, use_archived_machine,
 )
+from upgraded_cluster import RELEASES, NodeProcesses, UpgradedCluster, remove_obsolete_settings
 from volume_state import wait_for_report
-
-RELEASES = ["0.1.0", "200f777", "1e356d5"]
-
-
-class UpgradedCluster:
-    """A release's cluster, with the expected state of its volumes."""
-
-    def __init__(self, cluster: LocalCluster, release: str) -> None:
-        self.cluster = cluster
-        self.release = release
-        self.manifest = extract_fixture(RELEASES_DIRECTORY / f"{release}.tar.xz", cluster.directory)
-        self.reports = {name: entry["report"] for name, entry in self.manifest["volumes"].items()}
-        self.models = {name: VolumeModel(self.reports[name]["size_bytes"], entry["operations"])
-                       for name, entry in self.manifest["volumes"].items()}
-        self.uris: dict[str, str] = {}
-        if "refused" in self.reports:
-            # It recovers by itself when its host returns.
-            self.reports["refused"]["state"] = "attached"
-
-    def get_released_export(self, name: str, host: str) -> dict[str, Any]:
-        """Returns the settings that the release printed, in this cluster's socket directory.
-
-        Fenced guests know the paths of 0.1.0 too, so those exports need the documented command.
-        """
-        config = tomllib.loads((self.cluster.directory / host / "node.toml").read_text())
-        directory = self.cluster.directory / host / config["socket_directory"]
-        export = self.manifest["volumes"][name]["exports"][host]
-        text = json.dumps(export).replace(SOCKET_DIRECTORY_PLACEHOLDER, str(directory))
-        settings: dict[str, Any] = json.loads(text)
-        prefix, socket_path = settings["nbd_uri"].split("?socket=")
-        if self.release == "0.1.0":
-            is_attached = host == self.reports[name]["attached_host"]
-            command = ["attach", name, "--host"] if is_attached else ["migrate", name, "--to"]
-            new_settings: dict[str, Any] = self.cluster.run_json("volume", *command, host)
-            assert not Path(socket_path).exists()
-            assert not Path(settings["vhost_user_socket"]).exists()
-            return new_settings
-        for path in (socket_path, settings["vhost_user_socket"]):
-            wait_until(Path(path).exists, f"{host} exports {name} at the released path={path}")
-        return settings | {"nbd_uri": f"{prefix}?socket={urllib.parse.quote(socket_path)}"}
-
-    def open_volumes(self) -> None:
-        """After 0.1.0, attached volumes must serve at their old paths, without any command."""
-        for name, report in self.reports.items():
-            if host := report["attached_host"]:
-                self.uris[name] = self.get_released_export(name, host)["nbd_uri"]
-            else:
-                self.uris[name] = Volume(self.cluster, name).attach("host2").nbd_uri
-
-    def verify_records(self) -> None:
-        reports = {report["name"]: report for report in self.cluster.run_json("volume", "list")}
-        assert reports.keys() == self.reports.keys()
-        for name, expected in self.reports.items():
-            assert {key: reports[name][key] for key in expected} == expected, name
-        images = self.cluster.run_json("image", "list")
-        for image, expected in zip(images, self.manifest["images"], strict=True):
-            assert {key: image[key] for key in expected} == expected
-
-    def verify_contents(self) -> None:
-        for name, model in self.models.items():
-            model.verify_contents(self.uris[name])
-
-    def write_volumes(self, seed: str) -> None:
-        for name, model in self.models.items():
-            operations = model.make_random_operations(f"{seed}/{name}", operation_count=12)
-            model.execute_operations(self.uris[name], operations)
-
-    def destage_volumes(self) -> None:
-        for name in self.models:
-            Volume(self.cluster, name).destage()
-
-    def crash_and_restart(self) -> None:
-        """Also empties the read caches, which only a planned stop saves."""
-        self.cluster.kill_nodes(self.cluster.get_nodes())
-        self.cluster.start()
-        self.cluster.wait_until_healthy()
-
-    def verify_new_clone(self) -> None:
-        clone = self.cluster.create_clone("image").attach("host2")
-        report = clone.get_report()
-        assert report["id"] not in [old_report["id"] for old_report in self.reports.values()]
-        model = VolumeModel(report["size_bytes"], self.manifest["image_operations"])
-        model.verify_contents(clone.nbd_uri)
 
 
 @pytest.fixture(params=RELEASES)
@@ -128,12 +47,15 @@ def test_crashed_cluster_of_a_release_opens_whole(upgraded: UpgradedCluster) -> 
     cluster.run("cluster", "up", cluster.directory)
     for name, node in cluster.get_nodes().items():
         config_path = cluster.directory / name / RELEASED_CONFIG_NAME
+        remove_obsolete_settings(config_path)
         cluster.run(node["role"], "--config", config_path, "--check")
     cluster.wait_until_healthy()
     upgraded.verify_records()
     upgraded.open_volumes()
     verify_saved_read_cache(upgraded)
     upgraded.verify_contents()
+    upgraded.verify_conversion()
+    assert cluster.run_json("volume", "check", "untouched-clone")["live_bytes"] == 0
 
     # The prepared migration continues: the destination reads, and its first write moves the volume.
     upgraded.uris["migrating"] = upgraded.get_released_export("migrating", "host1")["nbd_uri"]
@@ -148,7 +70,7 @@ def test_crashed_cluster_of_a_release_opens_whole(upgraded: UpgradedCluster) -> 
     upgraded.crash_and_restart()
     upgraded.verify_contents()
     upgraded.verify_new_clone()
-    cluster.wait_until_healthy()
+    upgraded.verify_conversion()
 
 
 @pytest.mark.parametrize("upgraded", ["1e356d5"], indirect=True)
@@ -167,7 +89,89 @@ def test_refused_volume_stays_refused_until_its_device_returns(upgraded: Upgrade
     cluster.start_node(REFUSED_VOLUME_HOST)
     cluster.wait_until_healthy()
     upgraded.open_volumes()
+    upgraded.verify_conversion()
     upgraded.verify_contents()
+
+
+def test_conversion_resumes_after_random_kills(upgraded: UpgradedCluster) -> None:
+    cluster = upgraded.cluster
+    generator = random.Random(f"{os.environ.get('TWINBLK_TEST_SEED', 1)}/{upgraded.release}")
+    upgraded.create_node_files()
+    cluster.start_node("etcd0")
+    with NodeProcesses(cluster) as processes:
+        names = sorted(processes.nodes.keys() - {"etcd0"})
+        for name in names:
+            processes.start_node(name)
+        # The intervals grow, so that every step is interrupted and finally has enough time.
+        max_interval_seconds = 0.05
+        log_path = cluster.directory / "manager0/node.log"
+        while "is converted to stripes" not in log_path.read_text():
+            assert max_interval_seconds < 20, "the conversion does not end"
+            time.sleep(generator.uniform(0, max_interval_seconds))
+            max_interval_seconds *= 1.15
+            name = generator.choice(names)
+            processes.kill_node(name)
+            processes.start_node(name)
+    cluster.start()
+    upgraded.verify_conversion()
+    upgraded.verify_records()
+    upgraded.open_volumes()
+    upgraded.verify_contents()
+    upgraded.verify_new_clone()
+
+
+@pytest.mark.parametrize("upgraded", ["200f777"], indirect=True)
+def test_status_names_the_node_that_the_freeze_waits_for(upgraded: UpgradedCluster) -> None:
+    cluster = upgraded.cluster
+    upgraded.create_node_files()
+    cluster.start_node("etcd0")
+    with NodeProcesses(cluster) as processes:
+        for name in processes.nodes.keys() - {"etcd0", "storage2"}:
+            processes.start_node(name)
+        wait_until(
+            lambda: "waits for storage nodes storage2;"
+            in cluster.run("status", expected_exit_code=None).stdout,
+            "status names storage2",
+        )
+        processes.start_node("storage2")
+        upgraded.verify_conversion()
+        upgraded.open_volumes()
+        upgraded.verify_contents()
+
+
+@pytest.mark.parametrize("upgraded", ["0.1.0"], indirect=True)
+def test_nearly_full_cluster_is_refused_before_any_change(upgraded: UpgradedCluster) -> None:
+    cluster = upgraded.cluster
+    data_directory = cluster.directory / "storage1/data"
+    original_directory = data_directory.rename(cluster.directory / "storage1/original")
+
+    def compute_digests() -> dict[str, bytes]:
+        digests = {}
+        for path in cluster.directory.glob("*/data/*.device"):
+            with path.open("rb") as file:
+                digests[str(path)] = hashlib.file_digest(file, "sha1").digest()
+        return digests
+
+    with enter_namespace("mnt"):
+        data_directory.mkdir()
+        used_bytes = sum(path.stat().st_blocks * 512 for path in original_directory.iterdir())
+        run_program("mount", "--types", "tmpfs", "--options", f"size={used_bytes + 16 * MIB}",
+                    "none", data_directory)
+        run_program("cp", "--archive", "--no-target-directory", original_directory, data_directory)
+        digests = compute_digests()
+        error = cluster.run("cluster", "up", cluster.directory, expected_exit_code=1).stderr
+        assert "storage1" in error and "too full for the conversion" in error
+        for options in [("--check",), ()]:
+            error = cluster.run("storage", "--config", cluster.directory / "storage1/node.toml",
+                                *options, expected_exit_code=2).stderr
+            assert "required_bytes=" in error
+        assert len(digests) == 6 and compute_digests() == digests
+
+        run_program("mount", "--options", "remount,size=1G", data_directory)
+        cluster.run("cluster", "up", cluster.directory)
+        upgraded.verify_conversion()
+        upgraded.open_volumes()
+        upgraded.verify_contents()
 
 
 def test_backup_of_a_release_restores_current_records(upgraded: UpgradedCluster) -> None:
@@ -185,7 +189,7 @@ def test_backup_of_a_release_restores_current_records(upgraded: UpgradedCluster)
     upgraded.destage_volumes()
     upgraded.verify_contents()
     upgraded.verify_new_clone()
-    cluster.wait_until_healthy()
+    upgraded.verify_conversion()
 
 
 def test_qemu_arguments_of_a_release_still_serve(upgraded: UpgradedCluster) -> None:
