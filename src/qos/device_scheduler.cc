@@ -146,6 +146,26 @@ double DeviceScheduler::get_net_capacity_iops() const {
   return price_.get_capacity_iops() * (1 - std::min(fraction, kMaxOverheadFraction));
 }
 
+void DeviceScheduler::record_service_time(std::uint64_t cost, TimePoint start_time, TimePoint now) {
+  constexpr Duration kMaxGap = std::chrono::milliseconds(10);
+  // Under a price, a device that waits for requests is behind a saturated link or thread.
+  const Duration gap = price_.get_congestion().price > 0 ? kMaxGap : Duration::zero();
+  const Duration duration = now - std::max(start_time - gap, std::exchange(completion_time_, now));
+  const auto operation_cost = static_cast<double>(cost);
+  seconds_per_cost_ = std::lerp(seconds_per_cost_, to_seconds(duration) / operation_cost,
+                                std::clamp(operation_cost / 32, 1.0 / 16, 0.5));
+}
+
+std::uint64_t DeviceScheduler::get_slice_cost() const {
+  constexpr double kSliceSeconds = 0.001;
+  const double seconds_per_cost = std::max(seconds_per_cost_, kSliceSeconds / kMaxSliceCost);
+  return static_cast<std::uint64_t>(std::max(kSliceSeconds / seconds_per_cost, 1.0));
+}
+
+bool DeviceScheduler::should_divide(std::uint64_t cost) const {
+  return cost > get_slice_cost() * (price_.get_congestion().price > 0 ? 2 : kMaxIdleSliceCount);
+}
+
 template <typename T, typename Function>
 Future<> DeviceScheduler::run_operation(TimePoint deadline, Operation operation,
                                         Function start_operation, Promise<T> result) {
@@ -158,6 +178,7 @@ Future<> DeviceScheduler::run_operation(TimePoint deadline, Operation operation,
   co_await wait_for_any(completion);
   const TimePoint now = advance_time();
   record_completion(operation.cost);
+  record_service_time(operation.cost, start_time, now);
   const Duration margin = (now - start_time) / 4;
   const bool is_sync_pending =
       sync_start_time_ <= start_time + margin && sync_end_time_ >= now - margin;
@@ -207,13 +228,11 @@ Future<> DeviceScheduler::await_sync(Future<Status> sync, std::uint64_t written_
   QuotaPacer& quota = get_direction(true).quota;
   // A quota also counts the flush that follows a synced write.
   quota.record_start(written_cost + 1, false, start_time);
-  const bool is_alone = active_count_ == 1;
   sync_start_time_ = start_time;
   sync_end_time_ = TimePoint::max();
   co_await wait_for_any(sync);
   sync_end_time_ = advance_time();
   quota.record_completion(written_cost + 1, start_time, true, sync_end_time_);
-  price_.record_sync_latency(sync_end_time_ - start_time, is_alone);
   const std::uint64_t cost = std::max<std::uint64_t>(written_cost, 1);
   record_completion(cost);
   // Below saturation the rounds are small, and more writes would need no more syncs.

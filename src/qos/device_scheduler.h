@@ -55,6 +55,10 @@ class DeviceScheduler final : public Device {
   double get_net_capacity_iops() const;
   // The paid I/Os that the device has completed, metadata included. A sync counts as one.
   std::uint64_t get_completed_cost() const { return completed_cost_; }
+  // The paid I/Os that the device serves in so short a time that a read may wait for them.
+  std::uint64_t get_slice_cost() const;
+  // True if one operation of `cost` paid I/Os would delay the requests of volumes for too long.
+  bool should_divide(std::uint64_t cost) const;
 
  private:
   static constexpr double kMinMetadataShare = 0.05;
@@ -106,6 +110,7 @@ class DeviceScheduler final : public Device {
   Future<> await_sync(Future<Status> sync, std::uint64_t written_cost, Promise<Status> result);
   Future<Status> track_sync(Future<Status> sync, std::uint64_t written_cost);
   void record_completion(std::uint64_t cost);
+  void record_service_time(std::uint64_t cost, TimePoint start_time, TimePoint now);
 
   EventLoop& loop_;
   Device& device_;
@@ -123,6 +128,8 @@ class DeviceScheduler final : public Device {
   // Both decay together. They exclude idle periods, in which the scrub would dominate.
   double recent_cost_ = 0;
   double recent_overhead_ = 0;
+  double seconds_per_cost_ = 0;  // The mean of the latest operations, without syncs.
+  TimePoint completion_time_;
   double metadata_urgency_ = 0;
   VirtualClock metadata_clock_;
   Condition full_urgency_;

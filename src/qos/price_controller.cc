@@ -16,11 +16,8 @@ constexpr std::uint64_t kMinSampleCount = 32;
 // The target backlog is this much work, but at least a few operations.
 constexpr double kTargetReadSeconds = 0.001;
 constexpr double kMinTargetOperationCount = 8;
-// Writes need a longer one, so that a commit round amortizes its syncs.
-constexpr double kTargetWriteSeconds = 0.022;
-// Without spare capacity, a writer cannot make up for the wait between its rounds.
-constexpr double kMinTargetWriteSeconds = 0.018;
-constexpr double kTargetWriteSyncCount = 16;
+// Writes arrive in larger steps.
+constexpr double kTargetWriteSeconds = 0.01;
 
 constexpr double kProportionalGain = 0.35;
 constexpr double kIntegralGain = 0.06;
@@ -79,11 +76,6 @@ void PriceController::record_completion(double cost) {
   ++interval_.completed_count;
 }
 
-void PriceController::record_sync_latency(Duration latency, bool was_alone) {
-  const double change = to_seconds(latency) - sync_seconds_;
-  sync_seconds_ += was_alone || change < 0 ? change / 16 : 0;
-}
-
 void PriceController::finish_interval() {
   if (interval_.unsaturated_seconds >= kIdleIntervalSeconds) {
     // Under a high divisor, a short idle time does not mean that the overload has ended.
@@ -133,13 +125,10 @@ double PriceController::compute_step() {
       interval_.completed_cost / static_cast<double>(interval_.completed_count);
   const double target =
       std::max(kTargetReadSeconds * capacity_iops_, kMinTargetOperationCount * operation_cost);
-  const double write_seconds =
-      std::max(kTargetWriteSeconds / congestion_.floor_divisor, kMinTargetWriteSeconds);
-  const double write_target =
-      (write_seconds + kTargetWriteSyncCount * sync_seconds_) * capacity_iops_;
+  const double write_target = kTargetWriteSeconds * capacity_iops_;
   const double reads = interval_.read_backlog_integral / interval_.seconds;
   const double writes = interval_.write_backlog_integral / interval_.seconds;
-  relative_backlog_ = reads / target + writes / std::max(target, write_target);
+  relative_backlog_ = reads / target + writes / std::max(kMinTargetOperationCount, write_target);
 
   is_read_backlog_dominant_ = reads / target > relative_backlog_ / 2;
   const double deviation = reads + writes - mean_backlog_;

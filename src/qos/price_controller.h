@@ -24,8 +24,6 @@ class PriceController {
   void advance_time(TimePoint now, const DeviceLoad& load);
   void record_request(double cost, RequestTag tag);
   void record_completion(double cost);
-  // Unless `was_alone`, the latency includes the wait for other operations.
-  void record_sync_latency(Duration latency, bool was_alone);
 
   // That of the latest advance_time().
   TimePoint get_time() const { return time_; }
@@ -69,7 +67,6 @@ class PriceController {
   TimePoint time_;
   Interval interval_;
   double capacity_iops_ = 0;
-  double sync_seconds_ = 0;
   double spare_fraction_ = 1;
   double sensitivity_ = 0;  // The share of the traffic that responds to the price.
   double min_price_ = 0;

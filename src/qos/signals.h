@@ -22,6 +22,12 @@ inline constexpr double kOversubscribedFloorDivisor = 1.1;
 inline constexpr double kMaxPrice = 1e30;
 inline constexpr double kMaxFloorPressure = 64;
 
+// In paid I/Os. A fast device takes the largest unit in one operation.
+inline constexpr std::uint64_t kMaxSliceCost = 512;
+// A device without a price takes this many slices at once. Their size is then too low, because the
+// latencies of its operations do not overlap.
+inline constexpr std::uint64_t kMaxIdleSliceCount = 8;
+
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -51,6 +57,8 @@ struct RequestTag {
   double delayed_fraction = 0;
   // Of a read: the highest latency at which the volume's outstanding reads reach its floor.
   Duration latency_budget = kMaxSlack;
+  // No guest pays for the request, so the reported capacity excludes it.
+  bool is_overhead = false;
 
   static Duration decode_slack(std::int32_t slack_us) {
     return std::clamp<Duration>(std::chrono::microseconds(slack_us), kMinSlack, kMaxSlack);
@@ -70,6 +78,9 @@ struct RequestTag {
     if constexpr (requires { request.latency_budget_us(); }) {
       tag.latency_budget = std::chrono::microseconds(request.latency_budget_us());
     }
+    if constexpr (requires { request.is_overhead(); }) {
+      tag.is_overhead = request.is_overhead();
+    }
     return tag;
   }
   template <typename Request>
@@ -81,6 +92,9 @@ struct RequestTag {
     if constexpr (requires { request.latency_budget_us(); }) {
       request.set_latency_budget_us(
           static_cast<std::uint32_t>(latency_budget / std::chrono::microseconds(1)));
+    }
+    if constexpr (requires { request.is_overhead(); }) {
+      request.set_is_overhead(is_overhead);
     }
     request.set_floor_pressure(static_cast<float>(floor_pressure));
     request.set_delayed_fraction(static_cast<float>(delayed_fraction));

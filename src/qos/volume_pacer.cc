@@ -13,8 +13,8 @@ constexpr double kFloorMargin = 1.02;
 // less than 5% of another volume's paid rate.
 constexpr double kFullOverheadDivisor = 1.025;
 constexpr double kMaxOverheadDivisor = 1.07;
-// One paid I/O is divided into at most four reads.
-constexpr double kMaxSplitRatio = 3;
+// One paid I/O may need four reads and a map page for each, or a read of eight units to decode.
+constexpr double kMaxSplitRatio = 7;
 // Unused time that a volume may spend later. It covers the gap between two destage rounds.
 constexpr Duration kCredit = -kMinSlack;
 // A volume that keeps sending saves less, or it would follow a rising price too late.
@@ -81,11 +81,15 @@ void VolumePacer::set_options(const PacerOptions& options) {
   dispatch_turns();
 }
 
-double VolumePacer::get_floor_iops() const {
-  const double fraction = std::clamp(
+double VolumePacer::get_overhead_fraction() const {
+  return std::clamp(
       (kMaxOverheadDivisor - floor_divisor_) / (kMaxOverheadDivisor - kFullOverheadDivisor), 0.0,
       1.0);
-  return options_.paid_iops * (1 + fraction * (options_.overhead_ratio + lookup_ratio_));
+}
+
+double VolumePacer::get_floor_iops() const {
+  return options_.paid_iops *
+         (1 + get_overhead_fraction() * (options_.overhead_ratio + lookup_ratio_));
 }
 
 void VolumePacer::record_unwritten_read(double cost, TimePoint now) {
@@ -274,11 +278,15 @@ bool VolumePacer::has_waiter(Traffic traffic) {
   return !queue.empty();
 }
 
+double VolumePacer::get_window_cost() const {
+  return std::max({static_cast<double>(kMinReadWindowCost),
+                   get_floor_iops() / floor_divisor_ * to_seconds(kFloorReadWindow),
+                   get_iops(loop_.get_time()) * to_seconds(kSpareReadWindow)});
+}
+
 bool VolumePacer::is_read_window_full() const {
   return read_window_cost_ >= kMinReadWindowCost &&
-         static_cast<double>(read_window_cost_) >=
-             std::max(get_floor_iops() / floor_divisor_ * to_seconds(kFloorReadWindow),
-                      get_iops(loop_.get_time()) * to_seconds(kSpareReadWindow));
+         static_cast<double>(read_window_cost_) >= get_window_cost();
 }
 
 void VolumePacer::release_read_window(std::uint64_t cost) {

@@ -90,6 +90,10 @@ class VolumePacer {
   double get_neutral_price(TimePoint now) const;
   // The recent mean over the requests.
   double get_floor_divisor() const { return floor_divisor_; }
+  // The part of the overhead that the floor covers. It falls to zero if the floors do not fit.
+  double get_overhead_fraction() const;
+  // The paid I/Os that may be in flight.
+  double get_window_cost() const;
   // The recent mean time from a batch's last turn to its completion.
   Duration get_batch_latency() const { return batch_latency_; }
   // Completes when a request next has to wait for credit.

@@ -77,6 +77,9 @@ struct BackendThrottling {
   bool is_oversubscribed = false;  // It gets less than its paid rate.
   bool is_host_saturated = false;  // This host's threads or link limit it, not the storage nodes.
   Duration write_latency{};        // Of write(), without the rate controller's delay.
+  // The progress of the commit that ends at this sequence.
+  Sequence commit_sequence{};
+  std::uint64_t sent_block_count = 0;
 };
 
 // One lease holder's access to a volume's destaged data, used by one thread. Operations retry

@@ -1,7 +1,10 @@
 #include "backend/attachment/held_volume.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <utility>
 
+#include "backend/client/store_pacer.h"
 #include "backend/layers/own_layers.h"
 #include "backend/root/root_client.h"
 #include "base/synchronization.h"
@@ -34,7 +37,10 @@ class HeldVolume final : public CommittingVolume {
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return layers_->read(range);
+    const std::uint64_t io_count = count_paid_ios(range.get_size_bytes());
+    store_->get_pacer().begin_guest_read(io_count);
+    const absl::Cleanup end_read = [&] { store_->get_pacer().end_guest_read(io_count); };
+    co_return co_await layers_->read(range);
   }
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
@@ -47,10 +53,14 @@ class HeldVolume final : public CommittingVolume {
     co_return std::move(ranges->allocated);
   }
 
-  void begin_commit(Sequence sequence) override { commit_sequence_ = sequence; }
+  void begin_commit(Sequence sequence) override {
+    commit_sequence_ = sequence;
+    store_->get_pacer().begin_commit(sequence);
+  }
 
   Future<Status> write(std::vector<Extent> extents) override {
     has_staged_extents_ = true;
+    store_->get_pacer().record_destage(extents);
     return volume_->stage_extents(commit_sequence_, std::move(extents));
   }
 
@@ -110,6 +120,14 @@ class HeldVolume final : public CommittingVolume {
   void set_rate(const VolumeRate& rate) override {
     store_->set_rate(rate);
     layers_->set_rate(rate);
+  }
+  void charge_image_reads(std::uint64_t paid_io_count) override {
+    store_->get_pacer().get_guest_pacer().charge_image_reads(static_cast<double>(paid_io_count),
+                                                             clients_.loop.get_time());
+  }
+  void record_split_reads(std::uint64_t paid_io_count) override {
+    store_->get_pacer().get_guest_pacer().record_split_reads(static_cast<double>(paid_io_count),
+                                                             clients_.loop.get_time());
   }
   Future<BackendThrottling> wait_for_throttling() override { return store_->wait_for_throttling(); }
 

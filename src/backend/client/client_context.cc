@@ -2,20 +2,19 @@
 
 namespace twinblk::stripe {
 
-Future<qos::RequestTag> StoreContext::prepay_transfer(double cost, qos::Congestion congestion) {
-  constexpr double kMaxStepCost = 4;
-  const Semaphore::Permit permit = co_await prepayment_order.acquire();
-  qos::RequestTag tag;
-  while (cost > 0) {
-    const qos::VolumePacer::Turn turn = co_await pacer.acquire_turn(qos::Traffic::kWrite);
-    const TimePoint now = client.loop.get_time();
-    do {
-      const double step_cost = std::min(cost, kMaxStepCost);
-      tag = pacer.charge_request(qos::Traffic::kWrite, step_cost, congestion, now);
-      cost -= step_cost;
-    } while (cost > 0 && pacer.has_credit(now));
+// The median, because no write waits for its slowest drive.
+std::uint32_t StripeClientContext::get_slice_page_count(const UnitGroup& group) {
+  // Outlasts the gaps between the commits of a volume.
+  constexpr Duration kCongestionMemory = std::chrono::seconds(30);
+  absl::InlinedVector<std::uint64_t, kMaxDataCount + kMaxParityCount> costs;
+  for (const UnitHolder& member : group.get_current_members()) {
+    const DriveHistory& history = drives.get_history(member.drive_id);
+    const bool is_idle = history.congestion_time + kCongestionMemory < loop.get_time();
+    const std::uint64_t cost = history.slice_cost * (is_idle ? qos::kMaxIdleSliceCount : 1);
+    costs.push_back(cost == 0 ? qos::kMaxSliceCost : std::min(cost, qos::kMaxSliceCost));
   }
-  co_return tag;
+  std::ranges::sort(costs);
+  return static_cast<std::uint32_t>(costs[costs.size() / 2] * kPaidIoBytes / kBlockSize);
 }
 
 }  // namespace twinblk::stripe

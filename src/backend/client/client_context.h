@@ -1,13 +1,15 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
 #include "backend/api/stripe_store.h"
 #include "backend/client/drive_monitor.h"
+#include "backend/client/store_pacer.h"
+#include "backend/client/unit_group.h"
 #include "base/task_set.h"
 #include "qos/congestion_table.h"
-#include "qos/volume_pacer.h"
 
 namespace twinblk::stripe {
 
@@ -15,6 +17,8 @@ namespace twinblk::stripe {
 inline constexpr std::uint64_t kMaxWritingBytes = 128 * kMiB;
 inline constexpr std::uint64_t kMaxStragglerBytes = 128 * kMiB;
 inline constexpr std::uint64_t kMaxDriveStragglerBytes = 16 * kMiB;
+// The hedges that a client may start at once although the drives may only be busy.
+inline constexpr double kMaxHedgeCredit = 32;
 
 // Estimates a median, which a few slow drives do not move.
 class MedianLatency {
@@ -38,6 +42,16 @@ struct StripeClientContext {
                                      loop.get_time());
   }
 
+  template <typename Response>
+  void record_load(DriveHistory& history, const Response& response) {
+    history.slice_cost = response.slice_cost();
+    history.congestion_time = response.price() > 0 ? loop.get_time() : history.congestion_time;
+    congestion.record_signal(history.congestion_index, qos::Congestion::decode(response),
+                             loop.get_time());
+  }
+  // The most pages that one transfer of destage or maintenance should have for each member.
+  std::uint32_t get_slice_page_count(const UnitGroup& group);
+
   EventLoop& loop;
   RpcClient& rpc_client;
   GroupDirectory& groups;
@@ -51,30 +65,22 @@ struct StripeClientContext {
   Backoff late_write_backoff{std::chrono::milliseconds(250), std::chrono::minutes(10)};
   TimePoint late_write_time;  // Of the latest doubling.
 
+  double hedge_credit = kMaxHedgeCredit;
   MedianLatency guest_read_latency;
   MedianLatency background_read_latency;
   std::set<std::pair<DriveId, StripeId>> verifying_units;
+
+  std::map<VolumeId, std::weak_ptr<StorePacer>> payers;
 
   TaskSet background_tasks;  // They may outlive their store.
 };
 
 // What the requests of one store share. Its stragglers keep it alive.
 struct StoreContext {
-  StoreContext(StripeClientContext& client_context, VolumeId id, Epoch lease_epoch)
-      : client(client_context), volume_id(id), epoch(lease_epoch), pacer(client.loop) {}
-
-  // Charges `cost` paid I/Os to the share of destage, a little in each turn, so that the volume's
-  // guest reads never wait for the debt of a whole stripe.
-  Future<qos::RequestTag> prepay_transfer(double cost, qos::Congestion congestion);
-
   StripeClientContext& client;
   VolumeId volume_id;
   Epoch epoch;
-  qos::VolumePacer pacer;
-  Semaphore prepayment_order{1};
-  // The outstanding write_stripe() calls, and their paid I/Os.
-  std::size_t write_count = 0;
-  double write_cost = 0;
+  std::shared_ptr<StorePacer> pacing;  // Of the volume that pays.
 };
 
 }  // namespace twinblk::stripe

@@ -17,12 +17,18 @@ namespace twinblk::stripe {
 // What one client has observed about a drive.
 struct DriveHistory {
   std::uint32_t congestion_index = 0;  // Its key in qos::CongestionTable.
+  // From its latest response: see qos::DeviceScheduler::get_slice_cost(). Zero is unlimited.
+  std::uint32_t slice_cost = 0;
+  TimePoint congestion_time = TimePoint::min();  // Of its latest response with a price.
 
   // Set by an error, and cleared by a success or once its server answers after the backoff.
   bool has_failed = false;
   Backoff failure_backoff{std::chrono::milliseconds(50), std::chrono::seconds(10)};
   Future<> recovery;
 
+  std::uint32_t outstanding_read_count = 0;
+  TimePoint read_response_time = TimePoint::min();
+  Duration read_latency{};  // Of that response.
   // Until this time, reads prefer to decode. It is set when a hedge wins.
   TimePoint read_avoidance_deadline;
   Backoff read_backoff{std::chrono::milliseconds(100), std::chrono::seconds(2)};

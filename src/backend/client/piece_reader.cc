@@ -14,8 +14,10 @@ using namespace std::chrono_literals;
 
 // Two hedges in a row stay below 50 ms.
 constexpr Duration kMinGuestHedgeDelay = 15ms;
-// For reads that no guest waits for, and while a hedge would only wait in other queues.
-constexpr Duration kMinQueuedHedgeDelay = 250ms;
+constexpr Duration kMinQueuedHedgeDelay = 60ms;  // While a hedge would wait in other queues.
+constexpr Duration kMinBackgroundHedgeDelay = 250ms;
+constexpr Duration kMaxQueuedSilence = 1s;
+constexpr double kHedgeCreditPerRead = 0.03;
 constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 500ms;
@@ -31,6 +33,8 @@ class PieceRead {
         group_id_(group.id),
         code_(group.code),
         piece_(piece),
+        traffic_(traffic),
+        pacer_(store.pacing->get_flow(traffic).pacer),
         is_guest_read_(traffic == Traffic::kGuestRead),
         cost_(std::max(count_paid_ios(piece.row_count * kBlockSize), piece.ranges.size())),
         decoder_(group.code, piece) {
@@ -52,6 +56,7 @@ class PieceRead {
   struct Source {
     UnitHolder holder;
     State state = State::kIdle;
+    TimePoint start_time;
     Future<> call;
 
     bool is_pending() const { return state == State::kPending || state == State::kLate; }
@@ -65,12 +70,26 @@ class PieceRead {
     return client_.drives.is_suspect(id) ||
            client_.loop.get_time() < client_.drives.get_history(id).read_avoidance_deadline;
   }
+  double get_queue_factor(const Source& source) const {
+    const double count = client_.drives.get_history(source.holder.drive_id).outstanding_read_count;
+    return (1 + count) * (1 + count);
+  }
+  // For how long the source's drive has answered no read while this one waits.
+  Duration get_silence(const Source& source) const {
+    return client_.loop.get_time() -
+           std::max(source.start_time,
+                    client_.drives.get_history(source.holder.drive_id).read_response_time);
+  }
+  bool is_group_congested() const { return 2 * count_congested_sources() > std::ssize(sources_); }
   MedianLatency& get_median_latency() const {
     return is_guest_read_ ? client_.guest_read_latency : client_.background_read_latency;
   }
   void set_members(const UnitGroup& group);
   // Returns true if the group had changed.
   bool reload_members();
+  std::ptrdiff_t count_congested_sources() const;
+  double draw_rank(const Source& source) const;
+  bool choose_decoding() const;
   Source* find_idle_source(bool needs_direct, UnitMask excluded_units);
   // Starts the fewest calls that can complete the piece. Returns false if too few are possible.
   bool start_calls();
@@ -78,9 +97,11 @@ class PieceRead {
   Future<> read_source(std::size_t source_index, qos::RequestTag tag);
   void record_error(Source& source, const Status& error);
   Duration compute_hedge_delay() const;
+  bool has_queued_call() const;
+  bool admit_hedge();
   bool is_unrecoverable() const;
   Future<bool> refresh_members();
-  void release_window() { store_.pacer.release_read_window(std::exchange(window_cost_, 0)); }
+  void release_window() { pacer_.release_read_window(std::exchange(window_cost_, 0)); }
   void report_outcome();
   Status make_loss_error() const;
 
@@ -91,10 +112,12 @@ class PieceRead {
   std::uint64_t group_version_ = 0;
   ErasureCode code_;
   const ReadPiece& piece_;
+  Traffic traffic_;
+  qos::VolumePacer& pacer_;
   bool is_guest_read_;
   std::uint64_t cost_;  // Of each call, in paid I/Os.
   std::uint64_t window_cost_ = 0;
-  std::optional<qos::RequestTag> prepaid_tag_;
+  bool prefers_decoding_ = false;
   int hedge_count_ = 0;
   TimePoint hedge_time_;
   PieceDecoder decoder_;
@@ -119,18 +142,60 @@ bool PieceRead::reload_members() {
   return true;
 }
 
+std::ptrdiff_t PieceRead::count_congested_sources() const {
+  return std::ranges::count_if(sources_, [this](const Source& source) {
+    return client_.get_congestion(source.holder.drive_id).price > 0 ||
+           client_.loop.get_time() <
+               client_.drives.get_history(source.holder.drive_id).congestion_time +
+                   kMaxQueuedSilence;
+  });
+}
+
+// The lowest rank wins with a probability that falls with the source's price and divisor. Always
+// choosing the lowest price would move all reads of all hosts at once.
+double PieceRead::draw_rank(const Source& source) const {
+  constexpr double kMinWeight = 0.03;  // Bounds the loop gain at high prices.
+  const qos::Congestion congestion = client_.get_congestion(source.holder.drive_id);
+  const double neutral_price = pacer_.get_neutral_price(client_.loop.get_time());
+  const double weight =
+      (kMinWeight + neutral_price / (neutral_price + congestion.price)) / congestion.floor_divisor;
+  return -std::log(static_cast<double>(client_.loop.generate_random() | 1) * 0x1p-64) / weight;
+}
+
+// A block has only one drive, so a congested one sheds reads to the idle drives of its group.
+bool PieceRead::choose_decoding() const {
+  const double price = client_.get_congestion(sources_[piece_.unit_index].holder.drive_id).price;
+  if (code_.data_count == 1 || price == 0) {
+    return false;
+  }
+  double other_price = 0;
+  for (const Source& source : sources_) {
+    if (!is_direct(source)) {
+      other_price +=
+          is_avoided(source) ? price : client_.get_congestion(source.holder.drive_id).price;
+    }
+  }
+  const double decoding_price =
+      code_.data_count * (pacer_.get_neutral_price(client_.loop.get_time()) +
+                          other_price / static_cast<double>(sources_.size() - 1));
+  return static_cast<double>(client_.loop.generate_random()) * 0x1p-64 * price > decoding_price;
+}
+
 // An outgoing member has the older units, and its replacement the newer ones, so either may miss.
 PieceRead::Source* PieceRead::find_idle_source(bool needs_direct, UnitMask excluded_units) {
   Source* best = nullptr;
   std::tuple<bool, double, std::size_t> best_rank;
   const std::size_t rotation = stripe_id_.counter + piece_.ranges.front().first_row;
+  const bool has_choice = !needs_direct || code_.data_count == 1;
+  const bool is_congested = has_choice && count_congested_sources() > 0;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     Source& source = sources_[index];
     if (source.state != State::kIdle || is_direct(source) != needs_direct ||
         (excluded_units >> source.holder.unit_index & 1) != 0) {
       continue;
     }
-    const std::tuple rank(is_avoided(source), client_.get_congestion(source.holder.drive_id).price,
+    const std::tuple rank(is_avoided(source),
+                          (is_congested ? draw_rank(source) : 1) * get_queue_factor(source),
                           (index + rotation) % sources_.size());
     if (best == nullptr || rank < best_rank) {
       best = &source;
@@ -159,7 +224,7 @@ bool PieceRead::start_calls() {
            static_cast<std::uint32_t>(std::popcount(decodable_units)) >= code_.data_count;
   };
   if (Source* direct = find_idle_source(/*needs_direct=*/true, 0);
-      direct != nullptr && !is_avoided(*direct)) {
+      direct != nullptr && !is_avoided(*direct) && !prefers_decoding_) {
     start_call(*direct);
     return true;
   }
@@ -189,13 +254,10 @@ bool PieceRead::start_calls() {
 void PieceRead::start_call(Source& source) {
   const TimePoint now = client_.loop.get_time();
   const qos::RequestTag tag =
-      prepaid_tag_
-          ? *std::exchange(prepaid_tag_, std::nullopt)
-          : store_.pacer.charge_request(is_guest_read_ ? qos::Traffic::kRead : qos::Traffic::kWrite,
-                                        static_cast<double>(cost_),
-                                        client_.get_congestion(source.holder.drive_id), now);
+      store_.pacing->charge_read(traffic_, cost_, client_.get_congestion(source.holder.drive_id));
   hedge_time_ = now + compute_hedge_delay();
   source.state = State::kPending;
+  source.start_time = now;
   source.call = read_source(static_cast<std::size_t>(&source - sources_.data()), tag);
 }
 
@@ -213,6 +275,8 @@ Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
   auto call = call_drive<proto::ReadUnitResponse>(
       client_.rpc_client, client_.groups, request,
       make_queued_call_options(is_guest_read_ ? Channel::kControl : Channel::kStreaming));
+  ++history.outstanding_read_count;
+  const absl::Cleanup end_call = [&history] { --history.outstanding_read_count; };
   if (call.is_ready()) {
     co_await client_.loop.yield();  // start_calls() expects no result.
   }
@@ -223,19 +287,20 @@ Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
     co_return;
   }
   const TimePoint now = client_.loop.get_time();
+  history.read_response_time = now;
+  history.read_latency = now - start_time;
+  client_.hedge_credit = std::min(client_.hedge_credit + kHedgeCreditPerRead, kMaxHedgeCredit);
   get_median_latency().record_sample(now - start_time);
   client_.drives.record_success(source.holder.drive_id);
   if (source.state == State::kPending) {
     history.read_backoff.reset_delay();
   }
+  client_.record_load(history, response->body);
   if (is_guest_read_) {
     client_.congestion.record_response(
         {history.congestion_index, qos::Congestion::decode(response->body), qos::Traffic::kRead,
          cost, now - start_time},
-        store_.pacer, now);
-  } else {
-    client_.congestion.record_signal(history.congestion_index,
-                                     qos::Congestion::decode(response->body), now);
+        pacer_, now);
   }
   const bool is_whole = get_total_size(response->payload) == piece_.row_count * kBlockSize;
   source.state = is_whole ? State::kReceived : State::kDamaged;
@@ -264,12 +329,39 @@ void PieceRead::record_error(Source& source, const Status& error) {
 }
 
 Duration PieceRead::compute_hedge_delay() const {
-  const auto congested_count = std::ranges::count_if(sources_, [this](const Source& source) {
-    return client_.get_congestion(source.holder.drive_id).price > 0;
-  });
-  const bool is_urgent = is_guest_read_ && 2 * congested_count <= std::ssize(sources_);
-  return std::max(is_urgent ? kMinGuestHedgeDelay : kMinQueuedHedgeDelay,
+  const Duration guest_delay = is_group_congested() ? kMinQueuedHedgeDelay : kMinGuestHedgeDelay;
+  return std::max(is_guest_read_ ? guest_delay : kMinBackgroundHedgeDelay,
                   kHedgeLatencyFactor * get_median_latency().get_latency());
+}
+
+// True if a pending call may only wait in the queue of a working drive.
+bool PieceRead::has_queued_call() const {
+  return std::ranges::any_of(sources_, [this](const Source& source) {
+    const DriveId id = source.holder.drive_id;
+    return source.is_pending() && !client_.drives.is_suspect(id) &&
+           get_silence(source) <
+               std::max(kMaxQueuedSilence,
+                        kHedgeLatencyFactor * client_.drives.get_history(id).read_latency);
+  });
+}
+
+// Hedging the reads that merely queue would multiply an overload.
+bool PieceRead::admit_hedge() {
+  const Duration delay = compute_hedge_delay();
+  bool is_silent = true;
+  bool is_known_late = true;
+  for (const Source& source : sources_) {
+    is_silent &= !source.is_pending() || get_silence(source) >= delay;
+    is_known_late &= !source.is_pending() || is_avoided(source);
+  }
+  if ((is_silent && is_known_late) || !has_queued_call()) {
+    return true;
+  }
+  if (client_.hedge_credit < 1 || (is_group_congested() && !is_silent)) {
+    return false;
+  }
+  --client_.hedge_credit;
+  return true;
 }
 
 // True if no answer of the drives that have not answered can complete the piece.
@@ -310,7 +402,8 @@ void PieceRead::report_outcome() {
     }
     COUNT_PROBE("stripe.hedged_read_won");
     DriveHistory& history = client_.drives.get_history(source.holder.drive_id);
-    if (now >= history.read_avoidance_deadline) {
+    if (now >= history.read_avoidance_deadline &&
+        (!is_group_congested() || get_silence(source) >= compute_hedge_delay())) {
       history.read_avoidance_deadline = now + history.read_backoff.take_delay();
     }
   }
@@ -336,22 +429,18 @@ Status PieceRead::make_loss_error() const {
 }
 
 Future<Result<Buffer>> PieceRead::read_rows() {
-  if (is_guest_read_) {
-    const qos::VolumePacer::Turn turn = co_await store_.pacer.acquire_turn(qos::Traffic::kRead);
+  {
+    const qos::VolumePacer::Turn turn = co_await store_.pacing->acquire_read_turn(
+        traffic_, cost_, client_.get_congestion(sources_[piece_.unit_index].holder.drive_id));
     window_cost_ = cost_;
-    store_.pacer.occupy_read_window(window_cost_);
-    store_.pacer.start_read();
+    pacer_.occupy_read_window(window_cost_);
+    pacer_.start_read();
+    prefers_decoding_ = choose_decoding();
     start_calls();
-  } else {
-    prepaid_tag_ = co_await store_.prepay_transfer(
-        static_cast<double>(cost_),
-        client_.get_congestion(sources_[piece_.unit_index].holder.drive_id));
   }
   const absl::Cleanup end_read = [this] {
-    if (is_guest_read_) {
-      release_window();
-      store_.pacer.finish_read();
-    }
+    release_window();
+    pacer_.finish_read();
   };
   Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   TimePoint retry_time = TimePoint::max();
@@ -366,7 +455,9 @@ Future<Result<Buffer>> PieceRead::read_rows() {
     }
     if (!start_calls() && retry_time == TimePoint::max()) {
       // An unavailable group must not block the volume's reads of other groups.
-      release_window();
+      if (!has_queued_call()) {
+        release_window();
+      }
       retry_time = client_.loop.get_time() + backoff.take_delay();
     }
     Future<> progress = progress_.get_future();
@@ -376,7 +467,10 @@ Future<Result<Buffer>> PieceRead::read_rows() {
       continue;
     }
     const TimePoint now = client_.loop.get_time();
-    const bool is_hedge = now >= hedge_time_;
+    const bool is_hedge = now >= hedge_time_ && admit_hedge();
+    if (now >= hedge_time_) {
+      hedge_time_ = is_hedge ? TimePoint::max() : now + compute_hedge_delay();
+    }
     const bool is_retry = now >= retry_time;
     for (Source& source : sources_) {
       if (is_hedge && source.state == State::kPending) {
@@ -385,10 +479,7 @@ Future<Result<Buffer>> PieceRead::read_rows() {
         source.state = State::kIdle;
       }
     }
-    if (is_hedge) {
-      ++hedge_count_;
-      hedge_time_ = TimePoint::max();
-    }
+    hedge_count_ += is_hedge ? 1 : 0;
     if (is_retry) {
       retry_time = TimePoint::max();
       client_.groups.request_refresh();

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 
-#include "backend/api/volume_rate.h"
 #include "backend/client/group_selection.h"
 #include "backend/client/piece_reader.h"
 #include "backend/client/read_plan.h"
@@ -29,10 +28,8 @@ constexpr Duration kPolicyLifetime = 100ms;
 
 class VolumeStore final : public PacedStripeStore {
  public:
-  VolumeStore(StripeClientContext& client, VolumeId volume_id, Epoch epoch)
-      : client_(client), store_(std::make_shared<StoreContext>(client, volume_id, epoch)) {
-    store_->pacer.set_options(make_pacer_options(kDefaultPaidIops, kDefaultPaidIops));
-  }
+  explicit VolumeStore(StoreContext store)
+      : client_(store.client), store_(std::make_shared<StoreContext>(std::move(store))) {}
 
   Future<Result<StoredStripe>> write_stripe(StripeId id, std::vector<BlockData> pages,
                                             StripeWriteOptions options) override {
@@ -46,14 +43,14 @@ class VolumeStore final : public PacedStripeStore {
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;
 
-  void set_rate(const VolumeRate& rate) override {
-    apply_volume_rate(rate, guest_write_count_, store_->pacer, client_.loop.get_time());
-  }
+  void set_rate(const VolumeRate& rate) override { store_->pacing->set_rate(rate); }
 
   Future<BackendThrottling> wait_for_throttling() override {
-    co_await store_->pacer.wait_for_delay();
-    co_return describe_throttling(store_->pacer, client_.congestion, client_.loop.get_time());
+    co_await store_->pacing->get_guest_pacer().wait_for_delay();
+    co_return store_->pacing->describe_throttling(client_.congestion);
   }
+
+  StorePacer& get_pacer() override { return *store_->pacing; }
 
  private:
   using StripeTable = std::map<StripeId, ListedStripe>;
@@ -62,21 +59,23 @@ class VolumeStore final : public PacedStripeStore {
   Future<> refresh_groups() {
     return wait_at_most(client_.loop, kGroupRefreshTimeout, client_.groups.read_current_groups());
   }
-  ReadLimits get_read_limits(Traffic traffic) const;
+  ReadLimits get_read_limits(Traffic traffic, const UnitGroup& group) const;
 
   StripeClientContext& client_;
   std::shared_ptr<StoreContext> store_;
-  std::uint64_t guest_write_count_ = 0;
   mutable ErasureCode present_code_;
   mutable TimePoint present_code_expiry_;
 };
 
-ReadLimits VolumeStore::get_read_limits(Traffic traffic) const {
+ReadLimits VolumeStore::get_read_limits(Traffic traffic, const UnitGroup& group) const {
   if (traffic != Traffic::kGuestRead) {
-    return kBackgroundReadLimits;
+    return {
+        kBackgroundReadLimits.max_gap_page_count,
+        std::min(kBackgroundReadLimits.max_piece_page_count, client_.get_slice_page_count(group))};
   }
   const std::uint64_t page_count =
-      store_->pacer.get_max_read_cost(client_.loop.get_time()) * kPaidIoBytes / kBlockSize;
+      store_->pacing->get_guest_pacer().get_max_read_cost(client_.loop.get_time()) * kPaidIoBytes /
+      kBlockSize;
   return {kMaxGuestGapPageCount, static_cast<std::uint32_t>(std::min<std::uint64_t>(
                                      page_count, kBackgroundReadLimits.max_piece_page_count))};
 }
@@ -92,7 +91,7 @@ Future<Result<std::vector<Buffer>>> VolumeStore::read_pages(StripePointer stripe
   }
   CO_RETURN_IF_ERROR(group);
   const Result<std::vector<ReadPiece>> pieces =
-      plan_pieces(stripe, group->code, runs, get_read_limits(traffic));
+      plan_pieces(stripe, group->code, runs, get_read_limits(traffic, *group));
   CO_RETURN_IF_ERROR(pieces);
   absl::InlinedVector<Buffer, 1> piece_rows;
   std::vector<Future<Result<Buffer>>> reads;
@@ -215,6 +214,17 @@ Future<Result<StripeListing>> VolumeStore::list_stripes() {
   co_return std::move(listing);
 }
 
+void register_payer(StripeClientContext& client, VolumeId volume_id,
+                    const std::shared_ptr<StorePacer>& pacer) {
+  std::erase_if(client.payers, [](const auto& entry) { return entry.second.expired(); });
+  client.payers[volume_id] = pacer;
+}
+
+// Keeps a payer's debt between its reads.
+Future<> retain_pacer(EventLoop& loop, std::shared_ptr<StorePacer> /*pacer*/) {
+  co_await loop.sleep_for(10s);
+}
+
 }  // namespace
 
 StripeClient::StripeClient(EventLoop& loop, RpcClient& rpc_client, GroupDirectory& groups)
@@ -223,7 +233,24 @@ StripeClient::StripeClient(EventLoop& loop, RpcClient& rpc_client, GroupDirector
 StripeClient::~StripeClient() = default;
 
 std::unique_ptr<PacedStripeStore> StripeClient::open_store(VolumeId volume_id, Epoch epoch) {
-  return std::make_unique<VolumeStore>(*context_, volume_id, epoch);
+  const auto pacer = std::make_shared<StorePacer>(context_->loop);
+  pacer->set_rate({.paid_iops = kDefaultPaidIops, .weight = kDefaultPaidIops});
+  if (epoch != Epoch{0}) {
+    register_payer(*context_, volume_id, pacer);
+  }
+  return std::make_unique<VolumeStore>(StoreContext{*context_, volume_id, epoch, pacer});
+}
+
+std::unique_ptr<PacedStripeStore> StripeClient::open_store_for_payer(VolumeId volume_id,
+                                                                     ReadPayer payer) {
+  std::shared_ptr<StorePacer> pacer = context_->payers[payer.volume_id].lock();
+  if (!pacer) {
+    pacer = std::make_shared<StorePacer>(context_->loop);
+    pacer->set_rate({.paid_iops = payer.paid_iops, .weight = payer.weight});
+    register_payer(*context_, payer.volume_id, pacer);
+    context_->background_tasks.add_task(retain_pacer(context_->loop, pacer));
+  }
+  return std::make_unique<VolumeStore>(StoreContext{*context_, volume_id, Epoch{0}, pacer});
 }
 
 }  // namespace twinblk::stripe

@@ -10,6 +10,7 @@
 
 namespace twinblk::stripe {
 
+class StorePacer;
 struct StripeClientContext;
 
 // A StripeStore whose requests are paced with its volume (B12).
@@ -18,6 +19,8 @@ class PacedStripeStore : public StripeStore {
   // As in BackendVolume.
   virtual void set_rate(const VolumeRate& rate) = 0;
   virtual Future<BackendThrottling> wait_for_throttling() = 0;
+  // The caller tells it what the guest pays for.
+  virtual StorePacer& get_pacer() = 0;
 };
 
 // One thread's client of the storage servers. Its stores share what it learns about the drives, and
@@ -32,6 +35,9 @@ class StripeClient {
   // It sends nothing. With epoch zero the store is read-only. On a host, the caller obtains the
   // volume's capability. The caller also starts the directory, with read_current_groups().
   std::unique_ptr<PacedStripeStore> open_store(VolumeId volume_id, Epoch epoch);
+  // A read-only store that shares the pacer of `payer`. If this client has no store of that
+  // volume's lease, the pacer has the rate of `payer`. It is cheap enough to open for each read.
+  std::unique_ptr<PacedStripeStore> open_store_for_payer(VolumeId volume_id, ReadPayer payer);
 
  private:
   std::unique_ptr<StripeClientContext> context_;

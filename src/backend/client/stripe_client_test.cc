@@ -335,7 +335,15 @@ TEST_F(StripeClientTest, CongestedDrivesLimitEveryKindOfTrafficToThePaidRate) {
   const auto read_pages = [&](std::uint32_t page_count, Traffic traffic) {
     EXPECT_TRUE(simulator_.run_until_ready(start_read(stripe, 0, page_count, traffic)).is_ok());
   };
-  EXPECT_NEAR(64 * measure_rate([&] { read_pages(256, Traffic::kBackground); }), 1000, 100);
+  const auto read_in_background = [&] { read_pages(256, Traffic::kBackground); };
+  // Maintenance has a floor of its own, but only while all floors fit.
+  for (const auto& [divisor, expected_iops] : {std::pair(1.25, 800), std::pair(1.0, 4000)}) {
+    for (Node& node : nodes_) {
+      node.drive.congestion.floor_divisor = divisor;
+    }
+    measure_rate(read_in_background);
+    EXPECT_NEAR(64 * measure_rate(read_in_background), expected_iops, 0.1 * expected_iops);
+  }
   EXPECT_NEAR(measure_rate([&] { read_pages(1, Traffic::kGuestRead); }), 1000, 100);
   stop_node(0);
   EXPECT_NEAR(8 * measure_rate([&] { read_pages(1, Traffic::kGuestRead); }), 1000, 100);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "backend/client/group_selection.h"
+#include "backend/client/stripe_transfer.h"
 #include "backend/client/unit_requests.h"
 #include "base/probe.h"
 #include "proto/stripe_unit.pb.h"
@@ -31,18 +32,19 @@ constexpr Duration kWarningInterval = 30s;
 // after it has ended: cancelling a call would not unsend it, and would probe its connection.
 class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
  public:
-  WriteAttempt(std::shared_ptr<StoreContext> store, StripeId id, UnitGroup group,
-               GroupRequest request)
+  WriteAttempt(std::shared_ptr<StoreContext> store, StripeId id,
+               std::unique_ptr<StripeTransfer> transfer, GroupRequest request)
       : store_(std::move(store)),
         client_(store_->client),
         id_(id),
-        group_(std::move(group)),
+        transfer_(std::move(transfer)),
+        group_(transfer_->get_group()),
         rule_(client_.groups, group_),
         request_(request),
         unit_bytes_(group_.code.get_unit_page_count(request.page_count) * kBlockSize) {}
 
   // The caller keeps the attempt alive.
-  Future<Status> write_units(std::vector<EncodedUnit> units, qos::RequestTag tag);
+  Future<Status> write_units();
 
  private:
   using Response = Result<Message<proto::WriteUnitResponse>>;
@@ -53,8 +55,8 @@ class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
   DriveHistory& get_history(const UnitHolder& member) const {
     return client_.drives.get_history(member.drive_id);
   }
-  Future<> write_unit(std::shared_ptr<WriteAttempt> self, UnitHolder member, EncodedUnit unit);
-  Future<Response> send_unit(UnitHolder member, const EncodedUnit& unit);
+  Future<> write_unit(std::shared_ptr<WriteAttempt> self, UnitHolder member);
+  Future<Response> send_unit(UnitHolder member);
   void record_acknowledgement(const UnitHolder& member, const proto::WriteUnitResponse& response);
   void record_error(const UnitHolder& member, const Status& error);
   // Adds the pending units to the stragglers, or removes them.
@@ -67,11 +69,11 @@ class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
   std::shared_ptr<StoreContext> store_;
   StripeClientContext& client_;
   StripeId id_;
-  UnitGroup group_;
+  std::unique_ptr<StripeTransfer> transfer_;
+  const UnitGroup& group_;
   DurabilityRule rule_;
   GroupRequest request_;
   std::uint64_t unit_bytes_;
-  qos::RequestTag tag_;
   TimePoint start_time_;
   Duration latest_latency_{};  // Of the latest acknowledgement.
   UnitMask pending_units_ = 0;
@@ -85,9 +87,9 @@ class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
   Condition cancellation_;
 };
 
-Future<Status> WriteAttempt::write_units(std::vector<EncodedUnit> units, qos::RequestTag tag) {
+Future<Status> WriteAttempt::write_units() {
   const absl::Cleanup end = [this] { end_attempt(); };
-  tag_ = tag;
+  transfer_->occupy_window();
   start_time_ = client_.loop.get_time();
   last_error_ = make_error(ErrorCode::kUnavailable, "its drives have too many unanswered writes");
   for (const UnitHolder& member : group_.get_current_members()) {
@@ -97,11 +99,11 @@ Future<Status> WriteAttempt::write_units(std::vector<EncodedUnit> units, qos::Re
     }
     // Suspect drives get their units too, which shows their recovery and saves a repair.
     if (accepts_unit(client_, history)) {
-      client_.background_tasks.add_task(
-          write_unit(shared_from_this(), member, std::move(units[member.unit_index])));
+      client_.background_tasks.add_task(write_unit(shared_from_this(), member));
+    } else {
+      transfer_->release_unit(member);
     }
   }
-  units.clear();
   while (!is_refused_ && !rule_.is_satisfied_by(synced_units_) &&
          rule_.is_satisfied_by(synced_units_ | pending_units_) && !should_give_up()) {
     co_await wait_at_most(client_.loop, kProgressCheckInterval, progress_.wait());
@@ -171,6 +173,7 @@ void WriteAttempt::count_stragglers(UnitMask units, bool is_added) {
 
 void WriteAttempt::end_attempt() {
   has_ended_ = true;
+  transfer_->release_window();
   count_stragglers(pending_units_, /*is_added=*/true);
   if (client_.straggler_bytes > kMaxStragglerBytes) {
     cancellation_.notify_all();
@@ -188,13 +191,12 @@ void WriteAttempt::delete_unit(const UnitHolder& member) {
   client_.background_tasks.add_task(request_deletion(*store_, member.drive_id, {id_}));
 }
 
-Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHolder member,
-                                  EncodedUnit unit) {
+Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHolder member) {
   DriveHistory& history = get_history(member);
   const UnitMask bit = 1U << member.unit_index;
   pending_units_ |= bit;
   history.outstanding_write_bytes += unit_bytes_;
-  Future<Response> call = send_unit(member, unit);
+  Future<Response> call = send_unit(member);
   Future<> cancellation = cancellation_.wait();
   co_await wait_for_any(call, cancellation);
   pending_units_ &= ~bit;
@@ -206,6 +208,8 @@ Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHo
   } else {
     record_error(member, call.get_value().get_status());
   }
+  call = {};
+  transfer_->release_unit(member);
   if (has_ended_) {
     count_stragglers(bit, /*is_added=*/false);
     if (!has_succeeded_) {
@@ -215,37 +219,28 @@ Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHo
   progress_.notify_all();
 }
 
-Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitHolder member, const EncodedUnit& unit) {
-  proto::WriteUnitRequest request;
-  request.set_volume_id(to_integer(id_.volume_id));
-  request.set_lease_epoch(to_integer(store_->epoch));
-  request.set_drive_id(to_integer(member.drive_id));
-  request.set_group_id(to_integer(group_.id));
-  request.set_group_version(group_.version);
-  encode_stripe_id(id_, *request.mutable_stripe_id());
-  request.set_unit_index(member.unit_index);
-  request.set_stripe_page_count(request_.page_count);
-  request.mutable_checksums()->Assign(unit.checksums.begin(), unit.checksums.end());
-  request.set_space_class(to_integer(request_.space_class));
-  client_.congestion
-      .complete_tag(get_history(member).congestion_index,
-                    static_cast<double>(count_paid_ios(unit_bytes_)), tag_, start_time_)
-      .encode(request);
-  const CallOptions options{
-      .timeout = Duration::max(),
-      .channel = unit_bytes_ <= kMaxSmallUnitBytes ? Channel::kSmallWrites : Channel::kBulk};
-  // The second call replaces a connection that an earlier process of the server had accepted.
-  for (bool is_repeated = client_.drives.has_failed(member.drive_id);; is_repeated = true) {
+Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitHolder member) {
+  std::uint32_t first_page = transfer_->get_sent_page_count(member);
+  const bool is_small = first_page == 0 && unit_bytes_ <= kMaxSmallUnitBytes;
+  const CallOptions options{.timeout = Duration::max(),
+                            .channel = is_small ? Channel::kSmallWrites : Channel::kBulk};
+  // The second call replaces a connection that an earlier process of the server had accepted, or
+  // the parts that the drive has lost.
+  for (bool is_repeated = first_page == 0 && client_.drives.has_failed(member.drive_id);;
+       is_repeated = true, first_page = 0) {
     const Result<Endpoint> endpoint = find_endpoint(client_.groups, member.drive_id);
     CO_RETURN_IF_ERROR(endpoint);
-    Future<Response> call =
-        client_.rpc_client.call<proto::WriteUnitResponse>(*endpoint, request, options, unit.pages);
+    const StripeTransfer::Part part = transfer_->make_last_part(member, first_page);
+    Future<Response> call = client_.rpc_client.call<proto::WriteUnitResponse>(
+        *endpoint, part.request, options, part.pages);
     Future<> silence = client_.drives.wait_for_silence(*endpoint, options.channel);
     co_await wait_for_any(call, silence);
     if (!call.is_ready()) {
       co_return make_error(ErrorCode::kUnavailable, "node={} answers no ping", endpoint->name);
     }
-    if (is_repeated || call.get_value().get_status().get_code() != ErrorCode::kUnavailable) {
+    const ErrorCode code = call.get_value().get_status().get_code();
+    if (is_repeated ||
+        (code != ErrorCode::kUnavailable && code != ErrorCode::kFailedPrecondition)) {
       co_return call.take_value();
     }
   }
@@ -253,20 +248,10 @@ Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitHolder member, const 
 
 void WriteAttempt::record_acknowledgement(const UnitHolder& member,
                                           const proto::WriteUnitResponse& response) {
-  const TimePoint now = client_.loop.get_time();
   synced_units_ |= 1U << member.unit_index;
-  latest_latency_ = now - start_time_;
-  DriveHistory& history = get_history(member);
-  history.acknowledgement_time = now;
-  history.write_latency = latest_latency_;
-  history.available_bytes = response.available_bytes();
-  client_.groups.record_available_bytes(member.drive_id, response.available_bytes());
+  latest_latency_ = client_.loop.get_time() - start_time_;
   client_.drives.record_success(member.drive_id);
-  if (!has_ended_) {
-    client_.congestion.record_response({history.congestion_index, qos::Congestion::decode(response),
-                                        qos::Traffic::kWrite, store_->write_cost, latest_latency_},
-                                       store_->pacer, now);
-  }
+  transfer_->record_response(member, response, latest_latency_);
 }
 
 void WriteAttempt::record_error(const UnitHolder& member, const Status& error) {
@@ -324,15 +309,9 @@ Future<UnitGroup> wait_for_group(StoreContext& store, GroupRequest request) {
   }
 }
 
-// What one paid I/O of a stripe costs on the drives that share it.
-qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& group) {
-  qos::Congestion total;
-  for (const UnitHolder& member : group.get_current_members()) {
-    const qos::Congestion congestion = client.get_congestion(member.drive_id);
-    total.price += congestion.price / group.code.data_count;
-    total.floor_divisor += (congestion.floor_divisor - 1) / group.code.get_unit_count();
-  }
-  return total;
+bool is_current_group(StripeClientContext& client, const UnitGroup& group) {
+  const Result<UnitGroup> current = load_unit_group(client.groups, group.id);
+  return current.is_ok() && current->version == group.version;
 }
 
 Future<Result<std::vector<EncodedUnit>>> encode_stripe(EventLoop& loop, ErasureCode code,
@@ -358,34 +337,61 @@ Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> st
   CO_RETURN_IF_ERROR(page_count);
   std::erase_if(pages, [](const BlockData& part) { return part.checksums.empty(); });
   const GroupRequest request{*page_count, options.space_class};
-  const auto cost = static_cast<double>(count_paid_ios(*page_count * kBlockSize));
-  store->pacer.start_batch(client.loop.get_time());
-  ++store->write_count;
-  store->write_cost += cost;
+  StorePacer::Flow& flow = store->pacing->get_flow(options.traffic);
+  flow.pacer.start_batch(client.loop.get_time());
+  flow.write_page_count += *page_count;
   const absl::Cleanup end_write = [&] {
-    store->write_cost -= cost;
-    if (--store->write_count == 0) {
-      store->pacer.finish_batch(client.loop.get_time());
+    flow.write_page_count -= *page_count;
+    if (flow.write_page_count == 0) {
+      flow.pacer.finish_batch(client.loop.get_time());
     }
   };
 
+  // A write that waits for a group does not hold `order`, since a later one may free space (B8).
   UnitGroup group = co_await wait_for_group(*store, request);
-  const qos::RequestTag tag = co_await store->prepay_transfer(cost, sum_congestion(client, group));
+  Semaphore::Permit order = co_await flow.write_order.acquire();
+  std::unique_ptr<StripeTransfer> transfer;
+  const auto create_transfer = [&](std::vector<EncodedUnit>& units) {
+    transfer = std::make_unique<StripeTransfer>(*store, id, group, request, options.traffic,
+                                                std::move(units));
+  };
+  qos::RequestTag tag;
+  if (group.code.get_unit_page_count(*page_count) > client.get_slice_page_count(group)) {
+    group = choose_write_group(client, request).value_or(group);
+    Result<std::vector<EncodedUnit>> units = co_await encode_stripe(client.loop, group.code, pages);
+    CO_RETURN_IF_ERROR(units);
+    if (is_current_group(client, group)) {
+      create_transfer(*units);
+      co_await transfer->send_leading_parts();
+    }
+  }
+  if (!transfer) {
+    tag = co_await prepay_stripe(*store, group, options.traffic, *page_count);
+  }
   // The code is not known yet, and replicas are the largest.
   const Semaphore::Permit permit =
       co_await client.writing_bytes.acquire(kReplicatedCode.get_raw_bytes(*page_count));
   // The waits above may be long. Encoding is short, but the group must outlast it too.
-  Result<std::vector<EncodedUnit>> units = std::vector<EncodedUnit>();
-  for (bool is_current = false; !is_current;) {
-    group = co_await wait_for_group(*store, request);
-    units = co_await encode_stripe(client.loop, group.code, pages);
+  if (transfer && !is_current_group(client, group)) {
+    transfer = nullptr;
+  }
+  while (!transfer) {
+    Future<UnitGroup> choice = wait_for_group(*store, request);
+    if (!choice.is_ready()) {
+      order = {};
+    }
+    group = co_await choice;
+    Result<std::vector<EncodedUnit>> units = co_await encode_stripe(client.loop, group.code, pages);
     CO_RETURN_IF_ERROR(units);
-    const Result<UnitGroup> current = load_unit_group(client.groups, group.id);
-    is_current = current.is_ok() && current->version == group.version;
+    if (is_current_group(client, group)) {
+      create_transfer(*units);
+      transfer->set_tag(tag);
+    }
   }
   const StoredStripe stripe{{id, group.id, *page_count, pages.back().checksums.back()}, group.code};
-  const auto attempt = std::make_shared<WriteAttempt>(store, id, std::move(group), request);
-  Future<Status> write = attempt->write_units(*std::move(units), tag);
+  const auto attempt = std::make_shared<WriteAttempt>(store, id, std::move(transfer), request);
+  Future<Status> write = attempt->write_units();
+  order = {};
   const Status status = co_await write;
   if (status.is_ok()) {
     co_return stripe;

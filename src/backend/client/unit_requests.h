@@ -21,12 +21,13 @@ Result<Endpoint> find_endpoint(const GroupDirectory& groups, DriveId drive_id);
 // Calls the server of the drive `request.drive_id()`.
 template <typename Response, typename Request>
 Future<Result<Message<Response>>> call_drive(RpcClient& rpc_client, const GroupDirectory& groups,
-                                             const Request& request, CallOptions options) {
+                                             const Request& request, CallOptions options,
+                                             const BufferList& payload = {}) {
   const Result<Endpoint> endpoint = find_endpoint(groups, DriveId{request.drive_id()});
   if (!endpoint.is_ok()) {
     return Future<Result<Message<Response>>>::make_ready(endpoint.get_status());
   }
-  return rpc_client.call<Response>(*endpoint, request, options);
+  return rpc_client.call<Response>(*endpoint, request, options, payload);
 }
 
 // Fills the fields that name one unit.

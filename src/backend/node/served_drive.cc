@@ -79,7 +79,8 @@ Future<> ServedDrive::persist_changed_groups(const GroupDirectory& groups) {
 Future<Status> ServedDrive::write_unit(const proto::StripeGroup& group, std::uint64_t group_version,
                                        UnitDescriptor unit, BufferList pages,
                                        BlockChecksums checksums, SpaceClass space_class,
-                                       TimePoint deadline) {
+                                       TimePoint deadline,
+                                       std::optional<std::uint32_t> first_page) {
   const auto write = write_versions_.emplace(unit.group_id, group_version);
   const absl::Cleanup end_write = [this, write] {
     write_versions_.erase(write);
@@ -87,6 +88,10 @@ Future<Status> ServedDrive::write_unit(const proto::StripeGroup& group, std::uin
   };
   const Status status = co_await persist_group(group);
   CO_RETURN_IF_ERROR(status);
+  if (first_page) {
+    co_return co_await store_->write_unit_part(unit, *first_page, std::move(pages),
+                                               std::move(checksums), space_class, deadline);
+  }
   co_return co_await store_->write_unit(unit, std::move(pages), std::move(checksums), space_class,
                                         deadline);
 }

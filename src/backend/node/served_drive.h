@@ -24,10 +24,12 @@ class ServedDrive {
   // longer list it once it has none of their units.
   Future<> persist_changed_groups(const GroupDirectory& groups);
 
-  // Persists `group`, and writes the unit as accepted under `group_version`.
+  // Persists `group`, and writes the unit as accepted under `group_version`. With `first_page`,
+  // it writes a part; see DeviceStore::write_unit_part().
   Future<Status> write_unit(const proto::StripeGroup& group, std::uint64_t group_version,
                             UnitDescriptor unit, BufferList pages, BlockChecksums checksums,
-                            SpaceClass space_class, TimePoint deadline);
+                            SpaceClass space_class, TimePoint deadline,
+                            std::optional<std::uint32_t> first_page = {});
   // Completes when no write under a version below `group_version` is in progress.
   Future<> wait_for_older_writes(GroupId group_id, std::uint64_t group_version);
 

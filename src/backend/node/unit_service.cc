@@ -66,6 +66,12 @@ Result<std::uint64_t> validate_runs(const proto::ReadUnitRequest& request,
   return page_count;
 }
 
+template <typename Response>
+void encode_load(qos::DeviceScheduler& scheduler, TimePoint arrival_time, Response& response) {
+  scheduler.make_congestion(arrival_time).encode(response);
+  response.set_slice_cost(static_cast<std::uint32_t>(scheduler.get_slice_cost()));
+}
+
 void add_entry(const UnitDescriptor& unit, proto::UnitListing& listing) {
   proto::UnitEntry& entry = *listing.add_units();
   encode_stripe_id(unit.stripe_id, *entry.mutable_stripe_id());
@@ -166,14 +172,17 @@ Status UnitService::check_write(const ServedDrive& drive,
            (member.state() == proto::GroupMember::IN_SYNC ||
             member.state() == proto::GroupMember::JOINING);
   };
+  const std::uint64_t page_count =
+      get_code(*group).get_unit_page_count(request.stripe_page_count());
+  const std::uint64_t end_page =
+      request.first_page() + static_cast<std::uint64_t>(request.checksums_size());
   if (std::ranges::none_of(group->members(), is_target) ||
-      std::cmp_not_equal(request.checksums_size(),
-                         get_code(*group).get_unit_page_count(request.stripe_page_count()))) {
+      (request.has_more() ? end_page >= page_count : end_page != page_count)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "group_id={:x} at version={} gives drive_id={:x} no unit_index={} with "
-                      "page_count={} of stripe_page_count={}",
+                      "end_page={} of stripe_page_count={}",
                       request.group_id(), version, request.drive_id(), request.unit_index(),
-                      request.checksums_size(), request.stripe_page_count());
+                      end_page, request.stripe_page_count());
   }
   return {};
 }
@@ -191,23 +200,26 @@ UnitService::Reply<proto::WriteUnitResponse> UnitService::write_unit(
     CO_RETURN_IF_ERROR(check_write(drive, body));
   }
   CO_RETURN_IF_ERROR(check_group_peer(peer, group_id));
+  const proto::StripeGroup& group = *context_.groups.find_group(group_id);
   const UnitDescriptor unit{decode_stripe_id(body.stripe_id()), group_id, body.unit_index(),
                             body.stripe_page_count(),
-                            static_cast<std::uint32_t>(body.checksums_size())};
+                            get_code(group).get_unit_page_count(body.stripe_page_count())};
   qos::DeviceScheduler& scheduler = drive.get_store().get_scheduler();
   qos::RequestTag tag = qos::RequestTag::decode(body);
   tag.slack = std::max(tag.slack, Duration::zero()) + qos::DeviceScheduler::kWriteDelay;
   const TimePoint deadline =
       scheduler.admit_request(count_paid_ios(get_total_size(request.payload)), tag);
-  Future<Status> write = drive.write_unit(
-      *context_.groups.find_group(group_id), body.group_version(), unit, std::move(request.payload),
-      BlockChecksums(body.checksums().begin(), body.checksums().end()),
-      static_cast<SpaceClass>(body.space_class()), deadline);
+  const bool is_part = body.has_more() || body.first_page() > 0;
+  Future<Status> write =
+      drive.write_unit(group, body.group_version(), unit, std::move(request.payload),
+                       BlockChecksums(body.checksums().begin(), body.checksums().end()),
+                       static_cast<SpaceClass>(body.space_class()), deadline,
+                       is_part ? std::optional(body.first_page()) : std::nullopt);
   const Status status = co_await write;
   CO_RETURN_IF_ERROR(status);
   Message<proto::WriteUnitResponse> response;
   response.body.set_available_bytes(drive.get_store().get_available_bytes());
-  scheduler.make_congestion(arrival_time).encode(response.body);
+  encode_load(scheduler, arrival_time, response.body);
   co_return std::move(response);
 }
 
@@ -242,7 +254,7 @@ UnitService::Reply<proto::ReadUnitResponse> UnitService::read_unit(
     CO_RETURN_IF_ERROR(pages);
     response.payload.push_back(*std::move(pages));
   }
-  store.get_scheduler().make_congestion(arrival_time).encode(response.body);
+  encode_load(store.get_scheduler(), arrival_time, response.body);
   co_return std::move(response);
 }
 

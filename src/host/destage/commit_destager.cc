@@ -40,7 +40,9 @@ CommitDestager::CommitDestager(LeaseScope& scope, VolumeContents& contents,
 
 void CommitDestager::adjust_usage(DirtyUsage& usage) const {
   const Sequence trimmed = index_.get_trim_sequence();
-  const std::uint64_t max_credit_bytes = usage.budget_bytes / kCreditDivisor;
+  // A budget that is mostly a reserve for stalls has short spans.
+  const bool is_small = usage.get_burst_fraction(rate_.paid_iops) < 0.5;
+  const std::uint64_t max_credit_bytes = usage.budget_bytes / kCreditDivisor / (is_small ? 2 : 1);
   usage.budget_bytes -= max_credit_bytes;
   if (credited_sequence_ > trimmed) {
     usage.cost_bytes -=
@@ -183,6 +185,21 @@ Future<Result<std::vector<Extent>>> CommitDestager::read_round(std::vector<Dirty
   co_return co_await round.read_extents();
 }
 
+// The backend buffers several stripes, so under throttling only the sent blocks show the rate.
+void CommitDestager::update_credit() {
+  double fraction = progress_.staged_fraction;
+  if (const std::optional<BackendThrottling> throttling = get_throttling()) {
+    const std::uint64_t sent_count =
+        throttling->commit_sequence == progress_.end ? throttling->sent_block_count : 0;
+    fraction = std::min(
+        fraction, static_cast<double>(sent_count) / static_cast<double>(progress_.block_count + 1));
+  }
+  const auto record_count = static_cast<double>(progress_.end - progress_.start);
+  credited_sequence_ = std::max(
+      credited_sequence_, progress_.start + static_cast<std::uint64_t>(fraction * record_count));
+  callbacks_.on_usage_change();
+}
+
 Future<Status> CommitDestager::commit_span(Sequence end) {
   const Sequence start = index_.get_destaged_sequence();
   Span span;
@@ -195,6 +212,12 @@ Future<Status> CommitDestager::commit_span(Sequence end) {
   }
   volume_.begin_commit(end);
   const std::size_t extent_count = span.size();
+  const TimePoint span_time = loop_.get_time();
+  progress_ = {start, end};
+  for (const auto& [last_block, entry] : span) {
+    progress_.block_count += count_data_blocks(
+        {{entry.first_block, last_block - entry.first_block + 1U}, entry.sequence});
+  }
   // The next round is read from the log while the previous one is written.
   Future<Status> write = Future<Status>::make_ready();
   for (bool is_last = false; !is_last;) {
@@ -203,9 +226,9 @@ Future<Status> CommitDestager::commit_span(Sequence end) {
     Future<Result<std::vector<Extent>>> read = read_round(take_round(span));
     const Status status = co_await write;
     CO_RETURN_IF_ERROR(status);
-    credited_sequence_ =
-        std::max(credited_sequence_, start + (end - start) * written_count / (extent_count + 1));
-    callbacks_.on_usage_change();
+    progress_.staged_fraction =
+        static_cast<double>(written_count) / static_cast<double>(extent_count + 1);
+    update_credit();
     Result<std::vector<Extent>> extents = co_await read;
     CO_RETURN_IF_ERROR(extents);
     write = write_extents(*std::move(extents));
@@ -221,6 +244,8 @@ Future<Status> CommitDestager::commit_span(Sequence end) {
     co_return root.get_status();
   }
   COUNT_PROBE("host.span_committed");
+  detect_latency_bound(std::max(end - start, count_paid_ios(progress_.block_count * kBlockSize)),
+                       loop_.get_time() - span_time);
   credited_sequence_ = std::max(credited_sequence_, end);
   // B5: the anchor precedes every trim point that depends on it.
   apply_root(*root);

@@ -26,7 +26,16 @@ class CommitDestager final : public Destager {
     Sequence sequence{};
   };
   using Span = IntervalMap<SpanEntry>;
+  // Of the commit in progress.
+  struct Progress {
+    Sequence start{};
+    Sequence end{};
+    std::uint64_t block_count = 0;
+    double staged_fraction = 0;
+  };
 
+  void handle_throttling() override { update_credit(); }
+  void update_credit();
   Future<> destage_continuously();
   Future<> follow_root();
   void apply_root(const RootState& root);
@@ -42,6 +51,7 @@ class CommitDestager final : public Destager {
   RootState root_;
   // Admission counts the records through this one as freed. It advances with a commit's stripes.
   Sequence credited_sequence_{};
+  Progress progress_;
   Future<> root_updates_;
   Future<> task_;
 };

@@ -52,8 +52,8 @@ double Destager::get_fill_fraction() const {
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
   DirtyUsage usage = callbacks_.get_usage();
-  usage.cost_bytes = index_.get_cost_bytes(destaged, committed);
-  usage.record_count = committed - destaged;
+  usage.cost_bytes = std::min(usage.cost_bytes, index_.get_cost_bytes(destaged, committed));
+  usage.record_count = std::min(usage.record_count, committed - destaged);
   return usage.budget_bytes == 0 ? 0 : usage.get_fill_fraction(rate_.paid_iops);
 }
 
@@ -75,6 +75,7 @@ Future<> Destager::follow_throttling() {
     if (!throttling_.is_host_saturated) {
       saturation_timer_ = loop_.sleep_for(kSaturationMemory);
     }
+    handle_throttling();
     co_await loop_.sleep_for(kThrottledRoundDuration);
     overhead_ratio_ = callbacks_.get_overhead_ratio();
     // A guest whose writes wait for the budget has few new ones, whatever its demand.
@@ -105,12 +106,11 @@ std::optional<BackendThrottling> Destager::get_throttling() const {
   return loop_.get_time() < throttling_expiry_ ? std::optional(throttling_) : std::nullopt;
 }
 
-void Destager::record_write_duration(std::uint64_t io_count, Duration duration) {
-  write_duration_ = duration;
-  const std::optional<BackendThrottling> throttling = get_throttling();
+void Destager::detect_latency_bound(std::uint64_t io_count, Duration duration) {
+  const TimePoint throttling_time = throttling_expiry_ - kThrottlingReportPeriod;
   if (static_cast<double>(io_count) <
           static_cast<double>(rate_.paid_iops) * qos::to_seconds(duration) &&
-      (!throttling || throttling->write_latency > duration / 2) &&
+      loop_.get_time() - throttling_time > duration / 2 &&
       get_fill_fraction() > kMinBacklogFraction) {
     latency_bound_expiry_ = loop_.get_time() + duration + kThrottlingReportPeriod;
   }
@@ -175,7 +175,8 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
   const absl::Cleanup erase_start_time = [&] { write_start_times_.erase(start_time); };
   const std::uint64_t io_count = std::max(extents.size(), count_paid_ios(size_bytes));
   const Status status = co_await contents_.get_backend().write(std::move(extents));
-  record_write_duration(io_count, loop_.get_time() - *start_time);
+  write_duration_ = loop_.get_time() - *start_time;
+  detect_latency_bound(io_count, write_duration_);
   if (status.is_ok()) {
     statistics_.destaged_bytes += size_bytes;
   } else if (status.get_code() != ErrorCode::kNoSpace) {

@@ -62,6 +62,10 @@ class Destager {
   Future<Status> write_extents(std::vector<Extent> extents);
   // Ends the session, since no write may follow a failed one under the same lease.
   void handle_failure(const Status& status);
+  // Destage has just freed `io_count` paid I/Os, which took `duration`.
+  void detect_latency_bound(std::uint64_t io_count, Duration duration);
+  // Called with each new result of get_throttling().
+  virtual void handle_throttling() {}
   Future<> mark_destaged(Sequence sequence);
 
   LeaseScope& scope_;
@@ -86,7 +90,6 @@ class Destager {
   Future<> follow_throttling();
   // Returns the value for VolumeRate::guest_write_count.
   std::uint64_t count_guest_writes();
-  void record_write_duration(std::uint64_t io_count, Duration duration);
 
   // Below this dirty cost, the last known budget rules out pressure.
   std::uint64_t min_pressure_cost_bytes_ = 0;

@@ -30,6 +30,7 @@ struct GroupClass {
   ErasureCode code;
   const std::vector<GroupId>& group_ids;
   DriveSelector selector;
+  std::vector<std::uint32_t> data_unit_counts;  // By drive index.
 };
 
 class GroupPlanner {
@@ -91,16 +92,20 @@ class GroupPlanner {
     const std::vector<GroupId>& group_ids =
         kind == Group::ROOTS ? table_.list_root_groups() : table_.list_unit_groups(code);
     std::vector<std::uint32_t> group_counts(view_.get_drives().size());
+    std::vector<std::uint32_t> data_unit_counts = group_counts;
     for (const GroupId group_id : group_ids) {
       for (const Member& member : table_.find_group(group_id)->members()) {
         const std::size_t index = view_.get_index(member.drive_id());
         group_counts[index] += is_active_member(member) ? 1U : 0U;
+        data_unit_counts[index] +=
+            is_active_member(member) && member.unit_index() < code.data_count ? 1U : 0U;
         incoming_counts_[index] += member.state() == Member::JOINING ? 1U : 0U;
       }
     }
     return classes_
         .emplace(key, GroupClass{kind, code, group_ids,
-                                 DriveSelector(view_, std::move(group_counts), generate_random_)})
+                                 DriveSelector(view_, std::move(group_counts), generate_random_),
+                                 std::move(data_unit_counts)})
         .first->second;
   }
 
@@ -244,14 +249,28 @@ class GroupPlanner {
                                                   : get_code(group).get_unit_count());
   }
 
+  // Only data units serve reads, so they go to the drives that have the fewest.
+  void assign_data_units(GroupClass& group_class, std::vector<const DriveView*>& drives) const {
+    const auto get_count = [&](const DriveView* drive) -> std::uint32_t& {
+      return group_class.data_unit_counts[view_.get_index(drive->record.id())];
+    };
+    std::ranges::stable_sort(drives, {}, get_count);
+    for (const DriveView* drive : std::span(drives).first(group_class.code.data_count)) {
+      ++get_count(drive);
+    }
+  }
+
   // Returns false if the candidates that pass the filter cannot hold a group. A `group_id` of zero
   // gives a random one.
   bool create_group(GroupClass& group_class, DriveFilter is_acceptable,
                     std::uint64_t group_id = 0) {
-    const std::vector<const DriveView*> drives =
+    std::vector<const DriveView*> drives =
         group_class.selector.find_group_drives(group_class.code, is_acceptable);
     if (drives.empty()) {
       return false;
+    }
+    if (group_class.code.data_count > 1) {
+      assign_data_units(group_class, drives);
     }
     Group group;
     group.set_id(group_id != 0 ? group_id : generate_random_() | 1);
@@ -297,9 +316,11 @@ class GroupPlanner {
         count_group(group);
       }
     }
-    const std::uint64_t expected_count = divide_rounding_up(
-        drive_count * std::min(groups_per_drive, kGroupsPerSpareDrive * (drive_count - width) + 1),
-        width);
+    // Even groups of the same drives differ in those that have the data units.
+    const std::uint64_t useful_count = std::max(kGroupsPerSpareDrive * (drive_count - width) + 1,
+                                                group_class.code.data_count > 1 ? width : 1);
+    const std::uint64_t expected_count =
+        divide_rounding_up(drive_count * std::min(groups_per_drive, useful_count), width);
     const std::uint64_t max_count = std::min(expected_count, group_count + kMaxChangeCount / 2);
     while (group_count < max_count && create_group(group_class, [](const auto&) { return true; })) {
       count_group(changes_.back());

@@ -59,12 +59,17 @@ Duration SimulatedDevice::reserve_quota(Quota& quota) {
 void SimulatedDevice::schedule_completion(Quota& quota, std::uint64_t size_bytes,
                                           SimulatedCallback callback, Duration extra_latency) {
   const Duration now = simulator_.get_elapsed_time();
-  const Duration service_time =
-      options_.service_time * std::max<std::uint64_t>(divide_rounding_up(size_bytes, 16 * kKiB), 1);
+  const auto operation_count =
+      std::max<std::uint64_t>(divide_rounding_up(size_bytes, 16 * kKiB), 1);
+  const Duration service_time = options_.service_time * operation_count;
   counters_.service_time += service_time;
   busy_until_ = std::max({busy_until_, now, options_.hang_end_time}) + service_time;
+  Duration quota_time{};
+  for (std::uint64_t index = 0; index < operation_count; ++index) {
+    quota_time = reserve_quota(quota);
+  }
   simulator_.schedule_event(
-      std::max(busy_until_, reserve_quota(quota)) - now + extra_latency +
+      std::max(busy_until_, quota_time) - now + extra_latency +
           simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency),
       [token = std::weak_ptr(lifetime_token_), callback = std::move(callback)]() mutable {
         if (!token.expired()) {

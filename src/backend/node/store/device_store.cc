@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "backend/api/group_directory.h"
+#include "backend/node/store/sliced_transfer.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -17,6 +18,7 @@ constexpr Duration kSpaceCheckInterval = std::chrono::milliseconds(200);
 constexpr std::size_t kMaxDeletionBatchCount = 512;
 constexpr std::size_t kRecentDeletionCount = 32768;
 constexpr int kReadAttemptCount = 3;
+constexpr Duration kPartTimeout = std::chrono::seconds(10);
 
 Future<> forward_status(Future<Status> operation, Promise<Status> result) {
   result.set_value(co_await operation);
@@ -27,15 +29,14 @@ Status make_absence_error(const StripeId& stripe_id) {
 }
 
 // Replaces each of `checksums` by the page's XXH3 checksum, after verifying it.
-Status verify_pages(const UnitDescriptor& unit, BufferList& pages, BlockChecksums& checksums) {
+Status verify_pages(const UnitDescriptor& unit, std::uint64_t page_count, BufferList& pages,
+                    BlockChecksums& checksums) {
   RETURN_IF_ERROR(validate_descriptor(unit));
-  if (checksums.size() != unit.unit_page_count ||
-      get_total_size(pages) != unit.unit_page_count * kBlockSize) {
+  if (checksums.size() != page_count || get_total_size(pages) != page_count * kBlockSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "stripe_id={}: size_bytes={} and checksum_count={} do not match "
-                      "unit_page_count={}",
-                      unit.stripe_id, get_total_size(pages), checksums.size(),
-                      unit.unit_page_count);
+                      "page_count={}",
+                      unit.stripe_id, get_total_size(pages), checksums.size(), page_count);
   }
   if (std::ranges::any_of(pages, [](const Buffer& part) { return part.get_size() % kBlockSize; })) {
     pages = {concatenate_buffers(pages)};
@@ -113,9 +114,9 @@ std::uint64_t DeviceStore::get_available_bytes() const {
 }
 
 void DeviceStore::fill_status(proto::DriveStatus& status) {
-  const qos::Congestion congestion = scheduler_.update_price().get_congestion();
-  status.set_is_saturated(congestion.price > 0);
-  status.set_floor_divisor(static_cast<float>(congestion.floor_divisor));
+  const qos::PriceController& price = scheduler_.update_price();
+  status.set_is_saturated(price.get_congestion().price > 0);
+  status.set_floor_divisor(static_cast<float>(price.get_reported_divisor()));
   status.set_capacity_iops(static_cast<std::uint64_t>(scheduler_.get_net_capacity_iops()));
   status.set_completed_io_count(scheduler_.get_completed_cost());
   status.set_id(to_integer(get_drive_id()));
@@ -139,7 +140,7 @@ Future<Status> DeviceStore::write_unit(UnitDescriptor unit, BufferList pages,
                                        BlockChecksums checksums, SpaceClass space_class,
                                        TimePoint deadline) {
   unit.is_damaged = false;
-  if (Status status = verify_pages(unit, pages, checksums); !status.is_ok()) {
+  if (Status status = verify_pages(unit, unit.unit_page_count, pages, checksums); !status.is_ok()) {
     return Future<Status>::make_ready(std::move(status));
   }
   return detach_operation(store_unit({unit, compute_unit_digest(unit, checksums)}, std::move(pages),
@@ -162,22 +163,35 @@ Status DeviceStore::allocate_unit(StoredUnit& unit, SpaceClass space_class) {
   if (unit.extents.size() > 1) {
     COUNT_PROBE("drive.unit_fragmented");
   }
+  pending_index_bytes_ += count_unit_bytes(1, unit.extents.size());
+  unwritten_page_count_ += page_count;
   return {};
 }
 
 Future<Status> DeviceStore::write_extents(Extents extents, BufferList pages, TimePoint deadline) {
-  absl::InlinedVector<Future<Status>, 1> writes;
-  std::uint64_t position = 0;
+  const std::uint64_t page_count = get_total_size(pages) / kBlockSize;
+  const std::uint64_t cost = count_paid_ios(page_count * kBlockSize);
+  scheduler_.set_uncommitted_cost(uncommitted_cost_ += cost);
   for (const BlockRange& extent : extents) {
     co_await reclaimer_.claim_range(extent.first * kBlockSize, extent.get_size_bytes());
-    writes.push_back(scheduler_.write_by(deadline, extent.first * kBlockSize,
-                                         slice_buffers(pages, position, extent.get_size_bytes())));
-    position += extent.get_size_bytes();
   }
+  std::uint64_t position = 0;
+  std::uint64_t written_cost = 0;
+  const auto write_slice = [&](BlockRange slice, TimePoint slice_deadline) {
+    uncommitted_cost_ -= position / kPaidIoBytes - written_cost;
+    written_cost = position / kPaidIoBytes;
+    scheduler_.set_uncommitted_cost(uncommitted_cost_);
+    BufferList data = slice_buffers(pages, position, slice.get_size_bytes());
+    position += slice.get_size_bytes();
+    return scheduler_.write_by(slice_deadline, slice.first * kBlockSize, std::move(data));
+  };
   // The pages may be reused only after every write has ended.
+  auto writes = transfer_slices<Status>(loop_, scheduler_, extents, deadline, write_slice);
+  const auto statuses = co_await writes;
+  scheduler_.set_uncommitted_cost(uncommitted_cost_ -= cost - written_cost);
+  unwritten_page_count_ -= page_count;
   Status result;
-  for (Future<Status>& write : writes) {
-    const Status status = co_await write;
+  for (const Status& status : statuses) {
     if (!status.is_ok()) {
       result = status;
     }
@@ -207,38 +221,111 @@ Future<Status> DeviceStore::store_unit(StoredUnit unit, BufferList pages, SpaceC
     }
   }
   CO_RETURN_IF_ERROR(allocate_unit(unit, space_class));
-  const std::uint64_t page_count = unit.descriptor.unit_page_count;
-  const std::uint64_t index_bytes = count_unit_bytes(1, unit.extents.size());
-  const std::uint64_t cost = count_paid_ios(page_count * kBlockSize);
   pending_units_.insert(stripe_id);
-  pending_index_bytes_ += index_bytes;
-  unwritten_page_count_ += page_count;
-  scheduler_.set_uncommitted_cost(uncommitted_cost_ += cost);
   Status status = co_await write_extents(unit.extents, std::move(pages), deadline);
-  unwritten_page_count_ -= page_count;
-  if (status.is_ok()) {
-    std::string operation;
-    encode_new_unit(unit, operation);
-    status = co_await committer_->commit_operations(std::move(operation));
-  } else {
-    std::ranges::for_each(unit.extents, std::bind_front(&DeviceStore::free_extent, this));
-  }
-  scheduler_.set_uncommitted_cost(uncommitted_cost_ -= cost);
-  pending_index_bytes_ -= index_bytes;
+  status = co_await commit_unit(std::move(unit), status);
   pending_units_.erase(stripe_id);
   unit_completed_.notify_all();
   co_return status;
 }
 
-Future<Result<Buffer>> DeviceStore::read_extents(Extents extents, TimePoint deadline) {
-  absl::InlinedVector<Future<Result<Buffer>>, 1> reads;
-  for (const BlockRange& extent : extents) {
-    reads.push_back(
-        scheduler_.read_by(deadline, extent.first * kBlockSize, extent.get_size_bytes()));
+Future<Status> DeviceStore::commit_unit(StoredUnit unit, Status write_status) {
+  if (write_status.is_ok()) {
+    std::string operation;
+    encode_new_unit(unit, operation);
+    write_status = co_await committer_->commit_operations(std::move(operation));
+  } else {
+    std::ranges::for_each(unit.extents, std::bind_front(&DeviceStore::free_extent, this));
   }
+  pending_index_bytes_ -= count_unit_bytes(1, unit.extents.size());
+  co_return write_status;
+}
+
+Future<Status> DeviceStore::write_unit_part(UnitDescriptor unit, std::uint32_t first_page,
+                                            BufferList pages, BlockChecksums checksums,
+                                            SpaceClass space_class, TimePoint deadline) {
+  const BlockRange range{first_page, checksums.size()};
+  CO_RETURN_IF_ERROR(verify_pages(unit, range.count, pages, checksums));
+  CO_RETURN_IF_ERROR(get_failure());
+  auto entry = partial_units_.find(unit.stripe_id);
+  const bool is_new = entry == partial_units_.end();
+  const std::size_t next_page = is_new ? 0 : entry->second.checksums.size();
+  if (first_page != next_page || range.count == 0 || range.get_end() > unit.unit_page_count ||
+      (!is_new && entry->second.unit.descriptor != unit)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "stripe_id={}: first_page={} page_count={} does not continue the unit at "
+                         "next_page={}",
+                         unit.stripe_id, first_page, range.count, next_page);
+  }
+  if (is_new) {
+    StoredUnit stored{unit};
+    CO_RETURN_IF_ERROR(allocate_unit(stored, space_class));
+    entry = partial_units_.emplace(unit.stripe_id, PartialUnit{std::move(stored)}).first;
+    entry->second.expiration = expire_partial_unit(entry->second);
+  }
+  PartialUnit& partial = entry->second;
+  partial.checksums.insert(partial.checksums.end(), checksums.begin(), checksums.end());
+  Future<Status> write = detach_operation(store_part(partial, range, std::move(pages), deadline));
+  co_return co_await write;
+}
+
+Future<Status> DeviceStore::store_part(PartialUnit& partial, BlockRange range, BufferList pages,
+                                       TimePoint deadline) {
+  ++partial.write_count;
+  Future<Status> write =
+      write_extents(slice_extents(partial.unit.extents, range), std::move(pages), deadline);
+  Status status = co_await write;
+  if (!status.is_ok()) {
+    partial.status = status;
+  }
+  if (range.get_end() < partial.unit.descriptor.unit_page_count) {
+    --partial.write_count;
+    partial.expiry = loop_.get_time() + kPartTimeout;
+    unit_completed_.notify_all();
+    co_return partial.status;
+  }
+  const StripeId stripe_id = partial.unit.descriptor.stripe_id;
+  while (partial.write_count > 1 || pending_units_.contains(stripe_id)) {
+    co_await unit_completed_.wait();
+  }
+  StoredUnit unit = std::move(partial.unit);
+  unit.digest = compute_unit_digest(unit.descriptor, partial.checksums);
+  // A write of the whole unit decides whether the stored one is the same.
+  status = get_index().find_unit(stripe_id)
+               ? make_error(ErrorCode::kFailedPrecondition, "stripe_id={} is stored", stripe_id)
+               : partial.status;
+  partial_units_.erase(stripe_id);
+  pending_units_.insert(stripe_id);
+  status = co_await commit_unit(std::move(unit), status);
+  pending_units_.erase(stripe_id);
+  unit_completed_.notify_all();
+  co_return status;
+}
+
+Future<> DeviceStore::expire_partial_unit(PartialUnit& partial) {
+  do {
+    co_await loop_.sleep_for(kPartTimeout / 4);
+  } while (partial.write_count > 0 || loop_.get_time() < partial.expiry);
+  COUNT_PROBE("drive.partial_unit_expired");
+  tasks_.add_task(free_partial_unit(partial_units_.extract(partial.unit.descriptor.stripe_id)));
+}
+
+Future<> DeviceStore::free_partial_unit(PartialUnits::node_type entry) {
+  co_await loop_.yield();  // The entry owns the caller.
+  const PartialUnit& partial = entry.mapped();
+  unwritten_page_count_ -= partial.unit.descriptor.unit_page_count - partial.checksums.size();
+  const Status timeout(ErrorCode::kTimeout, "the unit's last part did not arrive");
+  std::ignore = co_await commit_unit(partial.unit, timeout);
+}
+
+Future<Result<Buffer>> DeviceStore::read_extents(Extents extents, TimePoint deadline) {
+  const auto read_slice = [this](BlockRange slice, TimePoint slice_deadline) {
+    return scheduler_.read_by(slice_deadline, slice.first * kBlockSize, slice.get_size_bytes());
+  };
+  auto reads = transfer_slices<Result<Buffer>>(loop_, scheduler_, extents, deadline, read_slice);
+  auto results = co_await reads;
   BufferList parts;
-  for (Future<Result<Buffer>>& read : reads) {
-    Result<Buffer> part = co_await read;
+  for (Result<Buffer>& part : results) {
     CO_RETURN_IF_ERROR(part);
     parts.push_back(*std::move(part));
   }

@@ -37,6 +37,12 @@ class DeviceStore final : public DriveStore {
   // another unit of the stripe or one with other contents.
   Future<Status> write_unit(UnitDescriptor unit, BufferList pages, BlockChecksums checksums,
                             SpaceClass space_class, TimePoint deadline) override;
+  // Writes the pages from `first_page` on. The part that ends the unit stores it, as write_unit()
+  // does. Until then the unit is absent, and its pages are freed if no part arrives for some
+  // seconds. Fails with kFailedPrecondition unless exactly the earlier pages were written.
+  Future<Status> write_unit_part(UnitDescriptor unit, std::uint32_t first_page, BufferList pages,
+                                 BlockChecksums checksums, SpaceClass space_class,
+                                 TimePoint deadline);
   // A unit that was written to a fragmented drive may need several operations for several pages.
   Future<Result<Buffer>> read_pages(StripeId stripe_id, std::uint32_t first_page,
                                     std::uint32_t page_count, TimePoint deadline) override;
@@ -79,6 +85,16 @@ class DeviceStore final : public DriveStore {
     std::uint64_t reader_count = 0;
     std::uint64_t removal_count = 0;
   };
+  // A unit whose last part is not written yet.
+  struct PartialUnit {
+    StoredUnit unit;
+    BlockChecksums checksums;  // Of the accepted parts.
+    TimePoint expiry;
+    std::size_t write_count = 0;  // In progress.
+    Status status;
+    Future<> expiration;
+  };
+  using PartialUnits = absl::node_hash_map<StripeId, PartialUnit>;
 
   DeviceStore(EventLoop& loop, Device& device);
 
@@ -97,6 +113,12 @@ class DeviceStore final : public DriveStore {
   Future<Status> store_unit(StoredUnit unit, BufferList pages, SpaceClass space_class,
                             TimePoint deadline);
   Status allocate_unit(StoredUnit& unit, SpaceClass space_class);
+  // Ends what allocate_unit() began. It frees the unit's pages unless `write_status` is ok.
+  Future<Status> commit_unit(StoredUnit unit, Status write_status);
+  Future<Status> store_part(PartialUnit& partial, BlockRange range, BufferList pages,
+                            TimePoint deadline);
+  Future<> expire_partial_unit(PartialUnit& partial);
+  Future<> free_partial_unit(PartialUnits::node_type entry);
   Future<Status> write_extents(Extents extents, BufferList pages, TimePoint deadline);
   Future<Result<Buffer>> read_extents(Extents extents, TimePoint deadline);
   Future<Result<BlockData>> verify_unit(StoredUnit unit, TimePoint deadline);
@@ -121,6 +143,7 @@ class DeviceStore final : public DriveStore {
   std::uint64_t pending_record_bytes_ = 0;
   std::uint64_t uncommitted_cost_ = 0;
   absl::flat_hash_set<StripeId> pending_units_;
+  PartialUnits partial_units_;
   Condition unit_completed_;
   std::array<absl::flat_hash_set<StripeId>, 2> recent_deletions_;  // The newer set is first.
   // A read whose unit is removed meanwhile may see another volume's pages, and starts again.

@@ -17,7 +17,7 @@ namespace {
 // A checkpoint starts at the first of each pair, and the guest's commits wait at the second.
 constexpr std::size_t kCheckpointRecordCount = 40;
 constexpr std::size_t kMaxRecordCount = 61;
-constexpr std::size_t kCheckpointUndersizedCount = 48;
+constexpr std::size_t kCheckpointUndersizedCount = 24;
 constexpr std::size_t kMaxUndersizedCount = 56;
 constexpr std::uint64_t kCheckpointEntryCount = 2'000'000;
 constexpr std::uint64_t kMaxEntryCount = 3'000'000;
@@ -29,6 +29,8 @@ constexpr std::uint64_t kMinCheckpointStripeCount = 4;
 constexpr std::uint64_t kMaxThresholdMultiple = 4;
 constexpr std::size_t kMinUndersizedRecordCount = 8;
 constexpr std::uint64_t kMinRoundStripeCount = 8;
+// No checkpoint runs during a round, so the commits that it may last for are limited.
+constexpr std::uint64_t kRecordsPerRound = 8;
 // A volume is idle if an interval overwrites at most this part of it.
 constexpr std::uint64_t kIdleLiveDivisor = 4096;
 // Enough to finish a step, write a checkpoint and merge its undersized stripes.
@@ -38,6 +40,7 @@ constexpr std::uint64_t kMaxAwaitedStepCount = 4;
 
 MaintenanceScheduler::MaintenanceScheduler(VolumeContext& context)
     : context_(context),
+      max_round_block_count_(context.options.stripe_data_page_count),
       checkpoint_time_(context.loop.get_time()),
       interval_end_time_(checkpoint_time_ + context.options.idle_interval),
       maintenance_(run_maintenance()) {}
@@ -56,8 +59,9 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
   while (context_.failure.is_ok() &&
          (context_.records.size() >= kMaxRecordCount ||
-          (adds_entries && context_.count_replayed_entries() >=
-              std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold())) ||
+          (adds_entries &&
+           context_.count_replayed_entries() >=
+               std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold())) ||
           (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
            step_count_ < max_step_count))) {
     COUNT_PROBE("stripe_volume.delayed_commit");
@@ -120,8 +124,9 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
   if (!is_collection_paused_) {
     // Small rounds need little of a full cluster's reserve.
     const CollectionOptions options{
-        is_idle(), std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
-                            is_cluster_full() ? 0 : get_checkpoint_threshold() / 4)};
+        is_idle(), std::min(max_round_block_count_,
+                            std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
+                                     is_cluster_full() ? 0 : get_checkpoint_threshold() / 4))};
     victims = co_await choose_victims(context_, options);
   }
   if (victims.empty()) {
@@ -130,7 +135,18 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
     }
     co_return false;
   }
+  std::uint64_t block_count = 0;
+  for (const Ordinal ordinal : victims) {
+    block_count += context_.stripes.find_stripe(ordinal)->live_page_count;
+  }
+  const std::size_t record_count = context_.records.size();
   const bool has_freed_space = co_await collect_stripes(context_, std::move(victims));
+  const std::uint64_t added_count = context_.records.size() - record_count;
+  max_round_block_count_ =
+      added_count > kRecordsPerRound
+          ? std::max<std::uint64_t>(block_count * kRecordsPerRound / added_count,
+                                    context_.options.stripe_data_page_count / 2)
+          : std::min(2 * max_round_block_count_, kCheckpointEntryCount);
   is_collection_paused_ = !has_freed_space;
   co_return true;
 }

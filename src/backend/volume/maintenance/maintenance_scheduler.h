@@ -33,6 +33,7 @@ class MaintenanceScheduler {
   VolumeContext& context_;
   bool has_own_checkpoint_ = false;
   bool was_last_step_checkpoint_ = false;
+  std::uint64_t max_round_block_count_;
   TimePoint checkpoint_time_;
   TimePoint interval_end_time_;
   std::uint64_t interval_start_block_count_ = 0;

@@ -11,9 +11,9 @@
 #include "backend/chunk/node/storage_shard.h"
 #include "backend/chunk/placement/placement_controller.h"
 #include "backend/chunk/placement/placement_map.h"
-#include "limited_network.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
+#include "support/simulator/limited_network.h"
 #include "support/simulator/simulated_device.h"
 #include "support/simulator/simulated_metadata_store.h"
 

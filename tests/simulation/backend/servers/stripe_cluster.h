@@ -12,9 +12,9 @@
 #include "metadata/manager_client.h"
 #include "metadata/placement/group_cache.h"
 #include "rpc/rpc_server.h"
+#include "support/simulator/limited_network.h"
 #include "support/simulator/simulated_device.h"
 #include "support/simulator/simulated_metadata_store.h"
-#include "support/simulator/simulated_network.h"
 
 namespace twinblk::stripe::testing {
 
@@ -31,15 +31,15 @@ struct StripeClusterOptions {
 
 // Pause one with loop.pause(), and partition it by its name with SimulatedFabric.
 struct TestProcess {
-  TestProcess(Simulator& simulator, SimulatedFabric& fabric, const PeerIdentity& identity)
+  TestProcess(Simulator& simulator, LimitedFabric& fabric, const PeerIdentity& identity)
       : loop(simulator, identity.name), network(fabric, loop, identity) {}
 
   SimulatedEventLoop loop;
-  SimulatedNetwork network;
+  LimitedNetwork network;
 };
 
 struct TestClient : TestProcess {
-  TestClient(Simulator& simulator, SimulatedFabric& fabric, const PeerIdentity& identity,
+  TestClient(Simulator& simulator, LimitedFabric& fabric, const PeerIdentity& identity,
              std::vector<Endpoint> managers)
       : TestProcess(simulator, fabric, identity),
         manager_client(loop, rpc_client, std::move(managers)) {}
@@ -69,7 +69,7 @@ struct TestServer {
 // A manager with only the parts that the backend needs.
 struct TestManager {
   struct Process : TestProcess {
-    Process(Simulator& simulator, SimulatedFabric& fabric, SimulatedMetadataServer& server,
+    Process(Simulator& simulator, LimitedFabric& fabric, SimulatedMetadataServer& server,
             const std::string& name)
         : TestProcess(simulator, fabric, {name, "manager"}), store(server, loop) {}
 
@@ -90,7 +90,7 @@ class StripeCluster {
   explicit StripeCluster(StripeClusterOptions options = {});
 
   Simulator& get_simulator() { return simulator_; }
-  SimulatedFabric& get_fabric() { return fabric_; }
+  LimitedFabric& get_fabric() { return fabric_; }
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
   std::deque<TestServer>& get_servers() { return servers_; }
   std::deque<TestManager>& get_managers() { return managers_; }
@@ -122,7 +122,7 @@ class StripeCluster {
   StripeClusterOptions options_;
   Simulator simulator_;
   SimulatedEventLoop setup_loop_{simulator_};
-  SimulatedFabric fabric_{simulator_};
+  LimitedFabric fabric_{simulator_};
   SimulatedMetadataServer metadata_server_{simulator_};
   std::deque<TestServer> servers_;
   std::deque<TestManager> managers_;

@@ -6,7 +6,7 @@
 
 #include "support/simulator/simulated_network.h"
 
-namespace twinblk::testing {
+namespace twinblk {
 
 // A first-in, first-out server for the bytes that a node sends or receives. It models a link or a
 // thread that saturates before the device does, with a queue that ignores deadlines.
@@ -40,4 +40,4 @@ class LimitedNetwork final : public Network {
   SimulatedNetwork network_;
 };
 
-}  // namespace twinblk::testing
+}  // namespace twinblk

@@ -1,8 +1,6 @@
-#include "limited_network.h"
+#include "support/simulator/limited_network.h"
 
-#include "qos/signals.h"
-
-namespace twinblk::testing {
+namespace twinblk {
 
 // The receiver waits for the bandwidth of both ends.
 class LimitedNetwork::LimitedStream final : public Stream {
@@ -40,8 +38,8 @@ class LimitedNetwork::LimitedStream final : public Stream {
     }
     NodeBandwidth& bandwidth = entry->second;
     const Duration now = network_.loop_.get_simulator().get_elapsed_time();
-    const Duration service_time =
-        qos::to_duration(static_cast<double>(size_bytes) / bandwidth.bytes_per_second);
+    const auto service_time = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+        static_cast<double>(size_bytes) / bandwidth.bytes_per_second));
     bandwidth.service_time += service_time;
     bandwidth.busy_until = std::max(bandwidth.busy_until, now) + service_time;
     return bandwidth.busy_until - now;
@@ -79,4 +77,4 @@ Future<Result<std::unique_ptr<Stream>>> LimitedNetwork::connect(Endpoint endpoin
   co_return std::unique_ptr<Stream>(std::make_unique<LimitedStream>(*this, *std::move(stream)));
 }
 
-}  // namespace twinblk::testing
+}  // namespace twinblk
