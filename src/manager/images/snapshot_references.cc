@@ -121,10 +121,11 @@ class ReferenceMaintainer {
 
   Future<> repeat_step(std::string key, Duration delay, Step step) {
     co_await context_.loop.sleep_for(delay);
+    // It remembers for how long the volume has been refused, which a root lease waits for.
+    Operation operation(services_);
     for (Backoff backoff(kRetryInterval, kAttemptTimeout);;) {
       {
         const Semaphore::Permit permit = co_await attempts_.acquire();
-        Operation operation(services_);
         const Status status =
             co_await limit_duration(context_.loop, kAttemptTimeout, step(operation));
         spdlog::debug("updating the reference of etcd key={}: {}", key, status);

@@ -48,7 +48,7 @@ class CloneFixture : public testing::Test {
   template <typename Request, typename Response>
   Result<Response> run_command(SimulatedCluster::AdminMethod<Request, Response> method,
                                const Request& request) {
-    return simulator.run_until_ready(cluster->call_manager_with_retries(method, request, kTimeout));
+    return simulator.run_until_ready(cluster->call_manager(method, request, kTimeout));
   }
 
   // Runs a command whose request has only a name, and that must succeed.

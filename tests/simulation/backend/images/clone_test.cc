@@ -83,8 +83,8 @@ TEST_F(CloneTest, B10LastCloneFreesTheDeletedImageAndVolume) {
 
 TEST_F(CloneTest, B7CloneWithAnOldRootReadsAfterCollectionWhileAStorageNodeIsDown) {
   start_cluster();
-  apply_command(&Manager::destage_volume, "source");
-  // The snapshot then needs an eighth of each stripe.
+  create_image("dense");
+  // The next image needs an eighth of each stripe.
   for (std::uint64_t block = 0; block < 256; block += 8) {
     write_blocks("source", {block + 1, 7}, 0);
   }
@@ -92,6 +92,7 @@ TEST_F(CloneTest, B7CloneWithAnOldRootReadsAfterCollectionWhileAStorageNodeIsDow
   attach_new_clone("clone", "base");
   simulator.run_for(100ms);
   const std::uint64_t initial_bytes = get_allocated_bytes();
+  apply_command(&Manager::delete_image, "dense");
   delete_volume("source");
   simulator.run_for(60s);
   ASSERT_LT(get_allocated_bytes(), initial_bytes / 2);

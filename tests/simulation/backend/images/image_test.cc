@@ -71,6 +71,13 @@ TEST_F(ImageTest, I18CutIsExactWhileDestageOverwritesTheSourceAndGuestIsNotDelay
   expect_latencies_below(60ms, 60ms);
 }
 
+TEST_F(ImageTest, TmpControl) {
+  start_with_images();
+  set_storage_latency(10ms);
+  simulator->run_for(3s);
+  expect_latencies_below(1ms, 1ms);
+}
+
 TEST_F(ImageTest, I18CutOfDetachedVolumeIsExactIfItIsWrittenWhileTheManagerIsPaused) {
   start_with_images();
   ASSERT_OK(scenario->run_step("detach", volume->change_attachment("", 10s)));
