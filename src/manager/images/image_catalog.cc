@@ -25,6 +25,21 @@ Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::stri
   co_return co_await context.records.read_record<proto::ImageRecord>(make_image_key(name));
 }
 
+Future<Result<Revision>> delete_image_record(Operation& operation,
+                                             const proto::ImageRecord& record) {
+  const std::string key = make_image_key(record.image().name());
+  Transaction transaction;
+  transaction.comparisons.push_back({key, record.revision()});
+  transaction.mutations.push_back({key, std::nullopt});
+  operation.add_fence_comparison(transaction);
+  add_image_release(record, transaction);
+  // A refusal makes every image incomplete.
+  if (!record.is_complete()) {
+    mark_deleted_name(operation.context, key, transaction);
+  }
+  return commit_deletion(operation.context, key, record.image().id(), std::move(transaction));
+}
+
 admin::v1::Image describe_image(const proto::ImageRecord& record, std::uint64_t clone_count) {
   admin::v1::Image image;
   image.set_name(record.image().name());
@@ -77,18 +92,7 @@ Future<Result<admin::v1::DeleteImageResponse>> try_delete_image(
       operation.image_request_id ? *operation.image_request_id == request_id : !operation.binding;
   if (record->revision() != 0 && is_bound_image) {
     operation.image_request_id = request_id;
-    const std::string key = make_image_key(request.name());
-    Transaction transaction;
-    transaction.comparisons.push_back({key, record->revision()});
-    transaction.mutations.push_back({key, std::nullopt});
-    operation.add_fence_comparison(transaction);
-    add_image_release(*record, transaction);
-    // A refusal makes every image incomplete.
-    if (!record->is_complete()) {
-      mark_deleted_name(context, key, transaction);
-    }
-    const Result<Revision> revision =
-        co_await commit_deletion(context, key, record->image().id(), std::move(transaction));
+    const Result<Revision> revision = co_await delete_image_record(operation, *record);
     CO_RETURN_IF_ERROR(revision);
   }
   admin::v1::DeleteImageResponse response;

@@ -13,6 +13,9 @@ namespace twinblk {
 
 // A linearizable read. A name that does not exist gives an empty record with revision zero.
 Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::string name);
+// Fails with kConflict if the record has changed.
+Future<Result<Revision>> delete_image_record(Operation& operation,
+                                             const proto::ImageRecord& record);
 
 admin::v1::Image describe_image(const proto::ImageRecord& record, std::uint64_t clone_count);
 std::uint64_t count_clones(const MetadataCache& cache, std::uint64_t image_id);

@@ -200,6 +200,9 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
   }
   if (const Status status = check_source(*volume); !status.is_ok()) {
     const Status refusal = co_await require_not_refused(operation, source);
+    if (record->request_id() == request_id) {
+      std::ignore = co_await delete_image_record(operation, *record);
+    }
     co_return refusal.is_ok() ? status : refusal;
   }
 
@@ -214,6 +217,12 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
   }
   operation.image_request_id = request_id;
   status = co_await complete_image(operation, *record);
+  if (status.get_code() == ErrorCode::kRefused || status.get_code() == ErrorCode::kNotFound ||
+      status.get_code() == ErrorCode::kCorruption) {
+    // No repetition can complete it.
+    const Result<Revision> revision = co_await delete_image_record(operation, *record);
+    CO_RETURN_IF_ERROR(revision);
+  }
   CO_RETURN_IF_ERROR(status);
   co_return describe_image(*record, 0);
 }

@@ -47,6 +47,9 @@ Status check_existing_target(const Operation& operation, const proto::VolumeReco
 Future<Status> prepare_source(Operation& operation, const proto::VolumeRecord& source) {
   const VolumeHealth health = co_await check_volume_health(operation.context, source);
   if (health.is_refused) {
+    // A root lease waits until the refusal has lasted.
+    operation.first_refusal_time =
+        operation.first_refusal_time.value_or(operation.context.loop.get_time());
     co_return Status();
   }
   if (health.has_partial_view) {

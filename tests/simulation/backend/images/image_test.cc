@@ -62,6 +62,9 @@ class ImageTest : public ScenarioFixture {
 };
 
 TEST_F(ImageTest, I18CutIsExactWhileDestageOverwritesTheSourceAndGuestIsNotDelayed) {
+  // A full dirty budget would delay this guest with or without images.
+  options.cluster.cache_size_bytes = 64 * kMiB;
+  options.cluster.storage_size_bytes = 512 * kMiB;
   start_with_images();
   set_storage_latency(10ms);
   for (int count = 0; count < 4; ++count) {
@@ -69,13 +72,6 @@ TEST_F(ImageTest, I18CutIsExactWhileDestageOverwritesTheSourceAndGuestIsNotDelay
   }
   // A partial write waits for one backend read.
   expect_latencies_below(60ms, 60ms);
-}
-
-TEST_F(ImageTest, TmpControl) {
-  start_with_images();
-  set_storage_latency(10ms);
-  simulator->run_for(3s);
-  expect_latencies_below(1ms, 1ms);
 }
 
 TEST_F(ImageTest, I18CutOfDetachedVolumeIsExactIfItIsWrittenWhileTheManagerIsPaused) {

@@ -104,7 +104,10 @@ TEST_F(SalvageTest, CopiesOnlyRefusedVolumeToNewName) {
 TEST_F(SalvageTest, CopyOutlivesItsRefusedSourceAndFreesItsSpace) {
   lose_both_copies("source");
   ASSERT_EQ(salvage_volume(), ErrorCode::kOk);
-  apply_command(&Manager::detach_volume, "source");
+  // It takes effect, although it cannot fence the lost host.
+  EXPECT_FALSE(
+      run_command(&Manager::detach_volume, make_request<admin::v1::DetachVolumeRequest>("source"))
+          .is_ok());
   delete_volume("source");
   simulator.run_for(60s);
   expect_complete_copy();
