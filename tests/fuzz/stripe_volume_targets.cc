@@ -39,6 +39,8 @@ bool decode_structure(std::string_view input) {
   const std::span<const std::byte> bytes = std::as_bytes(std::span(input)).subspan(1);
   switch (static_cast<Structure>(input[0])) {
     case Structure::kLeaf: {
+      constexpr BlockRange kFilter{3, 4};
+      const Result<std::vector<MapEntry>> filtered = decode_leaf(bytes, kFilter);
       const Result<std::vector<MapEntry>> entries = decode_leaf(bytes);
       if (entries.is_ok()) {
         const EncodedLeaf leaf = encode_leaf(*entries, kBlockSize);
@@ -46,8 +48,14 @@ bool decode_structure(std::string_view input) {
                                  std::span(*entries).first(leaf.entry_count)));
         const std::vector<MapEntry> visible = list_visible_entries(*entries, {kAllGenerations});
         CHECK(std::ranges::is_sorted(visible, {}, &MapEntry::first_block));
+        std::vector<MapEntry> clipped;
+        for (const MapEntry& entry : *entries) {
+          if (entry.get_range().overlaps(kFilter)) {
+            clipped.push_back(entry.clip_to_range(kFilter));
+          }
+        }
+        CHECK(*filtered == clipped);
       }
-      CHECK(decode_leaf(bytes, {3, 4}).is_ok() == entries.is_ok());
       return entries.is_ok();
     }
     case Structure::kIndexPage:

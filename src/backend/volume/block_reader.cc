@@ -208,6 +208,7 @@ BlockReader::Lookup BlockReader::plan_lookup(BlockRange range,
       if (index + 1 == end || tree.leaves[index + 1].summary.max_generation < highest) {
         lookup.page_indexes.push_back(index);
       }
+      // A leaf with another page is one segment, so this entry hides that page's.
       if (has_generation(generations, generation)) {
         break;
       }

@@ -218,10 +218,10 @@ class MapVerifier {
         std::ranges::lower_bound(leaves_, make_leaf_key(leaf_block_), {}, &PageReference::first_key),
         leaf_pages_.size());
     const bool is_stale = pages.back().summary.is_stale;
-    for (std::size_t index = 0; index < pages.size(); ++index) {
+    for (std::size_t index = 0, offset = 0; index < pages.size(); offset += leaf_pages_[index++].size()) {
       const LeafSummary& stored = pages[index].summary;
       const LeafSummary expected =
-          summarize_leaf_page(leaf_pages_[index], leaf_entries, volume_generations_);
+          summarize_leaf_page(std::span(leaf_entries).subspan(offset, leaf_pages_[index].size()), leaf_entries, volume_generations_);
       if (stored.max_generation != expected.max_generation ||
           stored.generation_mask != expected.generation_mask || (!is_stale && stored != expected)) {
         add_inconsistency(report_, fmt::format("the leaf of block={} differs from its summary", leaf_block_));

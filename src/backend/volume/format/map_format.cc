@@ -48,23 +48,28 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
   std::vector<MapEntry> entries;
   std::uint64_t next_block = 0;
   std::uint64_t next_location = 0;
+  std::uint64_t segment_block = 0;  // The first block of the previous entry.
   Generation generation = kFirstGeneration;
   for (std::uint64_t header = reader.read_varint(); header != 0; header = reader.read_varint()) {
     const BlockRange run{(header & kHasGap) != 0 ? reader.read_delta(next_block) : next_block,
                          header >> kRunFlagBits};
+    const Generation previous_generation = generation;
     if ((header & kHasGeneration) != 0) {
-      const std::uint64_t next_generation = reader.read_delta(generation);
-      reader.require_condition(next_generation <= kMaxGeneration &&
-                               (!is_sorted || next_block == 0 || next_generation < generation));
-      generation = static_cast<Generation>(next_generation);
-      next_block = 0;
+      generation = reader.read_varint32(kMaxGeneration);
     }
+    const std::uint64_t entry_block_count = (header & kHasNoData) != 0 ? run.count : 1;
+    const bool is_in_order = run.first >= next_block ||
+                             (run.first == segment_block && run.first + entry_block_count == next_block &&
+                              generation < previous_generation);
     if (!reader.require_condition(run.count > 0 && run.first < kAllBlocks.count &&
-                                  run.get_end() <= kAllBlocks.count &&
-                                  (!is_sorted || run.first >= next_block))) {
+                                  run.get_end() <= kAllBlocks.count && (!is_sorted || is_in_order))) {
+      break;
+    }
+    if (is_sorted && run.first >= filter.get_end()) {
       break;
     }
     next_block = run.get_end();
+    segment_block = next_block - entry_block_count;
     const BlockRange part = run.overlaps(filter) ? run.intersect(filter) : BlockRange{run.first, 0};
     if ((header & kHasNoData) != 0) {
       const Location state{reader.read_varint(to_integer(Location::kZeroed))};
@@ -163,7 +168,8 @@ std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
       writer.write_delta(first.first_block, next_block);
     }
     if (first.generation != generation) {
-      writer.write_delta(first.generation, std::exchange(generation, first.generation));
+      generation = first.generation;
+      writer.write_varint(generation);
     }
     if (first.has_data()) {
       writer.write_delta(to_integer(first.location), next_location);

@@ -138,8 +138,8 @@ std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
                           std::size_t size_limit = SIZE_MAX);
 // Returns the parts of the entries that are inside `filter`.
 std::vector<MapEntry> read_entries(ByteReader& reader, BlockRange filter = kAllBlocks);
-// The same for entries that must be in map order: by descending generation, and within one sorted
-// and disjoint.
+// The same for entries that must form sorted, disjoint segments. The entries of a segment have the
+// same blocks, and descending generations. It stops reading at the end of `filter`.
 std::vector<MapEntry> read_sorted_entries(ByteReader& reader, BlockRange filter = kAllBlocks);
 
 void write_references(ByteWriter& writer, std::span<const PageReference> references);

@@ -318,7 +318,7 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes, VolumeId 
   }
   checkpoint.index_pages = read_references(reader);
   checkpoint.bitmap_pages = read_references(reader);
-  checkpoint.deferred_entries = read_sorted_entries(reader);
+  checkpoint.deferred_entries = read_entries(reader);
   read_message(reader, checkpoint.catalog);
   reader.require_condition(reader.is_at_end() && is_valid_catalog(checkpoint.catalog));
   RETURN_IF_ERROR(reader.get_status("checkpoint"));

@@ -34,52 +34,6 @@ bool extend_last_entry(std::vector<MapEntry>& entries, const MapEntry& entry) {
   return true;
 }
 
-bool has_one_generation(std::span<const MapEntry> entries) {
-  return std::ranges::adjacent_find(entries, std::not_equal_to(), &MapEntry::generation) ==
-         entries.end();
-}
-
-// Converts the entries of consecutive segments to map order.
-std::vector<MapEntry> sort_by_generation(std::span<const MapEntry> entries) {
-  std::vector<MapEntry> sorted(entries.begin(), entries.end());
-  std::ranges::stable_sort(sorted, std::greater(), &MapEntry::generation);
-  std::vector<MapEntry> joined;
-  joined.reserve(sorted.size());
-  for (const MapEntry& entry : sorted) {
-    if (!extend_last_entry(joined, entry)) {
-      joined.push_back(entry);
-    }
-  }
-  return joined;
-}
-
-std::size_t measure_segments(std::span<const MapEntry> entries) {
-  return has_one_generation(entries) ? measure_entries(entries)
-                                     : measure_entries(sort_by_generation(entries));
-}
-
-// Removes whole segments of about `size_limit` bytes from the start of `pending`, and returns their
-// entries in map order. They fit in a page unless they are one segment.
-std::vector<MapEntry> take_segments(std::vector<MapEntry>& pending, std::size_t size_limit) {
-  std::size_t count = std::min(pending.size(), kBlockSize / sizeof(std::uint32_t));
-  const auto first_end =
-      std::ranges::upper_bound(pending, pending.front().first_block, {}, &MapEntry::first_block);
-  while (true) {
-    const auto end = count == pending.size()
-                         ? pending.end()
-                         : std::ranges::lower_bound(first_end, pending.end(), pending[count].first_block, {},
-                                                    &MapEntry::first_block);
-    const std::span<const MapEntry> segments(pending.begin(), end);
-    std::vector<MapEntry> entries = sort_by_generation(segments);
-    const std::size_t size_bytes = measure_entries(entries);
-    if (size_bytes <= kBlockSize - kLeafSizeSlack / 2 || end == first_end) {
-      pending.erase(pending.begin(), end);
-      return entries;
-    }
-    count = segments.size() * (size_limit - kLeafSizeSlack) / size_bytes;
-  }
-}
-
 class LeafMerger {
  public:
   LeafMerger(VolumeContext& context, StripeBatch& batch, const proto::SnapshotCatalog& catalog)
@@ -163,7 +117,7 @@ class LeafMerger {
 
   // Keeps the unchanged leaves before `index`, except those that fill up a nearly empty leaf.
   Future<> skip_to_leaf(std::size_t index) {
-    while (next_index_ < index && !pending_.empty() && measure_segments(pending_) < kBlockSize / 4) {
+    while (next_index_ < index && !pending_.empty() && measure_entries(pending_) < kBlockSize / 4) {
       COUNT_PROBE("stripe_volume.joined_leaves");
       std::vector<std::size_t> indexes(tree_.find_next_leaf(next_index_) - next_index_);
       std::iota(indexes.begin(), indexes.end(), next_index_);
@@ -290,7 +244,7 @@ class LeafMerger {
   // Divides the pending entries evenly, so that one insertion does not create a tiny leaf.
   void flush_entries() {
     while (!pending_.empty()) {
-      const std::size_t size_bytes = measure_segments(pending_);
+      const std::size_t size_bytes = measure_entries(pending_);
       const std::size_t leaf_count = divide_rounding_up(size_bytes, kBlockSize - kLeafSizeSlack);
       write_leaf(size_bytes / leaf_count + kLeafSizeSlack);
     }
@@ -300,22 +254,25 @@ class LeafMerger {
   void write_leaf(std::size_t size_limit) {
     std::uint64_t key = pending_key_.value_or(make_leaf_key(pending_.front().first_block));
     pending_key_.reset();
-    if (has_one_generation(pending_)) {
-      const EncodedLeaf encoded = encode_leaf(pending_, size_limit);
-      const auto entries = std::span(pending_).first(encoded.entry_count);
-      append_page(key, encoded.page, entries, entries);
-      pending_.erase(pending_.begin(), pending_.begin() + std::ssize(entries));
-      return;
-    }
-    const std::vector<MapEntry> entries = take_segments(pending_, size_limit);
+    EncodedLeaf encoded = encode_leaf(pending_, size_limit);
+    // A leaf ends between segments, and has at least one.
+    auto end =
+        std::ranges::upper_bound(pending_, pending_.front().first_block, {}, &MapEntry::first_block);
+    const std::uint32_t end_block =
+        encoded.entry_count < pending_.size() ? pending_[encoded.entry_count].first_block : UINT32_MAX;
+    end = std::ranges::lower_bound(end, pending_.end(), end_block, {}, &MapEntry::first_block);
+    const std::span<const MapEntry> entries(pending_.begin(), end);
     for (std::span<const MapEntry> remainder = entries; !remainder.empty(); ++key) {
-      const EncodedLeaf encoded = encode_leaf(remainder, kBlockSize);
+      if (encoded.entry_count != entries.size()) {
+        encoded = encode_leaf(remainder, kBlockSize);
+      }
       append_page(key, encoded.page, remainder.first(encoded.entry_count), entries);
       remainder = remainder.subspan(encoded.entry_count);
       if (!remainder.empty()) {
         COUNT_PROBE("stripe_volume.continued_leaf");
       }
     }
+    pending_.erase(pending_.begin(), end);
   }
 
   void append_page(std::uint64_t key, const Buffer& page, std::span<const MapEntry> page_entries,

@@ -18,7 +18,7 @@ bool has_precedence(const MapEntry* first, const MapEntry* second) {
 EntryPointers sort_by_block(std::span<const MapEntry> entries) {
   EntryPointers sorted(entries.size());
   std::ranges::transform(entries, sorted.begin(), [](const MapEntry& entry) { return &entry; });
-  // Without snapshots, the input is usually one overlay's entries and then the leaves'.
+  // The input is usually one overlay's entries and then the leaves'.
   auto* const middle = std::ranges::is_sorted_until(sorted, {}, &MapEntry::first_block);
   if (!std::ranges::is_sorted(middle, sorted.end(), {}, &MapEntry::first_block)) {
     std::ranges::stable_sort(middle, sorted.end(), {}, &MapEntry::first_block);
@@ -81,22 +81,20 @@ std::vector<MapEntry> list_visible_entries(std::span<const MapEntry> entries,
 LeafSummary summarize_leaf_page(std::span<const MapEntry> page_entries,
                                 std::span<const MapEntry> leaf_entries,
                                 const GenerationSet& volume_generations) {
-  LeafSummary summary{.max_generation = page_entries.front().generation, .generation_mask = 0};
-  for (const MapEntry& entry : page_entries) {
-    summary.generation_mask |= LeafSummary::get_generation_bit(entry.generation);
+  LeafSummary summary{.max_generation = kBaseGeneration, .generation_mask = 0};
+  std::uint32_t visible_end = 0;  // Of the last entry that the volume sees.
+  for (const MapEntry& entry : std::span(leaf_entries.data(), &page_entries.back() + 1)) {
+    const bool is_visible =
+        entry.first_block >= visible_end && has_generation(volume_generations, entry.generation);
+    visible_end = is_visible ? entry.get_end() : visible_end;
+    if (&entry >= page_entries.data()) {
+      summary.max_generation = std::max(summary.max_generation, entry.generation);
+      summary.generation_mask |= LeafSummary::get_generation_bit(entry.generation);
+      if (entry.has_data() && !is_visible) {
+        ++summary.snapshot_block_count;
+      }
+    }
   }
-  if (leaf_entries.front().generation == leaf_entries.back().generation &&
-      has_generation(volume_generations, summary.max_generation)) {
-    return summary;
-  }
-  const auto is_block_of_page = [&](const MapEntry& entry) {
-    return entry.has_data() && entry.generation <= summary.max_generation &&
-           entry.generation >= page_entries.back().generation;
-  };
-  summary.snapshot_block_count = static_cast<std::uint16_t>(
-      std::ranges::count_if(page_entries, is_block_of_page) -
-      std::ranges::count_if(list_visible_entries(leaf_entries, volume_generations),
-                            is_block_of_page));
   return summary;
 }
 

@@ -27,7 +27,7 @@ const MapEntry* find_visible_version(Versions versions, const GenerationSet& gen
 std::vector<MapEntry> list_visible_entries(std::span<const MapEntry> entries,
                                            const GenerationSet& generations);
 
-// Describes one page of a leaf. `leaf_entries` are those of all its pages, in map order.
+// Describes one page of a leaf. `page_entries` is a nonempty subspan of `leaf_entries`.
 LeafSummary summarize_leaf_page(std::span<const MapEntry> page_entries,
                                 std::span<const MapEntry> leaf_entries,
                                 const GenerationSet& volume_generations);

@@ -17,7 +17,7 @@ namespace twinblk::stripe {
 inline constexpr std::size_t kSliceLength = 256;
 
 // Changes to a map, in memory. An entry replaces those of its generation in lower layers, even if
-// it is kUnwritten. Lists are in map order.
+// it is kUnwritten. Lists are sorted by descending generation, and then by block.
 class Overlay {
  public:
   void assign_entry(const MapEntry& entry);
