@@ -121,6 +121,17 @@ TEST_F(MapSnapshotTest, DiffAcrossARevertHasTheRevertedBlocks) {
   EXPECT_EQ(collect_and_count_blocks(), 103U);
 }
 
+TEST_F(MapSnapshotTest, DiffHasADiscardOfALeafsBlockThatNoCheckpointHasMerged) {
+  stage_blocks({0, 8}, 10);
+  take_snapshot(1);
+  release_volume();
+  stage_zeroes({6, 4});
+  take_snapshot(2);
+  const auto reader = *open_reader(2);
+  ASSERT_TRUE(reader->get_root().has_last_commit());
+  EXPECT_THAT(*run_operation(reader->find_changed_ranges(1, kAllBlocks)), ElementsAre(BlockRange{6, 2}));
+}
+
 // Counterexample 5.
 TEST_F(MapSnapshotTest, FlatteningGivesASnapshotTheBlocksThatTheVolumeHasOverwritten) {
   reopen_as_clone(4);
