@@ -116,9 +116,8 @@ struct VolumeDriver {
   FakeStorage storage;
   FakeStripeStore store{loop, storage};
   FakeRootRegister root{loop, storage};
-  VolumeOptions options{.volume_id = kVolumeId,
-                        .memory = create_map_memory(kMiB),
-                        .stripe_data_page_count = 8};
+  VolumeOptions options{
+      .volume_id = kVolumeId, .memory = create_map_memory(kMiB), .stripe_data_page_count = 8};
   std::unique_ptr<StripeVolume> volume;
 };
 
@@ -144,7 +143,9 @@ const FakeStorage& get_initial_storage() {
     driver.storage.policy.garbage_allowance = 100;
     driver.storage.root->mutable_parent()->set_block_count(2 * kBlockCount);
     driver.open_volume();
-    for (const std::uint64_t stride : {1U, 2U, 3U, 5U}) {
+    driver.write_blocks(1, {});
+    driver.write_blocks(4, create_changes(1, /*is_reverted=*/false));
+    for (const std::uint64_t stride : {2U, 3U, 5U}) {
       driver.write_blocks(stride, create_changes(stride, /*is_reverted=*/stride == 3));
     }
     driver.storage.policy.garbage_allowance = 0.1;
@@ -172,7 +173,8 @@ bool use_volume_with_record(std::string_view input) {
   static_cast<void>(simulator.run_until_ready(check_volume(driver.store, driver.root)));
   driver.open_volume();
   static_cast<void>(simulator.run_until_ready(driver.volume->read({0, 2 * kBlockCount})));
-  const auto reader = simulator.run_until_ready(open_snapshot_reader(driver.loop, driver.store, driver.root, {kVolumeId, 5, driver.options.memory}));
+  const auto reader = simulator.run_until_ready(open_snapshot_reader(
+      driver.loop, driver.store, driver.root, {kVolumeId, 5, driver.options.memory}));
   if (reader.is_ok()) {
     static_cast<void>(simulator.run_until_ready((*reader)->read({0, 2 * kBlockCount})));
     static_cast<void>(simulator.run_until_ready((*reader)->find_changed_ranges(2, kAllBlocks)));
@@ -190,7 +192,8 @@ std::vector<std::string> create_record_inputs() {
   CHECK(root.has_checkpoint() && root.has_last_commit());
   CommitRecord revert = *decode_commit_record(read_record(get_last_commit(root)), kVolumeId);
   revert.changes = create_changes(5, /*is_reverted=*/true);
-  return {create_input(Structure::kCommitRecord, encode_commit_record(revert)), create_input(Structure::kCheckpoint, read_record(get_checkpoint(root))),
+  return {create_input(Structure::kCommitRecord, encode_commit_record(revert)),
+          create_input(Structure::kCheckpoint, read_record(get_checkpoint(root))),
           create_input(Structure::kCommitRecord, read_record(get_last_commit(root)))};
 }
 
@@ -208,7 +211,7 @@ std::vector<std::string> create_structure_inputs() {
         add_input(Structure::kFooter, bytes.last(24));
         add_input(Structure::kTail, bytes.first(footer->payload_size));
       } else {
-        add_input(Structure::kLeaf, bytes.first(400));
+        add_input(Structure::kLeaf, bytes.first(900));
         add_input(Structure::kIndexPage, bytes.first(24));
         add_input(Structure::kBitmapPage, bytes.first(1400));
       }

@@ -239,10 +239,13 @@ BlockReader::Lookup BlockReader::plan_scan(BlockRange remainder,
     }
     const std::size_t end = std::min(tree.find_next_leaf(leaf), tree.leaves.size());
     const bool is_needed =
-        std::ranges::any_of(std::span(lookup.entries).subspan(entry_count),
-                            [&](const MapEntry& entry) { return has_generation(generations, entry.generation); }) ||
+        std::ranges::any_of(
+            std::span(lookup.entries).subspan(entry_count),
+            [&](const MapEntry& entry) { return has_generation(generations, entry.generation); }) ||
         std::ranges::any_of(std::span(tree.leaves).subspan(leaf, end - leaf),
-                            [&](const PageReference& page) { return page.summary.may_have_generations(generations); });
+                            [&](const PageReference& page) {
+                              return page.summary.may_have_generations(generations);
+                            });
     for (std::size_t index = std::exchange(leaf, end); is_needed && index < end; ++index) {
       lookup.page_indexes.push_back(index);
     }
@@ -295,7 +298,8 @@ Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range, R
   co_return std::move(plan.extents);
 }
 
-Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range, ReadSource source) {
+Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range,
+                                                               ReadSource source) {
   WrittenRanges ranges;
   do {
     const Status status = co_await prepare_read(range, source);
@@ -358,7 +362,8 @@ Future<Result<std::vector<BlockRange>>> BlockReader::find_changed_ranges(BlockRa
 Future<Result<std::vector<BlockRange>>> BlockReader::find_inherited_ranges(BlockRange range) {
   Status status = co_await prepare_lookup(range);
   CO_RETURN_IF_ERROR(status);
-  range.count = std::clamp(get_lower_block_count(context_.root), range.first, range.get_end()) - range.first;
+  range.count =
+      std::clamp(get_lower_block_count(context_.root), range.first, range.get_end()) - range.first;
   // An entry must not be judged by an older catalog, which lacks the snapshots that precede it.
   std::shared_ptr<const proto::SnapshotCatalog> catalog = context_.catalog;
   GenerationTree tree(*catalog);

@@ -31,7 +31,8 @@ void add_changes(CommitRecord& record, const VolumeContext& context, const proto
 }
 
 // The caller holds commit_mutex until the record is published.
-LoadedCommitRecord create_record(const VolumeContext& context, std::span<const StripeDescriptor> stripes,
+LoadedCommitRecord create_record(const VolumeContext& context,
+                                 std::span<const StripeDescriptor> stripes,
                                  const OverlayContents& contents) {
   LoadedCommitRecord loaded{{.number = context.get_record_number() + 1,
                              .predecessor = get_last_commit(context.root),
@@ -64,7 +65,8 @@ Future<Result<StoredStripe>> write_in_own_stripes(VolumeContext& context,
 }
 
 Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
-                              const LoadedCommitRecord& loaded, const Overlay& changes, CatalogPointer catalog) {
+                              const LoadedCommitRecord& loaded, const Overlay& changes,
+                              CatalogPointer catalog) {
   const Status status = co_await context.publish_root(root);
   CO_RETURN_IF_ERROR(status);
   if (catalog) {
@@ -94,7 +96,8 @@ CommitState get_commit_state(const proto::Root& root) {
 
 Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
                                                 Sequence destaged_sequence,
-                                                Sequence acknowledged_sequence, const proto::RootChanges& changes) {
+                                                Sequence acknowledged_sequence,
+                                                const proto::RootChanges& changes) {
   const OverlayContents contents = co_await summarize_overlay(context.loop, context.sealed);
   while (true) {
     co_await batch.wait_for_writes();
@@ -116,7 +119,8 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
     CO_RETURN_IF_ERROR(context.failure);
     if (last_stripe.is_ok()) {
       set_last_commit(root, *last_stripe);
-      const Status status = co_await publish_record(context, root, loaded, context.sealed, *catalog);
+      const Status status =
+          co_await publish_record(context, root, loaded, context.sealed, *catalog);
       CO_RETURN_IF_ERROR(status);
       co_return get_commit_state(context.root);
     }

@@ -12,14 +12,17 @@ namespace twinblk::stripe {
 // It waits for the batch's writes. validate_changes() accepts `changes` until it completes.
 Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
                                                 Sequence destaged_sequence,
-                                                Sequence acknowledged_sequence, const proto::RootChanges& changes);
+                                                Sequence acknowledged_sequence,
+                                                const proto::RootChanges& changes);
 
 // These require a loaded map.
 Status validate_changes(const VolumeContext& context, const proto::RootChanges& changes);
-Future<Result<CommitState>> commit_root_changes(VolumeContext& context, const proto::RootChanges& changes);
+Future<Result<CommitState>> commit_root_changes(VolumeContext& context,
+                                                const proto::RootChanges& changes);
 
-// Commits those of `relocations` whose entries no commit has changed since the last checkpoint (B6),
-// and removes `removed_stripes`, which then have no live block. It waits for the batch's writes.
+// Commits those of `relocations` whose entries no commit has changed since the last checkpoint
+// (B6), and removes `removed_stripes`, which then have no live block. It waits for the batch's
+// writes.
 Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
                                   const Overlay& relocations, std::vector<Ordinal> removed_stripes);
 

@@ -68,7 +68,8 @@ Status validate_ordinals(const VolumeContext& context, const Checkpoint& checkpo
 
 // Skips the records above `max_generation`.
 Future<Result<Overlay>> replay_records(VolumeContext& context,
-                                       std::vector<LoadedCommitRecord> records, Generation max_generation) {
+                                       std::vector<LoadedCommitRecord> records,
+                                       Generation max_generation) {
   std::erase_if(records, [max_generation](const LoadedCommitRecord& loaded) {
     return loaded.record.generation > max_generation;
   });
@@ -185,7 +186,8 @@ Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
   const auto catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
   for (const LoadedCommitRecord& item : *records) {
     const CommitRecord& record = item.record;
-    CO_RETURN_IF_ERROR(apply_catalog_changes(record.changes, record.sequence, record.generation, *catalog));
+    CO_RETURN_IF_ERROR(
+        apply_catalog_changes(record.changes, record.sequence, record.generation, *catalog));
   }
   Result<Overlay> overlay = co_await replay_records(context, *records, max_generation);
   CO_RETURN_IF_ERROR(overlay);
@@ -227,7 +229,9 @@ Future<Status> load_bitmaps(VolumeContext& context) {
   co_return Status{};
 }
 
-Future<Status> load_all_entries(VolumeContext& context) { return load_entries(context, kMaxGeneration); }
+Future<Status> load_all_entries(VolumeContext& context) {
+  return load_entries(context, kMaxGeneration);
+}
 
 constexpr std::array kLoadSteps = {load_all_entries, load_bitmaps};
 

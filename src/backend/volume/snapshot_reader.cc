@@ -35,9 +35,8 @@ class OpenSnapshotReader final : public SnapshotReader {
       : loop_(loop), store_(store), root_register_(root_register), options_(std::move(options)) {}
 
   Future<Result<std::vector<Extent>>> read(BlockRange range, StripeStore* payer_store) override {
-    return run_operation<std::vector<Extent>>([=](LoadedMap& map) {
-      return map.reader.read_blocks(range, map.get_source(payer_store));
-    });
+    return run_operation<std::vector<Extent>>(
+        [=](LoadedMap& map) { return map.reader.read_blocks(range, map.get_source(payer_store)); });
   }
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range,

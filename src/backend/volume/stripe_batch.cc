@@ -70,11 +70,12 @@ StripeBuffer::~StripeBuffer() {
   context_.memory.remove_buffer_usage(summary_.size() * kBlockSize);
 }
 
-std::span<const MapEntry> StripeBuffer::append_blocks(std::uint64_t first_block, Generation generation, BlockData data) {
+std::span<const MapEntry> StripeBuffer::append_blocks(std::uint64_t first_block,
+                                                      Generation generation, BlockData data) {
   first_pages_.push_back(get_page_count());
   for (const std::uint32_t checksum : data.checksums) {
-    summary_.push_back(
-        {narrow_to_32_bits(first_block++), 1, make_location(ordinal_, get_page_count()), checksum, generation});
+    summary_.push_back({narrow_to_32_bits(first_block++), 1,
+                        make_location(ordinal_, get_page_count()), checksum, generation});
   }
   context_.memory.add_buffer_usage(data.checksums.size() * kBlockSize);
   pieces_.push_back(std::move(data));
@@ -104,9 +105,11 @@ StripeBuffer& StripeBatch::get_open_stripe() {
   return *open_stripe_;
 }
 
-void StripeBatch::append_blocks(std::uint64_t first_block, Generation generation, BlockData data, Overlay& changes) {
+void StripeBatch::append_blocks(std::uint64_t first_block, Generation generation, BlockData data,
+                                Overlay& changes) {
   CHECK(data.checksums.size() <= get_free_page_count());
-  for (const MapEntry& entry : get_open_stripe().append_blocks(first_block, generation, std::move(data))) {
+  for (const MapEntry& entry :
+       get_open_stripe().append_blocks(first_block, generation, std::move(data))) {
     changes.assign_entry(entry);
   }
   if (get_free_page_count() == 0) {
@@ -116,7 +119,9 @@ void StripeBatch::append_blocks(std::uint64_t first_block, Generation generation
 
 PageReference StripeBatch::append_map_page(std::uint64_t first_key, Buffer page) {
   const MapEntry entry =
-      get_open_stripe().append_blocks(0, kBaseGeneration, BlockData::from_bytes(std::move(page))).front();
+      get_open_stripe()
+          .append_blocks(0, kBaseGeneration, BlockData::from_bytes(std::move(page)))
+          .front();
   if (get_free_page_count() == 0) {
     close_stripe();
   }
@@ -156,7 +161,8 @@ Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal
   }
   StripeWriteOptions options;
   if (contents_ != Contents::kGuestBlocks) {
-    options = {contents_ == Contents::kBaseBlocks ? SpaceClass::kDestage : SpaceClass::kReserved, Traffic::kBackground};
+    options = {contents_ == Contents::kBaseBlocks ? SpaceClass::kDestage : SpaceClass::kReserved,
+               Traffic::kBackground};
   }
   ++write_count_;
   const Result<StoredStripe> stored = co_await write_pages(context_, std::move(pages), options);

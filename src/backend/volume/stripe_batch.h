@@ -19,7 +19,8 @@ class StripeBuffer {
   ~StripeBuffer();
 
   // Returns the new summary entries.
-  std::span<const MapEntry> append_blocks(std::uint64_t first_block, Generation generation, BlockData data);
+  std::span<const MapEntry> append_blocks(std::uint64_t first_block, Generation generation,
+                                          BlockData data);
   BlockData get_page(std::uint32_t page) const;
 
   Ordinal get_ordinal() const { return ordinal_; }
@@ -50,7 +51,8 @@ class StripeBatch {
   // The most blocks that append_blocks() accepts.
   std::uint32_t get_free_page_count() const;
   // Assigns the blocks' entries in `changes`.
-  void append_blocks(std::uint64_t first_block, Generation generation, BlockData data, Overlay& changes);
+  void append_blocks(std::uint64_t first_block, Generation generation, BlockData data,
+                     Overlay& changes);
   PageReference append_map_page(std::uint64_t first_key, Buffer page);
   // Sets the age of the stripes that are closed from now on.
   void set_origin(Ordinal origin) { origin_ = origin; }

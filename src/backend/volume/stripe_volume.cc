@@ -83,7 +83,8 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
                                              Sequence acknowledged_sequence,
                                              proto::RootChanges changes) override {
-    return fail_if_abandoned(seal_and_commit(destaged_sequence, acknowledged_sequence, std::move(changes)));
+    return fail_if_abandoned(
+        seal_and_commit(destaged_sequence, acknowledged_sequence, std::move(changes)));
   }
 
   Future<Result<CommitState>> commit_changes(proto::RootChanges changes) override {
@@ -132,7 +133,8 @@ class OpenStripeVolume final : public StripeVolume {
     const StripeTable::Totals& totals = context_.stripes.get_totals();
     VolumeUsage usage{totals.live_page_count * kBlockSize, totals.page_count * kBlockSize,
                       totals.data_raw_bytes + totals.map_raw_bytes,
-                      context_.stripes.get_stripe_count(), context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0};
+                      context_.stripes.get_stripe_count(),
+                      context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);
@@ -206,7 +208,8 @@ class OpenStripeVolume final : public StripeVolume {
     CO_RETURN_IF_ERROR(status);
     Result<std::vector<BlockRange>> inherited = merge_ranges(list_ranges(extents));
     if (!inherited->empty()) {
-      const BlockRange range{inherited->front().first, inherited->back().get_end() - inherited->front().first};
+      const BlockRange range{inherited->front().first,
+                             inherited->back().get_end() - inherited->front().first};
       inherited = co_await reader_.find_inherited_ranges(range);
       CO_RETURN_IF_ERROR(inherited);
     }
@@ -229,8 +232,9 @@ class OpenStripeVolume final : public StripeVolume {
 
   Future<> append_base_extent(Extent extent, StripeBatch& batch, Overlay& entries) {
     if (extent.is_zero()) {
-      entries.assign_entry({narrow_to_32_bits(extent.range.first), narrow_to_32_bits(extent.range.count),
-                            Location::kZeroed, 0, kBaseGeneration});
+      entries.assign_entry({narrow_to_32_bits(extent.range.first),
+                            narrow_to_32_bits(extent.range.count), Location::kZeroed, 0,
+                            kBaseGeneration});
       co_return;
     }
     for (std::uint64_t offset = 0; offset < extent.range.count;) {
@@ -263,8 +267,10 @@ class OpenStripeVolume final : public StripeVolume {
     const std::uint32_t end = narrow_to_32_bits(range.get_end());
     const std::uint32_t boundary = narrow_to_32_bits(
         std::clamp<std::uint64_t>(get_lower_block_count(context_.root), first, end));
-    context_.staged.assign_entry({first, boundary - first, Location::kZeroed, 0, staging_generation_});
-    context_.staged.assign_entry({boundary, end - boundary, Location::kUnwritten, 0, staging_generation_});
+    context_.staged.assign_entry(
+        {first, boundary - first, Location::kZeroed, 0, staging_generation_});
+    context_.staged.assign_entry(
+        {boundary, end - boundary, Location::kUnwritten, 0, staging_generation_});
   }
 
   Future<> stage_blocks(Extent extent) {
@@ -274,7 +280,8 @@ class OpenStripeVolume final : public StripeVolume {
         co_await context_.changed.wait();
       }
       StripeBatch& batch = get_batch();
-      const std::uint64_t count = append_next_blocks(extent, offset, staging_generation_, batch, context_.staged);
+      const std::uint64_t count =
+          append_next_blocks(extent, offset, staging_generation_, batch, context_.staged);
       offset += count;
       context_.guest_block_count += count;
       if (context_.staging_credit) {
@@ -308,7 +315,8 @@ class OpenStripeVolume final : public StripeVolume {
   }
 
   Future<Result<CommitState>> seal_and_commit(Sequence destaged_sequence,
-                                              Sequence acknowledged_sequence, proto::RootChanges changes) {
+                                              Sequence acknowledged_sequence,
+                                              proto::RootChanges changes) {
     Result<Semaphore::Permit> changes_permit = Semaphore::Permit();
     {
       const Semaphore::Permit permit = co_await staging_mutex_.acquire();

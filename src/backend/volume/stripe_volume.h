@@ -75,8 +75,8 @@ class StripeVolume {
   // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
   // One call is outstanding at a time. Extents that are staged after the call belong to the next.
   //
-  // `changes` apply after the extents, in the same commit. If they are rejected, get_failure() stays
-  // a success, nothing is committed, and the extents stay staged.
+  // `changes` apply after the extents, in the same commit. If they are rejected, get_failure()
+  // stays a success, nothing is committed, and the extents stay staged.
   virtual Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
                                                      Sequence acknowledged_sequence,
                                                      proto::RootChanges changes) = 0;

@@ -46,9 +46,9 @@ struct CommittedCheckpoint {
 
 // The state that the parts of one open volume share.
 //
-// A block's entry of a generation is in the first of these layers that has one: staged, sealed, committed, frozen,
-// tree->deferred and the tree's leaves. One task alternates between checkpoints and collection, so
-// `tree` is constant, and `frozen` empty, during a round of collection.
+// A block's entry of a generation is in the first of these layers that has one: staged, sealed,
+// committed, frozen, tree->deferred and the tree's leaves. One task alternates between checkpoints
+// and collection, so `tree` is constant, and `frozen` empty, during a round of collection.
 struct VolumeContext {
   VolumeContext(EventLoop& event_loop, StripeStore& stripe_store, RootRegister& volume_register,
                 VolumeOptions volume_options, proto::Root acquired_root);

@@ -64,7 +64,8 @@ Future<Result<Catalog>> load_catalog(StripeStore& store, proto::Root root) {
   CO_RETURN_IF_ERROR(list_live_stripes(catalog));
   catalog.snapshots = catalog.checkpoint.catalog;
   for (const CommitRecord& record : catalog.records) {
-    CO_RETURN_IF_ERROR(apply_catalog_changes(record.changes, record.sequence, record.generation, catalog.snapshots));
+    CO_RETURN_IF_ERROR(apply_catalog_changes(record.changes, record.sequence, record.generation,
+                                             catalog.snapshots));
   }
   co_return std::move(catalog);
 }

@@ -16,7 +16,7 @@ struct Catalog {
   std::map<Ordinal, StripeDescriptor> stripes;  // The live ones, after all records.
   std::vector<StoredStripe> record_stripes;     // Without ordinals.
   std::set<StripeId> needed_ids;                // Of all these.
-  proto::SnapshotCatalog snapshots;  // After all records.
+  proto::SnapshotCatalog snapshots;             // After all records.
 };
 
 // It shares only the decoders and the snapshot catalog's rules with the writer's replay.

@@ -65,14 +65,16 @@ class MapVerifier {
     report_.reference_count = static_cast<std::uint32_t>(snapshots.references_size());
     if (!root.is_tombstone() && (root.snapshot_count() != report_.snapshot_count ||
                                  root.reference_count() != report_.reference_count)) {
-      add_inconsistency(report_, fmt::format("the root has snapshot_count={} and reference_count={}, and its catalog has {} and {}",
+      add_inconsistency(report_, fmt::format("the root has snapshot_count={} and "
+                                             "reference_count={}, and its catalog has {} and {}",
                                              root.snapshot_count(), root.reference_count(),
                                              report_.snapshot_count, report_.reference_count));
     }
     for (const auto& snapshot : snapshots.snapshots()) {
       if (snapshot.generation() >= get_open_generation(root)) {
-        add_inconsistency(report_, fmt::format("snapshot_id={:x} has generation={}, which is not closed",
-                                               snapshot.id(), snapshot.generation()));
+        add_inconsistency(report_,
+                          fmt::format("snapshot_id={:x} has generation={}, which is not closed",
+                                      snapshot.id(), snapshot.generation()));
       }
     }
   }
@@ -215,21 +217,28 @@ class MapVerifier {
   // Reads, diffs and deletions trust the summaries, and no checkpoint revisits an unneeded entry.
   void verify_versions(const std::vector<MapEntry>& leaf_entries) {
     const std::span<const PageReference> pages(
-        std::ranges::lower_bound(leaves_, make_leaf_key(leaf_block_), {}, &PageReference::first_key),
+        std::ranges::lower_bound(leaves_, make_leaf_key(leaf_block_), {},
+                                 &PageReference::first_key),
         leaf_pages_.size());
     const bool is_stale = pages.back().summary.is_stale;
-    for (std::size_t index = 0, offset = 0; index < pages.size(); offset += leaf_pages_[index++].size()) {
+    for (std::size_t index = 0, offset = 0; index < pages.size();
+         offset += leaf_pages_[index++].size()) {
       const LeafSummary& stored = pages[index].summary;
       const LeafSummary expected =
-          summarize_leaf_page(std::span(leaf_entries).subspan(offset, leaf_pages_[index].size()), leaf_entries, volume_generations_);
+          summarize_leaf_page(std::span(leaf_entries).subspan(offset, leaf_pages_[index].size()),
+                              leaf_entries, volume_generations_);
       if (stored.max_generation != expected.max_generation ||
           stored.generation_mask != expected.generation_mask || (!is_stale && stored != expected)) {
-        add_inconsistency(report_, fmt::format("the leaf of block={} differs from its summary", leaf_block_));
+        add_inconsistency(
+            report_, fmt::format("the leaf of block={} differs from its summary", leaf_block_));
       }
     }
     visit_segments(leaf_entries, [&](BlockRange segment, Versions versions) {
       if (!is_stale && generation_tree_.select_needed_versions(versions).size() < versions.size()) {
-        add_inconsistency(report_, fmt::format("block={} has an entry that neither the volume nor a snapshot needs", segment.first));
+        add_inconsistency(
+            report_,
+            fmt::format("block={} has an entry that neither the volume nor a snapshot needs",
+                        segment.first));
       }
     });
   }
@@ -254,7 +263,9 @@ class MapVerifier {
   void add_current_entry(const MapEntry& entry) {
     report_.map_digest.value += hash_entry(entry);
     if (entry.generation > get_open_generation(catalog_.root)) {
-      add_inconsistency(report_, fmt::format("block={} has generation={}, which is above the root's", entry.first_block, entry.generation));
+      add_inconsistency(report_,
+                        fmt::format("block={} has generation={}, which is above the root's",
+                                    entry.first_block, entry.generation));
     }
     if (!entry.has_data()) {
       return;

@@ -58,11 +58,13 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
       generation = reader.read_varint32(kMaxGeneration);
     }
     const std::uint64_t entry_block_count = (header & kHasNoData) != 0 ? run.count : 1;
-    const bool is_in_order = run.first >= next_block ||
-                             (run.first == segment_block && run.first + entry_block_count == next_block &&
-                              generation < previous_generation);
+    const bool is_in_order =
+        run.first >= next_block ||
+        (run.first == segment_block && run.first + entry_block_count == next_block &&
+         generation < previous_generation);
     if (!reader.require_condition(run.count > 0 && run.first < kAllBlocks.count &&
-                                  run.get_end() <= kAllBlocks.count && (!is_sorted || is_in_order))) {
+                                  run.get_end() <= kAllBlocks.count &&
+                                  (!is_sorted || is_in_order))) {
       break;
     }
     if (is_sorted && run.first >= filter.get_end()) {
@@ -157,13 +159,15 @@ std::size_t write_entries(ByteWriter& writer, std::span<const MapEntry> entries,
         std::min(entries.size() - index,
                  (size_limit - writer.get_size() - kMaxRunOverhead) / sizeof(std::uint32_t));
     std::size_t count = 1;
-    while (count < max_count && entries[index + count].generation == first.generation && entries[index + count].continues_run(entries[index + count - 1])) {
+    while (count < max_count && entries[index + count].generation == first.generation &&
+           entries[index + count].continues_run(entries[index + count - 1])) {
       ++count;
     }
     const std::uint64_t block_count = first.has_data() ? count : first.block_count;
     const bool has_gap = first.first_block != next_block;
     writer.write_varint(block_count << kRunFlagBits | (first.has_data() ? 0 : kHasNoData) |
-                        (has_gap ? kHasGap : 0) | (first.generation != generation ? kHasGeneration : 0));
+                        (has_gap ? kHasGap : 0) |
+                        (first.generation != generation ? kHasGeneration : 0));
     if (has_gap) {
       writer.write_delta(first.first_block, next_block);
     }
@@ -219,7 +223,8 @@ std::vector<PageReference> read_references(ByteReader& reader) {
   for (PageReference& reference : references) {
     const std::uint64_t header = reader.read_varint(kMaxOrdinal << 1 | 1);
     if ((header & 1) != 0) {
-      reference.summary = {reader.read_varint32(kMaxGeneration), reader.read_fixed<std::uint32_t>()};
+      reference.summary = {reader.read_varint32(kMaxGeneration),
+                           reader.read_fixed<std::uint32_t>()};
       const std::uint64_t value = reader.read_varint(2 * kMaxDataPageCount + 1);
       reference.summary.snapshot_block_count = static_cast<std::uint16_t>(value / 2);
       reference.summary.is_stale = value % 2 != 0;

@@ -345,8 +345,9 @@ Status validate_root(const proto::Root& root) {
                       root.volume_id(), root.next_stripe_ordinal());
   }
   if (root.closed_generation_count() > kMaxGeneration / 2) {
-    return make_error(ErrorCode::kCorruption, "volume_id={}: closed_generation_count={} is too high",
-                      root.volume_id(), root.closed_generation_count());
+    return make_error(ErrorCode::kCorruption,
+                      "volume_id={}: closed_generation_count={} is too high", root.volume_id(),
+                      root.closed_generation_count());
   }
   return {};
 }

@@ -167,7 +167,8 @@ class Checkpointer {
       const bool is_new = stripe.record_number > context_.checkpoint_record_number;
       if (is_new) {
         // The merge has removed the pages of the overlay's unneeded entries.
-        context_.stripes.set_live_pages(stripe, stripe.live_pages.intersect(contents.get_referenced_pages(ordinal)));
+        context_.stripes.set_live_pages(
+            stripe, stripe.live_pages.intersect(contents.get_referenced_pages(ordinal)));
       }
       const bool is_stored =
           stripe.live_page_count > 0 && stripe.live_page_count < stripe.descriptor.data_page_count;

@@ -118,8 +118,7 @@ struct VictimBlocks {
 bool is_live_entry(const VolumeContext& context, const LiveStripe& stripe, const MapEntry& entry) {
   return stripe.live_pages.has_page(get_page(entry.location)) &&
          !context.committed.find_location(entry) &&
-         context.tree->deferred.find_location(entry).value_or(entry.location) ==
-             entry.location;
+         context.tree->deferred.find_location(entry).value_or(entry.location) == entry.location;
 }
 
 Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& stripe) {
@@ -241,7 +240,9 @@ class CollectionRound {
     }
     batch_.set_origin(
         Ordinal{static_cast<std::uint64_t>(origin_sum / static_cast<double>(blocks.size()))});
-    std::ranges::sort(blocks, {}, [](const LiveBlock& block) { return std::pair(block.entry.generation, block.entry.first_block); });
+    std::ranges::sort(blocks, {}, [](const LiveBlock& block) {
+      return std::pair(block.entry.generation, block.entry.first_block);
+    });
     for (std::size_t index = 0; index < blocks.size(); ++index) {
       LiveBlock& block = blocks[index];
       batch_.append_blocks(block.entry.first_block, block.entry.generation,

@@ -256,10 +256,11 @@ class LeafMerger {
     pending_key_.reset();
     EncodedLeaf encoded = encode_leaf(pending_, size_limit);
     // A leaf ends between segments, and has at least one.
-    auto end =
-        std::ranges::upper_bound(pending_, pending_.front().first_block, {}, &MapEntry::first_block);
-    const std::uint32_t end_block =
-        encoded.entry_count < pending_.size() ? pending_[encoded.entry_count].first_block : UINT32_MAX;
+    auto end = std::ranges::upper_bound(pending_, pending_.front().first_block, {},
+                                        &MapEntry::first_block);
+    const std::uint32_t end_block = encoded.entry_count < pending_.size()
+                                        ? pending_[encoded.entry_count].first_block
+                                        : UINT32_MAX;
     end = std::ranges::lower_bound(end, pending_.end(), end_block, {}, &MapEntry::first_block);
     const std::span<const MapEntry> entries(pending_.begin(), end);
     for (std::span<const MapEntry> remainder = entries; !remainder.empty(); ++key) {
@@ -303,7 +304,8 @@ class LeafMerger {
 
 }  // namespace
 
-Future<MergedLeaves> merge_leaves(VolumeContext& context, StripeBatch& batch, const proto::SnapshotCatalog& catalog,
+Future<MergedLeaves> merge_leaves(VolumeContext& context, StripeBatch& batch,
+                                  const proto::SnapshotCatalog& catalog,
                                   const absl::flat_hash_set<Ordinal>& sparse_stripes) {
   LeafMerger merger(context, batch, catalog);
   co_return co_await merger.merge_all(sparse_stripes);

@@ -166,6 +166,9 @@ std::uint32_t GenerationTree::count_readers(Versions versions) {
 }
 
 Versions GenerationTree::select_needed_versions(Versions versions) {
+  if (versions.size() == 1 && versions.front()->has_data()) {
+    return node_states_[find_node(versions.front()->generation)].count > 0 ? versions : Versions();
+  }
   count_readers(versions);
   std::size_t count = 0;
   for (const Candidate& candidate : candidates_) {

@@ -37,7 +37,8 @@ struct MapTree {
   }
   std::size_t find_next_leaf(std::size_t index) const {
     std::size_t end = index + 1;
-    while (end < leaves.size() && leaves[end].get_first_block() == leaves[index].get_first_block()) {
+    while (end < leaves.size() &&
+           leaves[end].get_first_block() == leaves[index].get_first_block()) {
       ++end;
     }
     return end;
@@ -46,7 +47,8 @@ struct MapTree {
   BlockRange get_leaf_range(std::size_t index) const {
     const std::size_t next = find_next_leaf(index);
     const std::uint64_t first = index < find_next_leaf(0) ? 0 : leaves[index].get_first_block();
-    const std::uint64_t end = next < leaves.size() ? leaves[next].get_first_block() : kAllBlocks.count;
+    const std::uint64_t end =
+        next < leaves.size() ? leaves[next].get_first_block() : kAllBlocks.count;
     return {first, end - first};
   }
   std::uint64_t get_memory_bytes() const {

@@ -85,7 +85,8 @@ class CostRun : public SnapshotFixture {
   double measure_diff(std::uint64_t first_id, std::uint64_t second_id, std::size_t range_count) {
     const auto reader = *open_reader(first_id);
     const auto run_diff = [&] {
-      EXPECT_EQ(run_operation(reader->find_changed_ranges(second_id, kAllBlocks))->size(), range_count);
+      EXPECT_EQ(run_operation(reader->find_changed_ranges(second_id, kAllBlocks))->size(),
+                range_count);
     };
     return measure_costs(1, run_diff).device_bytes;
   }
@@ -121,8 +122,9 @@ TEST(SnapshotCostTest, ThousandSnapshotsAddAtMostATenthToDeviceCosts) {
     CostRun run(block_count);
     costs["history"] = run.write_history(has_snapshots);
     run.release_volume();
-    EXPECT_EQ(run.verify_volume({.reads_data = false}).usage.live_bytes / kBlockSize,
-              block_count + (has_snapshots ? block_count / kSnapshotCount * (kSnapshotCount - 1) : 0));
+    EXPECT_EQ(
+        run.verify_volume({.reads_data = false}).usage.live_bytes / kBlockSize,
+        block_count + (has_snapshots ? block_count / kSnapshotCount * (kSnapshotCount - 1) : 0));
     for (auto count = read_environment_integer("TWINBLK_WARMUP_COUNT", 2); count > 0; --count) {
       run.overwrite_volume();
     }

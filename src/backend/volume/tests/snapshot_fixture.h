@@ -52,7 +52,8 @@ class SnapshotFixture : public VolumeFixture {
     CHECK(commit_with_changes(make_revert(snapshot_id, to_integer(sequence))) == ErrorCode::kOk);
   }
   void commit_changes(proto::RootChanges changes) {
-    const Result<CommitState> state = run_operation(get_volume().commit_changes(std::move(changes)));
+    const Result<CommitState> state =
+        run_operation(get_volume().commit_changes(std::move(changes)));
     CHECK(state.is_ok(), "{}", state.get_status());
   }
   proto::SnapshotCatalog get_catalog() { return *run_operation(get_volume().get_catalog()); }

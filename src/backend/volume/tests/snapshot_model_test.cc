@@ -108,7 +108,9 @@ class SnapshotModelRun : public SnapshotFixture {
     Future<Result<std::vector<Extent>>> result;
   };
 
-  BlockRange generate_range(std::uint64_t max_count) { return generate_skewed_range(blocks_, max_count); }
+  BlockRange generate_range(std::uint64_t max_count) {
+    return generate_skewed_range(blocks_, max_count);
+  }
 
   // Returns zero if the chosen snapshot is that of a commit in progress.
   std::uint64_t choose_snapshot() {
@@ -183,7 +185,8 @@ class SnapshotModelRun : public SnapshotFixture {
 
   void start_guest_commit(const proto::RootChanges& changes) {
     if (!guest_commit_.result.is_pending()) {
-      guest_commit_ = {changes, changes.revert().snapshot_id(), model_.current, start_commit(changes)};
+      guest_commit_ = {changes, changes.revert().snapshot_id(), model_.current,
+                       start_commit(changes)};
       if (changes.has_revert()) {
         model_.current = model_.snapshots.at(guest_commit_.snapshot_id).values;
       }
@@ -203,7 +206,8 @@ class SnapshotModelRun : public SnapshotFixture {
   }
 
   // A layer has runs of data, zeroed and unwritten blocks.
-  static std::uint64_t get_layer_value(const proto::Root& root, bool is_legacy, std::uint64_t block) {
+  static std::uint64_t get_layer_value(const proto::Root& root, bool is_legacy,
+                                       std::uint64_t block) {
     if (block >= (is_legacy ? root.legacy_layer().block_count() : root.parent().block_count())) {
       return kUnwrittenValue;
     }
@@ -227,7 +231,8 @@ class SnapshotModelRun : public SnapshotFixture {
 
   void flatten_top_layer() {
     finish_operations();
-    const std::vector<BlockRange> ranges = *run_operation(get_volume().find_inherited_ranges(blocks_));
+    const std::vector<BlockRange> ranges =
+        *run_operation(get_volume().find_inherited_ranges(blocks_));
     for (const BlockRange& range : ranges) {
       start_flattening(range);
       finish_operations();
@@ -239,7 +244,8 @@ class SnapshotModelRun : public SnapshotFixture {
   }
 
   // Returns what a guest reads, given the value of the own layer and the lower layers of `root`.
-  static std::uint64_t resolve_value(std::uint64_t value, std::uint64_t block, const proto::Root& root) {
+  static std::uint64_t resolve_value(std::uint64_t value, std::uint64_t block,
+                                     const proto::Root& root) {
     for (const bool is_legacy : {true, false}) {
       value = value == kUnwrittenValue ? get_layer_value(root, is_legacy, block) : value;
     }
@@ -250,9 +256,11 @@ class SnapshotModelRun : public SnapshotFixture {
     return resolve_value(state[block - blocks_.first], block, first_root_);
   }
 
-  void verify_values(const Values& values, BlockRange range, const proto::Root& root, const Values& state) const {
+  void verify_values(const Values& values, BlockRange range, const proto::Root& root,
+                     const Values& state) const {
     for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
-      ASSERT_EQ(resolve_value(values[block - range.first], block, root), get_expected_value(state, block))
+      ASSERT_EQ(resolve_value(values[block - range.first], block, root),
+                get_expected_value(state, block))
           << "block=" << block;
     }
   }
@@ -275,7 +283,8 @@ class SnapshotModelRun : public SnapshotFixture {
     const Values& other = model_.snapshots.at(other_id).values;
     const bool has_lower_layer = first_root_.has_parent() || first_root_.has_legacy_layer();
     for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
-      const bool is_different = get_expected_value(source.values, block) != get_expected_value(other, block);
+      const bool is_different =
+          get_expected_value(source.values, block) != get_expected_value(other, block);
       // A discard of a lower layer's zeroes may count as a change.
       if (is_different || !has_lower_layer ||
           source.values[block - blocks_.first] == other[block - blocks_.first]) {
@@ -287,14 +296,16 @@ class SnapshotModelRun : public SnapshotFixture {
   void verify_reader_error(const Reader& source, const Status& status) const {
     COUNT_PROBE("stripe_volume.test_read_deleted_snapshot");
     EXPECT_EQ(status.get_code(), ErrorCode::kNotFound) << status.get_message();
-    EXPECT_TRUE(!model_.snapshots.contains(source.snapshot_id) || source.snapshot_id == root_commit_.snapshot_id);
+    EXPECT_TRUE(!model_.snapshots.contains(source.snapshot_id) ||
+                source.snapshot_id == root_commit_.snapshot_id);
   }
 
   void verify_completed_operations() {
     for (; !reads_.empty() && reads_.front().result.is_ready(); reads_.pop_front()) {
       PendingRead& read = reads_.front();
       if (const Result<std::vector<Extent>> extents = read.result.take_value(); extents.is_ok()) {
-        verify_values(decode_values(*extents, read.range), read.range, read.root, read.source->values);
+        verify_values(decode_values(*extents, read.range), read.range, read.root,
+                      read.source->values);
       } else {
         verify_reader_error(*read.source, extents.get_status());
       }
@@ -330,7 +341,8 @@ class SnapshotModelRun : public SnapshotFixture {
     }
     fenced_holders_.push_back(open_volume());
     fenced_commits_.push_back(std::move(guest_commit.result));
-    if (!guest_commit.values.empty() && get_volume().get_commit_state().destaged_sequence == sequence) {
+    if (!guest_commit.values.empty() &&
+        get_volume().get_commit_state().destaged_sequence == sequence) {
       apply_guest_commit(guest_commit);
     }
     model_.current = model_.committed;
@@ -349,7 +361,9 @@ class SnapshotModelRun : public SnapshotFixture {
     const auto add_state = [&](const Values& values, const Values& state) {
       verify_values(values, blocks_, *storage.root, state);
       for (std::size_t index = 0; index < values.size(); ++index) {
-        live_bytes += values[index] > kZeroedValue && versions[index].insert(values[index]).second ? kBlockSize : 0;
+        live_bytes += values[index] > kZeroedValue && versions[index].insert(values[index]).second
+                          ? kBlockSize
+                          : 0;
       }
     };
     if (!is_deleted) {

@@ -91,7 +91,8 @@ TEST_F(MapSnapshotTest, ReferencedSnapshotOutlivesItsVolumeUntilItsLastReference
   EXPECT_EQ(collect_and_count_blocks(), 200U);
   EXPECT_THAT(read_snapshot(1, {0, 200}), Each(10));
   EXPECT_EQ(storage.root->reference_count(), 1U);
-  EXPECT_EQ(run_operation(get_volume().read({0, 1})).get_status().get_code(), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(run_operation(get_volume().read({0, 1})).get_status().get_code(),
+            ErrorCode::kFailedPrecondition);
   commit_changes(make_reference_change(1, 51, /*is_added=*/false));
   EXPECT_EQ(collect_and_count_blocks(), 0U);
 }
@@ -116,7 +117,8 @@ TEST_F(MapSnapshotTest, DiffAcrossARevertHasTheRevertedBlocks) {
   const auto reader = *open_reader(2);
   revert_volume(1);
   take_snapshot(3);
-  EXPECT_THAT(*run_operation(reader->find_changed_ranges(3, kAllBlocks)), ElementsAre(BlockRange{5, 3}));
+  EXPECT_THAT(*run_operation(reader->find_changed_ranges(3, kAllBlocks)),
+              ElementsAre(BlockRange{5, 3}));
   EXPECT_THAT(*run_operation((*open_reader(3))->find_changed_ranges(1, kAllBlocks)), IsEmpty());
   EXPECT_EQ(collect_and_count_blocks(), 103U);
 }
@@ -129,7 +131,8 @@ TEST_F(MapSnapshotTest, DiffHasADiscardOfALeafsBlockThatNoCheckpointHasMerged) {
   take_snapshot(2);
   const auto reader = *open_reader(2);
   ASSERT_TRUE(reader->get_root().has_last_commit());
-  EXPECT_THAT(*run_operation(reader->find_changed_ranges(1, kAllBlocks)), ElementsAre(BlockRange{6, 2}));
+  EXPECT_THAT(*run_operation(reader->find_changed_ranges(1, kAllBlocks)),
+              ElementsAre(BlockRange{6, 2}));
 }
 
 // Counterexample 5.
@@ -262,7 +265,8 @@ TEST_F(MapSnapshotTest, LeafThatIsUnreadableDuringADeletionIsPrunedWhenItReturns
   commit_changes(make_deletion(1));
   release_volume();
   EXPECT_GT(get_volume().get_usage().snapshot_bytes, 0U);
-  EXPECT_EQ(run_operation((*open_reader(2))->read({0, 1})).get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_EQ(run_operation((*open_reader(2))->read({0, 1})).get_status().get_code(),
+            ErrorCode::kCorruption);
   stripe->unreadable_pages.clear();
   verify_volume();
   crash_and_reopen();
@@ -273,7 +277,8 @@ TEST_F(MapSnapshotTest, LostStripeIsCorruptionAndNotAMissingSnapshot) {
   take_two_snapshots({0, 64});
   release_volume();
   storage.erase_stripe(find_block(0, 10).first->stored.pointer.id);
-  EXPECT_EQ(run_operation((*open_reader(1))->read({0, 1})).get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_EQ(run_operation((*open_reader(1))->read({0, 1})).get_status().get_code(),
+            ErrorCode::kCorruption);
   storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
   EXPECT_EQ(open_reader(1).get_status().get_code(), ErrorCode::kCorruption);
 }
@@ -285,7 +290,8 @@ TEST_F(MapSnapshotTest, PayersStoreServesBlocksAndLeaves) {
   storage.counters = {};
   FakeStorage payer_storage = storage;
   FakeStripeStore payer_store(loop, payer_storage);
-  EXPECT_THAT(run_operation(reader->find_written_ranges(kAllBlocks, &payer_store))->allocated, ElementsAre(BlockRange{0, 64}));
+  EXPECT_THAT(run_operation(reader->find_written_ranges(kAllBlocks, &payer_store))->allocated,
+              ElementsAre(BlockRange{0, 64}));
   EXPECT_TRUE(run_operation(reader->read({0, 1}, &payer_store)).is_ok());
   EXPECT_EQ(payer_storage.counters.device_read_count, 2U);
   EXPECT_EQ(storage.counters.device_read_count, 0U);

@@ -111,7 +111,8 @@ class VolumeFixture {
     RandomSource& random = simulator.get_random();
     const std::uint64_t offset =
         random.generate_below(random.generate_bool(0.3) ? blocks.count / 16 : blocks.count);
-    return {blocks.first + offset, random.generate_between(1, std::min(max_count, blocks.count - offset))};
+    return {blocks.first + offset,
+            random.generate_between(1, std::min(max_count, blocks.count - offset))};
   }
 
   // Returns the previous holder, which is now fenced.
