@@ -29,7 +29,6 @@ struct Arguments {
   unsigned seed_timeout_s = 60;
   int verbosity = 0;
   bool is_overload = false;
-  bool uses_stripes = false;
 };
 
 // These two are in memory that is shared with the workers.
@@ -65,9 +64,7 @@ void run_seeds(const Arguments& arguments, Totals& totals, WorkerState& state) {
     state.current_seed = arguments.first_seed + index;
     alarm(arguments.seed_timeout_s);
     const SeedResult result = arguments.is_overload ? run_random_overload(state.current_seed)
-                              : arguments.uses_stripes
-                                  ? run_random_stripe_scenario(state.current_seed)
-                                  : run_random_scenario(state.current_seed);
+                                                    : run_random_scenario(state.current_seed);
     if (!result.status.is_ok()) {
       report_failure(totals, state.current_seed, result.status.get_message());
     }
@@ -137,7 +134,6 @@ int run_simulation(int argument_count, char** argument_values) {
   app.add_flag("-v,--verbose", arguments.verbosity, "Log events; twice, also each guest request");
   app.add_flag("--overload", arguments.is_overload,
                "Saturate a CPU or a device, and check goodput instead of histories");
-  app.add_flag("--stripes", arguments.uses_stripes, "Use the stripe backend");
   CLI11_PARSE(app, argument_count, argument_values);
   constexpr std::array kLevels{spdlog::level::off, spdlog::level::debug, spdlog::level::trace};
   spdlog::set_level(kLevels.at(static_cast<std::size_t>(std::clamp(arguments.verbosity, 0, 2))));

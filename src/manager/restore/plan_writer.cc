@@ -39,8 +39,8 @@ std::vector<Transaction> make_transactions(Mutations mutations, std::string_view
   std::size_t size_bytes = 0;
   for (Transaction::Mutation& mutation : mutations) {
     const std::string_view key = std::string_view(mutation.key).substr(prefix.size());
-    if (key.starts_with(kHistoryKeyPrefix) || key == kMapKey || key == "placement/version" ||
-        key == kClusterKey) {
+    if (key.starts_with(kHistoryKeyPrefix) || key == kMapKey || key == "placement/header" ||
+        key == "placement/version" || key == kClusterKey) {
       last_transaction.mutations.push_back(std::move(mutation));
       continue;
     }

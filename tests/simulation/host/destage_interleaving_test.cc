@@ -13,6 +13,7 @@ class DestageCutTest : public ScriptedFixture, public testing::WithParamInterfac
 // I18.
 TEST_P(DestageCutTest, BlockThatIsOverwrittenAfterCutIsOnBackendWhenCommandReturns) {
   options.cache_size_bytes = 1024 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   // A round that waits for the backend keeps the following records from being planned.
   set_storage_paused(true);

@@ -13,10 +13,11 @@ class DestageProgressTest : public ScriptedFixture {
   // The backend holds 1 in the discarded range, and cannot be reached.
   void start_with_dirty_discard() {
     options.cache_size_bytes = 512 * kMiB;
+    options.storage_size_bytes = kLargeDriveBytes;
     start_cluster();
     ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, kDiscardedBlockCount}, 1)));
     ASSERT_OK(run_operation(destage_volume()));
-    set_backend_reachable(*owner, false);
+    cluster->set_units_reachable(*owner, false);
     // This round blocks the planning of later ones.
     ASSERT_OK(write_block(*owner, kDiscardedBlockCount, 1));
     ASSERT_FALSE(run_operation(destage_volume(), 500ms).is_ok());
@@ -30,7 +31,7 @@ class DestageProgressTest : public ScriptedFixture {
     for (std::uint64_t block = 0; block < kDiscardedBlockCount; block += 2) {
       ASSERT_OK(write_block(*owner, block, 2));
     }
-    set_backend_reachable(*owner, true);
+    cluster->set_units_reachable(*owner, true);
     ASSERT_OK(run_operation(std::move(destage)));
   }
 
@@ -46,6 +47,7 @@ TEST_F(DestageProgressTest, FrequentlyWrittenBlockReachesBackendWithinOneSecond)
   constexpr int kWritesPerSecond = 50;
   options.destage_delay = 200ms;
   options.cache_size_bytes = 64 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   for (int value = 1; value <= 5 * kWritesPerSecond; ++value) {
     ASSERT_OK(write_block(*owner, 0, value));
@@ -70,7 +72,7 @@ TEST_F(DestageProgressTest, RecoveredDiscardIsDividedAmongRounds) {
     ASSERT_OK(write_block(*owner, kDiscardedBlockCount + index, 1));
   }
   ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, kDiscardedBlockCount})));
-  set_backend_reachable(*mirror, false);
+  cluster->set_units_reachable(*mirror, false);
   cluster->crash_node(*owner, CrashMode::kProcessKill);
   cluster->start_node(*owner);
   ASSERT_EQ(read_block(*owner, 0), 0);

@@ -25,7 +25,7 @@ class DrainTest : public ScriptedFixture {
   void start_with_dirty_block() {
     start_cluster();
     ASSERT_OK(write_block(*owner, 7, 1));
-    set_backend_reachable(*owner, false);
+    cluster->set_units_reachable(*owner, false);
   }
 
   Status drain_node(const SimulatedNode& node) {
@@ -71,7 +71,7 @@ TEST_F(DrainTest, AttachedVolumeIsNamedAsBlockerAndKeepsServing) {
   EXPECT_EQ(progress.remaining_bytes(), 2 * kBlockSize);
   EXPECT_FALSE(progress.is_blocked());
   EXPECT_THAT(progress.wait_reasons(), Contains(HasSubstr("destaged")));
-  set_backend_reachable(*owner, true);
+  cluster->set_units_reachable(*owner, true);
   ASSERT_OK(drain_node(*owner));
 }
 

@@ -14,7 +14,7 @@ class DroppedTailTrimTest : public ScriptedFixture {
     options.destage_delay = 10ms;
     start_cluster();
     for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
-      set_backend_reachable(*host, false);
+      cluster->set_units_reachable(*host, false);
     }
     ASSERT_OK(write_block(*owner, 0, 1));
   }
@@ -32,7 +32,7 @@ class DroppedTailTrimTest : public ScriptedFixture {
       cluster->get_fabric().set_partitioned(owner->name, manager->name, true);
     }
     set_mirror_silent(true);
-    set_backend_reachable(*owner, true);
+    cluster->set_units_reachable(*owner, true);
     simulator->run_for(900ms);
     ASSERT_EQ(read_backend_block(0), 1);
     ASSERT_EQ(query_trim_sequence(*owner), 0U);
@@ -56,7 +56,7 @@ class DroppedTailTrimTest : public ScriptedFixture {
 
   void expect_acknowledged_write() {
     EXPECT_EQ(read_record().refusal(), "");
-    set_backend_reachable(*owner, true);
+    cluster->set_units_reachable(*owner, true);
     EXPECT_EQ(read_block(*owner, 0), 1);
   }
 };

@@ -18,6 +18,7 @@ class LogLivenessTest : public ScriptedFixture {
   // Each restart of the mirror seals a fragment with one record.
   void start_with_fragments(int fragment_count) {
     options.cache_size_bytes = 64 * kMiB;
+    options.storage_size_bytes = kLargeDriveBytes;
     start_cluster();
     set_backend_reachable(*owner, false);
     ASSERT_OK(write_block(*owner, 0, 1));
@@ -166,6 +167,7 @@ TEST_F(LogLivenessTest, RepairLeavesPreferredTargetWithHungDevice) {
 TEST_F(LogLivenessTest, MigrationOfOtherVolumeDoesNotHideHungMirrorDevice) {
   options.host_count = 3;
   options.cache_size_bytes = 256 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   ScriptedGuest& guest = get_guest(*owner);
   admin::v1::CreateVolumeRequest creation;
@@ -187,7 +189,7 @@ TEST_F(LogLivenessTest, MigrationOfOtherVolumeDoesNotHideHungMirrorDevice) {
 TEST_F(LogLivenessTest, PlannedStopOfHostWithOnlySealedFragmentsCopiesNothing) {
   options.host_count = 6;
   start_cluster();
-  set_backend_reachable_from_hosts(false);
+  set_units_reachable_from_hosts(false);
   ASSERT_OK(write_block(*owner, 0, 1));
   // It is in the owner's rack, so the owner gets no copy of the next fragment.
   ASSERT_OK(run_operation(attach_volume(cluster->get_node("host3"))));
@@ -200,6 +202,7 @@ TEST_F(LogLivenessTest, PlannedStopOfHostWithOnlySealedFragmentsCopiesNothing) {
 // Until its first batch completes, a saturated device resembles a hung one.
 TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
   options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   SimulatedDevice& device = *mirror->devices.front();
   device.get_options().service_time = 800us;
@@ -212,6 +215,7 @@ TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
 
 TEST_F(LogLivenessTest, BusyMirrorWithVaryingHighLatencyIsReplaced) {
   options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   options.destage_delay = 100ms;
   start_cluster();
   mirror->devices.front()->get_options().max_latency = 100ms;
@@ -244,6 +248,7 @@ TEST_F(LogLivenessTest, PauseDuringPlannedStopDoesNotSkipSeal) {
 
 TEST_F(LogLivenessTest, SealDoesNotWaitForIndex) {
   options.cache_size_bytes = 64 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_with_fragments(100);
   // The index needs a round trip for each fragment that the new holder has no copy of.
   const SimulatedNode& new_owner = cluster->add_node(NodeType::kHost, "rack9");

@@ -27,7 +27,7 @@ class PlannedStopDurationTest : public ScriptedFixture {
 TEST_F(PlannedStopDurationTest, HostWithOnlySealedFragmentsExitsWithinHalfASecond) {
   options.host_count = 6;
   start_cluster();
-  set_backend_reachable_from_hosts(false);
+  set_units_reachable_from_hosts(false);
   ASSERT_OK(write_block(*owner, 0, 1));
   // It is in the owner's rack, so the owner gets no copy of the next fragment.
   ASSERT_OK(run_operation(attach_volume(cluster->get_node("host3"))));
@@ -65,6 +65,7 @@ TEST_F(PlannedStopDurationTest, LateTakeoverWithoutSealEndsStopWithin13Seconds) 
 
 // An exit after 13 s would leave open fragments, which the loss of their mirror would refuse.
 TEST_F(PlannedStopDurationTest, StopExceeds13SecondsWhileSealsKeepCommitting) {
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   for (int index = 0; index < 800; ++index) {
     ASSERT_NO_FATAL_FAILURE(add_volume(fmt::format("other{}", index), *owner));

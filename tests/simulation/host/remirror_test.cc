@@ -16,6 +16,7 @@ class RemirrorTest : public ScriptedFixture {
   void SetUp() override {
     options.host_count = 6;
     options.cache_size_bytes = 512 * kMiB;
+    options.storage_size_bytes = kLargeDriveBytes;
     options.cache_device.service_time = 1ms;
     start_cluster();
     for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {

@@ -213,6 +213,7 @@ TEST_F(ReportedFaultTest, VolumeWithNameOfDeletedOneReadsZeroesFromReusedDevices
 // 11. Simulated devices have no bandwidth limit, so this detects only waiting for destage.
 TEST_F(ReportedFaultTest, WritesDoNotWaitForDestageOfTheSameBlocks) {
   options.cache_size_bytes = 256 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   fill_blocks(1);
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
@@ -230,7 +231,7 @@ TEST_F(ReportedFaultTest, WritesDoNotWaitForDestageOfTheSameBlocks) {
 // 12.
 TEST_F(ReportedFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
   start_cluster();
-  set_backend_reachable_from_hosts(false);
+  set_units_reachable_from_hosts(false);
   std::uint64_t block_count = 0;
   while (run_operation(get_guest(*owner).write_blocks({block_count, 1}, 1), 2s).is_ok()) {
     ++block_count;
@@ -240,7 +241,7 @@ TEST_F(ReportedFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
   ASSERT_OK(run_operation(attach_volume(*mirror), 3s));
   EXPECT_EQ(read_block(*mirror, block_count - 1), 1);
   Future<Status> write = get_guest(*mirror).write_blocks({0, 1}, 2);
-  set_backend_reachable_from_hosts(true);
+  set_units_reachable_from_hosts(true);
   ASSERT_OK(run_operation(std::move(write)));
   ASSERT_OK(run_operation(destage_volume()));
   EXPECT_EQ(read_backend_block(0), 2);

@@ -18,9 +18,10 @@ class SealedTailTest : public ScriptedFixture {
   // Copying the backlog to another host takes about 0.8 s.
   void start_with_backlog() {
     options.cache_size_bytes = 512 * kMiB;
+    options.storage_size_bytes = kLargeDriveBytes;
     options.cache_device.service_time = 1ms;
     start_cluster();
-    set_backend_reachable_from_hosts(false);
+    set_units_reachable_from_hosts(false);
     ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, kBacklogBlockCount}, 1)));
     ASSERT_OK(write_block(*owner, kTailBlock, 1));
     simulator->run_for(1s);
@@ -78,7 +79,7 @@ class SealedTailTest : public ScriptedFixture {
     ASSERT_EQ(read_block(host, 0), 1);
     ASSERT_EQ(read_block(host, kTailBlock), expected_tail_value);
     ASSERT_OK(write_block(host, 1, 3));
-    set_backend_reachable_from_hosts(true);
+    set_units_reachable_from_hosts(true);
     ASSERT_OK(run_operation(destage_volume()));
     EXPECT_EQ(read_backend_block(0), 1);
     EXPECT_EQ(read_backend_block(1), 3);
@@ -303,11 +304,11 @@ class MissedDropTest : public SealedTailTest {
 
   // Requires that the holder cannot complete a trim.
   void trim_one_copy_and_start_drop() {
-    set_backend_reachable(*holder, true);
+    cluster->set_units_reachable(*holder, true);
     simulator->run_for(15s);
     ASSERT_GE(query_trim_sequence(*trimmed_host), read_record().fragments(0).last_sequence());
 
-    set_backend_reachable(*holder, false);
+    cluster->set_units_reachable(*holder, false);
     cluster->crash_node(*owner, CrashMode::kPowerLoss);
     cluster->get_fabric().set_isolated(trimmed_host->name, true);
     cluster->get_fabric().set_isolated(mirror->name, false);
@@ -342,7 +343,7 @@ class MissedDropTest : public SealedTailTest {
     cluster->wipe_node(*holder);
     cluster->start_node(*owner);
     cluster->get_fabric().set_isolated(trimmed_host->name, false);
-    set_backend_reachable_from_hosts(true);
+    set_units_reachable_from_hosts(true);
     return run_operation(attach_volume(*mirror));
   }
 
@@ -359,7 +360,7 @@ TEST_F(MissedDropTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
   cluster->get_fabric().set_isolated(trimmed_host->name, false);
   ASSERT_TRUE(has_copy_on_host(read_record(), trimmed_host->name));
   ASSERT_OK(run_operation(attach_volume(*mirror)));
-  set_backend_reachable(*mirror, true);
+  cluster->set_units_reachable(*mirror, true);
   EXPECT_EQ(read_block(*mirror, kTailBlock), 1);
   ASSERT_OK(run_operation(destage_volume()));
   EXPECT_EQ(read_backend_block(kTailBlock), 1);
@@ -464,7 +465,7 @@ TEST_F(SlowTailCopyTest, TailIsReadWithoutManagers) {
   const Result<int> value = run_operation(get_guest(*mirror).read_block(kTailBlock), 10s);
   ASSERT_OK(value.get_status());
   EXPECT_EQ(*value, 2);
-  set_backend_reachable_from_hosts(true);
+  set_units_reachable_from_hosts(true);
   simulator->run_for(10s);
   EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
 }
@@ -542,7 +543,7 @@ TEST_F(DroppedTailTest, ImageHasEveryAcknowledgedWrite) {
   request.set_volume_name(kVolumeName);
   auto creation = cluster->call_manager(&Manager::create_image, request, kTimeout);
   simulator->run_for(100ms);
-  set_backend_reachable_from_hosts(true);
+  set_units_reachable_from_hosts(true);
   const Result<admin::v1::Image> image = run_operation(std::move(creation));
   ASSERT_OK(image.get_status());
   EXPECT_EQ(image->data_bytes(), (kBacklogBlockCount + 1) * kBlockSize);
@@ -556,6 +557,7 @@ TEST_F(DroppedTailTest, VolumeMigrates) {
 // The source does not know that the destination has sealed and served its unacknowledged writes.
 TEST_F(SealedTailTest, CrashWhileWritesAreSentAgainKeepsContentsThatWereRead) {
   options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   const SimulatedNode& destination = find_spare_host();
   ASSERT_OK(prepare_migration(destination));
@@ -600,7 +602,7 @@ TEST_F(SealedTailTest, OwnerWithOneFencedRemoteCopyDoesNotTrimTheOther) {
   const proto::Fragment fragment = *find_open_fragment(read_record());
   const SimulatedNode& unfenced = cluster->get_node(fragment.copies(0).host());
   const SimulatedNode& new_owner = cluster->get_node(fragment.copies(1).host());
-  set_backend_reachable_from_hosts(false);
+  set_units_reachable_from_hosts(false);
   ASSERT_OK(write_block(*owner, 1, 1));
   SimulatedFabric& fabric = cluster->get_fabric();
   for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
@@ -609,7 +611,7 @@ TEST_F(SealedTailTest, OwnerWithOneFencedRemoteCopyDoesNotTrimTheOther) {
   fabric.set_partitioned(new_owner.name, owner->name, true);
   fabric.set_partitioned(new_owner.name, unfenced.name, true);
   ASSERT_OK(run_operation(attach_volume(new_owner)));
-  set_backend_reachable(*owner, true);
+  cluster->set_units_reachable(*owner, true);
   simulator->run_for(5s);
   ASSERT_EQ(read_backend_block(1), 1);
   EXPECT_LT(query_trim_sequence(unfenced), 2U);

@@ -94,6 +94,11 @@ TEST_P(RefusedDestinationTest, ReadOnSourceWaitsAndSucceeds) {
 
 TEST_F(UnreachablePeerTest, ReadThatCannotReachBackendIsReportedAsProblem) {
   start_cluster();
+  // The map alone answers for an unwritten block, and a new lease starts with an empty read cache.
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(run_operation(detach_volume()));
+  ASSERT_OK(run_operation(attach_volume(*owner)));
   set_backend_reachable(*owner, false);
   read = get_guest(*owner).read_block(0);
   simulator->run_for(15s);

@@ -13,7 +13,7 @@ class UnreadableLogTest : public ScriptedFixture {
     options.recent_data_bytes = 0;
     options.rack_count = 4;
     start_cluster();
-    set_backend_reachable_from_hosts(false);
+    set_units_reachable_from_hosts(false);
     ASSERT_OK(write_block(*owner, 0, 1));
     simulator->run_for(1s);
   }

@@ -12,6 +12,7 @@ class WriteOrderTest : public ScriptedFixture {
   // Starts a write of 64 blocks in a volume that has just had a small one.
   Future<Status> start_large_write() {
     options.cache_size_bytes = 64 * kMiB;
+    options.storage_size_bytes = kLargeDriveBytes;
     start_cluster();
     EXPECT_TRUE(write_block(*owner, 100, 1).is_ok());
     return get_guest(*owner).write_blocks({0, 64}, 2);

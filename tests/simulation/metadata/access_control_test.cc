@@ -8,7 +8,8 @@
 #include "host/mirror/test_link.h"
 #include "proto/control.pb.h"
 #include "proto/mirror.pb.h"
-#include "proto/storage.pb.h"
+#include "proto/stripe_root_service.pb.h"
+#include "proto/stripe_unit.pb.h"
 #include "rpc/rpc_client.h"
 #include "support/cluster/scenario_fixture.h"
 #include "support/cluster/simulated_migration.h"
@@ -67,10 +68,9 @@ class AccessControlTest : public ScenarioFixture {
     return status.get_message().find("has no capability") != std::string_view::npos;
   }
 
-  // Returns the number of storage nodes that accept the peer's access to the first block.
+  // Returns the number of storage nodes that accept the peer's reads of the volume.
   int count_accepting_storage_nodes(TestPeer& peer) {
-    proto::ReadBlocksRequest request;
-    request.set_block_count(1);
+    const proto::ReadUnitRequest request;
     return static_cast<int>(std::ranges::count_if(
         cluster->list_nodes(NodeType::kStorage),
         [&](const auto* node) { return !is_denied(send_request(peer, node->name, request)); }));
@@ -95,8 +95,12 @@ class AccessControlTest : public ScenarioFixture {
       EXPECT_PRED1(is_denied, send_request<proto::ReadRecordRequest>(peer, host));
     }
     for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-      EXPECT_PRED1(is_denied, send_request<proto::WriteBlocksRequest>(peer, node->name));
-      EXPECT_PRED1(is_denied, send_request<proto::FindAllocatedRequest>(peer, node->name));
+      EXPECT_PRED1(is_denied, send_request<proto::WriteUnitRequest>(peer, node->name));
+      EXPECT_PRED1(is_denied, send_request<proto::VerifyUnitRequest>(peer, node->name));
+      EXPECT_PRED1(is_denied, send_request<proto::DeleteUnitsRequest>(peer, node->name));
+      EXPECT_PRED1(is_denied, send_request<proto::ListVolumeUnitsRequest>(peer, node->name));
+      EXPECT_PRED1(is_denied, send_request<proto::UpdateRootRequest>(peer, node->name));
+      EXPECT_PRED1(is_denied, send_request<proto::ReadRootRequest>(peer, node->name));
     }
     EXPECT_EQ(count_accepting_storage_nodes(peer), 0);
   }
@@ -156,8 +160,8 @@ TEST_F(AccessControlTest, LateWriteOfThePreviousOwnerIsCountedAsFenced) {
   ASSERT_OK(scenario->run_step("attach", volume->change_attachment(mirror->name, 10s)));
   simulator->run_for(5s);
   const std::uint64_t initial_count = get_probe_counter("rpc.request_fenced");
-  proto::WriteBlocksRequest write;
-  write.set_epoch(1);
+  proto::WriteUnitRequest write;
+  write.set_lease_epoch(1);
   EXPECT_EQ(send_request(peer, "storage0", write).get_code(), ErrorCode::kFenced);
   EXPECT_GT(get_probe_counter("rpc.request_fenced"), initial_count);
 }
@@ -183,8 +187,8 @@ TEST_F(AccessControlTest, HolderCannotUseTheEpochOfALaterLease) {
   TestPeer peer(*cluster, {owner->name, "host"});
   ASSERT_OK(peer.fetch_capability(volume_id));
   const std::uint64_t later_epoch = show_volume().epoch() + 1;
-  proto::WriteBlocksRequest write;
-  write.set_epoch(later_epoch);
+  proto::WriteUnitRequest write;
+  write.set_lease_epoch(later_epoch);
   EXPECT_PRED1(is_denied, send_request(peer, "storage0", write));
   const auto expect_denial = [&](auto request) {
     request.set_lease_epoch(later_epoch);
@@ -217,21 +221,43 @@ TEST_F(AccessControlTest, FormerHolderCannotReadTheLogOfTheHostThatFencedIt) {
   EXPECT_PRED1(is_denied, send_request<proto::ReadRecordRequest>(peer, mirror->name));
 }
 
-TEST_F(AccessControlTest, StorageNodeReadsOnlyItsOwnGroupsAndNoWriteLog) {
+// A storage node may read any unit whose id it knows, because its sweep reads every checkpoint.
+TEST_F(AccessControlTest, StorageNodeListsAndChangesOnlyItsOwnGroupsAndReadsNoWriteLog) {
+  ASSERT_OK(scenario->wait_for_requests(*volume));
+  simulator->run_for(3s);
   TestPeer peer(*cluster, {"storage9", "storage"});
-  proto::FetchBlocksRequest fetch;
-  fetch.set_volume_id(volume_id);
-  fetch.add_first_blocks(0);
-  for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-    for (const Status& status :
-         {send_request<proto::CopyChunkRequest>(peer, node->name),
-          send_request<proto::ReadBlocksRequest>(peer, node->name),
-          get_status(peer.call_node<proto::EmptyResponse>(node->name, fetch)),
-          get_status(
-              peer.call_node<proto::EmptyResponse>(node->name, proto::ListChunksRequest()))}) {
-      EXPECT_EQ(status.get_code(), ErrorCode::kPermissionDenied) << status.get_message();
+  TestPeer manager(*cluster, {"manager0", "manager"});
+  const auto drives = simulator->run_until_ready(
+      cluster->call_manager(&Manager::list_drives, admin::v1::ListDrivesRequest(), 5s));
+  int unit_count = 0;
+  for (const admin::v1::Drive& drive : drives->drives()) {
+    const std::string& name = drive.node_name();
+    proto::ListVolumeUnitsRequest listing;
+    listing.set_volume_id(volume_id);
+    listing.set_drive_id(std::stoull(drive.id(), nullptr, 16));
+    const auto expect_denial = [&](auto request) {
+      request.set_drive_id(listing.drive_id());
+      const Status status = get_status(peer.call_node<proto::EmptyResponse>(name, request));
+      EXPECT_EQ(status.get_code(), ErrorCode::kPermissionDenied)
+          << request.GetTypeName() << ": " << status.get_message();
+    };
+    expect_denial(listing);
+    expect_denial(proto::DeleteUnitsRequest());
+    const proto::UnitListing units = *manager.call_node<proto::UnitListing>(name, listing);
+    for (const proto::UnitEntry& unit : units.units()) {
+      ++unit_count;
+      proto::ListGroupUnitsRequest group_listing;
+      group_listing.set_group_id(unit.group_id());
+      expect_denial(group_listing);
+      proto::VerifyUnitRequest verification;
+      verification.set_volume_id(volume_id);
+      *verification.mutable_stripe_id() = unit.stripe_id();
+      expect_denial(verification);
     }
+    EXPECT_EQ(send_request<proto::UpdateRootRequest>(peer, name).get_code(),
+              ErrorCode::kPermissionDenied);
   }
+  EXPECT_GT(unit_count, 0);
   EXPECT_EQ(send_request<proto::ReadRecordRequest>(peer, owner->name).get_code(),
             ErrorCode::kPermissionDenied);
   EXPECT_EQ(peer.fetch_capability(volume_id).get_code(), ErrorCode::kPermissionDenied);
@@ -262,7 +288,7 @@ TEST_F(AccessControlTest, ReadOnlyCapabilityAllowsOnlyBackendReads) {
   capability.set_is_read_only(true);
   peer.client.get_capabilities().store_capability(*sign_capability(manager.network, capability));
   EXPECT_EQ(count_accepting_storage_nodes(peer), 4);
-  EXPECT_THAT(std::string(send_request<proto::WriteBlocksRequest>(peer, "storage0").get_message()),
+  EXPECT_THAT(std::string(send_request<proto::WriteUnitRequest>(peer, "storage0").get_message()),
               HasSubstr("has no capability to use"));
 }
 

@@ -32,6 +32,7 @@ class ForeignStateTest : public ScenarioFixture {
     ShardState previous{node.devices[0]->take_snapshot(), node.journals[0]};
     node.devices[0]->restore_snapshot(state.device);
     node.journals[0] = state.journal;
+    node.label_cluster_id = state.label_cluster_id;
     cluster->start_node(node);
     return previous;
   }
@@ -89,11 +90,12 @@ TEST_F(ForeignStateTest, NodesWithForeignStateDirectoriesAreRefusedAndKeepThem) 
   }
 }
 
-TEST_F(ForeignStateTest, ForeignDevicesWithoutAClusterIdAreNotRegistered) {
+TEST_F(ForeignStateTest, ForeignDrivesAndCacheDevicesWithoutAClusterIdAreNotRegistered) {
   for (SimulatedNode* node : {&find_spare_host(), &cluster->get_node("storage1")}) {
     const Revision revision = read_key(make_node_key(node->name)).revision;
-    const ShardState own_state =
-        exchange_state(*node, {.device = foreign.get_shard_state(node->type).device});
+    ShardState state = foreign.get_shard_state(node->type);
+    state.journal.clear();
+    const ShardState own_state = exchange_state(*node, state);
     simulator->run_for(5s);
     expect_node_refused(*node, "belongs to another cluster");
     EXPECT_EQ(read_key(make_node_key(node->name)).revision, revision);

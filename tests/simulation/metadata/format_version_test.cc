@@ -6,8 +6,8 @@
 #include <cstring>
 #include <sstream>
 
+#include "manager/placement/table_store.h"
 #include "manager/store/records.h"
-#include "proto/placement.pb.h"
 #include "rpc/frame.h"
 #include "support/cluster/scripted_fixture.h"
 
@@ -58,18 +58,19 @@ TEST_F(FormatVersionTest, RecordsInEtcdAreReportedAndKept) {
   }
 }
 
-TEST_F(FormatVersionTest, PlacementMapIsReportedAndKept) {
+TEST_F(FormatVersionTest, GroupTableIsReportedAndKept) {
   SimulatedMetadataServer& server = cluster->get_metadata_server();
-  proto::PlacementMap map;
-  ASSERT_TRUE(map.ParseFromString(*server.read_prefix("placement/map").entries.at(0).value));
-  map.set_format_version(2);
+  proto::GroupTableHeader header;
+  ASSERT_TRUE(header.ParseFromString(*server.read_key(stripe::kTableHeaderKey).value));
+  header.set_format_version(2);
   Transaction transaction;
-  transaction.mutations = {{"placement/map", map.SerializeAsString()}, {"placement/version", "0"}};
+  transaction.mutations = {{stripe::kTableHeaderKey, header.SerializeAsString()},
+                           {stripe::kTableVersionKey, "0"}};
   const Revision revision = *server.commit(transaction);
   cluster->crash_node(cluster->get_node("storage0"), CrashMode::kProcessKill);
   simulator->run_for(30s);
   EXPECT_THAT(list_problems(), Contains(HasSubstr("format_version=2, expected 1")));
-  EXPECT_EQ(server.read_prefix("placement/map").entries.at(0).revision, revision);
+  EXPECT_EQ(server.read_key(stripe::kTableHeaderKey).revision, revision);
 }
 
 TEST_F(FormatVersionTest, RpcFrameClosesTheConnectionAndIsLogged) {

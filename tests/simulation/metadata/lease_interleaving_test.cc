@@ -113,6 +113,7 @@ TEST_F(RecoveryTest, RecoveredRecordIsNotDestagedBeforeSeal) {
 
 TEST_F(RecoveryTest, BlockNeverReturnsToEarlierWriteWhileRecordsAreSentAgain) {
   options.cache_size_bytes = 256 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   // These open the connections for large and small appends. After a small write, the large one
   // would be sent as small records.

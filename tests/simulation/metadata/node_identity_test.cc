@@ -106,8 +106,10 @@ TEST_F(NodeIdentityTest, ManagerWithOutdatedCacheDoesNotUseSupersededStorageProc
   cluster->set_paused(original, true);
   cluster->start_node(replacement);
   const auto is_in_map = [&] {
-    const KeyValue entry = cluster->get_metadata_server().read_key("placement/map");
-    return entry.value.value_or("").find(replacement.name + ":") != std::string::npos;
+    const KeyValueList drives = cluster->get_metadata_server().read_prefix("placement/drives/");
+    return std::ranges::any_of(drives.entries, [&](const KeyValue& entry) {
+      return entry.value->find(replacement.name + ":") != std::string::npos;
+    });
   };
   ASSERT_TRUE(wait_until(is_in_map));
   cluster->set_paused(original, false);

@@ -416,17 +416,17 @@ TEST_F(RestoreFaultTest, EmptyDevicesThatRegisteredWithTheEmptyEtcdAreNotTheLost
   ASSERT_OK(check_histories());
 }
 
-TEST_F(RestoreFaultTest, MapAndItsVersionAreWrittenInOneTransaction) {
-  // The map would be the last key of the first transaction.
+TEST_F(RestoreFaultTest, TableHeaderAndItsVersionAreWrittenInOneTransaction) {
+  // The header would be the last key of the first transaction.
   const auto preceding_count =
       std::ranges::count_if(server.read_prefix("").entries, [](const KeyValue& entry) {
-        return entry.key <= "placement/map" && !entry.key.starts_with(kHistoryKeyPrefix);
+        return entry.key <= "placement/header" && !entry.key.starts_with(kHistoryKeyPrefix);
       });
   add_filler_keys(static_cast<int>(kMaxTransactionKeyCount) - static_cast<int>(preceding_count), 1);
   replace_etcd(make_empty_etcd(), {});
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
-  EXPECT_EQ(server.read_key("placement/map").revision,
+  EXPECT_EQ(server.read_key("placement/header").revision,
             server.read_key("placement/version").revision);
   ASSERT_OK(verify_data());
 }

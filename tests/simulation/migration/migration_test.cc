@@ -183,6 +183,7 @@ TEST_F(MigrationTest, ConcurrentRequestsBeyondTheSizeShareOneConfirmation) {
 
 TEST_F(MigrationTest, LargeDiscardsDoNotLengthenThePause) {
   options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   options.host_cpu = CpuModel{.event_time = 5us};
   options.placement.chunk_size_bytes = 4 * kMiB;  // The discards are destaged chunk by chunk.
   volume_size_bytes = 500 * kGiB;
@@ -202,6 +203,7 @@ TEST_F(MigrationTest, LargeDiscardsDoNotLengthenThePause) {
 
 TEST_F(MigrationTest, FirstWriteMovesVolumeInOneTransactionWhateverIsDirty) {
   options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_prepared();
   for (std::uint64_t block = 1; block <= 2000; ++block) {
     ASSERT_OK(write_block(*owner, block, 2));

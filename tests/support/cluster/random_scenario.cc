@@ -5,7 +5,6 @@
 #include <array>
 
 #include "base/probe.h"
-#include "host/host_options.h"
 #include "support/cluster/restore_operator.h"
 #include "support/cluster/scenario.h"
 #include "support/faults/fault_injector.h"
@@ -45,8 +44,6 @@ ScenarioOptions generate_options(RandomSource& random) {
           .destage_delay = choose_value<Duration>(random, {1ms, 200ms, 200ms, 2s, 20s}),
           .recent_data_bytes = choose_value<std::uint64_t>(random, {0, 64 * kKiB, 8 * kMiB}),
           .scrub_interval = choose_value<Duration>(random, {10s, 60s}),
-          .placement = {.chunk_size_bytes = choose_value<std::uint64_t>(random, {16, 64}) * kKiB,
-                        .group_count = choose_value<std::uint32_t>(random, {1, 4, 8})},
           .network = {.max_latency = choose_value<Duration>(random, {100us, 100us, 2ms}),
                       .window_bytes = choose_value<std::size_t>(random, {64 * kKiB, kMiB}),
                       .rechunk_probability = choose_value(random, {0.0, 0.0, 0.3})}}};
@@ -67,12 +64,6 @@ ScenarioOptions generate_options(RandomSource& random) {
                           .write_fraction = 0.85,
                           .hot_fraction = 0.1};
   }
-  if (random.generate_bool(0.3)) {
-    options.cluster.adjust_host_options = [io_count =
-                                               random.generate_between(2, 8)](HostOptions& host) {
-      host.max_round_io_count = io_count;
-    };
-  }
   if (random.generate_bool(0.25)) {
     COUNT_PROBE("fault.slow_cpu");
     // From a real core to one on which a burst queues for longer than the stall timeouts.
@@ -84,7 +75,7 @@ ScenarioOptions generate_options(RandomSource& random) {
   return options;
 }
 
-void select_stripe_backend(RandomSource& random, ClusterOptions& cluster) {
+void generate_storage(RandomSource& random, ClusterOptions& cluster) {
   cluster.stripes = {
       .drives_per_shard = choose_value<std::uint32_t>(random, {1, 1, 2}),
       .stripe_data_page_count = choose_value<std::uint32_t>(random, {16, 64, 1024}),
@@ -99,11 +90,18 @@ void select_stripe_backend(RandomSource& random, ClusterOptions& cluster) {
   }
 }
 
-Status run_phases(Scenario& scenario) {
+// Drives that one more volume fills within a seed.
+void shrink_drives(ClusterOptions& cluster) {
+  cluster.stripes->drives_per_shard = 1;
+  cluster.storage_shard_count = 1;
+  cluster.storage_size_bytes = 128 / cluster.storage_count * kMiB;
+}
+
+Status run_phases(Scenario& scenario, bool fills_cluster) {
   RETURN_IF_ERROR(scenario.start_volumes());
   RandomSource& random = scenario.get_simulator().get_random();
   const DataLoss data_loss = random.generate_bool(1.0 / 6) ? DataLoss::kUnbounded : DataLoss::kNone;
-  FaultInjector injector(scenario, data_loss);
+  FaultInjector injector(scenario, data_loss, fills_cluster);
   // The long seeds reach the timers that run for tens of seconds.
   const Duration max_duration = random.generate_bool(0.04) ? 100s : 20s;
   RETURN_IF_ERROR(injector.inject_faults(random.generate_duration(3s, max_duration)));
@@ -112,25 +110,32 @@ Status run_phases(Scenario& scenario) {
     return {};
   }
   RETURN_IF_ERROR(scenario.verify_recovery());
-  if (scenario.get_cluster().get_options().stripes) {
-    return scenario.check_volumes();
+  if (random.generate_bool(0.1)) {
+    // The nodes' journals and records now have the history of the other faults.
+    return inject_restore_faults(scenario);
   }
-  if (!random.generate_bool(0.1)) {
-    return {};
-  }
-  // The nodes' journals and records now have the history of the other faults.
-  return inject_restore_faults(scenario);
+  RETURN_IF_ERROR(scenario.check_volumes());
+  return scenario.verify_deletion();
 }
 
-SeedResult run_scenario(std::uint64_t seed, const ScenarioOptions& options) {
+}  // namespace
+
+SeedResult run_random_scenario(std::uint64_t seed) {
+  RandomSource random(~seed);
+  ScenarioOptions options = generate_options(random);
+  ClusterOptions& cluster = options.cluster;
+  generate_storage(random, cluster);
+  const bool fills_cluster = random.generate_bool(0.1);
+  if (fills_cluster) {
+    shrink_drives(cluster);
+  }
   Scenario scenario(seed, options);
   spdlog::info(
-      "seed={} cache_size_bytes={} destage_delay_ms={} recent_data_bytes={} chunk_size_bytes={} "
-      "group_count={} max_clock_drift_ppm={}",
-      seed, options.cluster.cache_size_bytes, options.cluster.destage_delay / 1ms,
-      options.cluster.recent_data_bytes, options.cluster.placement.chunk_size_bytes,
-      options.cluster.placement.group_count, options.cluster.max_clock_drift_ppm);
-  const Status progress = run_phases(scenario);
+      "seed={} cache_size_bytes={} destage_delay_ms={} recent_data_bytes={} "
+      "stripe_data_page_count={} max_clock_drift_ppm={} fills_cluster={}",
+      seed, cluster.cache_size_bytes, cluster.destage_delay / 1ms, cluster.recent_data_bytes,
+      cluster.stripes->stripe_data_page_count, cluster.max_clock_drift_ppm, fills_cluster);
+  const Status progress = run_phases(scenario, fills_cluster);
   const Status safety = scenario.check_histories();
   const Simulator& simulator = scenario.get_simulator();
   SeedResult result{.status = safety.is_ok() ? progress : safety,
@@ -141,22 +146,6 @@ SeedResult run_scenario(std::uint64_t seed, const ScenarioOptions& options) {
     result.request_count += volume->get_history().get_request_count();
   }
   return result;
-}
-
-}  // namespace
-
-SeedResult run_random_scenario(std::uint64_t seed) {
-  RandomSource random(~seed);
-  ScenarioOptions options = generate_options(random);
-  options.cluster.stripes.reset();
-  return run_scenario(seed, options);
-}
-
-SeedResult run_random_stripe_scenario(std::uint64_t seed) {
-  RandomSource random(~seed);
-  ScenarioOptions options = generate_options(random);
-  select_stripe_backend(random, options.cluster);
-  return run_scenario(seed, options);
 }
 
 }  // namespace twinblk

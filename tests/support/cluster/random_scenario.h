@@ -17,7 +17,5 @@ struct SeedResult {
 
 // Runs a cluster whose topology, workload and faults all derive from `seed`, and checks it.
 SeedResult run_random_scenario(std::uint64_t seed);
-// The same on the stripe backend. It ends with `volume check` of each volume.
-SeedResult run_random_stripe_scenario(std::uint64_t seed);
 
 }  // namespace twinblk

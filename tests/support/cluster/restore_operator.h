@@ -67,7 +67,7 @@ class RestoreOperator {
 
 // Replaces the etcd of a healthy cluster, runs commands on it and restores it, each in random ways.
 // Fails if that undoes a confirmed command or refuses a volume that no host changed on a
-// rolled-back etcd. It ends with reads of all data, so the caller checks the histories.
+// rolled-back etcd. It then reads, checks and deletes all data. The caller checks the histories.
 Status inject_restore_faults(Scenario& scenario);
 
 }  // namespace twinblk

@@ -254,6 +254,45 @@ Status Scenario::check_volumes() {
   return {};
 }
 
+Future<Status> Scenario::delete_all_volumes() {
+  const admin::v1::ListVolumesRequest volumes_request;
+  const auto volumes = co_await cluster_.call_manager_with_retries(
+      &Manager::list_volumes, volumes_request, kProgressTimeout);
+  CO_RETURN_IF_ERROR(volumes);
+  for (const admin::v1::Volume& volume : volumes->volumes()) {
+    VolumeWorkload unlisted(cluster_, volume.name(), {});
+    const auto listed = std::ranges::find(volumes_, volume.name(), &VolumeWorkload::get_name);
+    VolumeWorkload& workload = listed != volumes_.end() ? **listed : unlisted;
+    const Status status = co_await workload.delete_volume(kProgressTimeout);
+    CO_RETURN_IF_ERROR(status);
+  }
+  const admin::v1::ListImagesRequest images_request;
+  const auto images = co_await cluster_.call_manager_with_retries(&Manager::list_images,
+                                                                  images_request, kProgressTimeout);
+  CO_RETURN_IF_ERROR(images);
+  for (const admin::v1::Image& image : images->images()) {
+    admin::v1::DeleteImageRequest request;
+    request.set_name(image.name());
+    const auto deletion = co_await cluster_.call_manager_with_retries(&Manager::delete_image,
+                                                                      request, kProgressTimeout);
+    CO_RETURN_IF_ERROR(deletion);
+  }
+  co_return Status();
+}
+
+Status Scenario::verify_deletion() {
+  RETURN_IF_ERROR(run_step("deletion of all volumes", delete_all_volumes()));
+  const Duration deadline = simulator_.get_elapsed_time() + kProgressTimeout;
+  while (const std::uint64_t stored_bytes = cluster_.count_stored_bytes()) {
+    if (simulator_.get_elapsed_time() >= deadline) {
+      return make_error(ErrorCode::kInternal, "stored_bytes={} remain without any volume",
+                        stored_bytes);
+    }
+    simulator_.run_for(250ms);
+  }
+  return {};
+}
+
 void Scenario::read_surviving_data() {
   constexpr Duration kAttemptTimeout = 3s;
   const std::vector<SimulatedNode*> hosts = cluster_.list_nodes(NodeType::kHost);

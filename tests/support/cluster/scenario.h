@@ -58,9 +58,11 @@ class Scenario {
   // Requires that I/O completes, health becomes "ok" and all data reads back, again after a destage
   // and an attach to another host. Call it when all faults have ended.
   Status verify_recovery();
-  // On the stripe backend: detaches each volume, and requires that its holder releases it with
+  // Detaches each volume, and requires that its holder releases it with
   // every needed unit intact, and that the servers then delete every other one.
   Status check_volumes();
+  // Deletes every volume and image, and requires that the drives then store no unit.
+  Status verify_deletion();
   // Tries the same reads and attachments, but requires no success.
   void read_surviving_data();
   // Returns a recorded violation, or else one in a volume's history.
@@ -71,6 +73,7 @@ class Scenario {
   void replace_failed_drives();
   Status attach_elsewhere(VolumeWorkload& volume);
   Future<Status> wait_for_clean_check(VolumeWorkload& volume);
+  Future<Status> delete_all_volumes();
   Status read_whole_volume(VolumeWorkload& volume);
 
   Simulator simulator_;

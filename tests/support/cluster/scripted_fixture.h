@@ -71,6 +71,8 @@ class ScriptedFixture : public testing::Test {
 
  protected:
   static constexpr const char* kVolumeName = "volume0";
+  // The free space of such drives limits no dirty budget (B8).
+  static constexpr std::uint64_t kLargeDriveBytes = 8 * kGiB;
   static constexpr Duration kTimeout = Scenario::kProgressTimeout;
 
   void start_cluster(std::uint64_t seed = 1);
@@ -113,6 +115,12 @@ class ScriptedFixture : public testing::Test {
   }
   // A change of fragment starts a destage, so this keeps sealed fragments in the record.
   void set_backend_reachable(const SimulatedNode& host, bool is_reachable);
+  // The same, but the volume can still move.
+  void set_units_reachable_from_hosts(bool is_reachable) {
+    for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      cluster->set_units_reachable(*host, is_reachable);
+    }
+  }
 
   ClusterOptions options{.destage_delay = 60s};
   std::uint64_t volume_size_bytes = 16 * kMiB;

@@ -14,7 +14,10 @@
 #include "base/synchronization.h"
 #include "host/host_shard.h"
 #include "manager/store/records.h"
+#include "metadata/cluster_binding.h"
 #include "metadata/incarnation.h"
+#include "proto/stripe_unit.pb.h"
+#include "rpc/frame.h"
 #include "support/cluster/simulated_journal_file.h"
 #include "support/simulator/simulated_channel.h"
 
@@ -47,13 +50,14 @@ Future<> record_rejection(SimulatedNode& node, Shard& shard) {
 
 }  // namespace
 
-struct NodeProcess final : ExportFactory {
+struct NodeProcess final : ExportFactory, ClusterBinding {
   NodeProcess(SimulatedCluster& cluster, const SimulatedNode& node, SimulatedClockOptions clock,
               SimulatedCluster::ExportHandler handler)
       : loop(cluster.get_simulator(), node.name, clock),
         network(cluster.get_fabric(), loop, {node.configured_name, get_role_name(node.type)},
                 node.name),
         host_name(node.configured_name),
+        label_cluster_id(node.label_cluster_id),
         store(cluster.get_metadata_server(), loop),
         sockets(cluster.get_sockets()),
         export_handler(std::move(handler)) {}
@@ -76,14 +80,20 @@ struct NodeProcess final : ExportFactory {
                        name.instance);
   }
 
-  Device& select_device(const SimulatedNode& node, std::uint32_t shard_index) {
-    SimulatedDevice& own_device = *node.devices[shard_index];
+  std::uint64_t get_cluster_id() const override { return label_cluster_id; }
+  void confirm_cluster(std::uint64_t /*cluster_id*/) override {}
+
+  // A shard with a foreign drive has only empty ones beside it.
+  Device& select_device(const SimulatedNode& node, std::uint32_t index, bool is_first = true) {
+    SimulatedDevice& own_device = *node.devices[index];
     if (!node.foreign_device) {
       return own_device;
     }
     SimulatedDevice& device = *foreign_devices.emplace_back(
         std::make_unique<SimulatedDevice>(loop, own_device.get_size_bytes()));
-    device.restore_snapshot(*node.foreign_device);
+    if (is_first) {
+      device.restore_snapshot(*node.foreign_device);
+    }
     return device;
   }
 
@@ -111,6 +121,7 @@ struct NodeProcess final : ExportFactory {
   SimulatedEventLoop loop;
   SimulatedNetwork network;
   std::string host_name;
+  std::uint64_t label_cluster_id;
   SimulatedMetadataStore store;
   SimulatedSockets& sockets;
   SimulatedCluster::ExportHandler export_handler;
@@ -181,6 +192,24 @@ SimulatedProcess& SimulatedCluster::get_process(const SimulatedNode& node) const
   return node.process->loop.get_process();
 }
 
+std::uint64_t SimulatedCluster::count_stored_bytes() const {
+  std::uint64_t stored_bytes = 0;
+  for (const std::unique_ptr<SimulatedNode>& node : nodes_) {
+    if (!node->process) {
+      continue;
+    }
+    for (const std::unique_ptr<stripe::StripeServer>& server : node->process->stripe_servers) {
+      const proto::StripeServerStatus status = server->create_status();
+      for (const proto::DriveStatus& drive : status.drives()) {
+        for (const proto::GroupStatus& group : drive.groups()) {
+          stored_bytes += group.stored_bytes();
+        }
+      }
+    }
+  }
+  return stored_bytes;
+}
+
 std::vector<SimulatedNode*> SimulatedCluster::list_nodes() {
   std::vector<SimulatedNode*> nodes;
   for (const std::unique_ptr<SimulatedNode>& node : nodes_) {
@@ -217,7 +246,7 @@ SimulatedNode& SimulatedCluster::add_duplicate(const SimulatedNode& original) {
   SimulatedNode& node = *duplicates_.emplace_back(std::make_unique<SimulatedNode>(SimulatedNode{
       original.type, fmt::format("{}-{}", original.name, duplicates_.size()), original.rack}));
   node.configured_name = original.configured_name;
-  node.devices.resize(original.devices.size());
+  node.devices.resize(original.devices.size() - original.added_drive_count);
   create_devices(node);
   return node;
 }
@@ -243,6 +272,13 @@ void SimulatedCluster::create_devices(SimulatedNode& node) {
         type == NodeType::kHost ? options_.cache_device : options_.storage_device;
   }
   node.journals.resize(node.devices.size());
+}
+
+SimulatedDevice& SimulatedCluster::add_drive(SimulatedNode& node) {
+  CHECK(!node.process);
+  ++node.added_drive_count;
+  return *node.devices.emplace_back(std::make_unique<SimulatedDevice>(
+      operator_loop_, options_.storage_size_bytes, options_.storage_device));
 }
 
 void SimulatedCluster::start_node(SimulatedNode& node) {
@@ -330,10 +366,11 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
   ShardOptions shard{
       .node_name = node.configured_name,
       .rack = node.rack,
-      .shard_count =
-          static_cast<std::uint32_t>(node.devices.size()) / count_devices_per_shard(node.type),
+      .shard_count = static_cast<std::uint32_t>(node.devices.size() - node.added_drive_count) /
+                     count_devices_per_shard(node.type),
       .incarnation = make_incarnation(compute_lock_id(node), process.loop.generate_random()),
-      .managers = manager_endpoints_};
+      .managers = manager_endpoints_,
+      .cluster_binding = &process};
   if (node.type == NodeType::kHost) {
     shard.machine_id = compute_crc32c(std::as_bytes(std::span(node.machine_id)));
     shard.boot_id = compute_lock_id(node);
@@ -361,14 +398,13 @@ std::uint32_t SimulatedCluster::count_devices_per_shard(NodeType type) const {
 
 Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOptions shard) {
   NodeProcess& process = *node.process;
-  // The process owns its network, so the pointer owns nothing.
-  const std::shared_ptr<Network> network(std::shared_ptr<Network>(), &process.network);
   std::shared_ptr<HostBackend>& shared_backend =
       process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
   if (!shared_backend) {
     const StripeClusterOptions stripes = options_.stripes.value_or(StripeClusterOptions());
-    shared_backend = connect_to_backend(process.loop, network, manager_endpoints_, kBackendOptions,
-                                        {stripes.map_memory_bytes, stripes.stripe_data_page_count});
+    shared_backend = connect_to_backend(
+        process.loop, backend_filters_[node.name].wrap_network(process.network), manager_endpoints_,
+        kBackendOptions, {stripes.map_memory_bytes, stripes.stripe_data_page_count});
   }
   HostBackend& backend = *process.backends.emplace_back(
       create_threaded_backend(std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
@@ -394,7 +430,7 @@ Future<Status> SimulatedCluster::start_storage_shard(SimulatedNode& node, ShardO
   std::vector<Device*> devices;
   for (std::uint32_t index = shard.shard_index; index < node.devices.size();
        index += shard.shard_count) {
-    devices.push_back(&process.select_device(node, index));
+    devices.push_back(&process.select_device(node, index, devices.empty()));
   }
   if (options_.stripes) {
     auto startup =
@@ -463,6 +499,16 @@ void SimulatedCluster::set_metadata_reachable(SimulatedNode& node, bool is_reach
   spdlog::info("fault: {} is_metadata_reachable={}", node.name, is_reachable);
   if (node.process) {
     node.process->store.set_available(is_reachable);
+  }
+}
+
+void SimulatedCluster::set_units_reachable(const SimulatedNode& host, bool is_reachable) {
+  spdlog::info("fault: {} are_units_reachable={}", host.name, is_reachable);
+  if (is_reachable) {
+    backend_filters_[host.name].release_requests();
+  } else {
+    backend_filters_[host.name].hold_requests({rpc::get_method_id<proto::WriteUnitRequest>(),
+                                               rpc::get_method_id<proto::ReadUnitRequest>()});
   }
 }
 

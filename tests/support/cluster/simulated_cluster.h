@@ -3,12 +3,14 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "host/frontend/block_volume.h"
 #include "manager/manager.h"
+#include "support/cluster/request_filter.h"
 #include "support/cluster/simulated_sockets.h"
 #include "support/simulator/simulated_device.h"
 #include "support/simulator/simulated_metadata_store.h"
@@ -84,6 +86,8 @@ struct SimulatedNode {
   // While set, each shard starts with these in place of its own. Change them only while stopped.
   std::optional<SimulatedDevice::Snapshot> foreign_device;
   std::optional<std::string> foreign_journal;
+  std::uint64_t label_cluster_id = 0;  // What the labels of its devices name.
+  std::size_t added_drive_count = 0;   // These change no shard count.
 };
 
 // Runs the production hosts, storage nodes and managers on a Simulator. Nodes are named host0,
@@ -119,6 +123,8 @@ class SimulatedCluster {
   // These require that the node is running.
   Manager& get_manager(const SimulatedNode& node) const;
   SimulatedProcess& get_process(const SimulatedNode& node) const;
+  // Of the units on the drives of all running storage nodes.
+  std::uint64_t count_stored_bytes() const;
   // These omit decommissioned nodes.
   std::vector<SimulatedNode*> list_nodes();
   std::vector<SimulatedNode*> list_nodes(NodeType type);
@@ -131,6 +137,8 @@ class SimulatedCluster {
   const std::vector<std::unique_ptr<SimulatedNode>>& get_duplicates() const { return duplicates_; }
   // Exchanges the contents of the devices of two stopped machines.
   static void swap_devices(SimulatedNode& first, SimulatedNode& second);
+  // Gives a stopped storage node another, empty drive.
+  SimulatedDevice& add_drive(SimulatedNode& node);
   // Restores power and starts the process, unless it runs.
   void start_node(SimulatedNode& node);
   // Any mode but kProcessKill also removes power, which makes the node silent.
@@ -141,6 +149,9 @@ class SimulatedCluster {
   void set_paused(SimulatedNode& node, bool is_paused);
   // Applies to the current process of a manager.
   void set_metadata_reachable(SimulatedNode& node, bool is_reachable);
+  // While it is false, the host's reads and writes of units wait. It still reaches the roots, so it
+  // can take a lease but not destage.
+  void set_units_reachable(const SimulatedNode& host, bool is_reachable);
   // Removes power and empties the devices.
   void wipe_node(SimulatedNode& node);
 
@@ -231,6 +242,7 @@ class SimulatedCluster {
   SimulatedEventLoop operator_loop_;
   SimulatedFabric fabric_;
   SimulatedSockets sockets_;
+  std::map<std::string, RequestFilter> backend_filters_;  // By host.
   SimulatedMetadataServer metadata_server_;
   std::vector<Endpoint> manager_endpoints_;
   Status violation_;

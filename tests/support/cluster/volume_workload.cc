@@ -120,6 +120,18 @@ Future<Status> VolumeWorkload::change_attachment(std::string host, Duration time
   co_return Status{};
 }
 
+Future<Status> VolumeWorkload::delete_volume(Duration timeout) {
+  const Status status = co_await change_attachment("", timeout);
+  if (status.get_code() != ErrorCode::kNotFound) {
+    CO_RETURN_IF_ERROR(status);
+  }
+  spdlog::info("operator: deleting {}", name_);
+  admin::v1::DeleteVolumeRequest request;
+  request.set_name(name_);
+  auto call = cluster_.call_manager_with_retries(&Manager::delete_volume, request, timeout);
+  co_return get_status(co_await call);
+}
+
 Future<Status> VolumeWorkload::destage_volume(Duration timeout) {
   spdlog::info("operator: destaging {}", name_);
   admin::v1::DestageVolumeRequest request;

@@ -55,6 +55,8 @@ class VolumeWorkload {
   Future<Status> create_volume(Duration timeout);
   // Forcibly attaches the volume to `host`, or detaches it if `host` is empty. One call at a time.
   Future<Status> change_attachment(std::string host, Duration timeout);
+  // Detaches it first.
+  Future<Status> delete_volume(Duration timeout);
   Future<Status> destage_volume(Duration timeout);
   Future<Result<admin::v1::Volume>> show_volume(Duration timeout);
 
@@ -66,6 +68,8 @@ class VolumeWorkload {
   // The socket paths that commands have returned and whose exports later commands have ended, in
   // that order. No request to one of them may succeed (I24).
   const std::vector<std::string>& get_ended_export_paths() const { return ended_export_paths_; }
+  // The other paths that commands have returned, with their hosts.
+  const std::map<std::string, std::string>& get_export_hosts() const { return export_hosts_; }
   Future<> wait_for_ended_export() { return export_ended_.wait(); }
 
   // While disabled, guests begin no random request.

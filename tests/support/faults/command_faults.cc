@@ -94,16 +94,40 @@ Future<> FaultInjector::run_storage_destruction() {
   }
 }
 
-// The documented procedure must let every volume destage again.
+bool FaultInjector::has_readable_map(const VolumeWorkload& volume) {
+  admin::v1::CheckVolumeRequest request;
+  request.set_name(volume.get_name());
+  const Result<admin::v1::VolumeCheck> check = simulator_.run_until_ready(
+      cluster_.call_manager(&Manager::check_volume, request, Scenario::kProgressTimeout));
+  spdlog::info("operator: check of {}: {}", volume.get_name(),
+               check.is_ok() ? check->ShortDebugString() : fmt::to_string(check.get_status()));
+  return check.is_ok() && check->lost_map_page_count() + check->inconsistency_count() == 0;
+}
+
+// After the documented procedure, every volume whose root and map have survived destages again, all
+// volumes can be deleted, and the cluster is then as good as new.
 Status FaultInjector::verify_abandonment() {
+  constexpr Duration kTimeout = Scenario::kProgressTimeout;
   simulator_.run_for(20s);
-  RETURN_IF_ERROR(
-      scenario_.run_step("node abandon", abandon_lost_groups(Scenario::kProgressTimeout)));
+  RETURN_IF_ERROR(scenario_.run_step("node abandon", abandon_lost_groups(kTimeout)));
+  scenario_.read_surviving_data();
   for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
-    RETURN_IF_ERROR(scenario_.run_step("destage after node abandon",
-                                       volume->destage_volume(Scenario::kProgressTimeout)));
+    if (has_readable_map(*volume)) {
+      COUNT_PROBE("fault.map_survived_destruction");
+      RETURN_IF_ERROR(
+          scenario_.run_step("destage after node abandon", volume->destage_volume(kTimeout)));
+    }
   }
-  return {};
+  RETURN_IF_ERROR(scenario_.verify_deletion());
+  VolumeWorkload& volume =
+      scenario_.add_volume(std::make_unique<VolumeWorkload>(cluster_, "new", WorkloadOptions()));
+  RETURN_IF_ERROR(scenario_.run_step("create after node abandon", volume.create_volume(kTimeout)));
+  RETURN_IF_ERROR(
+      scenario_.run_step("attach after node abandon",
+                         volume.change_attachment(choose_node(NodeType::kHost).name, kTimeout)));
+  RETURN_IF_ERROR(scenario_.wait_for_requests(volume));
+  RETURN_IF_ERROR(scenario_.run_step("destage of a new volume", volume.destage_volume(kTimeout)));
+  return scenario_.run_step("health after node abandon", cluster_.wait_for_health("ok", kTimeout));
 }
 
 }  // namespace twinblk

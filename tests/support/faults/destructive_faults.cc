@@ -88,11 +88,14 @@ Future<bool> FaultInjector::wait_for_redundant_volumes() {
     for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
       calls.push_back(volume->show_volume(1s));
     }
+    const std::size_t required_count = calls.size();
     calls.push_back(reused_name_volume_.show_volume(1s));
+    calls.push_back(filling_volume_.show_volume(1s));
     bool has_problem = false;
     for (Future<Result<admin::v1::Volume>>& call : calls) {
       const Result<admin::v1::Volume> volume = co_await call;
-      if (&call == &calls.back() && volume.get_status().get_code() == ErrorCode::kNotFound) {
+      if (&call >= &calls[required_count] &&
+          volume.get_status().get_code() == ErrorCode::kNotFound) {
         continue;
       }
       has_problem = has_problem || !volume.is_ok() || !volume->problem().empty();

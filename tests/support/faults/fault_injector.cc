@@ -11,13 +11,14 @@ namespace twinblk {
 
 using namespace std::chrono_literals;
 
-FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss)
+FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss, bool fills_cluster)
     : scenario_(scenario),
       cluster_(scenario.get_cluster()),
       simulator_(scenario.get_simulator()),
       random_(simulator_.get_random()),
       loop_(cluster_.get_operator_loop()),
       data_loss_(data_loss),
+      fills_cluster_(fills_cluster),
       max_fault_interval_(random_.generate_duration(200ms, random_.generate_bool(0.5) ? 1s : 4s)),
       max_fault_duration_(random_.generate_duration(2s, 8s)) {
   const std::vector<std::pair<Fault, std::uint64_t>> max_weights{
@@ -75,11 +76,7 @@ void FaultInjector::start_data_faults() {
         &FaultInjector::run_unbounded_wipes, &FaultInjector::run_unbounded_duplicates,
         &FaultInjector::run_unbounded_corruption, &FaultInjector::run_destructive_faults,
         &FaultInjector::run_storage_destruction};
-    Fault fault = random_.choose_element(kFaults);
-    // Without salvage, a stripe volume that has lost its map cannot destage again.
-    if (fault == &FaultInjector::run_storage_destruction && cluster_.get_options().stripes) {
-      fault = &FaultInjector::run_unbounded_wipes;
-    }
+    const Fault fault = random_.choose_element(kFaults);
     if (fault != &FaultInjector::run_storage_destruction) {
       error_checker_.permit_log_loss();
     }
@@ -87,7 +84,7 @@ void FaultInjector::start_data_faults() {
     tasks_.add_task((this->*fault)());
   } else if (random_.generate_bool(0.6)) {
     tasks_.add_task(run_destructive_faults());
-  } else if (random_.generate_bool(0.5) && !cluster_.get_options().stripes) {
+  } else if (random_.generate_bool(0.5)) {
     error_checker_.permit_group_loss();
     tasks_.add_task(exchange_storage_devices());
   }
@@ -97,6 +94,9 @@ Status FaultInjector::inject_faults(Duration duration) {
   const Duration end_time = simulator_.get_elapsed_time() + duration;
   is_injecting_ = true;
   start_data_faults();
+  if (fills_cluster_) {
+    tasks_.add_task(fill_cluster());
+  }
   while (simulator_.get_elapsed_time() < end_time && cluster_.get_violation().is_ok()) {
     wait_for_next_fault();
     tasks_.add_task(run_after_delay(random_.choose_element(enabled_faults_)));

@@ -22,7 +22,7 @@ enum class DataLoss : std::uint8_t {
 // Injects a random mix of overlapping faults. docs/design/simulation.md describes the fault model.
 class FaultInjector {
  public:
-  FaultInjector(Scenario& scenario, DataLoss data_loss);
+  FaultInjector(Scenario& scenario, DataLoss data_loss, bool fills_cluster = false);
 
   // Injects faults for `duration`, then runs until all of them have ended.
   Status inject_faults(Duration duration);
@@ -70,6 +70,9 @@ class FaultInjector {
   Future<> reuse_volume_name();
   Future<> reconnect_to_ended_exports(VolumeWorkload& volume);
 
+  // capacity_faults.cc
+  Future<> fill_cluster();
+
   // drain_faults.cc
   Future<> drain_host();
 
@@ -110,6 +113,7 @@ class FaultInjector {
   Future<> run_storage_destruction();
   Future<Status> abandon_lost_groups(Duration timeout);
   Status verify_abandonment();
+  bool has_readable_map(const VolumeWorkload& volume);
 
   // log_faults.cc
   Future<> lose_host_after_seal(SimulatedNode& node);
@@ -135,6 +139,7 @@ class FaultInjector {
   RandomSource& random_;
   SimulatedEventLoop& loop_;
   DataLoss data_loss_;
+  bool fills_cluster_;
   std::vector<Fault> enabled_faults_;  // Repetition is weight.
   Duration max_fault_interval_;
   Duration max_fault_duration_;
@@ -155,6 +160,7 @@ class FaultInjector {
   // It is not one of the scenario's volumes, so only returning guests send it requests.
   VolumeWorkload reused_name_volume_{cluster_, "reused", {}};
   bool is_reusing_name_ = false;
+  VolumeWorkload filling_volume_{cluster_, "filling", {}};  // Nor is this one.
   std::set<std::string> destroyed_node_names_;
   ErrorChecker error_checker_{cluster_};
   TaskSet tasks_;

@@ -1,11 +1,22 @@
 #include "support/faults/foreign_state.h"
 
+#include "backend/node/store/drive_format.h"
+#include "manager/store/metadata_history.h"
 #include "manager/store/records.h"
 #include "support/cluster/scenario.h"
 
 namespace twinblk {
 
 using namespace std::chrono_literals;
+
+std::string format_drive_id(const SimulatedDevice::Snapshot& contents) {
+  if (!contents.contains(0) || !contents.contains(1)) {
+    return {};
+  }
+  const Result<stripe::DriveSuperblock> superblock =
+      stripe::decode_superblocks(concatenate_buffers({contents.at(0), contents.at(1)}));
+  return superblock.is_ok() ? fmt::format("{:016x}", to_integer(superblock->drive_id)) : "";
+}
 
 ForeignState create_foreign_state(SimulatedCluster& cluster) {
   const auto get_device_size = [&cluster](NodeType type) {
@@ -32,7 +43,10 @@ ForeignState create_foreign_state(SimulatedCluster& cluster) {
     return ShardState{node.devices.front()->take_snapshot(), node.journals.front(),
                       record->shards(0).format_id()};
   };
-  return {take_state("host0"), take_state("storage0")};
+  ForeignState state{take_state("host0"), take_state("storage0")};
+  const KeyValue generation = scenario.get_cluster().get_metadata_server().read_key(kGenerationKey);
+  state.storage.label_cluster_id = parse_record<proto::GenerationRecord>(generation)->cluster_id();
+  return state;
 }
 
 }  // namespace twinblk

@@ -12,6 +12,8 @@ struct ShardState {
   SimulatedDevice::Snapshot device;
   std::string journal;
   std::uint64_t format_id = 0;  // Set only in a ForeignState.
+  // A drive's label names its cluster. That of a cache device of the first release does not.
+  std::uint64_t label_cluster_id = 0;
 };
 
 // What a host with dirty data and a storage node of another cluster leave after a power loss.
@@ -23,6 +25,9 @@ struct ForeignState {
   ShardState host;
   ShardState storage;
 };
+
+// As `twinblk drive list` prints it. Empty for a drive without a superblock.
+std::string format_drive_id(const SimulatedDevice::Snapshot& contents);
 
 // Runs another cluster, in a simulator of its own, whose devices have the sizes of `cluster`'s.
 ForeignState create_foreign_state(SimulatedCluster& cluster);

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/probe.h"
+#include "manager/placement/table_store.h"
 #include "manager/store/metadata_history.h"
 #include "manager/store/records.h"
 #include "support/faults/fault_injector.h"
@@ -34,9 +35,12 @@ Status check_state_refused(const SimulatedMetadataServer& server, const Simulate
   const auto record = parse_record<proto::NodeRecord>(server.read_key(make_node_key(node.name)));
   RETURN_IF_ERROR(record);
   const auto& shards = record->shards();
-  // A stripe server registers no device.
-  if (state.format_id != 0 &&
-      std::ranges::find(shards, state.format_id, &proto::ShardRecord::format_id) != shards.end()) {
+  const std::string drive_key =
+      fmt::format("{}{}", stripe::kDriveKeyPrefix, format_drive_id(state.device));
+  if (node.type == NodeType::kStorage
+          ? server.read_key(drive_key).value.has_value()
+          : std::ranges::find(shards, state.format_id, &proto::ShardRecord::format_id) !=
+                shards.end()) {
     return make_error(ErrorCode::kInternal, "{} has registered a foreign device", node.name);
   }
   return check_metadata_active(server);
@@ -62,11 +66,10 @@ Future<> FaultInjector::run_with_foreign_state(SimulatedNode& node) {
   }
   COUNT_PROBE("fault.foreign_state");
   const ShardState& state = foreign_state_.get_shard_state(node.type);
-  // Only the device label, which simulated nodes lack, binds a stripe drive to its cluster.
-  const bool is_stripe_server = node.type == NodeType::kStorage && cluster_.get_options().stripes;
-  const std::uint64_t part_mask = is_stripe_server ? 1 : random_.generate_between(1, 3);
+  const std::uint64_t part_mask = random_.generate_between(1, 3);
   node.foreign_journal = (part_mask & 1) != 0 ? std::optional(state.journal) : std::nullopt;
   node.foreign_device = (part_mask & 2) != 0 ? std::optional(state.device) : std::nullopt;
+  node.label_cluster_id = node.foreign_device ? state.label_cluster_id : 0;
   spdlog::info("fault: {} has_foreign_journal={} has_foreign_device={}", node.name,
                node.foreign_journal.has_value(), node.foreign_device.has_value());
   cluster_.start_node(node);
@@ -76,6 +79,7 @@ Future<> FaultInjector::run_with_foreign_state(SimulatedNode& node) {
   cluster_.crash_node(node, CrashMode::kProcessKill);
   node.foreign_journal.reset();
   node.foreign_device.reset();
+  node.label_cluster_id = 0;
   co_await restart_after_delay(node);
 }
 

@@ -167,7 +167,9 @@ Status inject_restore_faults(Scenario& scenario) {
     return {};
   }
   RETURN_IF_ERROR(status);
-  return scenario.verify_recovery();
+  RETURN_IF_ERROR(scenario.verify_recovery());
+  RETURN_IF_ERROR(scenario.check_volumes());
+  return scenario.verify_deletion();
 }
 
 }  // namespace twinblk

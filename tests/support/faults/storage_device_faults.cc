@@ -1,51 +1,63 @@
-// Storage devices that disappear and return, in any number. None is destroyed, so all data must be
-// readable again at the end.
+// Drives that disappear and return, in any number. None is destroyed, so all data must be readable
+// again at the end.
 
 #include <spdlog/spdlog.h>
 
 #include <map>
 
 #include "base/probe.h"
-#include "simulation/backend/chunk/device_pool.h"
 #include "support/faults/fault_injector.h"
 
 namespace twinblk {
 namespace {
 
 using namespace std::chrono_literals;
-using DevicePools = std::map<const SimulatedDevice*, testing::DevicePool>;
+using DriveContents = SimulatedDevice::Snapshot;
+using AbsentDrives = std::map<std::string, std::vector<DriveContents>>;  // By node name.
 
-// Lets a group catch up from a returned device before another one replaces it.
+// Lets the groups catch up from a returned drive before the operator looks for another.
 constexpr Duration kReturnInterval = 2s;
 
-testing::DevicePool& get_pool(DevicePools& pools, SimulatedDevice& device) {
-  return pools.try_emplace(&device, device).first->second;
-}
-
-// Does what an operator would: returns one of the devices that a lost group needs, if any.
-void return_required_device(SimulatedCluster& cluster, DevicePools& pools) {
-  proto::PlacementMap map;
-  CHECK(map.ParseFromString(
-      cluster.get_metadata_server().read_key("placement/map").value.value_or("")));
-  const std::vector<testing::RequiredDevice> devices = testing::list_required_devices(map);
-  if (devices.empty()) {
-    return;
+// Does what an operator would while health is critical: adds to one node those of its absent drives
+// that a group needs.
+Future<> return_required_drives(SimulatedCluster& cluster, AbsentDrives& absent_drives) {
+  const admin::v1::ListDrivesRequest request;
+  const auto listing = co_await cluster.call_manager(&Manager::list_drives, request, 5s);
+  if (!listing.is_ok()) {
+    co_return;
+  }
+  const auto is_required = [&listing](const DriveContents& contents) {
+    return std::ranges::any_of(listing->drives(), [&](const admin::v1::Drive& drive) {
+      return drive.group_count() > 0 && drive.id() == format_drive_id(contents);
+    });
+  };
+  std::vector<std::string> node_names;
+  for (const auto& [name, drives] : absent_drives) {
+    if (std::ranges::any_of(drives, is_required)) {
+      node_names.push_back(name);
+    }
+  }
+  if (node_names.empty()) {
+    co_return;
   }
   COUNT_PROBE("fault.return_storage_device");
-  const testing::RequiredDevice& required =
-      cluster.get_simulator().get_random().choose_element(devices);
-  SimulatedNode& node = cluster.get_node(required.node_name);
+  SimulatedNode& node =
+      cluster.get_node(cluster.get_simulator().get_random().choose_element(node_names));
   cluster.crash_node(node, CrashMode::kPowerLoss);
-  spdlog::info("operator: returning format_id={:x} to {}", required.format_id, node.name);
-  get_pool(pools, *node.devices[required.shard_index])
-      .install_device_with_format(required.format_id);
+  for (const DriveContents& contents : absent_drives[node.name]) {
+    if (is_required(contents)) {
+      spdlog::info("operator: returning drive_id={} to {}", format_drive_id(contents), node.name);
+      cluster.add_drive(node).restore_snapshot(contents);
+    }
+  }
+  std::erase_if(absent_drives[node.name], is_required);
   cluster.start_node(node);
 }
 
 }  // namespace
 
 Future<> FaultInjector::exchange_storage_devices() {
-  DevicePools pools;
+  AbsentDrives absent_drives;
   co_await loop_.sleep_for(random_.generate_duration(0s, 3s));
   while (is_injecting_) {
     COUNT_PROBE("fault.exchange_storage_devices");
@@ -56,14 +68,14 @@ Future<> FaultInjector::exchange_storage_devices() {
         continue;
       }
       cluster_.crash_node(*node, CrashMode::kPowerLoss);
-      const bool is_empty = random_.generate_bool(empty_fraction);
-      spdlog::info("fault: {} gets other devices, is_empty={}", node->name, is_empty);
+      std::vector<DriveContents>& drives = absent_drives[node->name];
+      const bool is_empty = drives.empty() || random_.generate_bool(empty_fraction);
       for (const std::unique_ptr<SimulatedDevice>& device : node->devices) {
-        if (is_empty) {
-          get_pool(pools, *device).install_empty_device();
-        } else {
-          get_pool(pools, *device).install_absent_device(random_);
-        }
+        DriveContents& other =
+            is_empty ? drives.emplace_back() : drives[random_.generate_below(drives.size())];
+        spdlog::info("fault: {} gets drive_id='{}' for drive_id='{}'", node->name,
+                     format_drive_id(other), format_drive_id(device->take_snapshot()));
+        device->restore_snapshot(std::exchange(other, device->take_snapshot()));
       }
       tasks_.add_task(restart_after_delay(*node));
     }
@@ -74,7 +86,10 @@ Future<> FaultInjector::exchange_storage_devices() {
     if (status.is_ok()) {
       co_return;
     }
-    return_required_device(cluster_, pools);
+    spdlog::info("operator: {}", status);
+    if (status.get_message().starts_with("health=critical")) {
+      co_await return_required_drives(cluster_, absent_drives);
+    }
   }
 }
 
