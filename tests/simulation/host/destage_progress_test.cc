@@ -1,6 +1,5 @@
-// Every block reaches the backend in bounded time, and in rounds of bounded size.
+// Every block reaches the backend in bounded time, and a commit holds a prefix of the writes.
 
-#include "base/probe.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -35,11 +34,23 @@ class DestageProgressTest : public ScriptedFixture {
     ASSERT_OK(run_operation(std::move(destage)));
   }
 
-  void expect_backend_values(int even_block_value) {
+  // B3: the root holds the discard and a prefix of the later writes. Returns its length.
+  std::uint64_t count_committed_writes() {
+    std::uint64_t write_count = 0;
     for (std::uint64_t block = 0; block < kDiscardedBlockCount; ++block) {
-      ASSERT_EQ(read_backend_block(block), block % 2 == 0 ? even_block_value : 0)
-          << "block=" << block;
+      if (const int value = read_backend_block(block); value != 0) {
+        EXPECT_EQ(value, 2) << "block=" << block;
+        EXPECT_EQ(block, 2 * write_count++);
+      }
     }
+    return write_count;
+  }
+
+  void expect_prefix_and_then_all_writes() {
+    count_committed_writes();
+    EXPECT_EQ(read_block(*owner, 0), 2);
+    ASSERT_OK(run_operation(destage_volume()));
+    EXPECT_EQ(count_committed_writes(), kDiscardedBlockCount / 2);
   }
 };
 
@@ -56,16 +67,13 @@ TEST_F(DestageProgressTest, FrequentlyWrittenBlockReachesBackendWithinOneSecond)
   }
 }
 
-TEST_F(DestageProgressTest, DiscardBeforeCutDoesNotDestageLaterWritesToItsRange) {
+TEST_F(DestageProgressTest, DiscardBeforeCutIsCommittedWithAPrefixOfLaterWrites) {
   ASSERT_NO_FATAL_FAILURE(start_with_dirty_discard());
   ASSERT_NO_FATAL_FAILURE(destage_with_writes_after_cut());
-  expect_backend_values(/*even_block_value=*/0);
-  EXPECT_EQ(read_block(*owner, 0), 2);
-  ASSERT_OK(run_operation(destage_volume()));
-  expect_backend_values(/*even_block_value=*/2);
+  expect_prefix_and_then_all_writes();
 }
 
-TEST_F(DestageProgressTest, RecoveredDiscardIsDividedAmongRounds) {
+TEST_F(DestageProgressTest, RecoveredDiscardIsCommittedWithAPrefixOfLaterWrites) {
   ASSERT_NO_FATAL_FAILURE(start_with_dirty_discard());
   // These records fill the next lease's first round, which waits for the backend.
   for (std::uint64_t index = 1; index <= 200; ++index) {
@@ -76,11 +84,8 @@ TEST_F(DestageProgressTest, RecoveredDiscardIsDividedAmongRounds) {
   cluster->crash_node(*owner, CrashMode::kProcessKill);
   cluster->start_node(*owner);
   ASSERT_EQ(read_block(*owner, 0), 0);
-  const auto& split_count = get_probe_counter("host.destage_record_split");
-  const std::uint64_t old_split_count = split_count;
   ASSERT_NO_FATAL_FAILURE(destage_with_writes_after_cut());
-  EXPECT_GE(split_count, old_split_count + 2);
-  expect_backend_values(/*even_block_value=*/2);
+  expect_prefix_and_then_all_writes();
 }
 
 }  // namespace

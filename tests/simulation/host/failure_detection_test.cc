@@ -1,6 +1,7 @@
 // A copy or a storage node is replaced if it fails or is slow, but not if it only has a queue.
 
 #include "base/probe.h"
+#include "proto/stripe_placement.pb.h"
 #include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
@@ -138,8 +139,6 @@ class SlowStorageTest : public FailureDetectionTest {
   void start_load(std::uint64_t volume_size_bytes, Duration warm_up_duration) {
     options.cluster.storage_count = 5;
     options.cluster.storage_rack_count = 5;
-    options.cluster.placement.group_count = 64;
-    options.cluster.placement.chunk_size_bytes = kMiB;
     options.cluster.storage_size_bytes = kGiB;
     options.cluster.storage_device.service_time = 500us;
     options.cluster.cache_size_bytes = 32 * kMiB;
@@ -156,6 +155,14 @@ class SlowStorageTest : public FailureDetectionTest {
     return cluster->get_node("storage0").devices.front()->get_options();
   }
 
+  bool has_suspended_drive() {
+    const KeyValueList drives = cluster->get_metadata_server().read_prefix("placement/drives/");
+    return std::ranges::any_of(drives.entries, [](const KeyValue& entry) {
+      proto::Drive drive;
+      return drive.ParseFromString(*entry.value) && drive.is_suspended();
+    });
+  }
+
   // Includes the writes that are still waiting.
   void expect_write_latency_below(Duration limit) {
     for (const std::unique_ptr<VolumeWorkload>& workload : scenario->get_volumes()) {
@@ -169,10 +176,12 @@ class SlowStorageTest : public FailureDetectionTest {
 
 TEST_F(SlowStorageTest, ReadmittedNodeThatIsStillSlowDoesNotStallWritesAgain) {
   start_load(8 * kMiB, {});
-  const std::atomic<std::uint64_t>& count = get_probe_counter("placement.slow_shard_suspended");
-  const std::uint64_t initial_count = count;
   get_slow_device().quota_count = 5;
-  ASSERT_TRUE(simulator->run_until([&] { return count > initial_count; }, 3s));
+  const Duration deadline = simulator->get_elapsed_time() + 3s;
+  while (!has_suspended_drive()) {
+    ASSERT_LT(simulator->get_elapsed_time(), deadline);
+    simulator->run_for(1ms);
+  }
   simulator->run_for(800ms);
   set_think_time(20ms);
   simulator->run_for(5s);

@@ -66,10 +66,14 @@ TEST_F(LogLivenessTest, WritesContinueThroughAnyNumberOfMirrorChanges) {
   }
 }
 
-TEST_F(LogLivenessTest, DetachReleasesLeaseOfStoppedHost) {
+// Until the drain, the host keeps the lease to collect the garbage when it returns.
+TEST_F(LogLivenessTest, DetachAndDrainReleaseLeaseOfStoppedHost) {
   start_cluster();
   simulator->run_until_ready(cluster->stop_host(*owner, /*is_announced=*/true));
   ASSERT_OK(run_operation(detach_volume()));
+  admin::v1::DrainNodeRequest request;
+  request.set_name(owner->name);
+  ASSERT_OK(get_status(run_operation(cluster->call_manager(&Manager::drain_node, request, 5s))));
   EXPECT_EQ(read_record().lease().host(), "");
 }
 

@@ -130,8 +130,17 @@ TEST_P(ReportedFaultSweepTest, ReplicaThatLostPowerDuringRebuildHoldsAllDataOnce
   cluster->crash_node(node, CrashMode::kPowerLoss);
   cluster->start_node(node);
   ASSERT_OK(wait_for_full_health());
-  cluster->wipe_node(cluster->get_node("storage1"));
-  cluster->wipe_node(cluster->get_node("storage2"));
+  admin::v1::AbandonStorageRequest request;
+  request.set_accept_data_loss(true);
+  for (const char* name : {"storage1", "storage2"}) {
+    request.add_node_names(name);
+    cluster->wipe_node(cluster->get_node(name));
+    cluster->start_node(cluster->get_node(name));
+  }
+  // A root is read only from two replicas.
+  simulator->run_for(3s);
+  ASSERT_OK(get_status(run_operation(
+      cluster->call_manager_with_retries(&Manager::abandon_storage, request, kTimeout))));
   expect_backend_blocks(1);
 }
 

@@ -43,6 +43,9 @@ class RemirrorAfterStopTest : public ScriptedFixture, public testing::WithParamI
     cluster->start_node(node);
     simulator->run_for(30s);
     EXPECT_LE(get_remirrored_bytes(), expected_bytes);
+    // A new lease needs the root, but the block still comes from the log.
+    set_units_reachable_from_hosts(false);
+    set_backend_reachable_from_hosts(true);
     EXPECT_EQ(read_block(*owner, 0), 1);
   }
 };

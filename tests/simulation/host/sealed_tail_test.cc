@@ -269,11 +269,11 @@ TEST_F(SealedTailTest, DroppedTailThatWasPartlyDestagedHasEqualReplicas) {
   cluster->start_node(*mirror);
   ASSERT_OK(run_operation(attach_volume(*owner)));
   const int value = read_block(*owner, kTailBlock);
-  for (const SimulatedNode* replica : storage_nodes) {
-    for (const SimulatedNode* node : storage_nodes) {
-      cluster->get_fabric().set_partitioned("observer", node->name, node != replica);
-    }
-    EXPECT_EQ(read_backend_block(kTailBlock), value) << replica->name;
+  for (SimulatedNode* replica : storage_nodes) {
+    ASSERT_OK(wait_for_full_health());
+    cluster->crash_node(*replica, CrashMode::kProcessKill);
+    EXPECT_EQ(read_backend_block(kTailBlock), value) << "without " << replica->name;
+    cluster->start_node(*replica);
   }
 }
 
@@ -351,19 +351,21 @@ class MissedDropTest : public SealedTailTest {
   const SimulatedNode* trimmed_host = nullptr;
 };
 
-TEST_F(MissedDropTest, TrimPointOfReturningCopyDoesNotBringBackDroppedTail) {
+// The root has decided that the dropped record took effect, and every reader agrees with it.
+TEST_F(MissedDropTest, TrimPointOfReturningCopyDoesNotChangeDroppedTail) {
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   set_device_latency(*holder, 1h);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
   ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
-  ASSERT_EQ(read_block(*holder, kTailBlock), 1);
+  cluster->set_units_reachable(*holder, true);
+  ASSERT_EQ(read_block(*holder, kTailBlock), 2);
   cluster->get_fabric().set_isolated(trimmed_host->name, false);
   ASSERT_TRUE(has_copy_on_host(read_record(), trimmed_host->name));
   ASSERT_OK(run_operation(attach_volume(*mirror)));
   cluster->set_units_reachable(*mirror, true);
-  EXPECT_EQ(read_block(*mirror, kTailBlock), 1);
+  EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
   ASSERT_OK(run_operation(destage_volume()));
-  EXPECT_EQ(read_backend_block(kTailBlock), 1);
+  EXPECT_EQ(read_backend_block(kTailBlock), 2);
 }
 
 TEST_F(MissedDropTest, NextLeaseOfHolderStoresItsUnreportedTrimPoint) {
@@ -382,8 +384,11 @@ TEST_F(MissedDropTest, LossOfTheOtherCopyIsRefusedUntilTheRiskIsAccepted) {
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
+  // The root would tell the mirror the trim point.
+  set_backend_reachable(*mirror, false);
   ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
   ASSERT_EQ(lose_holder_after_seal_and_attach().get_code(), ErrorCode::kRefused);
+  set_backend_reachable(*mirror, true);
   remove_lost_host(*holder);
   simulator->run_for(5s);
   EXPECT_EQ(read_block(*mirror, 0), 1);
@@ -610,7 +615,11 @@ TEST_F(SealedTailTest, OwnerWithOneFencedRemoteCopyDoesNotTrimTheOther) {
   }
   fabric.set_partitioned(new_owner.name, owner->name, true);
   fabric.set_partitioned(new_owner.name, unfenced.name, true);
-  ASSERT_OK(run_operation(attach_volume(new_owner)));
+  // A fence of the root would end the owner's commits.
+  set_backend_reachable(new_owner, false);
+  const Future<Status> attach = attach_volume(new_owner);
+  ASSERT_TRUE(simulator->run_until([this] { return find_open_fragment(read_record()) == nullptr; },
+                                   kTimeout));
   cluster->set_units_reachable(*owner, true);
   simulator->run_for(5s);
   ASSERT_EQ(read_backend_block(1), 1);

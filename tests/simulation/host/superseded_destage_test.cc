@@ -14,7 +14,7 @@ class SupersededDestageTest : public ScriptedFixture {
   void reattach_until_lease_is_acquired(std::uint64_t seed) {
     start_cluster(seed);
     ASSERT_OK(write_block(*owner, 0, 1));
-    set_backend_reachable(*owner, false);
+    cluster->set_units_reachable(*owner, false);
     ASSERT_OK(run_operation(detach_volume()));
     simulator->run_for(100ms);
     ASSERT_EQ(find_open_fragment(read_record()), nullptr);
@@ -48,7 +48,7 @@ class SupersededDestageTest : public ScriptedFixture {
 
   void run_superseded_holder(std::uint64_t seed) {
     ASSERT_NO_FATAL_FAILURE(reattach_until_lease_is_acquired(seed));
-    // The owner loads its index, and waits for the placement map.
+    // The owner loads its index, and waits for the group table.
     set_manager_requests_blocked(true);
     simulator->run_for(100ms);
     SimulatedFabric& fabric = cluster->get_fabric();
@@ -59,16 +59,16 @@ class SupersededDestageTest : public ScriptedFixture {
     ASSERT_OK(run_operation(destage_volume()));
     ASSERT_NO_FATAL_FAILURE(destroy_and_abandon_storage());
 
-    // The seed decides whether the owner first receives the map or the volume's new record.
+    // The seed decides whether the owner first receives the table or the volume's new record.
     simulator->run_for(simulator->get_random().generate_duration(0s, 4s));
     fabric.reset_connections(owner->name);
-    set_backend_reachable(*owner, true);
+    cluster->set_units_reachable(*owner, true);
     set_manager_requests_blocked(false);
     for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
       fabric.set_partitioned(owner->name, host->name, host != owner);
     }
     fabric.set_isolated(owner->name, false);
-    const auto& recovery_count = get_probe_counter("host.sealed_dirty_log_recovered");
+    const auto& recovery_count = get_probe_counter("stripe_root.root_missing");
     const std::uint64_t old_count = recovery_count;
     if (simulator->run_until([&] { return recovery_count > old_count; }, 10s)) {
       ++late_opening_count;
@@ -77,12 +77,11 @@ class SupersededDestageTest : public ScriptedFixture {
       fabric.set_partitioned(owner->name, manager->name, true);
     }
     simulator->run_for(10s);
-    const auto extents = run_operation(backend_volume->read({0, 1}));
-    EXPECT_EQ(extents.get_status().get_code(), ErrorCode::kCorruption);
+    const auto extents = run_operation(observer->reader.read_blocks(read_record(), {0, 1}));
+    EXPECT_EQ(extents.get_status().get_code(), ErrorCode::kRefused);
   }
 
   void destroy_cluster() {
-    backend_volume.reset();
     observer.reset();
     cluster.reset();
     log_scope.reset();
@@ -105,7 +104,7 @@ TEST_F(SupersededDestageTest, ConfirmedHolderDestagesWhileMetadataIsUnavailable)
   ASSERT_NO_FATAL_FAILURE(reattach_until_lease_is_acquired(/*seed=*/1));
   ASSERT_OK(write_block(*owner, 1, 2));
   cluster->get_metadata_server().set_available(false);
-  set_backend_reachable(*owner, true);
+  cluster->set_units_reachable(*owner, true);
   simulator->run_for(90s);
   EXPECT_EQ(read_backend_block(0), 1);
   EXPECT_EQ(read_backend_block(1), 2);

@@ -252,6 +252,7 @@ TEST_F(AccessControlTest, StorageNodeListsAndChangesOnlyItsOwnGroupsAndReadsNoWr
       proto::VerifyUnitRequest verification;
       verification.set_volume_id(volume_id);
       *verification.mutable_stripe_id() = unit.stripe_id();
+      verification.set_unit_index(unit.unit_index());
       expect_denial(verification);
     }
     EXPECT_EQ(send_request<proto::UpdateRootRequest>(peer, name).get_code(),

@@ -77,6 +77,7 @@ TEST_F(AddedKeeperTest, EarlierKeepersConfirmNothingThatARestoreUndoes) {
 
 TEST_F(AddedKeeperTest, TheyCountOnceALostKeeperIsRemoved) {
   replace_keepers({"storage1", "storage2"});
+  simulator.run_for(20s);  // A creation needs a root group on the new nodes.
   create_unconfirmed_volume("first");
   remove_node("storage1");
   // Of the first keepers, only storage3 remains.

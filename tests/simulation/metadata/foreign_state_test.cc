@@ -97,7 +97,8 @@ TEST_F(ForeignStateTest, ForeignDrivesAndCacheDevicesWithoutAClusterIdAreNotRegi
     state.journal.clear();
     const ShardState own_state = exchange_state(*node, state);
     simulator->run_for(5s);
-    expect_node_refused(*node, "belongs to another cluster");
+    expect_node_refused(*node, state.label_cluster_id != 0 ? "its device belongs to cluster_id="
+                                                           : "belongs to another cluster");
     EXPECT_EQ(read_key(make_node_key(node->name)).revision, revision);
     exchange_state(*node, own_state);
   }

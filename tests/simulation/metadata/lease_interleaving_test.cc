@@ -143,7 +143,7 @@ TEST_F(RecoveryTest, RecordBeyondSealDoesNotHideRecordOfNextFragment) {
   options.host_count = 8;
   start_cluster();
   for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
-    set_backend_reachable(*host, false);
+    cluster->set_units_reachable(*host, false);
   }
   ASSERT_OK(write_block(*owner, 0, 1));
   // Only the owner stores the second record, and it never learns of the seal.
@@ -157,7 +157,7 @@ TEST_F(RecoveryTest, RecordBeyondSealDoesNotHideRecordOfNextFragment) {
   ASSERT_OK(write_block(second_owner, 2, 3));
   SimulatedNode& third_owner = find_spare_host();
   ASSERT_OK(run_operation(attach_volume(third_owner)));
-  set_backend_reachable(third_owner, true);
+  cluster->set_units_reachable(third_owner, true);
   EXPECT_EQ(read_block(third_owner, 2), 3);
   EXPECT_EQ(read_block(third_owner, 1), 0);
 }

@@ -169,9 +169,15 @@ TEST_F(RestoreFaultTest, CommandWaitsForKeepersThatAnswerButLag) {
 }
 
 TEST_F(RestoreFaultTest, CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas) {
+  create_spare_volume("deleted");
   freeze_replicas(true);
   EXPECT_THAT(std::string(create_detached_volume("created", 12s).get_status().get_message()),
-              HasSubstr("a loss of etcd would undo it"));
+              HasSubstr("storage nodes that replicate the metadata"));
+  api::DeleteVolumeRequest deletion;
+  deletion.set_name("deleted");
+  EXPECT_THAT(
+      std::string(call_manager(&Manager::delete_volume, deletion, 12s).get_status().get_message()),
+      HasSubstr("a loss of etcd would undo it"));
   freeze_replicas(false);
   create_spare_volume("created");
   std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));

@@ -1,7 +1,6 @@
 // I22: a restore that refuses every volume keeps the evidence for a later one.
 
 #include "metadata/record_keys.h"
-#include "proto/placement.pb.h"
 #include "support/cluster/restore_fixture.h"
 
 namespace twinblk {
@@ -145,7 +144,7 @@ TEST_F(RestoreTest, RefusalsAreLiftedIfTheKeeperThatStayedHadTheNewestReplica) {
   ASSERT_OK(verify_data());
 }
 
-TEST_F(RestoreTest, LiftWaitsUntilTheOutdatedReplicasHaveMergedTheCurrentOnes) {
+TEST_F(RestoreTest, LiftServesNothingFromOutdatedDrivesUntilTheCurrentOnesReturn) {
   const std::vector<SimulatedNode*> outdated_nodes = cluster.list_nodes(NodeType::kStorage);
   std::vector<std::string> current_names;
   for (const char* rack : {"rack0", "rack1", "rack2"}) {
@@ -168,12 +167,15 @@ TEST_F(RestoreTest, LiftWaitsUntilTheOutdatedReplicasHaveMergedTheCurrentOnes) {
     node->journals = {""};
     cluster.start_node(*node);
   }
-  for (const KeyValueList& contents : {make_empty_etcd(), intact_etcd}) {
-    replace_etcd(contents, {NodeType::kManager});
-    ASSERT_EQ(restore_backup(current_names)->refused_volumes_size(), 2);
-    simulator.run_for(5s);
-  }
-  EXPECT_THAT(show_volume("volume0")->problem(), HasSubstr("has not merged"));
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  ASSERT_EQ(restore_backup(current_names)->refused_volumes_size(), 2);
+  simulator.run_for(5s);
+  replace_etcd(intact_etcd, {NodeType::kManager});
+  ASSERT_OK(get_status(restore_backup(current_names)));
+  simulator.run_for(5s);
+  // B5: the lifted record has the anchor.
+  cluster.permit_data_errors();
+  EXPECT_FALSE(change_attachment(0, "host0").is_ok());
 
   for (const std::string& name : current_names) {
     cluster.get_node(name).journals = {""};
@@ -533,12 +535,17 @@ TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
   replace_etcd(intact_etcd, {NodeType::kManager});
   ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
 
-  proto::PlacementMap map;
-  ASSERT_TRUE(map.ParseFromString(
-      cluster.get_metadata_server().read_key("placement/map").value.value_or("")));
-  EXPECT_NE(map.groups(0).loss_version(), 0);
   simulator.run_for(3s);
-  ASSERT_OK(run_step("destage", get_volumes()[0]->destage_volume(kProgressTimeout)));
+  VolumeWorkload& volume =
+      add_volume(std::make_unique<VolumeWorkload>(cluster, "new", WorkloadOptions()));
+  ASSERT_OK(run_step("create", volume.create_volume(kProgressTimeout)));
+  ASSERT_OK(run_step("attach", volume.change_attachment("host3", kProgressTimeout)));
+  ASSERT_OK(wait_for_requests(volume));
+  ASSERT_OK(run_step("destage", volume.destage_volume(kProgressTimeout)));
+  EXPECT_EQ(call_manager(&Manager::abandon_storage, request)->lost_group_count(), 0);
+  // B5: a volume without its root is never served as empty.
+  cluster.permit_data_errors();
+  EXPECT_EQ(change_attachment(0, "host0").get_code(), ErrorCode::kRefused);
 }
 
 TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {

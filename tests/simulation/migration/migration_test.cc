@@ -185,7 +185,6 @@ TEST_F(MigrationTest, LargeDiscardsDoNotLengthenThePause) {
   options.cache_size_bytes = 512 * kMiB;
   options.storage_size_bytes = kLargeDriveBytes;
   options.host_cpu = CpuModel{.event_time = 5us};
-  options.placement.chunk_size_bytes = 4 * kMiB;  // The discards are destaged chunk by chunk.
   volume_size_bytes = 500 * kGiB;
   start_with_one_block();
   cache_blocks(*owner, {64, 64}, 2);

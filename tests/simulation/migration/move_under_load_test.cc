@@ -163,8 +163,7 @@ class MoveUnderLoadTest : public testing::Test {
                              .storage_count = 6,
                              .cache_size_bytes = 64 * kMiB,
                              .storage_size_bytes = 256 * kMiB,
-                             .scrub_interval = 1h,
-                             .placement = {.chunk_size_bytes = 256 * kKiB, .group_count = 32}},
+                             .scrub_interval = 1h},
                             [this](const std::string& /*host*/, const std::string& name,
                                    EventLoop& loop, BlockVolume& volume) {
                               return std::make_unique<BusyGuest>(simulator_, loop, volume,

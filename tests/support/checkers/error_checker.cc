@@ -1,5 +1,7 @@
 #include "support/checkers/error_checker.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -85,7 +87,8 @@ bool ErrorChecker::is_permitted(const Status& error) const {
   if (error.get_code() == ErrorCode::kCorruption) {
     return is_group_loss_permitted_ || is_log_loss_permitted_;
   }
-  if (error.get_message().find(" is refused because ") == std::string_view::npos) {
+  if (!absl::StrContains(std::string(error.get_message()), " is refused because ") ||
+      absl::StrContains(std::string(error.get_message()), "has its root")) {
     return is_group_loss_permitted_;
   }
   return is_log_loss_permitted_ || is_refusal_permitted();
