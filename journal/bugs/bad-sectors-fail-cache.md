@@ -12,4 +12,4 @@ An idle log writes no checkpoint, so nothing healed them. The report was right i
 
 **Rejected.** Probing other pages. The device would count as healthy, and fail at its next start.
 
-**Test.** `HungReadTest.UnreadableCheckpointsAreRewritten`. `DamagedCacheTest` still runs the seed, whose schedule has since changed.
+**Test.** `HungReadTest.UnreadableCheckpointsAreRewritten`.

@@ -36,14 +36,6 @@ TEST_P(RandomScenarioTest, SeedRepeatsItsEventsExactly) {
   }
 }
 
-// journal/bugs/bad-sectors-fail-cache.md. Another schedule may not reach the bug, so
-// HungReadTest.UnreadableCheckpointsAreRewritten has its cause.
-TEST(DamagedCacheTest, HealthRecoversWithoutARestart) {
-  spdlog::set_level(spdlog::level::off);
-  const Status status = run_random_scenario(/*seed=*/2165791).status;
-  EXPECT_TRUE(status.is_ok()) << status.get_message();
-}
-
 TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
   spdlog::set_level(spdlog::level::off);
   std::vector<std::string> missing_probes{"cache.kept_blocks_adopted",

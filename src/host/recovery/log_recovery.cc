@@ -8,6 +8,7 @@
 #include "host/mirror/commit_witness.h"
 #include "host/mirror/recovery_plan.h"
 #include "host/recovery/backend_evidence.h"
+#include "host/recovery/fragment_repairer.h"
 #include "host/recovery/tail_replication.h"
 #include "metadata/lease/lease_transitions.h"
 
@@ -18,7 +19,8 @@ using std::chrono::milliseconds;
 
 constexpr Duration kFenceGracePeriod = milliseconds(100);
 constexpr Duration kRetryInterval = milliseconds(200);
-// If the index loads within this time, the seal can share a transaction with the next fragment.
+// If the index and the root load within this time, the seal can share a transaction with the next
+// fragment.
 constexpr Duration kIndexGracePeriod = milliseconds(100);
 constexpr Duration kTailGracePeriod = milliseconds(200);
 // If the storage nodes answer within this time, the seal needs no earlier transaction.
@@ -114,11 +116,12 @@ Future<Status> commit_seal(LeaseScope& scope, const RecoveryPlan& plan, proto::F
   }
 }
 
-// The seal waits neither for a slow copy of the tail nor for a large index. It is left to the
-// session if it needs no tail and the index is ready.
+// The seal waits for no slow copy of the tail, large index, or slow or refused root. It is left to
+// the session if it needs no tail, and the index and the root are ready.
 Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
                                  const RecoveryPlan& plan, const CopyReports& reports,
-                                 Future<Result<DirtyIndex>>& index) {
+                                 Future<Result<DirtyIndex>>& index,
+                                 Future<Result<RootState>>& root) {
   EventLoop& loop = scope.context.loop;
   const SequenceRange range = find_tail(open, plan, reports);
   CopySelection selection{.destaged_sequence = plan.trim_sequence};
@@ -133,7 +136,11 @@ Future<Status> end_open_fragment(LeaseScope& scope, const proto::Fragment& open,
     if (replication.get_value()->copies().empty()) {
       timer = loop.sleep_for(kIndexGracePeriod);
       co_await wait_for_any(index, timer);
-      if (index.is_ready()) {
+      if (root.is_pending()) {
+        co_await wait_for_any(root, timer);
+      }
+      if (index.is_ready() && !root.is_pending() &&
+          (!root.is_ready() || root.get_value().is_ok())) {
         co_return Status();
       }
     }
@@ -250,9 +257,25 @@ Future<std::optional<Sequence>> wait_for_evidence(LeaseScope& scope, const proto
   co_return evidence.get_value();
 }
 
+// The root's replicas may be unreachable for long, and the sealed log needs two copies meanwhile.
+Future<> repair_log_until_root_answers(LeaseScope& scope, RefusalTracker& refusal_tracker,
+                                       VolumeStatistics& statistics, const DirtyIndex& index,
+                                       Future<Result<RootState>>& root) {
+  Future<> timer = scope.context.loop.sleep_for(kBackendGracePeriod);
+  co_await wait_for_any(root, timer);
+  if (root.is_pending()) {
+    COUNT_PROBE("host.log_repaired_without_root");
+    const FragmentRepairer repairer(scope, index, refusal_tracker, statistics);
+    scope.is_reading_backend_versions = true;
+    co_await wait_for_any(root);
+    scope.is_reading_backend_versions = false;
+  }
+}
+
 // Returns nothing if the recovery must start again. That is also the case if the backend shows a
 // record beyond the plan's end to be committed, which is then stored in `known_committed`.
-Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
+Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTracker& refusal_tracker,
+                                                 VolumeStatistics& statistics,
                                                  const proto::VolumeRecord& record,
                                                  RecoveryPlan plan, const CopyReports& reports,
                                                  Sequence& known_committed,
@@ -291,7 +314,7 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
     }
   }
   if (open != nullptr && (!index_load.is_ready() || index_load.get_value().is_ok())) {
-    const Status status = co_await end_open_fragment(scope, *open, plan, reports, index_load);
+    const Status status = co_await end_open_fragment(scope, *open, plan, reports, index_load, root);
     if (!status.is_ok()) {
       co_return std::nullopt;
     }
@@ -306,6 +329,11 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
   if (acquisition == nullptr) {
     recovered.backend = co_await backend;
     co_return std::move(recovered);
+  }
+  // The repairer would end a refusal of the root.
+  if (acquisition->get_refusal().is_ok()) {
+    co_await repair_log_until_root_answers(scope, refusal_tracker, statistics, recovered.index,
+                                           root);
   }
   co_await wait_for_any(root);
   if (!root.get_value().is_ok()) {
@@ -322,7 +350,7 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope,
 }  // namespace
 
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
-                                 RootAcquisition* acquisition) {
+                                 VolumeStatistics& statistics, RootAcquisition* acquisition) {
   EventLoop& loop = scope.context.loop;
   Sequence known_committed{};
   while (true) {
@@ -346,8 +374,8 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
       std::ignore =
           co_await scope.update_lease(*request, find_highest_trim_sequence(record, reports));
     } else if (plan.is_ok()) {
-      std::optional<RecoveredLog> recovered =
-          co_await execute_plan(scope, record, *plan, reports, known_committed, acquisition);
+      std::optional<RecoveredLog> recovered = co_await execute_plan(
+          scope, refusal_tracker, statistics, record, *plan, reports, known_committed, acquisition);
       if (recovered) {
         if (!availability.is_ok()) {
           co_await refusal_tracker.record_availability(Status(), reports);

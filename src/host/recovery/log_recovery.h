@@ -18,11 +18,11 @@ struct RecoveredLog {
 };
 
 // Fences the previous holder, finds the end of the log, loads the index and waits until the
-// previous read lease is over. It copies no dirty data except a short tail, and retries for as long
-// as copies are missing, or as storage nodes that could show a rollback of both are silent. A
-// fragment that it leaves open has every record on both copies.
+// previous read lease is over. Unless it waits for the root, it copies no dirty data except a short
+// tail. It retries for as long as copies are missing, or as storage nodes that could show a
+// rollback of both are silent. A fragment that it leaves open has every record on both copies.
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
-                                 RootAcquisition* acquisition);
+                                 VolumeStatistics& statistics, RootAcquisition* acquisition);
 
 // Completes a log that a migration has handed over with the volume's root. It retries for as long
 // as the root is refused.

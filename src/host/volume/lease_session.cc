@@ -90,7 +90,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
     recovered.backend = co_await handover->backend;
   } else {
     RootAcquisition* const acquisition = acquisition_ ? &*acquisition_ : nullptr;
-    recovered = co_await recover_log(scope_, refusal_tracker_, acquisition);
+    recovered = co_await recover_log(scope_, refusal_tracker_, statistics_, acquisition);
   }
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
@@ -370,7 +370,7 @@ std::string LeaseSession::describe_problem() const {
     return std::string(status.get_message());
   }
   if (scope_.is_reading_backend_versions) {
-    return "both copies of the write log restarted; its recovery waits for the storage nodes";
+    return "the recovery of the write log waits for the storage nodes";
   }
   if (!destager_) {
     return "the lease holder is recovering the write log";

@@ -384,11 +384,11 @@ TEST_F(MissedDropTest, LossOfTheOtherCopyIsRefusedUntilTheRiskIsAccepted) {
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
-  // The root would tell the mirror the trim point.
-  set_backend_reachable(*mirror, false);
+  // The root would tell any later holder the trim point.
+  set_backend_reachable_from_hosts(false);
   ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
   ASSERT_EQ(lose_holder_after_seal_and_attach().get_code(), ErrorCode::kRefused);
-  set_backend_reachable(*mirror, true);
+  set_backend_reachable_from_hosts(true);
   remove_lost_host(*holder);
   simulator->run_for(5s);
   EXPECT_EQ(read_block(*mirror, 0), 1);

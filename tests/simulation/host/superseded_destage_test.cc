@@ -68,9 +68,9 @@ class SupersededDestageTest : public ScriptedFixture {
       fabric.set_partitioned(owner->name, host->name, host != owner);
     }
     fabric.set_isolated(owner->name, false);
-    const auto& recovery_count = get_probe_counter("stripe_root.root_missing");
-    const std::uint64_t old_count = recovery_count;
-    if (simulator->run_until([&] { return recovery_count > old_count; }, 10s)) {
+    const auto& fenced_count = get_probe_counter("rpc.request_fenced");
+    const std::uint64_t old_count = fenced_count;
+    if (simulator->run_until([&] { return fenced_count > old_count; }, 10s)) {
       ++late_opening_count;
     }
     for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
