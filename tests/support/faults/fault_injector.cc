@@ -56,9 +56,7 @@ FaultInjector::FaultInjector(Scenario& scenario, DataLoss data_loss, bool fills_
   const double enabled_fraction = random_.generate_bool(0.5) ? 0.25 : 0.7;
   while (enabled_faults_.empty()) {
     for (const auto& [fault, max_weight] : max_weights) {
-      const bool is_supported =
-          fault != &FaultInjector::create_image || !cluster_.get_options().stripes;
-      if (is_supported && random_.generate_bool(enabled_fraction)) {
+      if (random_.generate_bool(enabled_fraction)) {
         enabled_faults_.insert(enabled_faults_.end(), random_.generate_between(1, max_weight),
                                fault);
       }
