@@ -105,6 +105,7 @@ class HeldVolume final : public CommittingVolume {
   Future<Result<RootState>> wait_for_change(RootState known) override {
     while (true) {
       CO_RETURN_IF_ERROR(volume_->get_failure());
+      volume_->set_closed_groups(clients_.groups.list_closed_groups());
       const RootState state = make_root_state();
       if (state.version != known.version || state.host_share_bytes != known.host_share_bytes) {
         co_return state;

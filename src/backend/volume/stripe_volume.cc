@@ -118,6 +118,13 @@ class OpenStripeVolume final : public StripeVolume {
     co_return get_commit_state();
   }
 
+  void set_closed_groups(std::set<GroupId> group_ids) override {
+    if (group_ids != context_.closed_groups) {
+      context_.closed_groups = std::move(group_ids);
+      context_.changed.notify_all();
+    }
+  }
+
   void record_anchor(RootVersion version) override {
     // Another holder's anchor says nothing about this one's commits.
     const RootVersion current = get_root_version(context_.root);

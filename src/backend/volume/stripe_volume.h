@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "backend/api/backend.h"
@@ -114,6 +115,9 @@ class StripeVolume {
   // deleted and a root names an anchored checkpoint that covers every stripe so far. The caller
   // keeps anchoring commits meanwhile. Abandoning it is harmless.
   virtual Future<Status> collect_before_release() = 0;
+
+  // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.
+  virtual void set_closed_groups(std::set<GroupId> group_ids) = 0;
 
   virtual VolumeUsage get_usage() const = 0;
 

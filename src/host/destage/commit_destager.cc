@@ -45,8 +45,9 @@ void CommitDestager::adjust_usage(DirtyUsage& usage) const {
   const std::uint64_t max_credit_bytes = usage.budget_bytes / kCreditDivisor / (is_small ? 2 : 1);
   usage.budget_bytes -= max_credit_bytes;
   if (credited_sequence_ > trimmed) {
-    usage.cost_bytes -=
+    usage.credited_bytes =
         std::min(index_.get_cost_bytes(trimmed, credited_sequence_), max_credit_bytes);
+    usage.cost_bytes -= usage.credited_bytes;
     usage.record_count -= std::min(credited_sequence_ - trimmed, kMaxSpanRecordCount);
   }
   // Stripes cost nothing for the size of a discard.

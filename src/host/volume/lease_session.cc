@@ -384,6 +384,9 @@ std::string LeaseSession::describe_problem() const {
   if (!destager_->get_status().is_ok()) {
     return fmt::format("destage is stalled: {}", destager_->get_status());
   }
+  if (destager_->is_backend_full()) {
+    return "writes wait because the backend is full";
+  }
   if (has_too_many_fragments()) {
     return fmt::format("writes wait until a merge or destage has reduced fragment_count to {}",
                        kMaxWritableFragmentCount);

@@ -178,8 +178,10 @@ void VolumeRegistry::fill_metrics(HostMetrics& metrics) const {
     if (controller->is_active()) {
       const proto::VolumeRecord& record = controller->get_metadata().get_record();
       const LeaseSession* session = controller->get_session();
-      const std::optional<DirtyUsage> usage =
-          session != nullptr ? session->get_usage() : std::nullopt;
+      std::optional<DirtyUsage> usage = session != nullptr ? session->get_usage() : std::nullopt;
+      if (usage) {
+        usage->cost_bytes += usage->credited_bytes;
+      }
       metrics.volumes.push_back(
           {record.name(), record.paid_iops(), controller->create_report(),
            usage && usage->budget_bytes > 0 ? usage->get_fill_fraction(record.paid_iops()) : 0});

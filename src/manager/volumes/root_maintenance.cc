@@ -7,6 +7,7 @@
 
 #include "backend/root/root_client.h"
 #include "base/probe.h"
+#include "manager/placement/group_controller.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/root_leases.h"
@@ -18,6 +19,8 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kStepTimeout = std::chrono::seconds(20);
+// A holder gives up recoding while the backend is nearly full, or a stripe is unreadable.
+constexpr Duration kRecodingInterval = std::chrono::minutes(1);
 constexpr std::size_t kMaxTaskCount = 64;
 
 // Succeeds if the parent is deleted too.
@@ -49,6 +52,7 @@ Future<> RootMaintenance::run_continuously() {
     co_await context_.loop.sleep_for(kPollInterval);
     if (context_.store.check_state().is_ok()) {
       start_volume_tasks();
+      start_recoding_tasks();
       start_tombstone_tasks();
     }
   }
@@ -76,6 +80,23 @@ void RootMaintenance::start_volume_tasks() {
   start_tasks(collections_, &RootMaintenance::keep_root_lease, std::move(uncollected_ids));
   start_tasks(flattenings_, &RootMaintenance::keep_root_lease, std::move(unflattened_ids));
   start_tasks(parent_releases_, &RootMaintenance::release_parent, std::move(flattened_ids));
+}
+
+// Every holder rewrites the stripes of closed groups, and nearly every volume has some.
+void RootMaintenance::start_recoding_tasks() {
+  const auto* controller = dynamic_cast<stripe::GroupController*>(&services_.placement);
+  if (controller == nullptr || controller->get_table().list_closed_groups().empty()) {
+    next_recoding_times_.clear();
+    return;
+  }
+  std::vector<std::uint64_t> volume_ids;
+  for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
+    if (record.lease().host().empty() &&
+        next_recoding_times_[volume_id] <= context_.loop.get_time()) {
+      volume_ids.push_back(volume_id);
+    }
+  }
+  start_tasks(recodings_, &RootMaintenance::grant_recoding_lease, std::move(volume_ids));
 }
 
 void RootMaintenance::start_tombstone_tasks() {
@@ -138,6 +159,17 @@ Future<Status> RootMaintenance::keep_root_lease(Operation& operation, std::uint6
           ? kMaxLeaseCountForFlattening
           : kMaxLeaseCountForCollection;
   co_return co_await ensure_lease_holder(operation, *view, max_lease_count);
+}
+
+Future<Status> RootMaintenance::grant_recoding_lease(Operation& operation,
+                                                     std::uint64_t volume_id) {
+  Result<proto::VolumeView> view = co_await context_.records.read_view(volume_id);
+  CO_RETURN_IF_ERROR(view);
+  const Status status = co_await ensure_lease_holder(operation, *view, kMaxLeaseCountForFlattening);
+  if (status.is_ok()) {
+    next_recoding_times_[volume_id] = context_.loop.get_time() + kRecodingInterval;
+  }
+  co_return status;
 }
 
 Future<Status> RootMaintenance::release_parent(Operation& operation, std::uint64_t volume_id) {

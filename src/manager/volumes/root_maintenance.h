@@ -23,11 +23,13 @@ class RootMaintenance {
 
   Future<> run_continuously();
   void start_volume_tasks();
+  void start_recoding_tasks();
   void start_tombstone_tasks();
   void start_tasks(Tasks& tasks, Step step, std::vector<std::uint64_t> volume_ids);
   Future<> run_step(Step step, std::uint64_t volume_id);
 
   Future<Status> keep_root_lease(Operation& operation, std::uint64_t volume_id);
+  Future<Status> grant_recoding_lease(Operation& operation, std::uint64_t volume_id);
   Future<Status> release_parent(Operation& operation, std::uint64_t volume_id);
   Future<Status> commit_pending_tombstone(Operation& operation, std::uint64_t volume_id);
 
@@ -39,7 +41,9 @@ class RootMaintenance {
   Tasks collections_;
   Tasks flattenings_;
   Tasks parent_releases_;
+  Tasks recodings_;
   Tasks tombstones_;
+  std::map<std::uint64_t, TimePoint> next_recoding_times_;  // By volume id.
   Future<> task_;
 };
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import MIB, LocalCluster, run_program, wait_until
+from nbd_client import verify_bytes, write_bytes
 
 SIZE_BYTES = 128 * MIB
 
@@ -78,3 +79,23 @@ def test_check_reports_blocks_that_are_corrupt_on_every_drive(
     result = run_program("qemu-io", "-f", "raw", "-c", f"read {MIB} 4096", volume.nbd_uri,
                          expected_exit_code=1)
     assert "Input/output error" in result.stdout
+
+
+def test_removal_of_nodes_recodes_a_detached_volume(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-nodes", 6)
+    data = random.Random(3).randbytes(24 * MIB)
+    volume = cluster.create_volume(len(data)).attach()
+    write_bytes(volume.nbd_uri, data)
+    volume.detach()
+    wait_until(lambda: volume.get_report()["lease_holder"] is None, "the holder has collected")
+    assert cluster.run_json("volume", "check", volume.name)["raw_bytes"] < 2.4 * len(data)
+
+    for name in ("storage0", "storage1", "storage2"):
+        cluster.run("node", "remove", name, "--timeout", "120s")
+        cluster.kill_nodes([name])
+
+    cluster.wait_until_healthy()
+    check = cluster.run_json("volume", "check", volume.name)
+    assert check["is_fully_redundant"] and check["raw_bytes"] >= 3 * len(data), check
+    verify_bytes(volume.attach("host1").nbd_uri, data)

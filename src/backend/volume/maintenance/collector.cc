@@ -64,12 +64,6 @@ std::uint64_t estimate_written_bytes(const VolumeContext& context, const StorePo
          estimate_stripe(0);
 }
 
-// Replay reads the summaries of the stripes that were added since the checkpoint.
-bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {
-  return stripe.descriptor.has_data() && stripe.record_number <= context.checkpoint_record_number &&
-         stripe.retry_time <= now;
-}
-
 // Returns a heap of the stripes that are worth collecting, by benefit for each unit of cost.
 Future<std::vector<std::pair<double, Ordinal>>> rank_stripes(VolumeContext& context,
                                                              StorePolicy policy) {
@@ -277,6 +271,11 @@ class CollectionRound {
 };
 
 }  // namespace
+
+bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {
+  return stripe.descriptor.has_data() && stripe.record_number <= context.checkpoint_record_number &&
+         stripe.retry_time <= now;
+}
 
 Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options) {
   const StorePolicy policy = context.store.get_policy();

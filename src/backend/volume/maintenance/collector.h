@@ -15,6 +15,9 @@ struct CollectionOptions {
   std::uint64_t max_block_count = 0;  // To relocate.
 };
 
+// Replay reads the summaries of the stripes that were added since the checkpoint.
+bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now);
+
 // Returns the stripes to collect next, oldest data first. Their live blocks need fewer raw bytes
 // than they do (B8). It is empty if garbage and undersized stripes are within their limits.
 Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options);

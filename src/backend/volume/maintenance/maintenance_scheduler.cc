@@ -133,7 +133,10 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
     if (std::exchange(context_.staging_credit, std::nullopt)) {
       context_.changed.notify_all();
     }
-    co_return false;
+    if (is_cluster_full()) {
+      co_return false;
+    }
+    co_return co_await evacuator_.run_step(get_checkpoint_threshold() / 4);
   }
   std::uint64_t block_count = 0;
   for (const Ordinal ordinal : victims) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "backend/volume/maintenance/group_evacuator.h"
 #include "backend/volume/volume_context.h"
 
 namespace twinblk::stripe {
@@ -31,6 +32,7 @@ class MaintenanceScheduler {
   bool is_checkpoint_due() const;
 
   VolumeContext& context_;
+  GroupEvacuator evacuator_{context_};
   bool has_own_checkpoint_ = false;
   bool was_last_step_checkpoint_ = false;
   std::uint64_t max_round_block_count_;

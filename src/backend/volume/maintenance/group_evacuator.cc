@@ -1,0 +1,61 @@
+#include "backend/volume/maintenance/group_evacuator.h"
+
+#include <algorithm>
+
+#include "backend/volume/maintenance/checkpointer.h"
+#include "backend/volume/maintenance/collector.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+
+bool GroupEvacuator::is_closed(const StoredStripe& stripe) const {
+  return context_.closed_groups.contains(stripe.pointer.group_id);
+}
+
+bool GroupEvacuator::has_closed_record_stripe() const {
+  const auto has_closed_stripe = [this](const std::vector<StoredStripe>& stripes) {
+    return std::ranges::any_of(stripes, std::bind_front(&GroupEvacuator::is_closed, this));
+  };
+  return std::ranges::any_of(context_.records, has_closed_stripe,
+                             &ReplayedRecord::record_stripes) ||
+         (!context_.checkpoints.empty() && has_closed_stripe(context_.checkpoints.back().stripes));
+}
+
+Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
+  if (context_.closed_groups.empty()) {
+    co_return false;
+  }
+  const TimePoint now = context_.loop.get_time();
+  std::vector<Ordinal> victims;
+  std::uint64_t block_count = 0;
+  bool needs_checkpoint = has_closed_record_stripe();
+  const auto add_stripe = [&](const LiveStripe& stripe) {
+    if (block_count >= max_block_count || !is_closed(stripe.descriptor.stored)) {
+      return;
+    }
+    if (is_collectable(context_, stripe, now)) {
+      victims.push_back(stripe.descriptor.ordinal);
+      block_count += stripe.live_page_count;
+    } else {
+      needs_checkpoint |= stripe.retry_time <= now;
+    }
+  };
+  co_await context_.stripes.visit_stripes(context_.loop, add_stripe);
+  if (!victims.empty()) {
+    COUNT_PROBE("stripe_volume.closed_group_evacuated");
+    co_await collect_stripes(context_, std::move(victims));
+    co_return true;
+  }
+  if (!needs_checkpoint ||
+      (checkpoint_groups_ == context_.closed_groups &&
+       checkpoint_record_number_ == context_.get_record_number() && now < checkpoint_retry_time_)) {
+    co_return false;
+  }
+  checkpoint_groups_ = context_.closed_groups;
+  checkpoint_record_number_ = context_.get_record_number();
+  checkpoint_retry_time_ = now + context_.options.idle_interval;
+  const Status status = co_await write_checkpoint(context_);
+  co_return status.is_ok();
+}
+
+}  // namespace twinblk::stripe
