@@ -284,6 +284,7 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   CO_RETURN_IF_ERROR(network);
   std::vector<std::unique_ptr<Device>> owned_devices;
   std::vector<Device*> devices;
+  std::vector<std::string> mount_points;
   std::vector<Future<>> limit_updates;
   std::vector<std::unique_ptr<ClusterBinding>> bindings;
   const std::vector<DriveRegion> regions = list_drive_regions(node.get_devices());
@@ -292,6 +293,7 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
         create_drive_device(loop, config.node, node.get_devices(), regions[index]));
     limit_updates.push_back(apply_throttle(config, node, loop, owned_devices.back()));
     devices.push_back(owned_devices.back().get());
+    mount_points.push_back(find_mount_point(config.node.drives[regions[index].device_index].path));
     bindings.push_back(
         node.get_devices()[regions[index].device_index].create_cluster_binding(loop));
   }
@@ -301,6 +303,7 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   stripe::StripeServerOptions options{.shard = node.make_shard_options(shard_index, **journal_file),
                                       .scrub_interval = config.scrub_interval};
   options.shard.cluster_binding = cluster_binding.get();
+  options.mount_points = std::move(mount_points);
   const auto server = co_await stripe::start_stripe_server(loop, **network, devices, options);
   CO_RETURN_IF_ERROR(server);
   const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {

@@ -1,5 +1,6 @@
 #include "app/daemon/storage_drives.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -174,6 +175,18 @@ std::unique_ptr<Device> create_drive_device(UringEventLoop& loop, const ShardedN
   const NodeDevice& drive = drives[region.device_index];
   return share_space(config, config.drives[region.device_index], drive.get_shard_count(),
                      drive.create_shard_device(loop, region.region_index));
+}
+
+std::string find_mount_point(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path ancestor = std::filesystem::canonical(path, error);
+  struct statx attributes{};
+  while (ancestor.has_relative_path() &&
+         ::statx(AT_FDCWD, ancestor.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) == 0 &&
+         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    ancestor = ancestor.parent_path();
+  }
+  return ancestor;
 }
 
 std::unique_ptr<ClusterBinding> combine_cluster_bindings(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "app/daemon/node_device.h"
@@ -28,6 +29,9 @@ std::vector<DriveRegion> list_drive_regions(const std::vector<NodeDevice>& drive
 std::unique_ptr<Device> create_drive_device(UringEventLoop& loop, const ShardedNodeConfig& config,
                                             const std::vector<NodeDevice>& drives,
                                             DriveRegion region);
+
+// Returns the mount point of the file system that contains `path`, or nothing if it is missing.
+std::string find_mount_point(const std::filesystem::path& path);
 
 // Binds all of one shard's drives to their cluster. `bindings` may hold null.
 std::unique_ptr<ClusterBinding> combine_cluster_bindings(

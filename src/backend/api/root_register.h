@@ -55,8 +55,8 @@ class RootRegister {
   // call, the caller commits and deletes nothing more.
   virtual Future<Result<proto::Root>> commit_root(proto::Root root) = 0;
 
-  // Before a commit is sent to replicas that may have restarted, it awaits `check`, and fails with
-  // its error. Their drives may have been rolled back, with stripes that no root names yet.
+  // Each attempt to send a commit first awaits `check`, and fails with its error. Any drives may
+  // have been rolled back, with stripes that no root names yet.
   virtual void set_commit_check(std::function<Future<Status>()> /*check*/) {}
 
   // Returns a root that is at least as new as every commit that completed before the call. It

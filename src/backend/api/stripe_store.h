@@ -80,6 +80,13 @@ class StripeStore {
                                                          std::vector<PageRun> runs,
                                                          Traffic traffic) = 0;
 
+  // Completes once drives have stated, after the call, that they store enough units to decode the
+  // stripe. It waits while unreachable drives may store them, and otherwise fails with kNotFound.
+  // It costs no device operation. Only a store of real drives supports it.
+  virtual Future<Status> confirm_stripe(StripePointer /*stripe*/) {
+    return Future<Status>::make_ready(Status(ErrorCode::kUnsupported, "the store has no drives"));
+  }
+
   // The caller has positive evidence (B7). It makes one attempt; a drive that misses it deletes
   // its units by a later checkpoint.
   virtual Future<> delete_stripes(std::vector<StripePointer> stripes) = 0;

@@ -39,6 +39,7 @@ Candidate evaluate_group(StripeClientContext& client, UnitGroup group, GroupRequ
     if (is_full && !is_reserved) {
       return {};
     }
+    min_available_bytes = is_full ? 0 : min_available_bytes;
     if (is_full || client.drives.has_failed(member.drive_id) || !accepts_unit(client, history)) {
       continue;
     }
@@ -56,7 +57,7 @@ Candidate evaluate_group(StripeClientContext& client, UnitGroup group, GroupRequ
                  qos::to_seconds(kBaseLatency + (is_recent ? history.write_latency : 0s)) *
                      (1 + static_cast<double>(history.outstanding_write_bytes) / kBaseQueueBytes));
   }
-  const bool has_space = is_reserved || min_available_bytes >= unit_bytes;
+  const bool has_space = min_available_bytes >= unit_bytes;
   Fitness fitness = Fitness::kHealthy;
   if (working_units != group.get_full_mask() || !has_space) {
     const DurabilityRule rule(client.groups, group);

@@ -6,6 +6,7 @@
 #include "backend/client/group_selection.h"
 #include "backend/client/piece_reader.h"
 #include "backend/client/read_plan.h"
+#include "backend/client/stripe_confirmation.h"
 #include "backend/client/stripe_writer.h"
 #include "backend/client/unit_requests.h"
 
@@ -38,6 +39,9 @@ class VolumeStore final : public PacedStripeStore {
 
   Future<Result<std::vector<Buffer>>> read_pages(StripePointer stripe, std::vector<PageRun> runs,
                                                  Traffic traffic) override;
+  Future<Status> confirm_stripe(StripePointer stripe) override {
+    return confirm_stripe_units(client_, stripe);
+  }
   Future<> delete_stripes(std::vector<StripePointer> stripes) override;
   StorePolicy get_policy() const override;
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;

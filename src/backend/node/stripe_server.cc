@@ -7,6 +7,7 @@
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/repair/repair_service.h"
 #include "backend/node/scrub.h"
+#include "backend/node/sweep/map_audit.h"
 #include "backend/node/sweep/sweep_service.h"
 #include "backend/node/unit_service.h"
 #include "backend/root/root_service.h"
@@ -52,6 +53,7 @@ class RunningServer final : public StripeServer {
 
   StripeServerOptions options_;
   ServedDrives drives_;
+  std::map<DriveId, std::string> mount_points_;
   std::vector<Status> load_errors_;
   storage::ClusterMember member_;
   std::unique_ptr<GroupCache> groups_;
@@ -70,8 +72,9 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
   for (Device* device : devices) {
     openings.push_back(conversion::open_or_freeze_store(context_.loop, *device));
   }
-  for (auto& opening : openings) {
-    Result<std::unique_ptr<DeviceStore>> store = co_await opening;
+  options_.mount_points.resize(devices.size());
+  for (std::size_t index = 0; index < openings.size(); ++index) {
+    Result<std::unique_ptr<DeviceStore>> store = co_await openings[index];
     if (!store.is_ok()) {
       spdlog::error("a drive cannot serve: {}", store.get_status());
       load_errors_.push_back(store.get_status());
@@ -85,6 +88,7 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
     spdlog::info("loaded drive_id={:x} with unit_count={}", to_integer(drive_id),
                  (*store)->get_index().get_unit_count());
     drives_.try_emplace(drive_id, *std::move(store));
+    mount_points_[drive_id] = options_.mount_points[index];
     co_await frozen_chunks_.add_drive(drives_.at(drive_id).get_store());
   }
   co_return Status();
@@ -111,9 +115,12 @@ void RunningServer::start_serving(std::unique_ptr<Listener> listener) {
 
 Result<Message<proto::StripeServerStatus>> RunningServer::report_status(
     const proto::GetStripeServerStatusRequest& request) {
-  RETURN_IF_ERROR(member_.accept_poll());
+  // A manager takes kUnavailable for a fault of its own link while the server answers pings.
+  if (const Status status = member_.accept_poll(); !status.is_ok()) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", status);
+  }
   if (services_.empty()) {
-    return make_error(ErrorCode::kUnavailable, "storage node={} has not read the groups yet",
+    return make_error(ErrorCode::kFailedPrecondition, "storage node={} has not read the groups yet",
                       options_.shard.node_name);
   }
   Message<proto::StripeServerStatus> response{create_status()};
@@ -126,6 +133,7 @@ proto::StripeServerStatus RunningServer::create_status() {
   for (const auto& [drive_id, drive] : drives_) {
     proto::DriveStatus& drive_status = *status.add_drives();
     drive_status.set_id(to_integer(drive_id));
+    drive_status.set_mount_point(mount_points_[drive_id]);
     for (const std::unique_ptr<ServerService>& service : services_) {
       service->describe_drive(drive_status);
     }
@@ -157,6 +165,7 @@ void RunningServer::start_services() {
   units_.start_serving();
   services_.push_back(start_directory_service(context_, *groups_));
   services_.push_back(start_root_service(context_));
+  services_.push_back(start_map_audit(context_));
   sweep_ = start_sweep_service(context_);
   services_.push_back(start_repair_service(context_, *sweep_));
 }

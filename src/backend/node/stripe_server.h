@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "backend/api/server_context.h"
@@ -21,6 +22,7 @@ struct StripeServerOptions {
   Duration scrub_interval = std::chrono::hours(7 * 24);
   // Only tests without a complete manager clear it. No configuration key does.
   bool requires_capabilities = true;
+  std::vector<std::string> mount_points;  // By device; see DriveStatus. Tests may omit them.
 };
 
 // One thread's part of a storage server, with some whole drives. It runs until it is destroyed.

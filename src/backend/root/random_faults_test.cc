@@ -81,7 +81,7 @@ class RandomRun : public RootCluster {
     const auto has_recovered = [&] {
       return checker_.get_newest_commit() > commit && is_healthy();
     };
-    if (checker_.violations.empty() && !wait_for_recovery(has_recovered)) {
+    if (checker_.violations.empty() && !simulator.run_until(has_recovered, seconds(60))) {
       checker_.violations.push_back("no progress in group " + table.group.ShortDebugString());
     }
     return checker_.violations;
@@ -165,34 +165,19 @@ class RandomRun : public RootCluster {
     }
   }
 
-  std::ptrdiff_t count_members(proto::GroupMember::State state, bool is_destroyed) const {
-    return std::ranges::count_if(table.group.members(), [&](const proto::GroupMember& member) {
-      const auto server = std::ranges::find(servers, DriveId{member.drive_id()}, &Server::drive_id);
-      return member.state() == state && (server == servers.end()) == is_destroyed;
-    });
-  }
   bool has_destroyed_active_member() const {
-    return count_members(proto::GroupMember::IN_SYNC, true) != 0 ||
-           count_members(proto::GroupMember::JOINING, true) != 0;
-  }
-
-  // Only a group with a single surviving in-sync replica may need an operator.
-  bool wait_for_recovery(absl::FunctionRef<bool()> has_recovered) {
-    if (simulator.run_until(has_recovered, seconds(60))) {
-      return true;
-    }
-    abandons_destroyed_drives = count_members(proto::GroupMember::IN_SYNC, false) == 1;
-    const bool is_recovered =
-        abandons_destroyed_drives && simulator.run_until(has_recovered, seconds(60));
-    abandons_destroyed_drives = false;
-    return is_recovered;
+    return std::ranges::any_of(table.group.members(), [&](const proto::GroupMember& member) {
+      return (member.state() == proto::GroupMember::IN_SYNC ||
+              member.state() == proto::GroupMember::JOINING) &&
+             std::ranges::count(servers, DriveId{member.drive_id()}, &Server::drive_id) == 0;
+    });
   }
 
   // The group recovers from one loss before the next.
   void lose_data(std::size_t index) {
     end_faults();
     const auto has_recovered = [this] { return is_healthy() && !has_destroyed_active_member(); };
-    if (!wait_for_recovery(has_recovered)) {
+    if (!simulator.run_until(has_recovered, seconds(60))) {
       checker_.violations.push_back("unhealthy group " + table.group.ShortDebugString());
     }
     if (!loses_all_drives_ && choose_below(3) == 0) {

@@ -17,7 +17,8 @@ namespace twinblk::stripe {
 namespace {
 
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
-constexpr Duration kSlowReplicaDelay = std::chrono::seconds(1);
+constexpr Duration kSlowReplicaDelay = 2 * kRefreshInterval;
+constexpr int kSlowLatencyFactor = 4;
 
 constexpr Duration kRollbackWarningInterval = std::chrono::seconds(30);
 
@@ -38,6 +39,7 @@ class Round {
       *request.mutable_replica() = replica;
       tasks_.add_task(repeat_call(request));
     }
+    witness_id_ = DriveId{replicas[caller_.loop.generate_random() % replicas.size()].drive_id()};
     tasks_.add_task(watch_version());
     tasks_.add_task(report_delay());
   }
@@ -51,6 +53,7 @@ class Round {
     const DriveId drive_id{request.replica().drive_id()};
     Backoff backoff = kReplicaBackoff;
     while (true) {
+      const TimePoint start_time = caller_.loop.get_time();
       Result<proto::RootSlotResponse> response =
           co_await caller_.call_replica<proto::RootSlotResponse>(request);
       const Status status =
@@ -64,6 +67,8 @@ class Round {
       if (status.is_ok()) {
         responses_.push_back(*std::move(response));
         last_errors_.erase(drive_id);
+        witness_id_ = drive_id;
+        response_latency_ = caller_.loop.get_time() - start_time;
         if (last_errors_.empty()) {
           promise_.set_value(std::move(responses_));
         }
@@ -113,12 +118,13 @@ class Round {
   }
 
   Future<> report_delay() {
-    const TimePoint report_time = caller_.loop.get_time() + kSlowReplicaDelay;
-    while (true) {
+    // A pause of this process does not count.
+    for (Duration delay = kRefreshInterval;; delay += kRefreshInterval) {
       co_await caller_.loop.sleep_for(kRefreshInterval);
       caller_.groups.request_refresh();
+      caller_.groups.check_connectivity(witness_id_);
       // If no replica answers, the caller itself is probably cut off.
-      if (responses_.empty() || caller_.loop.get_time() < report_time) {
+      if (responses_.empty() || delay < std::max(kSlowReplicaDelay, kSlowLatencyFactor * response_latency_)) {
         continue;
       }
       for (const auto& [drive_id, code] : last_errors_) {
@@ -133,6 +139,8 @@ class Round {
   GroupId group_id_;
   std::uint64_t version_;
   std::map<DriveId, ErrorCode> last_errors_;  // Of the members that have not answered.
+  DriveId witness_id_{};                      // The member that is most likely to answer a ping.
+  Duration response_latency_{};  // Of the latest response.
   Responses responses_;
   Promise<Result<Responses>> promise_;
   Future<Result<Responses>> result_ = promise_.get_future();
@@ -309,11 +317,10 @@ class ReplicatedRootRegister final : public RootRegister {
     conditional.set_predecessor_commit_number(predecessor.commit_number);
     while (true) {
       const proto::StripeGroup group = co_await wait_for_group();
-      if (is_acquired_ && commit_check_ && group.version() != checked_group_version_) {
+      if (is_acquired_ && commit_check_) {
         const Status status = co_await commit_check_();
         CO_RETURN_IF_ERROR(status);
       }
-      checked_group_version_ = group.version();
       Result<Responses> responses = co_await call_version(group, conditional);
       CO_RETURN_IF_ERROR(responses);
       if (responses->empty()) {
@@ -387,7 +394,6 @@ class ReplicatedRootRegister final : public RootRegister {
   Epoch epoch_{};
   WriterId writer_id_{};
   std::function<Future<Status>()> commit_check_;
-  std::uint64_t checked_group_version_ = 0;
   std::uint64_t commit_number_ = 0;
   bool is_acquired_ = false;
 };

@@ -16,6 +16,8 @@ namespace {
 
 // A page ends with the slot that reaches this size. The smallest drive stores it in one update.
 constexpr std::size_t kPageBytes = 6 * kKiB;
+// A writer repeats a commit every second while all replicas lack its predecessor.
+constexpr Duration kRefusalLifetime = std::chrono::seconds(2);
 constexpr std::size_t kRecordOverheadBytes = 64;
 constexpr std::size_t kMaxMergeBytes = kPageBytes + kMaxRootBytes + kKiB;
 
@@ -72,6 +74,16 @@ void RootReplica::describe_replica(proto::DriveStatus& status) const {
   entry.set_version(persisted_version_);
   entry.set_is_caught_up(persisted_version_ == group_.version() &&
                          caught_up_session_id_ == drive_.get_session_id());
+  const TimePoint now = caller_.loop.get_time();
+  for (const auto& [volume_id, refusals] : refusals_) {
+    if (now < refusals.last_time + kRefusalLifetime &&
+        refusals.last_time >= refusals.first_time + kRefusalLifetime) {
+      status.add_volume_problems(
+          fmt::format("destage of volume_id={} waits, because the drives of root group_id={:x} are "
+                      "rolled back; return their current contents",
+                      volume_id, group_id_));
+    }
+  }
 }
 
 const proto::GroupMember* RootReplica::find_own_member() const {
@@ -116,6 +128,12 @@ Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRo
   Result<proto::RootSlotResponse> response = read_root(read);
   CO_RETURN_IF_ERROR(response);
   CO_RETURN_IF_ERROR(apply_update(*response->mutable_slot(), request));
+  if (lacks_predecessor(response->slot(), request)) {
+    const TimePoint now = caller_.loop.get_time();
+    refusals_.try_emplace(request.volume_id(), Refusals{now}).first->second.last_time = now;
+  } else {
+    refusals_.erase(request.volume_id());
+  }
   // A repetition is written again, because the first write may be unsynced or may have failed.
   SlotList slots;
   *slots.Add() = response->slot();
@@ -250,6 +268,11 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
     const Result<proto::ListRootsResponse> page =
         co_await caller_.list_slots(source, after_volume_id);
     Status status = page.get_status();
+    // Only a rollback of this drive could make the absent one necessary, and an anchor shows that.
+    if (status.get_code() == ErrorCode::kNotFound && get_state() == proto::GroupMember::IN_SYNC) {
+      COUNT_PROBE("stripe_root.absent_source_skipped");
+      co_return false;
+    }
     if (status.is_ok()) {
       status = co_await merge_slots(page->slots());
     }

@@ -18,8 +18,9 @@ std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id);
 // drive's current session. So nothing that it acknowledged before a restart counts together with
 // what it acknowledges afterwards (B4).
 //
-// It is caught up after it has merged one authoritative replica, or all other in-sync ones, under
-// one version. Until then it stores updates, but its answers decide nothing.
+// It is caught up after it has merged one authoritative replica, or all other in-sync ones that
+// their servers still have, under one version. Until then it stores updates, but its answers decide
+// nothing.
 class RootReplica {
  public:
   // Loads the group's slots. The arguments' references outlive it.
@@ -38,6 +39,12 @@ class RootReplica {
 
  private:
   using SlotList = google::protobuf::RepeatedPtrField<proto::RootSlot>;
+
+  // Of successive commits whose predecessor the replica lacks.
+  struct Refusals {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
 
   const proto::GroupMember* find_own_member() const;
   // UNSPECIFIED unless the group names the drive's current session.
@@ -63,6 +70,7 @@ class RootReplica {
   // The session in which it caught up, or for a former member, handed its slots over.
   std::uint64_t caught_up_session_id_ = 0;
   std::map<std::uint64_t, proto::RootSlot> slots_;  // By volume id, with the unsynced updates.
+  std::map<std::uint64_t, Refusals> refusals_;      // By volume id.
   Future<> version_task_;
 };
 

@@ -47,6 +47,10 @@ class RootService final : public ServerService {
   Future<Result<Message<Response>>> serve_request(const PeerIdentity& peer, Request request) {
     const proto::RootReplicaAddress& address = request.replica();
     const auto entry = replicas_.find({DriveId{address.drive_id()}, GroupId{address.group_id()}});
+    if (!context_.drives.contains(DriveId{address.drive_id()})) {
+      co_return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:x}",
+                           address.drive_id());
+    }
     if (entry == replicas_.end()) {
       context_.groups.request_refresh();
       co_return make_error(ErrorCode::kUnavailable,

@@ -191,7 +191,6 @@ class RootCluster {
   RootTable table;
   std::vector<Server> servers;
   Duration replacement_delay = seconds(15);
-  bool abandons_destroyed_drives = false;
 
  private:
   RootMemberObservation observe_drive(DriveId drive_id) {
@@ -213,7 +212,6 @@ class RootCluster {
     observation.is_suspended = silence > milliseconds(400);
     observation.needs_replacement =
         silence > replacement_delay || (server != servers.end() && server->is_draining);
-    observation.is_abandoned = abandons_destroyed_drives && server == servers.end();
     return observation;
   }
 

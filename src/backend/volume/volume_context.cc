@@ -18,17 +18,20 @@ VolumeContext::VolumeContext(EventLoop& event_loop, StripeStore& stripe_store,
       next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {}
 
 Future<Status> VolumeContext::verify_recent_stripes() {
-  const std::map<std::uint64_t, StripePointer> pointers = recent_stripes;
-  for (const auto& [counter, pointer] : pointers) {
-    std::vector<PageRun> runs(1);
-    runs[0].first_page = pointer.page_count - 1;
-    runs[0].checksums.push_back(pointer.last_page_checksum);
-    const Result<std::vector<Buffer>> page =
-        co_await store.read_pages(pointer, std::move(runs), Traffic::kGuestRead);
-    if (!page.is_ok() && recent_stripes.contains(counter)) {
-      co_return make_error(ErrorCode::kFenced, "volume_id={}: uncommitted stripe_id={} is gone: {}",
-                           options.volume_id, pointer.id, page.get_status());
+  constexpr std::size_t kMaxConcurrentCount = 32;
+  std::map<std::uint64_t, StripePointer> pointers = recent_stripes;
+  std::deque<std::pair<std::uint64_t, Future<Status>>> confirmations;
+  while (!pointers.empty() || !confirmations.empty()) {
+    while (!pointers.empty() && confirmations.size() < kMaxConcurrentCount) {
+      const auto entry = pointers.extract(pointers.begin());
+      confirmations.emplace_back(entry.key(), store.confirm_stripe(entry.mapped()));
     }
+    const Status status = co_await confirmations.front().second;
+    if (!status.is_ok() && recent_stripes.contains(confirmations.front().first)) {
+      co_return make_error(ErrorCode::kFenced, "volume_id={}: an uncommitted stripe is gone: {}",
+                           options.volume_id, status);
+    }
+    confirmations.pop_front();
   }
   co_return Status{};
 }
@@ -77,6 +80,7 @@ void VolumeContext::add_record(const LoadedCommitRecord& loaded) {
   for (const auto& [descriptor, applied_pages] : record.added_stripes) {
     stripes.add_stripe(descriptor, applied_pages, record.number);
     replayed.entry_count += descriptor.data_page_count;
+    recent_stripes.erase(descriptor.stored.pointer.id.counter);
   }
   for (const MapEntry& entry : record.zero_entries) {
     replayed.zeroed_block_count += entry.block_count;

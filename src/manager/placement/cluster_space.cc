@@ -104,13 +104,13 @@ void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
   space.set_garbage_allowance(
       std::lerp(kMaxGarbageAllowance, kMinGarbageAllowance,
                 std::clamp((fill - kLowFill) / (kHighFill - kLowFill), 0.0, 1.0)));
-  // What is admitted now may have to be replicated, in small stripes or during an outage.
+  // What is admitted now may have to be replicated, in small stripes, during an outage, or
+  // because too few drives have space for the usual code.
   const double replicated_capacity_bytes = capacity.compute_guest_bytes(kReplicatedCode);
   const double margin_bytes = kMarginFraction * replicated_capacity_bytes +
                               std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
                                        kMaxVolumeMarginFraction * replicated_capacity_bytes);
-  const double free_bytes = std::min(available.compute_guest_bytes(kReplicatedCode),
-                                     available.compute_guest_bytes(usual_code));
+  const double free_bytes = available.compute_guest_bytes(kReplicatedCode);
   const double host_fraction =
       kShareFraction / static_cast<double>(std::max<std::size_t>(host_count, 1));
   space.set_host_share_bytes(

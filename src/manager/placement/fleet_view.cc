@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <filesystem>
 #include <map>
 #include <utility>
 
@@ -22,6 +23,11 @@ bool is_drive_needed(const GroupTable& table, DriveId drive_id) {
            (is_active_member(member) ||
             std::ranges::any_of(group.members(), is_unfinished_replacement));
   });
+}
+
+bool is_proper_ancestor(const std::filesystem::path& directory, const std::filesystem::path& path) {
+  const auto [directory_end, path_end] = std::ranges::mismatch(directory, path);
+  return !directory.empty() && directory_end == directory.end() && path_end != path.end();
 }
 
 }  // namespace
@@ -77,6 +83,9 @@ void FleetView::add_report(const ServerPoll& server, const DriveReport& report,
           fmt::format("storage node {} has an unusable drive: {}", node_name, status.error()));
       return;
     }
+    if (mark_unmounted_drives(node_name, status)) {
+      return;
+    }
     new_drive_count_ += server.is_removed ? 0 : 1;
     if (!includes_new_drives || server.is_removed) {
       return;
@@ -104,7 +113,26 @@ void FleetView::add_report(const ServerPoll& server, const DriveReport& report,
   drive.record.set_address(server.endpoint.address);
   drive.record.set_shard_index(server.shard_index);
   drive.record.set_size_bytes(status.size_bytes());
+  drive.record.set_mount_point(status.mount_point());
   drive.record.set_is_abandoned(false);
+}
+
+// Such a drive vanishes when the mount returns, however long that takes, so it is never used.
+bool FleetView::mark_unmounted_drives(const std::string& node_name,
+                                      const proto::DriveStatus& status) {
+  bool has_unmounted_drive = false;
+  for (DriveView& drive : drives_) {
+    const proto::Drive& record = drive.record;
+    if (drive.server == nullptr && record.node_name() == node_name && !record.is_removed() &&
+        !record.is_abandoned() && is_proper_ancestor(status.mount_point(), record.mount_point())) {
+      drive.is_unmounted = has_unmounted_drive = true;
+      warnings_.push_back(fmt::format(
+          "storage node {0} has no file system mounted at {1:?}, so its new drive is not used; "
+          "mount it and restart the node, or run `twinblk drive remove {0} {2:016x}`",
+          node_name, record.mount_point(), record.id()));
+    }
+  }
+  return has_unmounted_drive;
 }
 
 void FleetView::explain_missing_reports(const std::vector<ServerPoll>& servers) {

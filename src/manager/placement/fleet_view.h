@@ -22,6 +22,7 @@ struct DriveView {
   std::string error;                    // The cause of a null `report`.
   bool is_absent = false;               // Its shard answered without it.
   bool is_overdue = false;              // Lost for so long that it is replaced.
+  bool is_unmounted = false;            // Its node has a new drive beneath its mount point.
   // Of a provisional drive: another rack's are in use, so it joins no group yet.
   bool is_deferred = false;
   bool has_needed_predecessor = false;  // A lost drive of its node is not rebuilt yet.
@@ -74,6 +75,8 @@ class FleetView {
 
  private:
   void add_report(const ServerPoll& server, const DriveReport& report, bool includes_new_drives);
+  // Returns true if the new drive `status` lies in a directory that a missing mount would cover.
+  bool mark_unmounted_drives(const std::string& node_name, const proto::DriveStatus& status);
   void explain_missing_reports(const std::vector<ServerPoll>& servers);
   void number_failure_domains();
   void mark_provisional_drives(const GroupTable& table);

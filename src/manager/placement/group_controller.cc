@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "manager/placement/comparison_tracker.h"
 #include "manager/placement/control_loop.h"
 #include "manager/placement/group_health.h"
 #include "proto/control.pb.h"
@@ -21,8 +22,6 @@ using Member = proto::GroupMember;
 constexpr Duration kReportTimeout = 500ms;
 // A server that misses it counts as destroyed, if the operator says so too.
 constexpr Duration kLossPollTimeout = 2s;
-// Two rounds of the repair service: one lists the unit, and the next reports it.
-constexpr Duration kComparisonDelay = 1200ms;
 
 std::string describe_drive_state(const DriveView& drive) {
   if (drive.is_removed()) {
@@ -93,7 +92,7 @@ class ActiveController final : public GroupController {
     Assessment assessment = co_await assess_fleet();
     if (assessment.is_provisional) {
       COUNT_PROBE("stripe_placement.health_confirmed");
-      co_await loop_.sleep_for(kComparisonDelay);
+      co_await loop_.sleep_for(ComparisonTracker::kMinReportDelay);
       assessment = co_await assess_fleet();
     }
     co_return std::move(assessment.report);
@@ -228,8 +227,17 @@ class ActiveController final : public GroupController {
           "rewritten while the backend is under 85% full",
           count));
     }
-    assessment.is_provisional =
-        report.level == RedundancyLevel::kOk && has_differing_members(get_table(), view);
+    if (const auto& space = control_loop_.get_space(); space && space->host_share_bytes() == 0) {
+      report_full_cluster(view, report);
+    }
+    const auto differences = comparisons_.record_poll(get_table(), view, loop_.get_time());
+    if (report.level == RedundancyLevel::kOk && differences.uncompared_count > 0) {
+      report.level = RedundancyLevel::kDegraded;
+      report.problems.push_back(
+          fmt::format("{} groups may lack units; their drives have not compared them yet",
+                      differences.uncompared_count));
+    }
+    assessment.is_provisional = report.level == RedundancyLevel::kOk && differences.new_count > 0;
     co_return assessment;
   }
 
@@ -309,6 +317,7 @@ class ActiveController final : public GroupController {
   RpcClient& rpc_client_;
   std::function<ClusterInventory()> get_inventory_;
   TableStore store_;
+  ComparisonTracker comparisons_;
   ControlLoop control_loop_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "manager/placement/unit_group_planner.h"
@@ -35,6 +36,10 @@ class HealthAssessor {
 
   void assess_drives(const std::vector<ServerPoll>& servers) {
     for (const DriveView& drive : view_.get_drives()) {
+      if (drive.report != nullptr) {
+        const auto& problems = drive.report->status.volume_problems();
+        volume_problems_.insert(problems.begin(), problems.end());
+      }
       if (drive.is_new) {
         add_drive_problem(drive, "is being added");
       } else if (drive.report == nullptr) {
@@ -62,8 +67,11 @@ class HealthAssessor {
     const auto observe_drive = [&](DriveId drive_id) {
       return view_.get_drive(to_integer(drive_id)).observe_root_replica(group);
     };
-    bool is_degraded =
-        is_root_group ? !is_root_group_healthy(group, observe_drive) : !has_all_units(group, view_);
+    // Until a replaced member leaves, its group needs an operator after one more loss.
+    bool is_degraded = is_root_group ? !is_root_group_healthy(group, observe_drive)
+                                     : !has_all_units(group, view_) ||
+                                           std::ranges::count(group.members(), Member::OUTGOING,
+                                                              &Member::state) > 0;
     for (const std::uint64_t drive_id : list_misplaced_drives(group, view_)) {
       is_degraded = true;
       add_drive_problem(view_.get_drive(drive_id),
@@ -87,13 +95,14 @@ class HealthAssessor {
         has_lost_units |= assess_member(group, member);
       }
     }
-    lost_count_ += has_lost_units ? 1 : 0;
     for (const Member& member : group.members()) {
       const DriveView& drive = view_.get_drive(member.drive_id());
       if (has_lost_units && drive.report == nullptr) {
+        add_drive_problem(drive, drive.error);
         required_nodes_.insert(drive.record.node_name());
       }
     }
+    lost_count_ += has_lost_units ? 1 : 0;
   }
 
   void describe_problems(RedundancyReport& report) const {
@@ -119,6 +128,10 @@ class HealthAssessor {
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");
     add_problem(degraded_root_count_, RedundancyLevel::kDegraded,
                 "have fewer than three verified replicas of their roots");
+    for (const std::string& problem : volume_problems_ | std::views::take(kMaxListedCount)) {
+      report.level = RedundancyLevel::kCritical;
+      report.problems.push_back(problem);
+    }
     report.required_nodes = required_nodes_;
     std::size_t listed_count = 0;
     for (const auto& [subject, problem] : problems_) {
@@ -178,6 +191,7 @@ class HealthAssessor {
   std::set<std::string> blocking_nodes_;
   int lost_count_ = 0;
   std::set<std::string> required_nodes_;  // The silent members of the groups with lost units.
+  std::set<std::string> volume_problems_;
   int unwritable_count_ = 0;
   int degraded_unit_count_ = 0;
   int degraded_root_count_ = 0;
@@ -217,17 +231,22 @@ void add_load(const FleetView& view, RedundancyReport& report) {
 
 }  // namespace
 
-bool has_differing_members(const GroupTable& table, const FleetView& view) {
-  return std::ranges::any_of(table.get_groups(), [&](const auto& entry) {
-    std::set<std::uint64_t> digests;
-    for (const Member& member : entry.second.members()) {
-      if (is_active_member(member)) {
-        digests.insert(
-            view.get_drive(member.drive_id()).get_group_status(entry.second).unit_digest());
-      }
+void report_full_cluster(const FleetView& view, RedundancyReport& report) {
+  std::map<std::string, std::uint64_t> available_bytes;
+  for (const DriveView& drive : view.get_drives()) {
+    if (drive.report != nullptr) {
+      available_bytes[drive.record.node_name()] += drive.report->status.available_bytes();
     }
-    return digests.size() > 1;
-  });
+  }
+  const auto fullest = std::ranges::min_element(available_bytes, {},
+                                                [](const auto& entry) { return entry.second; });
+  if (fullest != available_bytes.end()) {
+    report.level = RedundancyLevel::kCritical;
+    report.problems.push_back(
+        fmt::format("storage node {} is full, so writes wait; delete volumes, discard data or add "
+ "storage nodes",
+                    fullest->first));
+  }
 }
 
 bool depends_on_unreachable_drives(const Group& group, const FleetView& view) {

@@ -13,9 +13,8 @@ namespace twinblk::stripe {
 RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
                                const std::vector<ServerPoll>& servers);
 
-// True if the active members of some unit group store different stripes. A write, a deletion and
-// garbage cause that as well as a missing unit does.
-bool has_differing_members(const GroupTable& table, const FleetView& view);
+// Adds the problem of a cluster in which the hosts' shares of the free space are zero (B8).
+void report_full_cluster(const FleetView& view, RedundancyReport& report);
 
 // True if the group cannot be repaired unless an unreachable member returns or is abandoned: those
 // members may have had the only copies of an acknowledged write.

@@ -24,6 +24,13 @@ constexpr std::size_t kMaxRebalancedDriveCount = 64;
 constexpr std::size_t kRebalanceSampleCount = 64;
 constexpr std::uint32_t kMaxIncomingMoveCount = 4;
 
+// What a move leaves available on its destination. It exceeds the margins of repair and of the
+// hosts' shares, which are relatively larger on small drives.
+std::uint64_t get_move_margin_bytes(const DriveView& drive) {
+  const std::uint64_t size_bytes = drive.record.size_bytes();
+  return std::max(size_bytes / 16, std::min(size_bytes / 3, 64 * kMiB));
+}
+
 // The groups of one kind and code.
 struct GroupClass {
   Group::Kind kind;
@@ -99,7 +106,13 @@ class GroupPlanner {
         group_counts[index] += is_active_member(member) ? 1U : 0U;
         data_unit_counts[index] +=
             is_active_member(member) && member.unit_index() < code.data_count ? 1U : 0U;
-        incoming_counts_[index] += member.state() == Member::JOINING ? 1U : 0U;
+        if (member.state() == Member::JOINING) {
+          const Group& group = *table_.find_group(group_id);
+          ++incoming_counts_[index];
+          incoming_bytes_[index] +=
+              estimate_member_bytes(group) -
+              view_.get_drives()[index].get_group_status(group).stored_bytes();
+        }
       }
     }
     return classes_
@@ -201,7 +214,8 @@ class GroupPlanner {
 
   bool has_space(const DriveView& drive, std::uint64_t size_bytes) const {
     return drive.report->status.available_bytes() >=
-           incoming_bytes_[view_.get_index(drive.record.id())] + size_bytes;
+           incoming_bytes_[view_.get_index(drive.record.id())] + size_bytes +
+ get_move_margin_bytes(drive);
   }
 
   void record_move(GroupClass& group_class, const DriveView& source, const DriveView& destination,

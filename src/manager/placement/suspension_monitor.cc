@@ -16,6 +16,9 @@ constexpr int kSuspensionResetFactor = 30;  // In multiples of eviction_delay.
 constexpr int kProvisionalFactor = 4;
 constexpr Duration kMaxReportGap = std::chrono::milliseconds(1500);
 constexpr std::size_t kSlowNodeDivisor = 16;
+// A latency is high if it exceeds this, and this many times the median.
+constexpr std::uint64_t kMinHighLatencyUs = 500'000;
+constexpr std::uint64_t kHighLatencyFactor = 4;
 
 }  // namespace
 
@@ -41,13 +44,17 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
   for (DriveView& drive : view.get_drives()) {
     record_poll(drive, histories_[drive.get_id()], poll_time, now);
   }
+  record_latencies(view, now);
   const bool are_outliers = are_slow_drives_outliers(view, now);
   for (DriveView& drive : view.get_drives()) {
     History& history = histories_[drive.get_id()];
-    // A failed poll makes this manager the second observer.
-    const bool is_slow = std::exchange(history.is_reported_slow, false) && are_outliers &&
-                         (history.reports->is_confirmed || drive.report == nullptr);
-    update_suspension(drive, history, is_slow, now);
+    // After a failed poll or a high latency, this manager is the second observer.
+    const bool is_reported =
+        std::exchange(history.is_reported_slow, false) &&
+        (history.reports->is_confirmed || drive.report == nullptr || history.high_latency_time);
+    const bool has_lasting_latency =
+        now - history.high_latency_time.value_or(now) > 2 * options_.eviction_delay;
+    update_suspension(drive, history, are_outliers && (is_reported || has_lasting_latency), now);
     history.first_poll_time = history.first_poll_time.value_or(now);
     if (drive.report != nullptr && !drive.has_needed_predecessor &&
         now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
@@ -83,13 +90,32 @@ void SuspensionMonitor::record_poll(DriveView& drive, History& history, TimePoin
   history.failed_poll_count = 0;
 }
 
+void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
+  std::vector<std::uint64_t> latencies_us;
+  for (const DriveView& drive : view.get_drives()) {
+    if (drive.report != nullptr) {
+      latencies_us.push_back(drive.report->status.operation_time_us());
+    }
+  }
+  std::ranges::sort(latencies_us);
+  for (const DriveView& drive : view.get_drives()) {
+    std::optional<TimePoint>& time = histories_[drive.get_id()].high_latency_time;
+    const bool is_high =
+        drive.report != nullptr &&
+        drive.report->status.operation_time_us() >
+            std::max(kMinHighLatencyUs, kHighLatencyFactor * latencies_us[latencies_us.size() / 2]);
+    time = is_high ? std::optional(time.value_or(now)) : std::nullopt;
+  }
+}
+
 // Reports about many nodes in several racks have a common cause, such as the reporter's own link.
 bool SuspensionMonitor::are_slow_drives_outliers(const FleetView& view, TimePoint now) const {
   std::set<std::uint32_t> nodes;
   std::set<std::uint32_t> racks;
   for (const DriveView& drive : view.get_drives()) {
-    const std::optional<ReportSeries>& reports = histories_.at(drive.get_id()).reports;
-    if (reports && now - reports->last_time <= kMaxReportGap) {
+    const History& history = histories_.at(drive.get_id());
+    if ((history.reports && now - history.reports->last_time <= kMaxReportGap) ||
+        (history.high_latency_time && !drive.record.is_suspended())) {
       nodes.insert(drive.node_index);
       racks.insert(drive.rack_index);
     }
@@ -135,6 +161,9 @@ void SuspensionMonitor::update_suspension(DriveView& drive, const History& histo
     } else if (state_duration >= kSuspensionResetFactor * options_.eviction_delay) {
       record.set_suspension_count(0);
     }
+  } else if (history.high_latency_time) {
+    drive.is_overdue =
+        std::min(state_duration, now - *history.high_latency_time) >= options_.replacement_delay;
   } else if (drive.report != nullptr) {
     const std::uint32_t count = std::clamp(record.suspension_count(), 1U, kMaxSuspensionCount);
     record.set_is_suspended(state_duration < options_.eviction_delay * (1 << (count - 1)));

@@ -16,7 +16,8 @@ namespace twinblk::stripe {
 //
 // A server's own statement that a drive has failed or is missing suspends the drive at once. A
 // silent server's drives are suspended only if other servers cannot reach it either, so a manager
-// that is paused or partly cut off suspends nothing.
+// that is paused or partly cut off suspends nothing. A drive whose own latency is far above the
+// others' is suspended until that ends, and replaced like a lost one.
 class SuspensionMonitor {
  public:
   explicit SuspensionMonitor(const ControllerOptions& options) : options_(options) {}
@@ -41,6 +42,7 @@ class SuspensionMonitor {
     int failed_poll_count = 0;
     TimePoint first_failure_time;
     std::optional<ReportSeries> reports;
+    std::optional<TimePoint> high_latency_time;  // Since when every poll has shown that.
     bool is_reported_slow = false;  // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.
     TimePoint min_report_time = TimePoint::min();
@@ -50,6 +52,7 @@ class SuspensionMonitor {
   };
 
   void record_poll(DriveView& drive, History& history, TimePoint poll_time, TimePoint now) const;
+  void record_latencies(const FleetView& view, TimePoint now);
   bool are_slow_drives_outliers(const FleetView& view, TimePoint now) const;
   bool is_down(const DriveView& drive, const History& history, TimePoint now) const;
   void update_suspension(DriveView& drive, const History& history, bool is_slow,

@@ -87,7 +87,9 @@ class UnitGroupPlanner {
     for (const Member& member : group_.members()) {
       const DriveView& drive = view_.get_drive(member.drive_id());
       is_loss_accepted |= drive.record.is_abandoned();
-      if (is_active_member(member) && drive.needs_replacement()) {
+      if (is_active_member(member) &&
+          (drive.needs_replacement() || drive.get_group_status(group_).lacks_space()) &&
+          std::ranges::count(drive_ids, member.drive_id()) == 0) {
         drive_ids.push_back(member.drive_id());
       }
     }
@@ -107,8 +109,14 @@ class UnitGroupPlanner {
   const DriveView* find_replacement(const Member& replaced) const {
     const proto::StripeGroup& group = get_planned_group();
     const GroupSpread spread = get_remaining_spread(group, view_, replaced.drive_id());
+    const proto::GroupStatus& status = view_.get_drive(replaced.drive_id()).get_group_status(group);
     for (const Member& member : group.members()) {
       const DriveView& drive = view_.get_drive(member.drive_id());
+      // Otherwise two full drives would take turns.
+      if (status.lacks_space() &&
+          drive.get_group_status(group).stored_bytes() <= status.stored_bytes()) {
+        continue;
+      }
       if (member.state() == Member::OUTGOING && member.unit_index() == replaced.unit_index() &&
           drive.is_candidate() && spread.can_add_drive(drive)) {
         COUNT_PROBE("stripe_placement.outgoing_member_rejoined");

@@ -92,11 +92,11 @@ class DirectoryService final : public ServerService {
   GroupCache& cache_;
 };
 
-// It covers only the magnitude of stored_bytes, which changes with every write.
+// It covers only the leading four bits of stored_bytes, which changes with every write.
 std::uint64_t compute_groups_digest(const proto::DriveStatus& drive) {
   std::uint64_t digest = drive.id() ^ drive.session_id();
   for (proto::GroupStatus group : drive.groups()) {
-    group.set_stored_bytes(std::bit_width(group.stored_bytes()));
+    group.set_stored_bytes(group.stored_bytes() & -(std::bit_floor(group.stored_bytes()) / 8));
     group.clear_unit_digest();
     digest += compute_entry_hash(group);
   }

@@ -24,6 +24,12 @@ constexpr Duration kMaxRefreshInterval = 500ms;
 constexpr Duration kRefreshDelayPerDrive = 200us;
 constexpr Duration kSpaceDelayPerDrive = 4ms;
 constexpr Duration kSlowReportInterval = 200ms;
+constexpr Duration kPingTimeout = 2s;
+constexpr Duration kMaxPingLatency = 200ms;
+// TCP doubles its retransmission timeout, so a connection can stall for as long again as an outage
+// has lasted, until a probe closes it.
+constexpr Duration kMinRecoveryDelay = 1s;
+constexpr Duration kMaxRecoveryDelay = 6s;
 constexpr int kMaxPageCount = 1024;
 
 class PolledGroupCache final : public GroupCache {
@@ -59,9 +65,21 @@ class PolledGroupCache final : public GroupCache {
   Future<> wait_for_change() override { return changed_.wait(); }
 
   void report_slow_drive(DriveId drive_id) override {
+    const TimePoint now = loop_.get_time();
+    if (now < recovery_time_ || (ping_.is_pending() && now > ping_time_ + kMaxPingLatency)) {
+      COUNT_PROBE("stripe_placement.slow_report_withheld");
+      return;
+    }
     slow_drive_ids_.insert(to_integer(drive_id));
     if (!slow_reports_.is_pending()) {
       slow_reports_ = send_slow_reports();
+    }
+  }
+
+  void check_connectivity(DriveId drive_id) override {
+    const proto::Drive* drive = find_drive(drive_id);
+    if (drive != nullptr && !drive->is_suspended() && !ping_.is_pending()) {
+      ping_ = ping_server(get_endpoint(drive_id));
     }
   }
 
@@ -206,6 +224,19 @@ class PolledGroupCache final : public GroupCache {
     return space_.apply_report(space, loop_.get_time());
   }
 
+  Future<> ping_server(Endpoint server) {
+    ping_time_ = loop_.get_time();
+    auto call = rpc_client_.call<proto::EmptyResponse>(
+        server, proto::PingRequest(), {.timeout = kPingTimeout, .waits_while_peer_answers = true});
+    co_await wait_for_any(call);
+    const Duration latency = loop_.get_time() - ping_time_;
+    if (latency > kMaxPingLatency) {
+      // The pings of one outage add up.
+      const Duration delay = std::max(recovery_time_ - ping_time_, kMinRecoveryDelay) + latency;
+      recovery_time_ = loop_.get_time() + std::min(delay, kMaxRecoveryDelay);
+    }
+  }
+
   Future<> send_slow_reports() {
     while (!slow_drive_ids_.empty()) {
       proto::ReportSlowDrivesRequest request;
@@ -224,11 +255,14 @@ class PolledGroupCache final : public GroupCache {
   SpaceEstimate space_;
   TimePoint next_space_time_ = TimePoint::min();
   std::set<std::uint64_t> slow_drive_ids_;
+  TimePoint ping_time_;
+  TimePoint recovery_time_;
   bool is_refresh_requested_ = false;
   Condition refresh_requested_;
   Condition changed_;
   CoalescedRead current_read_{[this] { return fetch_update(std::nullopt, true); }};
   Future<> server_fetch_;
+  Future<> ping_;
   Future<> slow_reports_;
   Future<> polling_;
 };

@@ -130,7 +130,7 @@ class StripeKnownIssuesTest : public ScriptedFixture {
   }
 };
 
-// B3. The root group keeps its version, so the holder does not verify its uncommitted stripes.
+// B3. The root group keeps its version.
 TEST_F(StripeKnownIssuesTest, RollbackOfUnitDrivesBeforeACommitLosesNoBlock) {
   options.storage_count = 11;
   options.storage_rack_count = 6;
@@ -151,7 +151,7 @@ TEST_F(StripeKnownIssuesTest, RollbackOfUnitDrivesBeforeACommitLosesNoBlock) {
   exchange_drives(old_drives);
   ASSERT_OK(run_operation(std::move(destage)));
   ASSERT_GT(query_trim_sequence(*mirror), 0);
-  expect_true_after_fix("are_blocks_readable", can_successor_read(1));
+  EXPECT_TRUE(can_successor_read(1));
 }
 
 // B2. Repair compares the members of a group, so it misses a stripe that none of them has.
@@ -210,25 +210,6 @@ TEST_F(StripeKnownIssuesTest, ClusterThatFillsDuringARackOutageAdmitsWritesAfter
   expect_at_least("capacity_ratio",
                   static_cast<double>(end_block) / static_cast<double>(outage_end_block), 1.25,
                   ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
-}
-
-// A drive stops being provisional, although it still vanishes when its node is remounted.
-TEST_F(StripeKnownIssuesTest, RemountOfRebuiltNodesOfSeveralRacksLosesNoBlock) {
-  options.storage_count = 6;
-  start_cluster(get_test_seed());
-  Snapshots unmounted_drives;
-  // One more than 3+3 tolerates.
-  for (const char* name : {"storage0", "storage1", "storage2", "storage3"}) {
-    Snapshots drive{{&cluster->get_node(name), {}}};
-    exchange_drives(drive);
-    unmounted_drives.merge(drive);
-    simulator->run_for(4 * options.placement.replacement_delay + 5s);
-    ASSERT_OK(wait_for_full_health());
-  }
-  ASSERT_OK(run_operation(get_guest(*owner).write_blocks(kBlocks, 1)));
-  ASSERT_NO_FATAL_FAILURE(release_lease());
-  exchange_drives(unmounted_drives);
-  expect_true_after_fix("are_blocks_readable", can_successor_read(1));
 }
 
 // Replay waits for space to rewrite the page, so the server serves no read either.

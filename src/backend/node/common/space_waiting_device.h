@@ -25,6 +25,10 @@ class SpaceWaitingDevice final : public Device {
   Future<Status> write_by(TimePoint deadline, std::uint64_t offset, BufferList data) {
     return repeat_write(deadline, offset, std::move(data), Durability::kVolatile);
   }
+  // Fails with kNoSpace instead of waiting.
+  Future<Status> try_synced_write(std::uint64_t offset, Buffer data) {
+    return scheduler_.write(offset, {std::move(data)}, Durability::kSynced);
+  }
 
   bool is_waiting() const { return loop_.get_time() < wait_expiry_; }
 

@@ -134,7 +134,7 @@ Future<> DriveRepair::rebuild_units() {
     Future<Status> rebuild = rebuild_unit(context_.server, context_.drive, *request);
     const Status status = co_await rebuild;
     unverified_group_ids_.erase(unverified);
-    member->finish_rebuild(request->unit.stripe_id, status.is_ok());
+    member->finish_rebuild(request->unit.stripe_id, status);
     member = nullptr;
     if (status.is_ok()) {
       context_.rebuilt_bytes += request->unit.unit_page_count * kBlockSize;

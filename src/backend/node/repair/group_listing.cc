@@ -49,6 +49,7 @@ bool merge_next_stripe(const UnitGroup& group, std::size_t own_index,
     ++cursor.entry_index;
     ++listing.entry_count;
     if (entry->is_damaged()) {
+      unit.damaged_sources |= MemberMask{1} << cursor.member_index;
       unit.is_damaged |= cursor.member_index == own_index;
       continue;
     }

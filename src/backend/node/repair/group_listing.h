@@ -24,6 +24,7 @@ bool covers_completed_writes(const UnitGroup& group, MemberMask members);
 struct MissingUnit {
   std::uint32_t stripe_page_count = 0;
   MemberMask sources = 0;  // The members with an intact unit.
+  MemberMask damaged_sources = 0;
   bool is_damaged = false;
 };
 

@@ -166,6 +166,15 @@ int MemberRepair::compute_margin(const MissingUnit& unit) const {
   return (units >> own_index_ & 1) != 0 ? std::max(margin, 0) : margin;
 }
 
+MemberMask MemberRepair::get_row_sources(const Entry& entry) const {
+  const MemberMask sources = (entry.unit.sources | entry.unit.damaged_sources) & answering_members_;
+  return entry.unit.is_damaged && sources != entry.failed_row_sources &&
+                 std::cmp_greater(std::popcount(get_member_units(group_, sources)),
+                                  group_.code.data_count)
+             ? sources
+             : 0;
+}
+
 // A member that missed a deletion, or a writer that was fenced, leaves what looks like a loss (B7).
 Future<> MemberRepair::check_exclusions() {
   EventLoop& loop = context_.server.loop;
@@ -199,11 +208,12 @@ Future<> MemberRepair::check_exclusions() {
         continue;
       }
       const int margin = compute_margin(entry->second.unit);
-      entry->second.stage = margin >= 0 ? Stage::kQueued : Stage::kNeeded;
+      const bool is_repairable = margin >= 0 || get_row_sources(entry->second) != 0;
+      entry->second.stage = is_repairable ? Stage::kQueued : Stage::kNeeded;
       entry->second.next_check_time =
           now + std::clamp((now - entry->second.discovery_time) / 4, kMinExclusionInterval,
                            kMaxExclusionInterval);
-      if (margin >= 0) {
+      if (is_repairable) {
         queue_.emplace(margin, id);
       }
     }
@@ -252,29 +262,48 @@ std::optional<RebuildRequest> MemberRepair::take_rebuild() {
     return std::nullopt;
   }
   const MissingUnit& unit = entry->second.unit;
-  if (compute_margin(unit) < 0) {
+  const bool decodes_by_rows = compute_margin(unit) < 0;
+  const MemberMask sources =
+      decodes_by_rows ? get_row_sources(entry->second) : unit.sources & answering_members_;
+  const std::uint32_t page_count =
+      decodes_by_rows ? context_.drive.find_unit(id).value_or(UnitDescriptor()).stripe_page_count
+                      : unit.stripe_page_count;
+  if (sources == 0 || page_count == 0) {
     entry->second.stage = Stage::kNeeded;
     return std::nullopt;
   }
   entry->second.stage = Stage::kRebuilding;
   RebuildRequest request{
-      .unit = {id, group_.id, static_cast<std::uint32_t>(own_index_), unit.stripe_page_count,
-               group_.code.get_unit_page_count(unit.stripe_page_count)},
+      .unit = {id, group_.id, static_cast<std::uint32_t>(own_index_), page_count,
+               group_.code.get_unit_page_count(page_count)},
       .code = group_.code,
-      .verifies_result = needs_fenced_listing()};
+      .verifies_result = needs_fenced_listing(),
+      .decodes_by_rows = decodes_by_rows};
   // The rotation spreads the reads over all members.
   for (std::size_t offset = 0; offset < group_.members.size(); ++offset) {
     const std::size_t index = (hash_stripe_id(id) / 2 + offset) % group_.members.size();
-    if (((unit.sources & answering_members_) >> index & 1) != 0) {
+    if ((sources >> index & 1) != 0) {
+      request.sources.push_back(group_.members[index]);
+    }
+  }
+  // A silent member may return while the others hang.
+  for (std::size_t index = 0; !decodes_by_rows && index < group_.members.size(); ++index) {
+    if ((answering_members_ >> index & 1) == 0) {
       request.sources.push_back(group_.members[index]);
     }
   }
   return request;
 }
 
-void MemberRepair::finish_rebuild(const StripeId& stripe_id, bool has_succeeded) {
-  is_listing_outdated_ |= !has_succeeded;
+void MemberRepair::finish_rebuild(const StripeId& stripe_id, const Status& result) {
+  const ErrorCode code = result.get_code();
+  is_listing_outdated_ |= !result.is_ok();
+  lacks_space_ = code == ErrorCode::kNoSpace;
   if (const auto entry = entries_.find(stripe_id); entry != entries_.end()) {
+    if ((code == ErrorCode::kCorruption || code == ErrorCode::kAlreadyExists) &&
+        compute_margin(entry->second.unit) < 0) {
+      entry->second.failed_row_sources = get_row_sources(entry->second);
+    }
     entry->second.stage = Stage::kNeeded;
     erase_if_resolved(entry);
   }
@@ -309,6 +338,7 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   status.set_is_caught_up(is_compared_ && !has_unchecked_entry && missing_count == 0);
   status.set_missing_unit_count(missing_count);
   status.set_lost_unit_count(lost_count);
+  status.set_lacks_space(lacks_space_ && missing_count > 0);
 }
 
 }  // namespace twinblk::stripe

@@ -49,7 +49,7 @@ class MemberRepair {
   std::optional<int> get_next_margin() const;
   // Requires get_next_margin(). Returns nothing if that unit needs no rebuild any more.
   std::optional<RebuildRequest> take_rebuild();
-  void finish_rebuild(const StripeId& stripe_id, bool has_succeeded);
+  void finish_rebuild(const StripeId& stripe_id, const Status& result);
 
   void describe_member(proto::GroupStatus& status) const;
 
@@ -68,12 +68,15 @@ class MemberRepair {
     // It was missing when this member could not assume that it had all earlier writes.
     bool is_overdue = false;
     bool is_unreferenced = false;  // At its latest check.
+    MemberMask failed_row_sources = 0;  // Decoding by rows from these has failed for good.
   };
   using Entries = std::map<StripeId, Entry>;
 
   bool needs_listing(const Digests& digests) const;
   // Negative if the unit cannot be obtained from the members that answer.
   int compute_margin(const MissingUnit& unit) const;
+  // The sources with which decoding by rows may repair a unit of negative margin, or none.
+  MemberMask get_row_sources(const Entry& entry) const;
   // True if every completed write that has lost no unit can be decoded from the listed members.
   bool are_silent_members_in_one_rack() const;
   // Erases the entry, and returns true, if the unit has arrived or its stripe was deleted.
@@ -89,6 +92,7 @@ class MemberRepair {
   MemberMask answering_members_ = 0;
   // Since it last could have been skipped, it has compared itself with enough members.
   bool is_compared_ = false;
+  bool lacks_space_ = false;
 
   // These describe the latest listing.
   MemberMask listed_members_ = 0;

@@ -41,6 +41,8 @@ class RepairService final : public ServerService {
     if (drive == drives_.end()) {
       return;
     }
+    status.set_comparison_interval_ms(
+        static_cast<std::uint32_t>(std::max(kMinRoundInterval, get_min_round_gap()) / 1ms));
     const int first_index = status.groups_size();
     drive->second.describe_drive(status);
     for (int index = first_index; is_round_overdue() && index < status.groups_size(); ++index) {
@@ -62,6 +64,9 @@ class RepairService final : public ServerService {
   };
 
   bool is_round_overdue() const { return context_.loop.get_time() > round_deadline_; }
+  Duration get_min_round_gap() const {
+    return std::max(kMinRoundGap, kRoundIntervalPerShard * static_cast<std::int64_t>(peer_count_));
+  }
   DigestResult create_digests(const proto::GetGroupDigestsRequest& request) const;
   Future<> query_digests(Endpoint endpoint, const DigestQuery& query);
   Future<> compare_members();
@@ -168,8 +173,7 @@ Future<> RepairService::run_rounds() {
     const TimePoint start_time = loop.get_time();
     Future<> change = context_.groups.wait_for_change();
     co_await wait_for_step(start_time + kDigestTimeout, compare_members());
-    const Duration min_gap =
-        std::max(kMinRoundGap, kRoundIntervalPerShard * static_cast<std::int64_t>(peer_count_));
+    const Duration min_gap = get_min_round_gap();
     co_await wait_for_step(loop.get_time() + min_gap, loop.sleep_for(min_gap));
     const Duration rest = std::max(kMinRoundInterval - min_gap, Duration::zero());
     Future<> next_round = wait_at_most(loop, rest, std::move(change));

@@ -1,9 +1,9 @@
 #include "backend/node/repair/unit_rebuild.h"
 
-#include <deque>
-
 #include "backend/client/unit_requests.h"
+#include "backend/node/repair/row_repair.h"
 #include "base/probe.h"
+#include "base/task_set.h"
 #include "qos/background_pacer.h"
 
 namespace twinblk::stripe {
@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 // For a source whose server answers while its device hangs.
 constexpr Duration kSourceTimeout = 30s;
+constexpr Duration kHedgeDelay = 1s;
 
 struct FetchedUnit {
   std::uint32_t unit_index = 0;
@@ -39,37 +40,58 @@ Future<Result<FetchedUnit>> fetch_unit(ServerContext& context, UnitDescriptor un
   co_return FetchedUnit{source.unit_index, std::move(data)};
 }
 
-// Returns `count` units with distinct indexes. It asks another source only after an error.
+struct FetchProgress {
+  std::vector<FetchedUnit> units;
+  UnitMask requested_units = 0;  // Fetched or pending.
+  Status error;
+  Condition changed;
+};
+
+Future<> record_fetch(Future<Result<FetchedUnit>> fetch, UnitMask unit, FetchProgress& progress) {
+  progress.requested_units |= unit;
+  Result<FetchedUnit> fetched = co_await fetch;
+  if (fetched.is_ok()) {
+    progress.units.push_back(*std::move(fetched));
+  } else {
+    COUNT_PROBE("repair.source_rejected");
+    progress.error = fetched.get_status();
+    progress.requested_units &= ~unit;
+  }
+  progress.changed.notify_all();
+}
+
+// Returns `count` units with distinct indexes. It asks another source after each error, and after
+// each kHedgeDelay without an answer.
 Future<Result<std::vector<FetchedUnit>>> fetch_units(ServerContext& context, UnitDescriptor unit,
                                                      std::vector<UnitHolder> sources,
                                                      std::size_t count) {
-  std::vector<FetchedUnit> units;
-  std::deque<std::pair<UnitMask, Future<Result<FetchedUnit>>>> calls;
-  UnitMask requested_units = 0;
-  Status error = make_error(ErrorCode::kNotFound, "it has fewer than source_count={}", count);
-  while (units.size() < count) {
-    while (units.size() + calls.size() < count) {
-      const auto source = std::ranges::find_if(sources, [&](const UnitHolder& holder) {
-        return (requested_units >> holder.unit_index & 1) == 0;
-      });
-      if (source == sources.end()) {
-        co_return error;
-      }
-      requested_units |= 1U << source->unit_index;
-      calls.emplace_back(1U << source->unit_index, fetch_unit(context, unit, *source));
+  FetchProgress progress;
+  progress.error = make_error(ErrorCode::kNotFound, "it has fewer than source_count={}", count);
+  const std::vector<UnitHolder> all_sources = sources;
+  TaskSet fetches;
+  for (std::size_t hedge_count = 0; progress.units.size() < count;) {
+    const auto requested_count = static_cast<std::size_t>(std::popcount(progress.requested_units));
+    const auto source = std::ranges::find_if(sources, [&](const UnitHolder& holder) {
+      return (progress.requested_units >> holder.unit_index & 1) == 0;
+    });
+    if (requested_count < count + hedge_count && source != sources.end()) {
+      fetches.add_task(
+          record_fetch(fetch_unit(context, unit, *source), 1U << source->unit_index, progress));
       sources.erase(source);
-    }
-    Result<FetchedUnit> fetched = co_await calls.front().second;
-    if (fetched.is_ok()) {
-      units.push_back(*std::move(fetched));
+    } else if (requested_count < count) {
+      co_return progress.error;
     } else {
-      COUNT_PROBE("repair.source_rejected");
-      error = fetched.get_status();
-      requested_units &= ~calls.front().first;
+      Future<> change = progress.changed.wait();
+      Future<> timer = context.loop.sleep_for(kHedgeDelay);
+      co_await wait_for_any(change, timer);
+      if (!change.is_ready()) {
+        ++hedge_count;
+        sources = all_sources;
+      }
     }
-    calls.pop_front();
   }
-  co_return std::move(units);
+  progress.units.resize(count);
+  co_return std::move(progress.units);
 }
 
 Future<Result<BlockData>> obtain_unit(ServerContext& context, DriveStore& drive,
@@ -81,25 +103,38 @@ Future<Result<BlockData>> obtain_unit(ServerContext& context, DriveStore& drive,
         count_paid_ios(request.unit.unit_page_count * kBlockSize) * (read_count + 1) / 2,
         pacer.get_local_congestion());
   };
-  std::vector<UnitHolder> direct_sources;
-  std::vector<UnitHolder> other_sources;
-  for (const UnitHolder& source : request.sources) {
-    (source.unit_index == request.unit.unit_index ? direct_sources : other_sources)
-        .push_back(source);
+  if (request.decodes_by_rows) {
+    charge_reads(request.sources.size());
+    co_return co_await decode_unit_by_rows(context, request);
   }
-  if (!direct_sources.empty()) {
-    charge_reads(1);
-    auto copy = fetch_units(context, request.unit, direct_sources, 1);
-    Result<std::vector<FetchedUnit>> units = co_await copy;
-    if (units.is_ok()) {
-      COUNT_PROBE("repair.unit_copied");
-      co_return std::move(units->front().data);
+  const auto is_trusted = [&context](const UnitHolder& source) {
+    const proto::Drive* record = context.groups.find_drive(source.drive_id);
+    return record != nullptr && !record->is_suspended();
+  };
+  // The sources of a copy, and those for decoding.
+  std::array<std::vector<UnitHolder>, 2> source_lists;
+  for (const UnitHolder& source : request.sources) {
+    source_lists[source.unit_index == request.unit.unit_index ? 0 : 1].push_back(source);
+  }
+  if (std::ranges::none_of(source_lists[0], is_trusted)) {
+    std::ranges::reverse(source_lists);
+  }
+  Result<std::vector<FetchedUnit>> units = Status(ErrorCode::kNotFound, "it has no source");
+  for (std::vector<UnitHolder>& sources : source_lists) {
+    if (!units.is_ok() && !sources.empty()) {
+      std::ranges::stable_partition(sources, is_trusted);
+      const std::size_t count =
+          sources[0].unit_index == request.unit.unit_index ? 1 : request.code.data_count;
+      charge_reads(count);
+      auto fetch = fetch_units(context, request.unit, sources, count);
+      units = co_await fetch;
     }
   }
-  charge_reads(request.code.data_count);
-  auto fetch = fetch_units(context, request.unit, other_sources, request.code.data_count);
-  const Result<std::vector<FetchedUnit>> units = co_await fetch;
   CO_RETURN_IF_ERROR(units);
+  if (units->front().unit_index == request.unit.unit_index) {
+    COUNT_PROBE("repair.unit_copied");
+    co_return std::move(units->front().data);
+  }
   COUNT_PROBE("repair.unit_decoded");
   std::vector<SourceUnit> inputs;
   for (const FetchedUnit& unit : *units) {

@@ -13,6 +13,8 @@ struct RebuildRequest {
   std::vector<UnitHolder> sources;  // In order of preference.
   // An outgoing member erases its unit afterwards, so the new one is read back (B11).
   bool verifies_result = false;
+  // The drive's unit is damaged, and so are some of the sources.
+  bool decodes_by_rows = false;
 };
 
 // Copies the unit from a source with the same index or a replica, or else decodes it, and stores it

@@ -121,6 +121,8 @@ void DeviceStore::fill_status(proto::DriveStatus& status) {
   status.set_completed_io_count(scheduler_.get_completed_cost());
   status.set_id(to_integer(get_drive_id()));
   status.set_session_id(session_id_);
+  status.set_operation_time_us(
+      static_cast<std::uint64_t>(committer_->measure_latency() / std::chrono::microseconds(1)));
   if (!get_failure().is_ok()) {
     status.set_error(std::string(get_failure().get_message()));
   } else if (monitored_device_.get_read_stall() > kMaxReadStall) {
@@ -233,6 +235,10 @@ Future<Status> DeviceStore::commit_unit(StoredUnit unit, Status write_status) {
   if (write_status.is_ok()) {
     std::string operation;
     encode_new_unit(unit, operation);
+    if (const std::uint64_t count = space_policy_.get_used_repair_count();
+        std::exchange(stored_repair_count_, count) != count) {
+      encode_record_update(std::string(SpacePolicy::kRecordKey), std::to_string(count), operation);
+    }
     write_status = co_await committer_->commit_operations(std::move(operation));
   } else {
     std::ranges::for_each(unit.extents, std::bind_front(&DeviceStore::free_extent, this));

@@ -136,6 +136,7 @@ class DeviceStore final : public DriveStore {
   storage::SpaceReclaimer reclaimer_;
   PageAllocator allocator_;
   SpacePolicy space_policy_;
+  std::uint64_t stored_repair_count_ = 0;
   std::uint64_t data_page_count_ = 0;
   // Of the updates that are admitted and not yet durable.
   std::uint64_t unwritten_page_count_ = 0;

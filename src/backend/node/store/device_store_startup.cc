@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include <absl/strings/numbers.h>
+
 #include "backend/node/common/sector_errors.h"
 #include "backend/node/store/device_store.h"
 #include "base/probe.h"
@@ -44,7 +46,7 @@ Future<Result<std::unique_ptr<DeviceStore>>> DeviceStore::format_store(
 }
 
 void DeviceStore::create_committer(const DriveSuperblock& superblock) {
-  committer_.emplace(loop_, waiting_device_, superblock,
+  committer_.emplace(loop_, waiting_device_, device_, superblock,
                      std::bind_front(&DeviceStore::apply_effects, this));
 }
 
@@ -106,6 +108,10 @@ Future<Status> DeviceStore::load_drive(DriveSuperblock superblock) {
 void DeviceStore::finish_startup(PageAllocator allocator) {
   startup_device_.finish_startup();
   allocator_ = std::move(allocator);
+  if (const auto record = get_records().find(SpacePolicy::kRecordKey);
+      record != get_records().end() && absl::SimpleAtoi(record->second, &stored_repair_count_)) {
+    space_policy_ = SpacePolicy(stored_repair_count_);
+  }
   data_page_count_ = allocator_.get_free_count() + get_index().get_page_count() +
                      get_state().get_excluded_page_count();
 }

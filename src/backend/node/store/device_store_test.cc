@@ -3,7 +3,6 @@
 #include "backend/node/scrub.h"
 #include "backend/node/store/device_store_fixture.h"
 #include "base/probe.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -156,8 +155,8 @@ TEST_F(DeviceStoreTest, RepairLeavesAMarginForDestageAndTheReserveOfCommits) {
 TEST_F(DeviceStoreTest, RepairLeavesTheMarginAfterARestart) {
   fill_drive(4, SpaceClass::kRepair);
   ASSERT_TRUE(restart_store().is_ok());
-  expect_at_most("repaired_page_count", static_cast<double>(fill_drive(4, SpaceClass::kRepair)), 0,
-                 ExpectedFailure{.regression_limit = 3580 / 16.0 + 8});
+  EXPECT_EQ(fill_drive(4, SpaceClass::kRepair), 0);
+  EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kDestage)), 3580 / 16.0, 8);
   EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kReserved)), 3580 / 8.0, 8);
 }
 
@@ -176,10 +175,32 @@ TEST_F(DeviceStoreTest, DeletionShrinksSparseFileEvenIfItsFileSystemIsFull) {
   device.get_options().file_system_bytes = device.get_written_blocks().size() * kBlockSize;
   EXPECT_EQ(write_unit(next_counter, 1, SpaceClass::kReserved), kNoSpace);
   EXPECT_EQ(delete_units(1), kOk);
-  EXPECT_GT(get_probe_counts()["drive.discarded_before_deletion"], 0);
   simulator.run_for(10s);
   EXPECT_LT(device.get_written_blocks().size(), 100);
   EXPECT_EQ(write_unit(next_counter, 64), kOk);
+}
+
+TEST_F(DeviceStoreTest, DeletionDiscardsItsUnitsFirstIfTheLogHasNoAllocatedPage) {
+  for (; next_counter < kPreallocatedLogPageCount; ++next_counter) {
+    ASSERT_EQ(write_unit(next_counter, 64), kOk);
+  }
+  ASSERT_TRUE(wait_for(device.discard(2 * kBlockSize, kMiB)).is_ok());  // The unused half.
+  device.get_options().file_system_bytes = device.get_written_blocks().size() * kBlockSize;
+  EXPECT_EQ(delete_units(1), kOk);
+  EXPECT_GT(get_probe_counts()["drive.discarded_before_deletion"], 0);
+}
+
+TEST_F(DeviceStoreTest, DriveWithAHoleInItsLastFrameOpensOnAFullFileSystem) {
+  ASSERT_EQ(write_record("root", "value"), kOk);
+  SimulatedDevice::Snapshot snapshot = device.take_snapshot();
+  snapshot.erase(2 + 256 + 3);  // Of the second frame in the log's second half.
+  store.reset();
+  device.restore_snapshot(snapshot);
+  device.get_options().file_system_bytes = 0;
+  const std::uint64_t repair_count = get_probe_counts()["drive.metadata_page_repaired"];
+  ASSERT_TRUE(restart_store().is_ok());
+  EXPECT_EQ(store->get_records().at("root"), "value");
+  EXPECT_GT(get_probe_counts()["drive.metadata_page_repaired"], repair_count);
 }
 
 TEST_F(DeviceStoreTest, AnyOneDamagedMetadataPageIsRepaired) {
@@ -187,7 +208,11 @@ TEST_F(DeviceStoreTest, AnyOneDamagedMetadataPageIsRepaired) {
     ASSERT_EQ(write_unit(next_counter, 1), kOk);
     ASSERT_EQ(write_record("root", std::string(next_counter * 5000, 'x')), kOk);
   }
-  const SimulatedDevice::Snapshot snapshot = device.take_snapshot();
+  SimulatedDevice::Snapshot snapshot = device.take_snapshot();
+  // The preallocated pages hold no metadata.
+  absl::erase_if(snapshot, [](const auto& page) {
+    return std::ranges::count(page.second.get_bytes(), std::byte{0}) == kBlockSize;
+  });
   for (std::uint64_t page = 0; page < get_first_page(0); page += page == 30 ? 480 : 1) {
     for (const bool is_unreadable : {false, true}) {
       SCOPED_TRACE(fmt::format("page={} is_unreadable={}", page, is_unreadable));

@@ -16,22 +16,35 @@ constexpr std::uint64_t kMinSliceBytes = 128 * kKiB;
 constexpr std::uint64_t kSliceFactor = 8;
 // A generation has this many bytes of updates even if the state is small.
 constexpr std::uint64_t kMinGenerationBytes = 4 * kMiB;
+// On a nearly full file system the generations are short, so they reuse allocated pages (B8).
+constexpr std::uint64_t kLowSpaceBytes = 8 * kMinGenerationBytes;
+constexpr std::uint64_t kLowSpaceGenerationBytes = kPreallocatedLogPageCount / 2 * kBlockSize;
+constexpr Duration kMaxNormalRoundDuration = std::chrono::milliseconds(400);
 // After a round without updates, the device is idle for this many times the round's duration.
 constexpr int kIdleFactor = 3;
 
 }  // namespace
 
 MetadataCommitter::MetadataCommitter(EventLoop& loop, storage::SpaceWaitingDevice& device,
+ const Device& backing_device,
                                      const DriveSuperblock& superblock,
                                      EffectHandler handle_effects)
     : loop_(loop),
       device_(device),
+      backing_device_(backing_device),
       handle_effects_(std::move(handle_effects)),
       log_(device, superblock),
       state_(superblock.page_count) {}
 
 Duration MetadataCommitter::get_round_duration() const {
   return round_start_time_ ? loop_.get_time() - *round_start_time_ : Duration::zero();
+}
+
+Duration MetadataCommitter::measure_latency() {
+  if (previous_round_duration_ > kMaxNormalRoundDuration && !rounds_.is_pending()) {
+    std::ignore = commit_operations(std::string());
+  }
+  return std::max(previous_round_duration_, get_round_duration());
 }
 
 Future<Result<PageAllocator>> MetadataCommitter::format_drive(std::string operations) {
@@ -112,8 +125,12 @@ bool MetadataCommitter::has_work() const {
 
 bool MetadataCommitter::needs_checkpoint(std::uint64_t update_bytes) const {
   const std::uint64_t state_bytes = state_.get_index_bytes() + state_.get_record_bytes();
+  const std::optional<BackingSpace> space = backing_device_.get_backing_space();
+  const std::uint64_t min_bytes = space && space->available_bytes < kLowSpaceBytes
+                                      ? kLowSpaceGenerationBytes
+                                      : kMinGenerationBytes;
   const std::uint64_t max_page_count = std::min(
-      log_.get_half_page_count(), (state_bytes * 3 / 2 + kMinGenerationBytes) / kBlockSize);
+      log_.get_half_page_count(), (state_bytes * 3 / 2 + min_bytes) / kBlockSize);
   return is_rewrite_requested_ ||
          log_.get_used_page_count() + count_frame_pages(update_bytes) > max_page_count;
 }
@@ -137,14 +154,14 @@ Future<> MetadataCommitter::run_rounds() {
         fail_drive(status);
       }
     }
-    const Duration duration = get_round_duration();
+    previous_round_duration_ = get_round_duration();
     round_start_time_.reset();
     for (; update_count > 0; --update_count) {
       queue_.front().result.set_value(failure_);
       queue_.pop_front();
     }
     if (queue_.empty() && has_work()) {
-      co_await wait_at_most(loop_, kIdleFactor * duration, update_queued_.wait());
+      co_await wait_at_most(loop_, kIdleFactor * previous_round_duration_, update_queued_.wait());
     }
   }
 }
@@ -153,7 +170,7 @@ Future<Status> MetadataCommitter::write_round(std::string operations) {
   Status status;
   if (log_.is_generation_published() && needs_checkpoint(operations.size())) {
     if (std::exchange(is_rewrite_requested_, false)) {
-      status = co_await log_.load_layout();
+      status = co_await log_.write_layout();
       CO_RETURN_IF_ERROR(status);
     }
     log_.start_generation();

@@ -17,7 +17,7 @@ class MetadataCommitter {
   using EffectHandler = std::function<void(const OperationEffects&)>;
 
   // The arguments outlive it.
-  MetadataCommitter(EventLoop& loop, storage::SpaceWaitingDevice& device,
+  MetadataCommitter(EventLoop& loop, storage::SpaceWaitingDevice& device, const Device& backing_device,
                     const DriveSuperblock& superblock, EffectHandler handle_effects);
 
   const DriveSuperblock& get_superblock() const { return log_.get_superblock(); }
@@ -25,6 +25,9 @@ class MetadataCommitter {
   const Status& get_failure() const { return failure_; }
   // Zero between rounds.
   Duration get_round_duration() const;
+  // The duration of the current or the previous round. If that was slow, it starts an empty round,
+  // so that an idle drive shows its recovery.
+  Duration measure_latency();
   // A checkpoint of a state within these limits always fits a half of the log.
   std::uint64_t get_max_index_bytes() const { return get_half_bytes() * 3 / 8; }
   std::uint64_t get_max_record_bytes() const { return get_half_bytes() / 8; }
@@ -60,6 +63,7 @@ class MetadataCommitter {
 
   EventLoop& loop_;
   storage::SpaceWaitingDevice& device_;
+  const Device& backing_device_;  // Only for the space of its file system.
   EffectHandler handle_effects_;
   MetadataLog log_;
   DriveState state_;
@@ -67,6 +71,7 @@ class MetadataCommitter {
   Condition update_queued_;
   bool is_rewrite_requested_ = false;
   std::optional<TimePoint> round_start_time_;
+  Duration previous_round_duration_{};
   Status failure_;
   Future<> rounds_;
 };

@@ -124,16 +124,32 @@ Future<Status> MetadataLog::create_log(PageAllocator& allocator) {
   superblock_.layout_frame = extents.front();
   next_sequence_ = 1;
   start_generation();
-  BufferList frame{encode_frame({superblock_.salt}, kLayoutSequence, layout)};
-  co_return co_await device_.write(extents.front().first * kBlockSize, std::move(frame),
-                                   Durability::kSynced);
+  layout_ = std::move(layout);
+  for (std::uint64_t half = 0; half < 2; ++half) {
+    const Extents first_extents = get_half_extents(half, {0, kPreallocatedLogPageCount});
+    for (const BlockRange& extent : first_extents) {
+      BufferList zeroes{Buffer::allocate_zeroed(extent.get_size_bytes())};
+      const Status status =
+          co_await device_.write(extent.first * kBlockSize, std::move(zeroes), Durability::kSynced);
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return co_await write_layout();
 }
 
+Future<Status> MetadataLog::write_layout() {
+  return device_.write(superblock_.layout_frame.first * kBlockSize,
+                       {encode_frame({superblock_.salt}, kLayoutSequence, layout_)},
+                       Durability::kSynced);
+}
+
+// A full file system must not delay the start. The scrub rewrites all metadata later.
 Future<Status> MetadataLog::repair_page(std::uint64_t device_page, Buffer page) {
   COUNT_PROBE("drive.metadata_page_repaired");
   spdlog::warn("rewriting the torn or damaged metadata page={} of drive_id={:x}", device_page,
                to_integer(superblock_.drive_id));
-  return device_.write(device_page * kBlockSize, {std::move(page)}, Durability::kSynced);
+  const Status status = co_await device_.try_synced_write(device_page * kBlockSize, std::move(page));
+  co_return status.get_code() == ErrorCode::kNoSpace ? Status() : status;
 }
 
 Future<Status> MetadataLog::load_layout() {
@@ -166,6 +182,7 @@ Future<Status> MetadataLog::load_layout() {
     co_return corruption;
   }
   log_extents_ = std::move(extents);
+  layout_ = frame->payload;
   half_page_count_ = page_count / 2;
   if (!frame->invalid_page) {
     co_return Status();

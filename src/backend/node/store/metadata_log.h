@@ -11,6 +11,10 @@
 
 namespace twinblk::stripe {
 
+// A new log allocates this many pages of each half in a sparse file, for generations that a full
+// file system must still hold.
+inline constexpr std::uint64_t kPreallocatedLogPageCount = 32;
+
 // The size of each half of a new drive's log.
 std::uint64_t compute_log_half_page_count(std::uint64_t drive_page_count);
 
@@ -46,14 +50,15 @@ class MetadataLog {
   void start_generation();
   // Durably makes the current generation the start of the replay.
   Future<Status> publish_generation();
-  // Reads the layout frame again, and rewrites an invalid page.
-  Future<Status> load_layout();
+  // The frame never changes, so a crash during a rewrite is harmless.
+  Future<Status> write_layout();
   Future<Status> write_superblocks();
 
  private:
   class PageReader;
 
   Extents get_half_extents(std::uint64_t generation, BlockRange pages) const;
+  Future<Status> load_layout();
   Future<Status> replay_generation(std::uint64_t generation, const FrameHandler& handler);
   Future<Status> check_log_end(PageReader& reader, FrameAddress address, std::uint64_t page_count);
   Future<Status> repair_page(std::uint64_t device_page, Buffer page);
@@ -61,6 +66,7 @@ class MetadataLog {
   storage::SpaceWaitingDevice& device_;
   DriveSuperblock superblock_;
   std::vector<BlockRange> log_extents_;
+  std::string layout_;  // Their encoding.
   std::uint64_t half_page_count_ = 0;
   std::uint64_t generation_;
   std::uint64_t first_sequence_;  // Of generation_.

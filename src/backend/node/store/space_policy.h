@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
+#include <string_view>
 
 #include "backend/api/types.h"
 
@@ -19,6 +19,15 @@ struct DriveSpace {
 // Repair also leaves a margin of those pages, for the dirty data that hosts have already admitted.
 class SpacePolicy {
  public:
+  // The drive's record with get_used_repair_count() in decimal, if that was ever above zero.
+  static constexpr std::string_view kRecordKey = "space/used_repair_pages";
+
+  explicit SpacePolicy(std::uint64_t used_repair_count = 0)
+      : used_repair_count_(used_repair_count) {}
+
+  // The pages of its reserve that repair had used at the latest write.
+  std::uint64_t get_used_repair_count() const { return used_repair_count_; }
+
   // It holds several of the largest units even on a small drive.
   static std::uint64_t count_commit_reserve(std::uint64_t total_count) {
     return std::max(total_count / 128, std::min(total_count / 8, 32 * kMiB / kBlockSize));
@@ -55,7 +64,7 @@ class SpacePolicy {
       return false;
     }
     if (space_class == SpaceClass::kRepair) {
-      *used_repair_count_ += subtract_count(page_count, count_shared_pages(space));
+      used_repair_count_ += subtract_count(page_count, count_shared_pages(space));
     }
     return true;
   }
@@ -76,15 +85,13 @@ class SpacePolicy {
   }
 
   std::uint64_t count_used_repair_pages(DriveSpace space) const {
-    const std::uint64_t missing_count = subtract_count(count_reserves(space), space.free_count);
     const std::uint64_t unfilled_count = subtract_count(
         count_reserves(space) + count_destage_margin(space.total_count), space.free_count);
-    return std::min({used_repair_count_.value_or(missing_count), unfilled_count,
+    return std::min({used_repair_count_, unfilled_count,
                      count_repair_reserve(space.total_count)});
   }
 
-  // It is not stored. After a start, repair counts as the first user of the missing pages.
-  std::optional<std::uint64_t> used_repair_count_;
+  std::uint64_t used_repair_count_;
 };
 
 }  // namespace twinblk::stripe

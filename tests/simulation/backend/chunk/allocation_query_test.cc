@@ -6,8 +6,8 @@
 #include "backend/api/read_only_volume.h"
 #include "backend/layers/clone_volume.h"
 #include "qos/signals.h"
-#include "stamped_blocks.h"
 #include "support/checkers/targets/target_check.h"
+#include "support/stamped_blocks.h"
 #include "tenant_load.h"
 
 namespace twinblk::testing {

@@ -9,7 +9,7 @@
 #include "backend_cluster.h"
 #include "base/probe.h"
 #include "proto/storage.pb.h"
-#include "stamped_blocks.h"
+#include "support/stamped_blocks.h"
 
 namespace twinblk::testing {
 

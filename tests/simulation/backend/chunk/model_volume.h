@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "backend_cluster.h"
-#include "stamped_blocks.h"
+#include "support/stamped_blocks.h"
 
 namespace twinblk::testing {
 

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "qos/signals.h"
-#include "stamped_blocks.h"
+#include "support/stamped_blocks.h"
 
 namespace twinblk::testing {
 namespace {

@@ -36,7 +36,7 @@ std::vector<Endpoint> StripeCluster::list_manager_endpoints() const {
 }
 
 ClusterInventory StripeCluster::make_inventory() const {
-  ClusterInventory inventory;
+  ClusterInventory inventory{.volume_count = 1};
   for (const TestServer& server : servers_) {
     if (server.record.shards_size() > 0) {
       inventory.storage_nodes.push_back(server.record);
@@ -75,6 +75,7 @@ void StripeCluster::start_server(TestServer& server) {
       std::make_unique<TestServer::Process>(simulator_, fabric_, PeerIdentity{name, "storage"});
   StripeServerOptions options = options_.server;
   options.requires_capabilities = false;
+  options.mount_points.assign(server.devices.size(), server.mount_point);
   options.shard = {.node_name = name,
                    .rack = server.record.rack(),
                    .incarnation = simulator_.get_random().generate() | 1,
@@ -106,6 +107,10 @@ void StripeCluster::register_manager_methods(RpcServer& rpc_server) {
       {"storage"}, [this](const PeerIdentity& peer, const auto& request) {
         for (TestServer& server : servers_) {
           if (server.record.name() == peer.name) {
+            if (server.is_registration_refused) {
+              return Future<Result<Response>>::make_ready(
+                  Status(ErrorCode::kInvalidArgument, "the node has another rack"));
+            }
             server.record.clear_shards();
             *server.record.add_shards() = request.body.shard();
           }

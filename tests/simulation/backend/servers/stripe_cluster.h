@@ -63,7 +63,9 @@ struct TestServer {
 
   proto::NodeRecord record;  // What the managers list, once it has a shard. Set is_draining here.
   std::vector<std::unique_ptr<SimulatedDevice>> devices;
-  std::unique_ptr<Process> process;  // Null while the node is down.
+  std::unique_ptr<Process> process;    // Null while the node is down.
+  std::string mount_point = "/drive";  // Of every device, from the next start on.
+  bool is_registration_refused = false;
 };
 
 // A manager with only the parts that the backend needs.
@@ -105,6 +107,10 @@ class StripeCluster {
   void start_server(TestServer& server);
   void stop_server(TestServer& server, CrashMode mode = CrashMode::kProcessKill);
   void start_manager(TestManager& manager);
+  // Replaces the first device of a stopped server by an empty one.
+  void replace_device(TestServer& server, std::uint64_t size_bytes) {
+    server.devices.front() = std::make_unique<SimulatedDevice>(setup_loop_, size_bytes);
+  }
 
   // The drives that the table has on the server.
   std::vector<DriveId> list_drives(const TestServer& server);

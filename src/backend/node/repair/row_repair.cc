@@ -1,0 +1,78 @@
+#include "backend/node/repair/row_repair.h"
+
+#include "backend/client/unit_requests.h"
+
+namespace twinblk::stripe {
+namespace {
+
+constexpr Duration kPageTimeout = std::chrono::seconds(10);
+
+// Returns the readable pages of the row, at most one for each unit index.
+Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context,
+                                                  const RebuildRequest& request,
+                                                  std::uint32_t row) {
+  std::vector<Future<Result<Message<proto::ReadUnitResponse>>>> calls;
+  for (const UnitHolder& source : request.sources) {
+    auto read = make_unit_request<proto::ReadUnitRequest>(request.unit.stripe_id, source);
+    read.add_first_pages(row);
+    read.add_page_counts(1);
+    calls.push_back(limit_duration(
+        context.loop, kPageTimeout,
+        call_drive<proto::ReadUnitResponse>(context.rpc_client, context.groups, read,
+                                            make_queued_call_options(Channel::kStreaming))));
+  }
+  std::vector<SourceUnit> pages;
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const Result<Message<proto::ReadUnitResponse>> response = co_await calls[index];
+    if (response.get_status().get_code() == ErrorCode::kCorruption) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(response);
+    const std::uint32_t unit_index = request.sources[index].unit_index;
+    if (get_total_size(response->payload) == kBlockSize &&
+        std::ranges::count(pages, unit_index, &SourceUnit::unit_index) == 0) {
+      pages.push_back({unit_index, concatenate_buffers(response->payload)});
+    }
+  }
+  co_return std::move(pages);
+}
+
+// Returns an empty buffer if `pages` are too few or contradict each other.
+Buffer decode_consistent_pages(ErasureCode code, std::span<const SourceUnit> pages,
+                               std::uint32_t unit_index) {
+  if (pages.size() < code.data_count) {
+    return {};
+  }
+  const auto sources = pages.first(code.data_count);
+  for (const SourceUnit& page : pages.subspan(code.data_count)) {
+    if (!std::ranges::equal(decode_unit(code, sources, page.unit_index).get_bytes(),
+                            page.pages.get_bytes())) {
+      return {};
+    }
+  }
+  return decode_unit(code, sources, unit_index);
+}
+
+}  // namespace
+
+Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildRequest request) {
+  const UnitDescriptor& unit = request.unit;
+  BufferList unit_pages;
+  for (std::uint32_t row = 0; row < unit.unit_page_count; ++row) {
+    const Result<std::vector<SourceUnit>> pages = co_await fetch_row(context, request, row);
+    CO_RETURN_IF_ERROR(pages);
+    Buffer page = decode_consistent_pages(request.code, *pages, unit.unit_index);
+    for (std::ptrdiff_t index = 0; page.is_empty() && index < std::ssize(*pages); ++index) {
+      std::vector<SourceUnit> other_pages = *pages;
+      other_pages.erase(other_pages.begin() + index);
+      page = decode_consistent_pages(request.code, other_pages, unit.unit_index);
+    }
+    if (page.is_empty()) {
+      co_return make_error(ErrorCode::kCorruption, "row={} has too few intact pages", row);
+    }
+    unit_pages.push_back(std::move(page));
+  }
+  co_return BlockData::from_bytes(concatenate_buffers(unit_pages));
+}
+
+}  // namespace twinblk::stripe
