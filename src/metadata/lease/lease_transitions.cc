@@ -515,6 +515,10 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   if (request.has_set_tail_copies()) {
     return set_tail_copies(record, request.set_tail_copies(), find_rack);
   }
+  if (request.has_remove_layers()) {
+    remove_layers(record, request.remove_layers());
+    return {};
+  }
   if (request.has_release()) {
     complete_root_work(record, request.release());
     return release_lease(record);
