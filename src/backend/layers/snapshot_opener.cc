@@ -1,12 +1,16 @@
 #include "backend/layers/snapshot_opener.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <chrono>
 #include <utility>
 
+#include "backend/client/store_pacer.h"
 #include "backend/layers/lower_layer.h"
 #include "backend/root/root_client.h"
 #include "backend/volume/snapshot_reader.h"
 #include "base/backoff.h"
+#include "base/paid_io.h"
 #include "base/probe.h"
 #include "metadata/coalesced_read.h"
 
@@ -62,8 +66,11 @@ class PayerVolume : public LayeredVolume {
 // use the rate of the snapshot's volume.
 class SnapshotView final : public PayerVolume {
  public:
-  SnapshotView(std::shared_ptr<LayeredVolume> layers, std::uint64_t snapshot_id)
-      : PayerVolume(VolumeId{snapshot_id}), layers_(std::move(layers)) {}
+  SnapshotView(StripeClient& client, std::shared_ptr<LayeredVolume> layers, SnapshotAddress address)
+      : PayerVolume(VolumeId{address.snapshot_id}),
+        client_(client),
+        volume_id_(address.volume_id),
+        layers_(std::move(layers)) {}
 
   Future<Status> renew_access() override { return layers_->renew_access(); }
 
@@ -73,7 +80,12 @@ class SnapshotView final : public PayerVolume {
   }
 
   Future<Result<Extents>> read_for_payer(BlockRange range, ReadPayer payer) override {
-    return layers_->read_for_payer(range, payer);
+    // The requests that the layers need beyond the paid I/Os count as overhead (B12).
+    const auto store = client_.open_store_for_payer(volume_id_, payer);
+    const std::uint64_t io_count = count_paid_ios(range.get_size_bytes());
+    store->get_pacer().begin_guest_read(io_count);
+    const absl::Cleanup end_read = [&] { store->get_pacer().end_guest_read(io_count); };
+    co_return co_await layers_->read_for_payer(range, payer);
   }
 
   Future<Result<WrittenRanges>> find_written_ranges_for_payer(BlockRange range,
@@ -82,6 +94,8 @@ class SnapshotView final : public PayerVolume {
   }
 
  private:
+  StripeClient& client_;
+  VolumeId volume_id_;
   std::shared_ptr<LayeredVolume> layers_;
 };
 
@@ -207,11 +221,12 @@ class SnapshotLayers final : public PayerVolume {
     const proto::Root& root = reader_->get_root();
     const std::array lower_layers{LowerLayer{legacy_layer_, root.legacy_layer().block_count()},
                                   LowerLayer{parent_, root.parent().block_count()}};
+    const auto store = clients_.stripe_client.open_store_for_payer(address_.volume_id, payer);
     Result<Value> value = Value();
     if constexpr (std::is_same_v<Value, Extents>) {
-      value = co_await reader_->read(range);
+      value = co_await reader_->read(range, store.get());
     } else {
-      value = co_await reader_->find_written_ranges(range);
+      value = co_await reader_->find_written_ranges(range, store.get());
     }
     for (const LowerLayer& layer : lower_layers) {
       if (value.is_ok() && layer.volume) {
@@ -280,7 +295,8 @@ std::shared_ptr<SnapshotLayers> SnapshotOpener::find_or_open_layers(SnapshotAddr
 }
 
 std::unique_ptr<LayeredVolume> SnapshotOpener::open_snapshot(SnapshotAddress address) {
-  return std::make_unique<SnapshotView>(find_or_open_layers(address), address.snapshot_id);
+  return std::make_unique<SnapshotView>(clients_.stripe_client, find_or_open_layers(address),
+                                        address);
 }
 
 }  // namespace twinblk::stripe
