@@ -7,6 +7,7 @@
 
 #include "host/device/cache_device.h"
 #include "host/mirror/log_scrubber.h"
+#include "host/snapshot/snapshot_exporter.h"
 #include "host/volume/volume_registry.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/shard_registration.h"
@@ -122,6 +123,7 @@ class RunningHostShard final : public HostShard {
     startup_ = {};
     scrub_ = {};
     server_.reset();
+    snapshot_exporter_.reset();
     registry_.reset();
     context_.reset();
     image_cache_.reset();
@@ -221,6 +223,7 @@ class RunningHostShard final : public HostShard {
     copy_service_->register_methods(*server_);
     image_cache_->register_methods(*server_);
     registry_->register_methods(*server_);
+    snapshot_exporter_.emplace(*context_).register_methods(*server_);
   }
 
   EventLoop& loop_;
@@ -238,6 +241,7 @@ class RunningHostShard final : public HostShard {
   std::optional<ImageCache> image_cache_;
   std::optional<ShardContext> context_;
   std::optional<VolumeRegistry> registry_;
+  std::optional<SnapshotExporter> snapshot_exporter_;
   std::optional<RpcServer> server_;
   bool is_stopping_ = false;
   Future<> scrub_;

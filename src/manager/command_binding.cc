@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "manager/snapshots/snapshot_records.h"
 
 namespace twinblk {
 namespace {
@@ -60,6 +61,7 @@ Future<Result<admin::v1::CommandBinding>> try_bind_command(
   if (const proto::NodeRecord* node = cache.find_node(request.node_name())) {
     binding.set_node_command_id(node->command_id());
   }
+  bind_snapshot(cache, request, binding);
   co_return binding;
 }
 

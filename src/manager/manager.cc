@@ -20,6 +20,7 @@
 #include "manager/nodes/storage_loss.h"
 #include "manager/placement/group_controller.h"
 #include "manager/restore/metadata_restorer.h"
+#include "manager/snapshots/snapshot_collector.h"
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/status/busiest_volumes.h"
 #include "manager/status/cluster_status.h"
@@ -77,6 +78,7 @@ class ActiveManager final : public Manager {
     rpc_server_->start(std::move(listener));
     registration_ = register_in_each_generation(options);
     connection_keeper_ = keep_host_connections(context_);
+    snapshot_collection_ = collect_snapshots_continuously(services_);
     keeper_changes_ = context_.replicas.change_keepers_continuously();
   }
 
@@ -303,6 +305,7 @@ class ActiveManager final : public Manager {
   Converter converter_{services_};
   Future<> registration_;
   Future<> connection_keeper_;
+  Future<> snapshot_collection_;
   Future<> keeper_changes_;
 };
 

@@ -16,6 +16,7 @@ void add_fleet_commands(Command root);
 void add_metadata_commands(Command root);
 void add_floor_command(Command root);
 void add_image_commands(Command root);
+void add_snapshot_commands(Command root);
 void add_top_command(Command root);
 void add_volume_check_command(Command volume_group);
 void add_volume_commands(Command root);

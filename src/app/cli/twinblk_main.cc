@@ -24,6 +24,7 @@ int main(int argument_count, char** arguments) {
   twinblk::Command root = command_line.get_root();
   twinblk::add_cluster_commands(root);
   twinblk::add_volume_commands(root);
+  twinblk::add_snapshot_commands(root);
   twinblk::add_image_commands(root);
   twinblk::add_fleet_commands(root);
   twinblk::add_drive_commands(root);

@@ -18,6 +18,8 @@ Json convert_to_json(const VolumeCheck& check) {
           {"stored_bytes", check.stored_bytes()},
           {"raw_bytes", check.raw_bytes()},
           {"stripe_count", check.stripe_count()},
+          {"snapshot_count", check.snapshot_count()},
+          {"reference_count", check.reference_count()},
           {"missing_unit_count", check.missing_unit_count()},
           {"damaged_unit_count", check.damaged_unit_count()},
           {"unreachable_unit_count", check.unreachable_unit_count()},

@@ -124,6 +124,8 @@ Future<> CommitDestager::destage_continuously() {
     // includes the overwrite gets past a record that is corrupt on every copy.
     end = status_.get_code() == ErrorCode::kCorruption ? index_.get_committed_sequence()
                                                        : std::max(end, find_span_end());
+    // B9. No snapshot is taken below the committed sequence, so this shrinks no repeated span.
+    end = std::min(end, scope_.pending_snapshots.find_next_cut(destaged).value_or(end));
     status_ = co_await commit_span(end);
     if (!status_.is_ok()) {
       COUNT_PROBE("host.destage_round_failed");
@@ -201,6 +203,24 @@ void CommitDestager::update_credit() {
   callbacks_.on_usage_change();
 }
 
+Future<Result<RootState>> CommitDestager::commit_with_snapshots(Sequence end) {
+  PendingSnapshots& pending = scope_.pending_snapshots;
+  Semaphore::Permit permit;
+  if (pending.find_next_cut(end) == end) {
+    permit = co_await pending.lock_additions();
+  }
+  const std::vector<std::uint64_t> snapshot_ids = pending.list_snapshot_ids(end);
+  proto::RootChanges changes;
+  changes.mutable_added_snapshot_ids()->Add(snapshot_ids.begin(), snapshot_ids.end());
+  const Result<RootState> root =
+      co_await volume_.commit_writes(index_.get_committed_sequence(), std::move(changes));
+  CO_RETURN_IF_ERROR(root);
+  for (const std::uint64_t snapshot_id : snapshot_ids) {
+    pending.mark_finished(snapshot_id);
+  }
+  co_return root;
+}
+
 Future<Status> CommitDestager::commit_span(Sequence end) {
   const Sequence start = index_.get_destaged_sequence();
   Span span;
@@ -239,7 +259,7 @@ Future<Status> CommitDestager::commit_span(Sequence end) {
   }
   const auto start_time = write_start_times_.insert(loop_.get_time());
   const absl::Cleanup erase_start_time = [&] { write_start_times_.erase(start_time); };
-  const Result<RootState> root = co_await volume_.commit_writes(index_.get_committed_sequence());
+  const Result<RootState> root = co_await commit_with_snapshots(end);
   if (!root.is_ok()) {
     handle_failure(root.get_status());
     co_return root.get_status();

@@ -42,6 +42,7 @@ class CommitDestager final : public Destager {
   bool is_commit_urgent();
   Sequence find_span_end() const;
   Future<Status> commit_span(Sequence end);
+  Future<Result<RootState>> commit_with_snapshots(Sequence end);
   // Removes the extents of the next round from the front of `span`.
   std::vector<DirtyExtent> take_round(Span& span) const;
   Future<Result<std::vector<Extent>>> read_round(std::vector<DirtyExtent> extents);

@@ -133,8 +133,19 @@ Future<Result<proto::SnapshotCatalog>> RootSession::commit_and_anchor(proto::Roo
   if (record.has_parent() && !record.parent().is_incomplete()) {
     changes.set_completes_clone(true);
   }
+  PendingSnapshots& pending = scope_.pending_snapshots;
+  for (const std::uint64_t snapshot_id : changes.deleted_snapshot_ids()) {
+    pending.mark_finished(snapshot_id);
+  }
+  std::ignore = co_await pending.lock_additions();
+  // B9: the destager does not leave this sequence before it has added them too.
+  const std::vector<std::uint64_t> due_ids = pending.list_snapshot_ids(root_->destaged_sequence);
+  changes.mutable_added_snapshot_ids()->Add(due_ids.begin(), due_ids.end());
   Result<ChangedRoot> changed = co_await volume_.commit_changes(std::move(changes));
   CO_RETURN_IF_ERROR(changed);
+  for (const std::uint64_t snapshot_id : due_ids) {
+    pending.mark_finished(snapshot_id);
+  }
   co_await store_anchor(changed->state.version);
   co_return std::move(changed->catalog);
 }

@@ -2,6 +2,7 @@
 
 #include "host/mirror/copy_client.h"
 #include "host/mirror/log_reader.h"
+#include "host/snapshot/pending_snapshots.h"
 #include "host/volume/volume_metadata.h"
 
 namespace twinblk {
@@ -32,6 +33,7 @@ struct LeaseScope {
   VolumeMetadata& metadata;
   CopyClient copies;
   LogReader log_reader;
+  PendingSnapshots pending_snapshots{metadata.get_record()};
   bool is_ended = false;
   bool is_reading_backend_versions = false;  // In recover_log().
 };

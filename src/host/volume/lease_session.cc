@@ -258,7 +258,7 @@ void LeaseSession::handle_commit() {
   statistics_.write_bytes += entry.is_tail_copy ? 0 : entry.data.bytes.get_size();
   contents_->add_record(entry.header, std::move(entry.data));
   dirty_age_.record_commit(contents_->get_index(), scope_.context.monitor.get_sample_count());
-  entry.completion.set_value(Status());
+  write_pause_.complete_write(entry.completion);
   has_written_ = true;
   if (feed_) {
     feed_->record_commit(entry.header);

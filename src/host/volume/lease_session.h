@@ -14,6 +14,7 @@
 #include "host/recovery/fragment_supervisor.h"
 #include "host/recovery/refusal_tracker.h"
 #include "host/root_lease/root_session.h"
+#include "host/snapshot/write_pause.h"
 #include "host/volume/dirty_age_tracker.h"
 #include "host/volume/lease_scope.h"
 #include "host/volume/volume_contents.h"
@@ -40,6 +41,8 @@ class LeaseSession {
   bool is_serving() const;
   // Requires that is_serving() has been true.
   VolumeContents& get_contents() { return *contents_; }
+  PendingSnapshots& get_pending_snapshots() { return scope_.pending_snapshots; }
+  WritePause& get_write_pause() { return write_pause_; }
   const Status& get_refusal() const { return refusal_tracker_.get_refusal(); }
   // Nothing while no fragment takes new writes.
   std::optional<DirtyUsage> get_usage() const;
@@ -106,6 +109,7 @@ class LeaseSession {
   std::map<std::uint64_t, Sequence> destage_cuts_;  // By operation id.
   DirtyAgeTracker dirty_age_{scope_.context.loop};
   std::optional<RootAcquisition> acquisition_;
+  WritePause write_pause_{scope_.context.loop};
   BackendLayers layers_;
   // The lowest layer of the backend of contents_, if the volume is on the stripe backend.
   CommittingVolume* stripe_volume_ = nullptr;

@@ -7,6 +7,7 @@
 #include "host/migration/migration_service.h"
 #include "host/planned_stop.h"
 #include "host/root_lease/root_change_handler.h"
+#include "host/snapshot/snapshot_cut_service.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 #include "rpc/rpc_server.h"
@@ -36,6 +37,7 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   server.register_method<proto::DestageVolumeRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
+  register_snapshot_cut_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
   register_migration_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
 }
 

@@ -35,7 +35,8 @@ AuditRecord::AuditRecord(const PeerIdentity& caller, const std::string& address,
   static std::atomic<std::uint64_t> last_call_number;
   std::string_view method = request.GetDescriptor()->name();
   method.remove_suffix(std::string_view("Request").size());
-  is_query_ = method.starts_with("Get") || method.starts_with("List") || method.starts_with("Show");
+  is_query_ = method.starts_with("Get") || method.starts_with("List") ||
+              method.starts_with("Show") || method.starts_with("Diff");
   description_ =
       fmt::format(R"(call={} caller="{}" role="{}" address={} method={} request={{ {}}})",
                   ++last_call_number, absl::CEscape(caller.name), absl::CEscape(caller.role),

@@ -1,6 +1,7 @@
 #include "manager/control/access_version_index.h"
 
 #include "manager/control/capability_issuer.h"
+#include "manager/snapshots/snapshot_exports.h"
 
 namespace twinblk {
 
@@ -8,6 +9,11 @@ AccessVersionIndex::Entry AccessVersionIndex::decode_record(const KeyValue& reco
   if (record.key.starts_with(kVolumeKeyPrefix)) {
     if (const auto volume = parse_record<proto::VolumeRecord>(record); volume.is_ok()) {
       return {volume->id(), get_access_version(*volume), record.revision};
+    }
+  } else if (record.key.starts_with(kEndedExportKeyPrefix)) {
+    if (const auto ended = parse_record<proto::SnapshotExportRecord>(record);
+        ended.is_ok() && ended->id() != 0) {
+      return {ended->id(), kActiveExportVersion + 1, record.revision};
     }
   }
   return {};

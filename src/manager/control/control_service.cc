@@ -9,6 +9,7 @@
 #include "manager/control/lease_updater.h"
 #include "manager/conversion/converter.h"
 #include "manager/nodes/stop_registration.h"
+#include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
@@ -124,6 +125,7 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host"}, &ControlService::get_volume);
   add_method({"host"}, &ControlService::update_volume_lease);
   add_method({"host"}, &ControlService::get_capability);
+  add_method({"host"}, &ControlService::list_snapshot_exports);
   add_method({"storage"}, &ControlService::list_access_versions);
   registry_.get_process_detector().register_method(server);
 }
@@ -217,6 +219,17 @@ Future<Result<proto::VolumeView>> ControlService::update_volume_lease(
     CO_RETURN_IF_ERROR(add_capability(context_, peer.name, *view));
   }
   co_return std::move(view);
+}
+
+Future<Result<proto::ListSnapshotExportsResponse>> ControlService::list_snapshot_exports(
+    const PeerIdentity& peer, proto::ListSnapshotExportsRequest request) {
+  CO_RETURN_IF_ERROR(validate_caller(peer, request.name()));
+  const Status status = co_await context_.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  const auto exports = list_active_exports(context_, request.name());
+  proto::ListSnapshotExportsResponse response;
+  response.mutable_exports()->Add(exports.begin(), exports.end());
+  co_return std::move(response);
 }
 
 Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(

@@ -5,6 +5,7 @@
 #include "manager/nodes/node_registry.h"
 #include "proto/control.pb.h"
 #include "proto/conversion.pb.h"
+#include "proto/snapshot_records.pb.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -37,6 +38,8 @@ class ControlService {
                                                         proto::UpdateLeaseRequest request);
   Future<Result<proto::SignedCapability>> get_capability(const PeerIdentity& peer,
                                                          proto::GetCapabilityRequest request);
+  Future<Result<proto::ListSnapshotExportsResponse>> list_snapshot_exports(
+      const PeerIdentity& peer, proto::ListSnapshotExportsRequest request);
   Future<Result<proto::AccessVersionList>> list_access_versions(
       const PeerIdentity& peer, proto::ListAccessVersionsRequest request);
 

@@ -4,6 +4,7 @@
 
 #include "manager/control/capability_issuer.h"
 #include "manager/images/parent_chain.h"
+#include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/migration_transitions.h"
 
 namespace twinblk {
@@ -36,6 +37,15 @@ std::vector<proto::Capability::Dependent> find_reader_dependents(const ManagerCo
     if (may_use_volume(volume, host) &&
         std::ranges::count(list_ancestor_ids(cache, volume), object_id) > 0) {
       dependents.push_back(make_dependent(volume));
+    }
+  }
+  for (const proto::SnapshotExportRecord& record : list_active_exports(context, host)) {
+    const proto::VolumeRecord& volume = *cache.find_volume(record.snapshot().volume_id());
+    if (volume.id() == object_id ||
+        std::ranges::count(list_ancestor_ids(cache, volume), object_id) > 0) {
+      proto::Capability::Dependent& dependent = dependents.emplace_back();
+      dependent.set_object_id(record.id());
+      dependent.set_version(kActiveExportVersion);
     }
   }
   return dependents;

@@ -13,6 +13,7 @@
 #include "base/probe.h"
 #include "manager/restore/map_merger.h"
 #include "manager/restore/node_merger.h"
+#include "manager/snapshots/snapshot_merger.h"
 
 namespace twinblk {
 namespace {
@@ -134,6 +135,7 @@ class HistoryMerger {
     for (auto& volume : list_records<proto::VolumeRecord>(input_.former, kVolumeKeyPrefix)) {
       add_volume(std::move(volume));
     }
+    replace_snapshot_records(input_.former, lifted_ids_, values_);
     if (former_cluster_.first_volume_id() != 0) {
       store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
     }
@@ -259,6 +261,7 @@ class HistoryMerger {
       store_record(values_, key, *std::move(current));
       return;
     }
+    lifted_ids_.insert(volume.id());
     if (current) {
       COUNT_PROBE("manager.restore_lifted_refusal");
       end_exports(volume);
@@ -295,6 +298,7 @@ class HistoryMerger {
   const proto::ClusterRecord cluster_;
   const std::multimap<std::uint64_t, std::string> keys_;
   NodeMerger nodes_;
+  std::set<std::uint64_t> lifted_ids_;
   std::map<std::uint64_t, std::string> image_names_;  // By id.
   // By name: the listed volumes that the former history had deleted.
   std::map<std::string, proto::VolumeRecord> obsolete_volumes_;

@@ -22,6 +22,8 @@ admin::v1::VolumeCheck convert_report(const stripe::CheckReport& report) {
   check.set_stored_bytes(report.usage.stored_bytes);
   check.set_raw_bytes(report.usage.raw_bytes);
   check.set_stripe_count(report.usage.stripe_count);
+  check.set_snapshot_count(report.snapshot_count);
+  check.set_reference_count(report.reference_count);
   check.set_missing_unit_count(report.missing_unit_count);
   check.set_damaged_unit_count(report.damaged_unit_count);
   check.set_unreachable_unit_count(report.unreachable_unit_count);

@@ -68,6 +68,16 @@ Status acquire_lease(proto::VolumeRecord& record, const Request& request) {
   return {};
 }
 
+// Keeps those from `min_sequence` through `max_sequence`.
+void limit_pending_snapshots(proto::VolumeRecord& record, std::uint64_t min_sequence,
+                             std::uint64_t max_sequence) {
+  auto& snapshots = *record.mutable_pending_snapshots();
+  const auto is_outside = [&](const proto::PendingSnapshot& snapshot) {
+    return snapshot.sequence() < min_sequence || snapshot.sequence() > max_sequence;
+  };
+  snapshots.erase(std::remove_if(snapshots.begin(), snapshots.end(), is_outside), snapshots.end());
+}
+
 // I7.
 Status seal_open_fragment(proto::VolumeRecord& record, std::uint64_t last_sequence) {
   const std::uint64_t last_sealed = to_integer(get_last_sealed_sequence(record));
@@ -83,6 +93,8 @@ Status seal_open_fragment(proto::VolumeRecord& record, std::uint64_t last_sequen
     proto::Fragment& fragment = *record.mutable_fragments()->rbegin();
     fragment.set_last_sequence(last_sequence);
     fragment.set_is_sealed(true);
+    // B9: after an accepted loss of the log's end, other writes take those sequences.
+    limit_pending_snapshots(record, 0, last_sequence);
   }
   return {};
 }
@@ -105,6 +117,7 @@ Status raise_trim_sequence(proto::VolumeRecord& record, std::uint64_t trim_seque
   }
   if (trim_sequence > record.trim_sequence()) {
     record.set_trim_sequence(trim_sequence);
+    limit_pending_snapshots(record, trim_sequence, UINT64_MAX);
     record.set_takeover_count(0);
   }
   remove_trimmed_fragments(record);

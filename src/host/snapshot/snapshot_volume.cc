@@ -1,0 +1,45 @@
+#include "host/snapshot/snapshot_volume.h"
+
+#include "backend/api/extents.h"
+
+namespace twinblk {
+namespace {
+
+// Nobody pays for an export. Its weight is that of a small volume.
+constexpr VolumeRate kExportRate{.paid_iops = 1, .weight = 1000};
+
+}  // namespace
+
+SnapshotVolume::SnapshotVolume(HostBackend& backend, proto::SnapshotExportRecord record)
+    : record_(std::move(record)),
+      layers_(
+          backend.open_snapshot({VolumeId{record_.snapshot().volume_id()},
+                                 record_.snapshot().root_group_id(), record_.snapshot().id()})) {
+  layers_->set_rate(kExportRate);
+}
+
+Future<Result<BufferList>> SnapshotVolume::read(ByteRange range) {
+  Result<std::vector<Extent>> extents = co_await layers_->read(get_covering_blocks(range));
+  const Result<BufferList> buffers = take_buffers(extents);
+  CO_RETURN_IF_ERROR(buffers);
+  co_return slice_buffers(*buffers, range.offset % kBlockSize, range.size_bytes);
+}
+
+Future<Status> SnapshotVolume::write(std::uint64_t offset, Buffer data) {
+  return write_zeroes({offset, data.get_size()});
+}
+
+Future<Status> SnapshotVolume::write_zeroes(ByteRange /*range*/) {
+  co_return Status(ErrorCode::kUnsupported, "a snapshot is read-only");
+}
+
+Future<Result<std::vector<ByteRange>>> SnapshotVolume::find_allocated_ranges(ByteRange range) {
+  return convert_to_byte_ranges(layers_->find_allocated_ranges(get_covering_blocks(range)), range);
+}
+
+Future<Result<std::vector<ByteRange>>> SnapshotVolume::find_changed_ranges(ByteRange range) {
+  return convert_to_byte_ranges(
+      layers_->find_changed_ranges(record_.base().id(), get_covering_blocks(range)), range);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,33 @@
+#include "manager/snapshots/snapshot_description.h"
+
+#include <fmt/chrono.h>
+
+namespace twinblk {
+
+SnapshotDescriber::SnapshotDescriber(const ManagerContext& context) {
+  for (const proto::SnapshotExportRecord& record :
+       list_cached_records<proto::SnapshotExportRecord>(context, kSnapshotExportKeyPrefix)) {
+    attached_hosts_.emplace(record.snapshot().id(), record.host());
+  }
+}
+
+admin::v1::Snapshot SnapshotDescriber::describe_snapshot(
+    const std::string& volume_name, const proto::SnapshotRecord& record) const {
+  admin::v1::Snapshot snapshot;
+  snapshot.set_name(fmt::format("{}@{}", volume_name, record.name()));
+  snapshot.set_volume(volume_name);
+  snapshot.set_snapshot(record.name());
+  snapshot.set_id(fmt::format("{:016x}", record.id()));
+  snapshot.set_size_bytes(record.size_bytes());
+  snapshot.set_creation_time(fmt::format("{:%FT%T}.{:03}Z",
+                                         fmt::gmtime(std::time_t{record.creation_time_ms() / 1000}),
+                                         record.creation_time_ms() % 1000));
+  snapshot.set_group_id(fmt::format("{:016x}", record.group_id()));
+  snapshot.set_group_size(record.group_size());
+  for (auto [host, end] = attached_hosts_.equal_range(record.id()); host != end; ++host) {
+    snapshot.add_attached_hosts(host->second);
+  }
+  return snapshot;
+}
+
+}  // namespace twinblk

@@ -1,0 +1,27 @@
+#pragma once
+
+// The records of read-only exports. Each is a reference to its snapshot and to its base (B10).
+
+#include <string>
+#include <vector>
+
+#include "manager/snapshots/snapshot_records.h"
+#include "proto/snapshot.pb.h"
+
+namespace twinblk {
+
+// I23: a reader capability depends on an export as on a volume, and its end raises this version.
+inline constexpr std::uint64_t kActiveExportVersion = 1;
+
+// What `host` must serve, as of the manager's watch.
+std::vector<proto::SnapshotExportRecord> list_active_exports(const ManagerContext& context,
+                                                             const std::string& host);
+
+std::string make_ended_export_key(const proto::SnapshotExportRecord& record);
+// Adds what ends the export if `record` is still current.
+void add_export_end(proto::SnapshotExportRecord record, Transaction& transaction);
+void add_export_references(
+    const proto::SnapshotExportRecord& record,
+    google::protobuf::RepeatedPtrField<proto::SnapshotReference>& references);
+
+}  // namespace twinblk

@@ -1,0 +1,35 @@
+#include "manager/snapshots/snapshot_merger.h"
+
+#include "manager/snapshots/snapshot_records.h"
+
+namespace twinblk {
+namespace {
+
+// Zero for a key of another kind, and for an unreadable record.
+std::uint64_t find_owning_volume_id(const PlanValues& values, const std::string& key) {
+  if (key.starts_with(kSnapshotKeyPrefix) || key.starts_with(kSnapshotRemovalKeyPrefix)) {
+    const auto snapshot = find_record<proto::SnapshotRecord>(values, key);
+    return snapshot ? snapshot->volume_id() : 0;
+  }
+  if (key.starts_with(kSnapshotExportKeyPrefix) || key.starts_with(kEndedExportKeyPrefix)) {
+    const auto record = find_record<proto::SnapshotExportRecord>(values, key);
+    return record ? record->snapshot().volume_id() : 0;
+  }
+  return 0;
+}
+
+}  // namespace
+
+void replace_snapshot_records(const PlanValues& former, const std::set<std::uint64_t>& volume_ids,
+                              PlanValues& values) {
+  std::erase_if(values, [&](const auto& entry) {
+    return volume_ids.contains(find_owning_volume_id(values, entry.first));
+  });
+  for (const auto& [key, value] : former) {
+    if (volume_ids.contains(find_owning_volume_id(former, key))) {
+      values.emplace(key, value);
+    }
+  }
+}
+
+}  // namespace twinblk
