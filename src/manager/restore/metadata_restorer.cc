@@ -365,8 +365,11 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::describe_re
   CO_RETURN_IF_ERROR(status);
   admin::v1::RestoreMetadataResponse response;
   response.set_generation(generation);
-  response.set_volume_count(context_.cache.get_volumes().size());
   for (const auto& [volume_id, volume] : context_.cache.get_volumes()) {
+    if (is_hidden(volume)) {
+      continue;
+    }
+    response.set_volume_count(response.volume_count() + 1);
     if (is_unproven(volume)) {
       response.add_refused_volumes(volume.name());
     }

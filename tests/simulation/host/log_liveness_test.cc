@@ -77,6 +77,29 @@ TEST_F(LogLivenessTest, DetachAndDrainReleaseLeaseOfStoppedHost) {
   EXPECT_EQ(read_record().lease().host(), "");
 }
 
+// The lease commits and anchors root changes while it waits for the log.
+TEST_F(LogLivenessTest, OwnCommitsDuringRecoveryAreNoRollbackOfTheRoot) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  admin::v1::CreateImageRequest creation;
+  creation.set_name("image");
+  creation.set_volume_name(kVolumeName);
+  ASSERT_OK(
+      get_status(run_operation(cluster->call_manager(&Manager::create_image, creation, kTimeout))));
+  ASSERT_OK(write_block(*owner, 0, 2));
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->start_node(*owner);
+  admin::v1::DeleteImageRequest deletion;
+  deletion.set_name("image");
+  ASSERT_OK(get_status(run_operation(
+      cluster->call_manager_with_retries(&Manager::delete_image, deletion, kTimeout))));
+  simulator->run_for(20s);
+  cluster->start_node(*mirror);
+  simulator->run_for(5s);
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
 TEST_F(LogLivenessTest, VolumeReturnsFromDestinationThatReachesNoManager) {
   start_cluster();
   const SimulatedNode& destination = find_spare_host();

@@ -171,6 +171,7 @@ TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRef
 }
 
 TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
+  create_spare_volume("deleted");
   for (const char* rack : {"rack1", "rack2", "rack0"}) {
     cluster.add_node(NodeType::kStorage, rack);
   }
@@ -188,9 +189,16 @@ TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
   EXPECT_EQ(call_manager(&Manager::remove_node, removal, 5s).get_status().get_code(),
             ErrorCode::kTimeout);
   cluster.start_node(cluster.get_node("storage4"));
-  ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
+  // The groups that the two silent nodes share still delay the drain.
+  EXPECT_THAT(
+      std::string(call_manager(&Manager::drain_node, drain, 10s).get_status().get_message()),
+      testing::Not(testing::HasSubstr("depend on its replica")));
   cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
-  ASSERT_OK(get_status(create_detached_volume("created", 5s)));
+  admin::v1::DeleteVolumeRequest deletion;
+  deletion.set_name("deleted");
+  ASSERT_OK(get_status(call_manager(&Manager::delete_volume, deletion, 5s)));
+  start_nodes(NodeType::kStorage);
+  ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
 }
 
 TEST_F(AddedKeeperTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum) {

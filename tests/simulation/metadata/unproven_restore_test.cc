@@ -1,6 +1,7 @@
 // I22: a restore that refuses every volume keeps the evidence for a later one.
 
 #include "metadata/record_keys.h"
+#include "support/cluster/image_operator.h"
 #include "support/cluster/restore_fixture.h"
 
 namespace twinblk {
@@ -355,6 +356,10 @@ class UnlistedCloneRestoreTest : public UnprovenRestoreTest {
     ASSERT_OK(create_image("base", "volume1", kProgressTimeout));
     take_backups();
     ASSERT_OK(create_clone());
+    unlisted_clone = std::make_unique<VolumeWorkload>(cluster, "clone", WorkloadOptions());
+    ImageOperator images(*this);
+    unlisted_clone->get_history().inherit_contents(
+        get_volumes()[1]->get_history(), *simulator.run_until_ready(images.read_image("base")));
     UnprovenRestoreTest::SetUp();
   }
 
@@ -368,28 +373,23 @@ class UnlistedCloneRestoreTest : public UnprovenRestoreTest {
     request.set_name(name);
     return get_status(call_manager(&Manager::delete_image, request));
   }
+
+  std::unique_ptr<VolumeWorkload> unlisted_clone;
 };
 
-TEST_F(UnlistedCloneRestoreTest, CloneOfAnImageThatWasDeletedMeanwhileIsRefused) {
+// B10: the parent's root has the clone's reference, whatever etcd lists.
+TEST_F(UnlistedCloneRestoreTest, CloneOfAnImageThatWasDeletedMeanwhileKeepsItsData) {
   ASSERT_OK(delete_image("base"));
+  simulator.run_for(15s);  // The storage nodes would release it.
   mount_state_directories();
-  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
-  EXPECT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
+  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
   EXPECT_THAT(call_manager(&Manager::list_images, api::ListImagesRequest())->images(), IsEmpty());
-}
-
-TEST_F(UnlistedCloneRestoreTest, SalvageListsTheBlocksOfADeletedImage) {
-  ASSERT_OK(delete_image("base"));
-  simulator.run_for(15s);  // The storage nodes release it.
-  mount_state_directories();
-  ASSERT_THAT(restore_backup()->refused_volumes(), ElementsAre("clone"));
-
-  api::SalvageVolumeRequest request;
-  request.set_name("clone");
-  request.set_target_name("copy");
-  const Result<api::Volume> copy = call_manager(&Manager::salvage_volume, request);
-  ASSERT_OK(get_status(copy));
-  EXPECT_EQ(copy->unreadable_bytes(), copy->size_bytes());
+  simulator.run_for(15s);
+  VolumeWorkload& clone = add_volume(std::move(unlisted_clone));
+  ASSERT_OK(run_step("attach", clone.change_attachment("host3", kProgressTimeout)));
+  ASSERT_OK(run_step("read", clone.find_attached_guest()->read_whole_volume()));
+  ASSERT_OK(clone.get_history().check_history());
 }
 
 TEST_F(UnlistedCloneRestoreTest, CloneIsNotLiftedIfTheDeletionOfItsImageWasLost) {

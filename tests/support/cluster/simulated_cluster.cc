@@ -8,6 +8,7 @@
 #include "backend/api/threaded_backend.h"
 #include "backend/attachment/host_backend.h"
 #include "backend/chunk/node/storage_shard.h"
+#include "backend/node/store/drive_format.h"
 #include "backend/node/stripe_server.h"
 #include "base/back_thread_count.h"
 #include "base/checksum.h"
@@ -48,16 +49,53 @@ Future<> record_rejection(SimulatedNode& node, Shard& shard) {
   node.is_rejected = true;
 }
 
+// The labels of one shard's drives. A wiped drive has a new id, and so loses its label. Cache
+// devices have none, as in the first release.
+class SimulatedLabels final : public ClusterBinding {
+ public:
+  SimulatedLabels(std::map<std::uint64_t, std::uint64_t>& cluster_ids,
+                  std::vector<const SimulatedDevice*> drives, std::uint64_t foreign_cluster_id)
+      : cluster_ids_(cluster_ids), drives_(std::move(drives)), cluster_id_(foreign_cluster_id) {
+    for (const SimulatedDevice* drive : drives_) {
+      if (cluster_id_ == 0) {
+        cluster_id_ = cluster_ids_[read_drive_id(drive->take_snapshot())];
+      }
+    }
+  }
+
+  std::uint64_t get_cluster_id() const override { return cluster_id_; }
+  void confirm_cluster(std::uint64_t cluster_id) override {
+    for (const SimulatedDevice* drive : drives_) {
+      if (const std::uint64_t drive_id = read_drive_id(drive->take_snapshot())) {
+        cluster_ids_[drive_id] = cluster_id;
+      }
+    }
+  }
+
+ private:
+  std::map<std::uint64_t, std::uint64_t>& cluster_ids_;
+  std::vector<const SimulatedDevice*> drives_;
+  std::uint64_t cluster_id_;
+};
+
 }  // namespace
 
-struct NodeProcess final : ExportFactory, ClusterBinding {
+std::uint64_t read_drive_id(const SimulatedDevice::Snapshot& contents) {
+  if (!contents.contains(0) || !contents.contains(1)) {
+    return 0;
+  }
+  const Result<stripe::DriveSuperblock> superblock =
+      stripe::decode_superblocks(concatenate_buffers({contents.at(0), contents.at(1)}));
+  return superblock.is_ok() ? to_integer(superblock->drive_id) : 0;
+}
+
+struct NodeProcess final : ExportFactory {
   NodeProcess(SimulatedCluster& cluster, const SimulatedNode& node, SimulatedClockOptions clock,
               SimulatedCluster::ExportHandler handler)
       : loop(cluster.get_simulator(), node.name, clock),
         network(cluster.get_fabric(), loop, {node.configured_name, get_role_name(node.type)},
                 node.name),
         host_name(node.configured_name),
-        label_cluster_id(node.label_cluster_id),
         store(cluster.get_metadata_server(), loop),
         sockets(cluster.get_sockets()),
         export_handler(std::move(handler)) {}
@@ -80,11 +118,9 @@ struct NodeProcess final : ExportFactory, ClusterBinding {
                        name.instance);
   }
 
-  std::uint64_t get_cluster_id() const override { return label_cluster_id; }
-  void confirm_cluster(std::uint64_t /*cluster_id*/) override {}
-
   // A shard with a foreign drive has only empty ones beside it.
-  Device& select_device(const SimulatedNode& node, std::uint32_t index, bool is_first = true) {
+  SimulatedDevice& select_device(const SimulatedNode& node, std::uint32_t index,
+                                 bool is_first = true) {
     SimulatedDevice& own_device = *node.devices[index];
     if (!node.foreign_device) {
       return own_device;
@@ -121,13 +157,13 @@ struct NodeProcess final : ExportFactory, ClusterBinding {
   SimulatedEventLoop loop;
   SimulatedNetwork network;
   std::string host_name;
-  std::uint64_t label_cluster_id;
   SimulatedMetadataStore store;
   SimulatedSockets& sockets;
   SimulatedCluster::ExportHandler export_handler;
   std::vector<std::function<void()>> operation_cancellers;
   Condition stopped;
   std::vector<std::unique_ptr<SimulatedDevice>> foreign_devices;
+  std::vector<std::unique_ptr<ClusterBinding>> labels;
   std::vector<std::unique_ptr<JournalFile>> journal_files;
   std::map<std::uint32_t, std::shared_ptr<HostBackend>> shared_backends;  // By back thread.
   std::vector<std::unique_ptr<HostBackend>> backends;
@@ -369,8 +405,7 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
       .shard_count = static_cast<std::uint32_t>(node.devices.size() - node.added_drive_count) /
                      count_devices_per_shard(node.type),
       .incarnation = make_incarnation(compute_lock_id(node), process.loop.generate_random()),
-      .managers = manager_endpoints_,
-      .cluster_binding = &process};
+      .managers = manager_endpoints_};
   if (node.type == NodeType::kHost) {
     shard.machine_id = compute_crc32c(std::as_bytes(std::span(node.machine_id)));
     shard.boot_id = compute_lock_id(node);
@@ -428,10 +463,17 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
 Future<Status> SimulatedCluster::start_storage_shard(SimulatedNode& node, ShardOptions shard) {
   NodeProcess& process = *node.process;
   std::vector<Device*> devices;
+  std::vector<const SimulatedDevice*> drives;
   for (std::uint32_t index = shard.shard_index; index < node.devices.size();
        index += shard.shard_count) {
-    devices.push_back(&process.select_device(node, index, devices.empty()));
+    SimulatedDevice& device = process.select_device(node, index, devices.empty());
+    devices.push_back(&device);
+    drives.push_back(&device);
   }
+  shard.cluster_binding = process.labels
+                              .emplace_back(std::make_unique<SimulatedLabels>(
+                                  drive_cluster_ids_, drives, node.label_cluster_id))
+                              .get();
   if (options_.stripes) {
     auto startup =
         stripe::start_stripe_server(process.loop, process.network, devices,

@@ -66,6 +66,9 @@ struct ClusterOptions {
 
 struct NodeProcess;
 
+// Zero for a device without the superblock of a drive.
+std::uint64_t read_drive_id(const SimulatedDevice::Snapshot& contents);
+
 // A machine: its devices persist while its process stops and starts.
 struct SimulatedNode {
   NodeType type;
@@ -86,7 +89,7 @@ struct SimulatedNode {
   // While set, each shard starts with these in place of its own. Change them only while stopped.
   std::optional<SimulatedDevice::Snapshot> foreign_device;
   std::optional<std::string> foreign_journal;
-  std::uint64_t label_cluster_id = 0;  // What the labels of its devices name.
+  std::uint64_t label_cluster_id = 0;  // If not zero, the labels of its devices name it.
   std::size_t added_drive_count = 0;   // These change no shard count.
 };
 
@@ -242,7 +245,8 @@ class SimulatedCluster {
   SimulatedEventLoop operator_loop_;
   SimulatedFabric fabric_;
   SimulatedSockets sockets_;
-  std::map<std::string, RequestFilter> backend_filters_;  // By host.
+  std::map<std::string, RequestFilter> backend_filters_;      // By host.
+  std::map<std::uint64_t, std::uint64_t> drive_cluster_ids_;  // The labels, by drive id.
   SimulatedMetadataServer metadata_server_;
   std::vector<Endpoint> manager_endpoints_;
   Status violation_;

@@ -1,6 +1,5 @@
 #include "support/faults/foreign_state.h"
 
-#include "backend/node/store/drive_format.h"
 #include "manager/store/metadata_history.h"
 #include "manager/store/records.h"
 #include "support/cluster/scenario.h"
@@ -8,15 +7,6 @@
 namespace twinblk {
 
 using namespace std::chrono_literals;
-
-std::string format_drive_id(const SimulatedDevice::Snapshot& contents) {
-  if (!contents.contains(0) || !contents.contains(1)) {
-    return {};
-  }
-  const Result<stripe::DriveSuperblock> superblock =
-      stripe::decode_superblocks(concatenate_buffers({contents.at(0), contents.at(1)}));
-  return superblock.is_ok() ? fmt::format("{:016x}", to_integer(superblock->drive_id)) : "";
-}
 
 ForeignState create_foreign_state(SimulatedCluster& cluster) {
   const auto get_device_size = [&cluster](NodeType type) {

@@ -26,8 +26,10 @@ struct ForeignState {
   ShardState storage;
 };
 
-// As `twinblk drive list` prints it. Empty for a drive without a superblock.
-std::string format_drive_id(const SimulatedDevice::Snapshot& contents);
+// As `twinblk drive list` prints it.
+inline std::string format_drive_id(const SimulatedDevice::Snapshot& contents) {
+  return fmt::format("{:016x}", read_drive_id(contents));
+}
 
 // Runs another cluster, in a simulator of its own, whose devices have the sizes of `cluster`'s.
 ForeignState create_foreign_state(SimulatedCluster& cluster);
