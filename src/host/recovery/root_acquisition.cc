@@ -42,15 +42,17 @@ Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) 
     co_await attempt_completed_.wait();
   }
   Result<RootState> root = *result_;
-  // A copy that answered after the attempt began may know more.
-  if (root.is_ok() &&
-      (root->destaged_sequence < trim_sequence || !root->version.satisfies_anchor(anchor))) {
+  // A copy that answered after the attempt began may know more. An anchor of this lease's epoch
+  // stems from its own commits since.
+  const bool is_anchored = root.is_ok() && (anchor.epoch == scope_.copies.get_lease_epoch() ||
+                                            root->version.satisfies_anchor(anchor));
+  if (root.is_ok() && (root->destaged_sequence < trim_sequence || !is_anchored)) {
     // A trim point without a newer anchor is a released version's, which the next lease inherits.
-    root = make_error(
-        root->version.satisfies_anchor(anchor) ? ErrorCode::kConflict : ErrorCode::kRefused,
-        "commit_number={} with destaged_sequence={} is older than commit_number={} "
-        "with trim_sequence={}",
-        root->version.commit_number, root->destaged_sequence, anchor.commit_number, trim_sequence);
+    root = make_error(is_anchored ? ErrorCode::kConflict : ErrorCode::kRefused,
+                      "commit_number={} with destaged_sequence={} is older than commit_number={} "
+                      "with trim_sequence={}",
+                      root->version.commit_number, root->destaged_sequence, anchor.commit_number,
+                      trim_sequence);
   }
   const std::string& name = scope_.metadata.get_record().name();
   refusal_ = Status();
