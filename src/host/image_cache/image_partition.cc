@@ -5,6 +5,7 @@
 
 #include "backend/api/extents.h"
 #include "backend/api/read_only_volume.h"
+#include "base/back_thread_count.h"
 
 namespace twinblk {
 namespace {
@@ -20,6 +21,11 @@ class PartitionView final : public ReadOnlyVolume {
   }
 
   Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    // `payer` has this partition's rate, and all partitions of a back thread share one pacer.
+    const std::uint64_t partition_count =
+        divide_rounding_up(partition_.count, count_back_threads(partition_.count));
+    payer.paid_iops *= partition_count;
+    payer.weight *= partition_count;
     ExtentReads reads;
     for (const BlockRange& image_range : partition_.list_image_ranges(range)) {
       reads.push_back(image_->read_for_payer(image_range, payer));

@@ -284,5 +284,26 @@ TEST_F(ParentAccessTest, I23HostReadsAParentOnlyWhileItHasACloneAndNeverWritesIt
   EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
 }
 
+TEST_F(ParentAccessTest, I23ReaderCapabilityThatNoManagerSignedIsUseless) {
+  proto::Capability capability;
+  capability.set_object_id(source_id);
+  capability.set_host("host1");
+  capability.add_dependents()->set_object_id(1);
+  proto::SignedCapability presented;
+  *presented.mutable_reader() = *sign_capability(*network, capability);
+  client->get_capabilities().store_capability(presented);
+  EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
+}
+
+TEST_F(ParentAccessTest, I23ReaderCapabilityIsRefusedAsThatOfALeaseHolder) {
+  attach_new_clone("clone", "base");
+  ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+  const proto::SignedCapability reader =
+      client->get_capabilities().find_entry(source_id)->capability.reader();
+  const auto response = simulator.run_until_ready(
+      client->call<proto::EmptyResponse>({"storage0", "storage0:7000"}, reader, {.timeout = 2s}));
+  EXPECT_EQ(response.get_status().get_code(), ErrorCode::kPermissionDenied);
+}
+
 }  // namespace
 }  // namespace twinblk
