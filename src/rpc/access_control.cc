@@ -105,6 +105,11 @@ Status AccessTable::add_holder(const PeerIdentity& peer, const proto::SignedCapa
   const Result<proto::Capability> parsed = parse_capability(peer, presented);
   RETURN_IF_ERROR(parsed);
   const proto::Capability& capability = *parsed;
+  // A reader capability's version is no lease epoch, and would end the holder's access.
+  if (!capability.dependents().empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "peer={} presented a reader capability as a lease holder's", peer.name);
+  }
   if (const auto known = objects_.find(capability.object_id()); known != objects_.end()) {
     const Grant* grant = find_grant(capability.object_id(), peer.name);
     const bool is_granted = grant != nullptr && grant->is_read_only == capability.is_read_only();

@@ -139,6 +139,9 @@ Future<Result<Transaction>> set_clone_parent(ManagerContext& context,
   if (parent_volume == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "{} was deleted", parent->description);
   }
+  if (parent_volume->root_commit_number() == 0) {
+    co_return make_error(ErrorCode::kTimeout, "{} has no root yet", parent->description);
+  }
   if (list_ancestor_ids(context.cache, *parent_volume).size() >= kMaxParentCount) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "a clone of {} would have more than {} ancestors; run `twinblk volume "

@@ -16,6 +16,8 @@
 namespace twinblk {
 namespace {
 
+constexpr Duration kRootTimeout = std::chrono::seconds(20);
+
 Status make_outdated_target_error(const proto::VolumeRecord& source, const std::string& target_name,
                                   std::string_view cause) {
   return make_error(ErrorCode::kAlreadyExists,
@@ -42,6 +44,25 @@ Status check_existing_target(const Operation& operation, const proto::VolumeReco
     return make_outdated_target_error(source, record.name(), "is smaller than its source is now");
   }
   return {};
+}
+
+// A root waits for its drives for as long as it takes, so this names the cause instead.
+Future<Result<proto::Root>> read_source_root(Operation& operation,
+                                             const proto::VolumeRecord& source) {
+  ManagerContext& context = operation.context;
+  const auto root_register = stripe::create_root_register(
+      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{source.id()},
+      stripe::GroupId{source.root_group_id()});
+  Result<proto::Root> root =
+      co_await limit_duration(context.loop, kRootTimeout, root_register->read_root());
+  if (!root.is_ok()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "cannot read the root of volume {} in group {:x}: {}. If `twinblk status` shows a storage "
+        "node that is down or lacks its device, restore it and repeat the salvage",
+        source.name(), source.root_group_id(), root.get_status().get_message());
+  }
+  co_return std::move(root);
 }
 
 Future<Status> prepare_source(Operation& operation, const proto::VolumeRecord& source) {
@@ -76,6 +97,11 @@ Future<Status> prepare_source(Operation& operation, const proto::VolumeRecord& s
 Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const admin::v1::SalvageVolumeRequest& request,
                                           const proto::VolumeRecord& source) {
+  if (source.root_commit_number() == 0) {
+    co_return make_error(ErrorCode::kTimeout, "volume {} has no root yet", source.name());
+  }
+  const Result<proto::Root> root = co_await read_source_root(operation, source);
+  CO_RETURN_IF_ERROR(root);
   NamedVolume target;
   target.name.mutable_salvage()->set_source_name(source.name());
   target.name.mutable_salvage()->set_source_volume_id(source.id());
@@ -108,27 +134,16 @@ Future<Status> take_snapshot(Operation& operation, NamedVolume& target) {
   co_return Status();
 }
 
-// Every write and every revert of the source advances its destaged sequence.
-Future<Result<bool>> has_current_contents(Operation& operation, const proto::VolumeRecord& source,
-                                          const proto::Salvage& salvage) {
-  ManagerContext& context = operation.context;
-  operation.pending_step = "the storage nodes are not ready";
-  const auto root_register = stripe::create_root_register(
-      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{source.id()},
-      stripe::GroupId{source.root_group_id()});
-  const Result<proto::Root> root = co_await root_register->read_root();
-  CO_RETURN_IF_ERROR(root);
-  co_return salvage.has_source_sequence() && salvage.source_sequence() == root->destaged_sequence();
-}
-
 // Accepts another command's target only if it has the source's current contents. Otherwise it
 // deletes an incomplete one, and asks for another attempt.
 Future<Status> adopt_target(Operation& operation, const proto::VolumeRecord& source,
                             const NamedVolume& target) {
-  const Result<bool> is_current =
-      co_await has_current_contents(operation, source, target.name.salvage());
-  if (!is_current.is_ok() || *is_current) {
-    co_return is_current.get_status();
+  const Result<proto::Root> root = co_await read_source_root(operation, source);
+  CO_RETURN_IF_ERROR(root);
+  // Every write and every revert of the source advances its destaged sequence.
+  if (target.name.salvage().has_source_sequence() &&
+      target.name.salvage().source_sequence() == root->destaged_sequence()) {
+    co_return Status();
   }
   if (target.name.salvage().is_complete()) {
     co_return make_outdated_target_error(source, target.get_record().name(),
