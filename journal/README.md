@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their measurements, the wrong
 guesses and the choice. Its figures date from that decision; [docs](../docs) has the current ones.
 
-Each `bug-NAME.md` records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
+Each file in [bugs](bugs) records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
 its cost. The tables omit most of them. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](decisions/fix-costs.md) has what
 the fixes cost together, and how the fixes themselves went wrong.
 
