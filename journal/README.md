@@ -86,6 +86,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [bug-unmounted-stripe-drives](bugs/unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |
 | [stripe-roots](decisions/stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
 | [stripe-map](decisions/stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
+| [snapshot-map](decisions/snapshot-map.md) | Generations, reverts, diffs and flattening in the map, their costs, and mutations of their rules |
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
 | [stripe-comparison](decisions/stripe-comparison.md) | The costs and throughput of stripes against three replicas |
 | [log-format-cost](decisions/log-format-cost.md) | A full host's latency with write log format 2 and the witness |
