@@ -191,15 +191,14 @@ def run_restart(arguments: argparse.Namespace, report: Report) -> None:
                                for volume in cluster.run_json("volume", "list")),
                    "every volume is destaged", 600)
         duration_seconds = time.monotonic() - start_time
-        limit_seconds = sum_volume_figure(cluster, "destaged_bytes") / BLOCK_BYTES / storage_iops
+        limit_seconds = sum_volume_figure(cluster, "destaged_bytes") / (16 * KIB) / storage_iops
         report.print_figure("device_limit_s", round(limit_seconds, 1))
         report.expect_at_most("drain_over_device_limit", duration_seconds / limit_seconds, 1.2)
 
 
 def open_saturated_cluster(
         arguments: argparse.Namespace) -> contextlib.AbstractContextManager[LocalCluster]:
-    return open_cluster(arguments, "--hosts", 4, "--cache-size", "128MiB", "--storage-iops", 3000,
-                        "--chunk-size", "256KiB")
+    return open_cluster(arguments, "--hosts", 4, "--cache-size", "128MiB", "--storage-iops", 3000)
 
 
 def create_busy_workloads(cluster: LocalCluster, prefix: str, count: int) -> list[Figures]:

@@ -20,7 +20,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from measurement import Figures, Settings, start_cluster
-from local_cluster import GIB, KIB, MIB, LocalCluster
+from local_cluster import GIB, MIB, LocalCluster
 from rate_load import CPUS, UNLIMITED_IOPS, Event, LoadResult, Tenant, Testbed, write_plot
 
 BUSY_RATES = [20000, 4000, 2000, 1000, 1000] + [500] * 51
@@ -31,8 +31,6 @@ WRITE_FRACTIONS = {"reads": [0.0], "writes": [1.0], "mixed": [0.5, 1.0, 0.0]}
 SIZES = {"reads": (128 * MIB, 3 * GIB), "writes": (GIB, 3 * GIB), "mixed": (512 * MIB, 6 * GIB)}
 EVENT_SECONDS = 2
 CALIBRATION_SCALE = 0.04
-# The volumes are tiny. With the default chunks, each would load only a few of the storage nodes.
-CHUNK_SIZE_BYTES = 256 * KIB
 
 
 def make_fleet(workload: str, working_set_bytes: int) -> list[Tenant]:
@@ -266,7 +264,6 @@ def open_cluster(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
     with start_cluster(settings, "--storage-nodes", 6, "--storage-iops", UNLIMITED_IOPS,
                        "--cache-size", arguments.cache_mib * MIB or SIZES[arguments.workload][0],
                        "--dirty-fraction", 0.35,
-                       "--chunk-size", CHUNK_SIZE_BYTES,
                        "--host-shards", 3 if len(CPUS) >= 24 else 1) as cluster:
         yield cluster
 

@@ -21,7 +21,8 @@ from measurement import Figures
 from local_cluster import BINARY, KIB, MIB, LocalCluster
 
 PAID_IO_BYTES = 16 * KIB
-REPLICA_COUNT = 3
+# With 3+3, a write of 4 KiB takes half an operation, and twice as much again to collect it.
+WRITE_COST = 1.5
 UNLIMITED_IOPS = 10_000_000
 WINDOW_STEP_SECONDS = 0.1
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -45,7 +46,7 @@ class Tenant:
     nbd_uri: str = ""
 
     def get_device_floor(self) -> float:
-        return self.paid_iops * (1 + (REPLICA_COUNT - 1) * self.write_fraction)
+        return self.paid_iops * (1 + (WRITE_COST - 1) * self.write_fraction)
 
     def make_workload(self) -> Figures:
         return {key: getattr(self, key) for key in (

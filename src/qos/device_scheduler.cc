@@ -30,6 +30,7 @@ Congestion DeviceScheduler::make_congestion(TimePoint arrival_time) {
 TimePoint DeviceScheduler::admit_request(std::uint64_t cost, RequestTag tag) {
   const TimePoint now = advance_time();
   price_.record_request(static_cast<double>(cost), tag);
+  record_overhead(tag.is_overhead ? cost : 0);
   depth_.record_latency_budget(tag.latency_budget, now);
   return now + tag.slack;
 }

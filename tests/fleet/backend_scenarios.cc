@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <set>
 
-#include "backend/chunk/placement/placement_map.h"
 #include "fleet/meters.h"
 #include "fleet/scenarios.h"
+#include "manager/placement/table_store.h"
 
 namespace twinblk {
 namespace {
@@ -48,33 +48,51 @@ Fleet::Volumes select_backend_load(const Fleet& fleet) {
   return volumes;
 }
 
-// Returns the names of the nodes of each group.
-std::vector<std::set<std::string>> read_group_nodes(Fleet& fleet) {
-  proto::PlacementMap map;
-  CHECK(map.ParseFromString(
-      fleet.get_cluster().get_metadata_server().read_key("placement/map").value.value_or("")));
-  std::vector<std::set<std::string>> groups;
-  for (const proto::PlacementGroup& group : map.groups()) {
-    std::set<std::string>& nodes = groups.emplace_back();
-    for (const proto::Replica& replica : group.replicas()) {
-      if (placement::is_in_sync(replica)) {
-        nodes.insert(map.shards(static_cast<int>(replica.shard_id())).node_name());
+struct GroupNodes {
+  std::set<std::string> in_sync_nodes;
+  std::size_t required_count = 0;
+};
+
+template <typename Record>
+std::vector<Record> read_table_records(Fleet& fleet, std::string_view prefix) {
+  SimulatedCluster& cluster = fleet.get_cluster();
+  std::vector<Record> records;
+  for (const KeyValue& entry :
+       cluster.get_metadata_server().read_prefix(std::string(prefix)).entries) {
+    CHECK(records.emplace_back().ParseFromString(entry.value.value_or("")));
+  }
+  return records;
+}
+
+std::map<std::uint64_t, GroupNodes> read_group_nodes(Fleet& fleet) {
+  std::map<std::uint64_t, std::string> node_names;
+  for (const auto& drive : read_table_records<proto::Drive>(fleet, stripe::kDriveKeyPrefix)) {
+    node_names[drive.id()] = drive.node_name();
+  }
+  std::map<std::uint64_t, GroupNodes> groups;
+  for (const auto& group : read_table_records<proto::StripeGroup>(fleet, stripe::kGroupKeyPrefix)) {
+    GroupNodes& nodes = groups[group.id()];
+    nodes.required_count = std::max(group.data_count() + group.parity_count(), 3U);
+    for (const proto::GroupMember& member : group.members()) {
+      if (member.state() == proto::GroupMember::IN_SYNC) {
+        nodes.in_sync_nodes.insert(node_names.at(member.drive_id()));
       }
     }
   }
   return groups;
 }
 
-// Runs until every group has three in-sync replicas on running nodes.
+// Runs until all members of every group are in sync and on running nodes.
 void measure_repair(Fleet& fleet, const std::set<std::string>& lost_nodes) {
-  const auto is_degraded = [&](const std::set<std::string>& nodes) {
-    return std::ranges::count_if(nodes, [&](const auto& node) {
-             return !lost_nodes.contains(node);
-           }) < placement::kReplicaCount;
+  const auto is_degraded = [&](const auto& entry) {
+    return std::cmp_less(
+        std::ranges::count_if(entry.second.in_sync_nodes,
+                              [&](const auto& node) { return !lost_nodes.contains(node); }),
+        entry.second.required_count);
   };
   const Duration start_time = fleet.get_time();
-  const std::vector<std::set<std::string>> original_groups = read_group_nodes(fleet);
-  std::vector<std::set<std::string>> groups = original_groups;
+  const std::map<std::uint64_t, GroupNodes> original_groups = read_group_nodes(fleet);
+  std::map<std::uint64_t, GroupNodes> groups = original_groups;
   while (std::ranges::any_of(groups, is_degraded) &&
          fleet.get_time() - start_time < Fleet::kTimeout) {
     fleet.get_simulator().run_for(250ms);
@@ -82,13 +100,13 @@ void measure_repair(Fleet& fleet, const std::set<std::string>& lost_nodes) {
   }
   fleet.require_at_most("degraded_group_count",
                         static_cast<double>(std::ranges::count_if(groups, is_degraded)), 0);
-  fleet.record_figure("three_copies_s", to_seconds(fleet.get_time() - start_time));
+  fleet.record_figure("full_redundancy_s", to_seconds(fleet.get_time() - start_time));
 
   std::size_t repaired_count = 0;
   std::set<std::string> targets;
-  for (std::size_t index = 0; index < groups.size(); ++index) {
-    repaired_count += is_degraded(original_groups[index]) ? 1 : 0;
-    std::ranges::set_difference(groups[index], original_groups[index],
+  for (const auto& entry : original_groups) {
+    repaired_count += is_degraded(entry) ? 1 : 0;
+    std::ranges::set_difference(groups[entry.first].in_sync_nodes, entry.second.in_sync_nodes,
                                 std::inserter(targets, targets.end()));
   }
   const std::size_t survivor_count = fleet.get_options().storage_count - lost_nodes.size();

@@ -104,7 +104,7 @@ void run_steady_state(Fleet& fleet) {
   fleet.require_at_most(
       "max_busy", std::max(meter.get_manager_utilization(), meter.get_etcd_utilization()), 0.25);
   const FleetOptions& options = fleet.get_options();
-  // A mark for each host, and the two keys of the placement map for each manager.
+  // A mark for each host, and two keys of the group table for each manager.
   fleet.require_at_most("etcd_keys_per_node",
                         static_cast<double>(meter.get_written_key_count()) /
                             static_cast<double>(options.host_count + 2 * options.manager_count),

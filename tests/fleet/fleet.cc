@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "host/host_shard.h"
+#include "support/cluster/load_scenario.h"
 
 namespace twinblk {
 namespace {
@@ -14,34 +15,33 @@ constexpr std::size_t kSetupConcurrency = 2000;
 constexpr std::size_t kMaxFailureCount = 20;
 
 ClusterOptions make_cluster_options(const FleetOptions& fleet) {
-  return {
-      .host_count = fleet.host_count,
-      .storage_count = fleet.storage_count,
-      .manager_count = fleet.manager_count,
-      .rack_count = divide_rounding_up(fleet.host_count, fleet.rack_host_count),
-      .cache_size_bytes = fleet.cache_size_bytes,
-      .storage_size_bytes = fleet.node_stored_bytes / 8 * 9 / kMiB * kMiB,
-      .max_clock_drift_ppm = 100,
-      .recent_data_bytes = 256 * kKiB,
-      .scrub_interval = 7 * 24h,
-      .placement = {.chunk_size_bytes = fleet.chunk_size_bytes, .group_count = fleet.group_count},
-      .network = {.rechunk_probability = 0},
-      .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
-      .cache_device = {.is_zero_elided = true},
-      .storage_device = {.is_zero_elided = true},
-      .metadata = {.min_latency = 100us,
-                   .max_latency = 300us,
-                   .read_service_time = 50us,
-                   .commit_service_time = 100us,
-                   .key_service_time = 15us,
-                   .kibibyte_service_time = 10us,
-                   .commit_latency = 2ms,
-                   .client_cpu_time = 60us},
-      .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
-                              .is_measured = fleet.is_cpu_measured},
-      .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
-        host.dirty_fraction = fraction;
-      }};
+  return {.host_count = fleet.host_count,
+          .storage_count = fleet.storage_count,
+          .manager_count = fleet.manager_count,
+          .rack_count = divide_rounding_up(fleet.host_count, fleet.rack_host_count),
+          .cache_size_bytes = fleet.cache_size_bytes,
+          .storage_size_bytes = fleet.node_stored_bytes / 8 * 9 / kMiB * kMiB,
+          .max_clock_drift_ppm = 100,
+          .recent_data_bytes = 256 * kKiB,
+          .scrub_interval = 7 * 24h,
+          .network = {.rechunk_probability = 0},
+          .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
+          .cache_device = {.is_zero_elided = true},
+          .storage_device = {.is_zero_elided = true},
+          .metadata = {.min_latency = 100us,
+                       .max_latency = 300us,
+                       .read_service_time = 50us,
+                       .commit_service_time = 100us,
+                       .key_service_time = 15us,
+                       .kibibyte_service_time = 10us,
+                       .commit_latency = 2ms,
+                       .client_cpu_time = 60us},
+          .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
+                                  .is_measured = fleet.is_cpu_measured},
+          .stripes = kProductionStripes,
+          .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
+            host.dirty_fraction = fraction;
+          }};
 }
 
 }  // namespace

@@ -22,8 +22,6 @@ struct FleetOptions {
   std::size_t manager_count = 3;
   std::size_t volume_count = 70'000;
   std::size_t burst_volume_count = 3000;  // Attached, migrated or booted at once.
-  std::uint32_t group_count = 8192;
-  std::uint64_t chunk_size_bytes = 256 * kKiB;
   std::uint64_t cache_size_bytes = kGiB;
   std::uint64_t paid_iops = 100;
   double dirty_fraction = 0.2;

@@ -37,7 +37,6 @@ class FleetTest : public testing::Test {
                        .rack_storage_count = 2,
                        .volume_count = 192,
                        .burst_volume_count = 200,
-                       .group_count = 64,
                        .cache_size_bytes = 256 * kMiB,
                        .observed_volume_count = 10,
                        .rack_dirty_bytes = 16 * kMiB};
@@ -124,16 +123,15 @@ TEST_F(FleetTest, StorageNodeLossStallsNoWrite) {
 }
 
 TEST_F(FleetTest, StorageRackLossStallsNoWrite) {
+  options.storage_count = 16;  // The survivors can hold a group of 8+3.
   EXPECT_THAT(run_scenario("storage-rack-loss"), IsEmpty());
 }
 
 TEST_F(FleetTest, ColdBootsOnASaturatedBackendDoNotMultiplyTheirReads) {
   options.burst_volume_count = 60;
   options.observed_volume_count = 4;
-  options.chunk_size_bytes = 64 * kKiB;
   options.boot_bytes = 4 * kMiB;
   options.storage_iops = 1000;
-  options.group_count = 256;
   EXPECT_THAT(run_scenario("boot-private"), Each(HasSubstr("duration_ratio")));
   const std::map<std::string, double>& figures = fleet->get_figures();
   EXPECT_LT(figures.at("boot-private.median_s"), 1.5 * figures.at("boot-private.limit_s"));
@@ -145,7 +143,7 @@ TEST_F(FleetTest, ColdBootsOnASaturatedBackendDoNotMultiplyTheirReads) {
 TEST_F(FleetTest, ClonesBootFromOneImage) {
   options.burst_volume_count = 60;
   EXPECT_THAT(run_scenario("boot-image"), Each(HasSubstr("duration_ratio")));
-  // All clones read the image's chunks in the same order. 12 seeds take 1.96 to 3.06.
+  // All clones read the image's units in the same order. 12 seeds take 1.96 to 3.06.
   expect_at_most("duration_ratio", fleet->get_figures().at("boot-image.duration_ratio"),
                  kBootDurationTarget, ExpectedFailure{.regression_limit = 3.4});
 }
@@ -159,7 +157,7 @@ TEST_F(FleetTest, FullStorageNodeRestartsAndCatchesUp) {
 
 TEST_F(FleetTest, MissedTargetIsReported) {
   options.paid_iops = 1000;
-  options.cache_bytes_per_second = 8 * kMiB;
+  options.cache_bytes_per_second = 2 * kMiB;
   options.observed_volume_count = 1;
   EXPECT_THAT(run_scenario("storage-loss"), Contains(HasSubstr("worst_window_paid_share")));
 }

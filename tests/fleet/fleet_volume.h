@@ -33,7 +33,7 @@ struct FleetVolume {
   std::string host;
   VolumeHistory history;
   double iops = 0;  // Offered in an open loop: 4 KiB requests, half of them writes.
-  // The load uses this many blocks in the upper half of the volume, each in another chunk.
+  // The load uses this many blocks in the upper half of the volume, none next to another.
   std::uint64_t load_block_count = 16;
   std::set<std::pair<std::uint64_t, std::uint64_t>> written_ranges;  // Offset and size.
   std::uint64_t completed_count = 0;

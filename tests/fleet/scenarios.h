@@ -21,7 +21,7 @@ void run_fleet_restart(Fleet& fleet);
 void run_rack_loss(Fleet& fleet);
 void run_rack_flapping(Fleet& fleet);
 void run_storage_loss(Fleet& fleet, bool is_whole_rack);
-// Fills the storage nodes with chunk records first. It needs exactly three of them.
+// Fills the storage nodes with the records of units first. It needs exactly three of them.
 void run_storage_restart(Fleet& fleet);
 void run_boot_burst(Fleet& fleet, bool has_shared_image);
 

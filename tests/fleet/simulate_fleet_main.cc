@@ -30,13 +30,11 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_count("--managers", options.manager_count, "Managers");
   add_count("--volumes", options.volume_count, "Attached volumes");
   add_count("--burst-volumes", options.burst_volume_count, "Volumes of a burst");
-  add_count("--groups", options.group_count, "Placement groups");
   add_count("--paid-iops", options.paid_iops, "Of each volume");
   app.add_option("--background-iops", options.background_iops, "The load of each volume")
       ->check(CLI::NonNegativeNumber)
       ->take_last();
   add_count("--observed-volumes", options.observed_volume_count, "Volumes at their paid rate");
-  add_size("--chunk-size", options.chunk_size_bytes, "Of the backend");
   add_size("--cache-size", options.cache_size_bytes, "Of each host");
   add_size("--rack-dirty-size", options.rack_dirty_bytes, "Dirty data with a copy in one rack");
   add_count("--dirty-fraction", options.dirty_fraction, "As in a host's configuration");

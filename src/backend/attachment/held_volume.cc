@@ -1,7 +1,5 @@
 #include "backend/attachment/held_volume.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <utility>
 
 #include "backend/client/store_pacer.h"
@@ -37,9 +35,7 @@ class HeldVolume final : public CommittingVolume {
   }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    const std::uint64_t io_count = count_paid_ios(range.get_size_bytes());
-    store_->get_pacer().begin_guest_read(io_count);
-    const absl::Cleanup end_read = [&] { store_->get_pacer().end_guest_read(io_count); };
+    const StorePacer::GuestRead guest_read(store_->get_pacer(), range);
     co_return co_await layers_->read(range);
   }
 

@@ -171,8 +171,16 @@ bool PieceRead::choose_decoding() const {
   double other_price = 0;
   for (const Source& source : sources_) {
     if (!is_direct(source)) {
-      other_price +=
-          is_avoided(source) ? price : client_.get_congestion(source.holder.drive_id).price;
+      const DriveId id = source.holder.drive_id;
+      const double source_price = client_.get_congestion(id).price;
+      const bool is_known =
+          !is_avoided(source) &&
+          client_.loop.get_time() <
+              client_.drives.get_history(id).read_response_time + kMaxQueuedSilence;
+      // The prices of busy drives differ too much by chance to justify more work.
+      other_price += !is_known          ? price
+                     : source_price > 0 ? std::max(source_price, price / code_.data_count)
+                                        : 0;
     }
   }
   const double decoding_price =
@@ -432,7 +440,7 @@ Future<Result<Buffer>> PieceRead::read_rows() {
   {
     const qos::VolumePacer::Turn turn = co_await store_.pacing->acquire_read_turn(
         traffic_, cost_, client_.get_congestion(sources_[piece_.unit_index].holder.drive_id));
-    window_cost_ = cost_;
+    window_cost_ = cost_ * StorePacer::get_window_weight(traffic_);
     pacer_.occupy_read_window(window_cost_);
     pacer_.start_read();
     prefers_decoding_ = choose_decoding();

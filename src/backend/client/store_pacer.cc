@@ -12,6 +12,12 @@ constexpr double kMaintenanceFactor = 4;
 // About one round of collection.
 constexpr double kMaxUnusedCost = 8192;
 
+// Maintenance gives up its factor before the divisor reaches one that costs any guest its rate.
+qos::Congestion amplify_divisor(qos::Congestion congestion) {
+  congestion.floor_divisor *= std::min(std::pow(congestion.floor_divisor, 32), kMaintenanceFactor);
+  return congestion;
+}
+
 qos::RequestTag mark_as_maintenance(qos::RequestTag tag) {
   tag.slack = tag.latency_budget = qos::kMaxSlack;
   tag.is_overhead = true;
@@ -28,8 +34,9 @@ void StorePacer::set_rate(const VolumeRate& rate) {
 
 void StorePacer::update_maintenance_rate() {
   qos::PacerOptions options = make_pacer_options(rate_.paid_iops, rate_.weight);
-  options.paid_iops *=
-      (1 + rate_.overhead_ratio) * kMaintenanceFactor / (kBlocksPerPaidIo * paid_ios_per_block_);
+  const double cost_per_paid_io =
+      (1 + rate_.overhead_ratio) / (kBlocksPerPaidIo * paid_ios_per_block_);
+  options.paid_iops *= kMaintenanceFactor * std::min(cost_per_paid_io, 1.0);
   // Most of its bytes are read, at half the price of a write or less.
   options.weight *= kMaintenanceFactor / 2;
   options.min_write_share = 0.5;
@@ -69,14 +76,15 @@ void StorePacer::record_destage(std::span<const Extent> extents) {
   update_maintenance_rate();
 }
 
-void StorePacer::begin_guest_read(std::uint64_t paid_io_count) {
-  guest_read_cost_ += paid_io_count;
-  unused_read_cost_ += paid_io_count;
+StorePacer::GuestRead::GuestRead(StorePacer& pacer, BlockRange range)
+    : pacer_(pacer), paid_io_count_(count_paid_ios(range.get_size_bytes())) {
+  pacer_.guest_read_cost_ += paid_io_count_;
+  pacer_.unused_read_cost_ += paid_io_count_;
 }
 
-void StorePacer::end_guest_read(std::uint64_t paid_io_count) {
-  guest_read_cost_ -= paid_io_count;
-  unused_read_cost_ = std::min(unused_read_cost_, guest_read_cost_);
+StorePacer::GuestRead::~GuestRead() {
+  pacer_.guest_read_cost_ -= paid_io_count_;
+  pacer_.unused_read_cost_ = std::min(pacer_.unused_read_cost_, pacer_.guest_read_cost_);
 }
 
 double StorePacer::get_write_cost(Traffic traffic, std::uint64_t page_count) const {
@@ -104,10 +112,10 @@ Future<qos::RequestTag> StorePacer::charge_in_steps(qos::VolumePacer& pacer, dou
 Future<> StorePacer::pay_for_overhead(double cost, qos::Congestion congestion) {
   const double covered_cost = std::min(cost, unused_cost_);
   unused_cost_ -= covered_cost;
-  const Semaphore::Permit permit = co_await overhead_order_.acquire();
-  co_await charge_in_steps(guest_.pacer,
-                           (cost - covered_cost) * (1 - maintenance_.pacer.get_overhead_fraction()),
-                           congestion);
+  if (congestion.floor_divisor > qos::kOversubscribedFloorDivisor) {
+    const Semaphore::Permit permit = co_await overhead_order_.acquire();
+    co_await charge_in_steps(guest_.pacer, cost - covered_cost, congestion);
+  }
 }
 
 Future<qos::RequestTag> StorePacer::pay_for_write(Traffic traffic, std::uint64_t page_count,
@@ -116,7 +124,7 @@ Future<qos::RequestTag> StorePacer::pay_for_write(Traffic traffic, std::uint64_t
   if (traffic == Traffic::kBackground) {
     co_await pay_for_overhead(device_cost, congestion);
     const qos::RequestTag tag =
-        co_await charge_in_steps(maintenance_.pacer, device_cost, congestion);
+        co_await charge_in_steps(maintenance_.pacer, device_cost, amplify_divisor(congestion));
     co_return mark_as_maintenance(tag);
   }
   const double cost = get_write_cost(traffic, page_count);
@@ -146,7 +154,8 @@ qos::RequestTag StorePacer::charge_read(Traffic traffic, std::uint64_t cost,
                                         qos::Congestion congestion) {
   const TimePoint now = loop_.get_time();
   qos::RequestTag tag = get_flow(traffic).pacer.charge_request(
-      qos::Traffic::kRead, static_cast<double>(cost), congestion, now);
+      qos::Traffic::kRead, static_cast<double>(cost),
+      traffic == Traffic::kBackground ? amplify_divisor(congestion) : congestion, now);
   if (traffic == Traffic::kBackground) {
     return mark_as_maintenance(tag);
   }

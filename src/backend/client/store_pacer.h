@@ -30,6 +30,25 @@ class StorePacer {
     Condition write_answered;
   };
 
+  // States what the guest pays for the requests of one read. It exists until the read has ended.
+  class GuestRead {
+   public:
+    GuestRead(StorePacer& pacer, BlockRange range);
+    GuestRead(const GuestRead&) = delete;
+    GuestRead& operator=(const GuestRead&) = delete;
+    ~GuestRead();
+
+   private:
+    StorePacer& pacer_;
+    std::uint64_t paid_io_count_;
+  };
+
+  // How many times a request counts in its flow's window. Maintenance starts at full speed, so a
+  // whole window of it would delay the guests.
+  static std::uint64_t get_window_weight(Traffic traffic) {
+    return traffic == Traffic::kBackground ? 4 : 1;
+  }
+
   explicit StorePacer(EventLoop& loop) : loop_(loop), guest_(loop), maintenance_(loop) {}
 
   Flow& get_flow(Traffic traffic) {
@@ -42,9 +61,6 @@ class StorePacer {
   void record_destage(std::span<const Extent> extents);
   // Restarts the count of sent blocks.
   void begin_commit(Sequence sequence);
-  // Call them around each read of the guest.
-  void begin_guest_read(std::uint64_t paid_io_count);
-  void end_guest_read(std::uint64_t paid_io_count);
 
   // What `page_count` pages cost in the unit of the flow's pacer.
   double get_write_cost(Traffic traffic, std::uint64_t page_count) const;

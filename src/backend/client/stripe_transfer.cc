@@ -13,14 +13,16 @@ constexpr Duration kMaxWindowDelay = 250ms;
 // A prepayment follows the prices, and shows its progress, in steps of this size.
 constexpr std::uint64_t kPaymentPageCount = 32;
 
-// What 16 KiB of a stripe cost on the drives that share it. A straggler that cannot serve half
-// of the floors is left to repair, instead of limiting every writer.
+// What 16 KiB of a stripe cost on the drives that share it. A straggler that is far slower than
+// the others is left to repair, instead of limiting every writer.
 qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& group) {
+  const std::uint64_t usual_cost = count_paid_ios(client.get_slice_page_count(group) * kBlockSize);
   qos::Congestion total;
   for (const UnitHolder& member : group.get_current_members()) {
     const qos::Congestion congestion = client.get_congestion(member.drive_id);
-    if (congestion.floor_divisor < 2 ||
-        client.drives.get_history(member.drive_id).straggler_bytes == 0) {
+    const DriveHistory& history = client.drives.get_history(member.drive_id);
+    if (congestion.floor_divisor < 2 || history.straggler_bytes == 0 ||
+        history.slice_cost >= usual_cost) {
       total.price += congestion.price / group.code.data_count;
       total.floor_divisor += (congestion.floor_divisor - 1) / group.code.get_unit_count();
     }
@@ -31,7 +33,8 @@ qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& gro
 // Bounds the drives' queues before a price takes effect. Returns false if it stayed full.
 Future<bool> wait_for_window(StoreContext& store, Traffic traffic) {
   StorePacer::Flow& flow = store.pacing->get_flow(traffic);
-  while (store.pacing->get_write_cost(traffic, flow.unanswered_page_count) >=
+  while (store.pacing->get_write_cost(
+             traffic, flow.unanswered_page_count * StorePacer::get_window_weight(traffic)) >=
          flow.pacer.get_window_cost()) {
     Future<> answer = flow.write_answered.wait();
     Future<> timer = store.client.loop.sleep_for(kMaxWindowDelay);

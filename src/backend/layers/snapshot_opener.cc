@@ -1,7 +1,5 @@
 #include "backend/layers/snapshot_opener.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <chrono>
 #include <utility>
 
@@ -82,9 +80,7 @@ class SnapshotView final : public PayerVolume {
   Future<Result<Extents>> read_for_payer(BlockRange range, ReadPayer payer) override {
     // The requests that the layers need beyond the paid I/Os count as overhead (B12).
     const auto store = client_.open_store_for_payer(volume_id_, payer);
-    const std::uint64_t io_count = count_paid_ios(range.get_size_bytes());
-    store->get_pacer().begin_guest_read(io_count);
-    const absl::Cleanup end_read = [&] { store->get_pacer().end_guest_read(io_count); };
+    const StorePacer::GuestRead guest_read(store->get_pacer(), range);
     co_return co_await layers_->read_for_payer(range, payer);
   }
 

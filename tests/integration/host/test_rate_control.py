@@ -28,7 +28,7 @@ def make_fio_command(volume: Volume, *options: str) -> list[str]:
 @contextlib.contextmanager
 def run_load(volume: Volume, pattern: str) -> Iterator[None]:
     command = make_fio_command(
-        volume, f"--rw={pattern}", "--bs=4k", "--iodepth=256", "--time_based", "--runtime=300",
+        volume, f"--rw={pattern}", "--bs=16k", "--iodepth=256", "--time_based", "--runtime=300",
         "--thread")
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "support/checkers/targets/target_check.h"
+#include "support/cluster/load_scenario.h"
 #include "support/cluster/scenario_fixture.h"
 #include "support/cluster/volume_prefill.h"
 
@@ -163,7 +164,8 @@ class MoveUnderLoadTest : public testing::Test {
                              .storage_count = 6,
                              .cache_size_bytes = 64 * kMiB,
                              .storage_size_bytes = 256 * kMiB,
-                             .scrub_interval = 1h},
+                             .scrub_interval = 1h,
+                             .stripes = kProductionStripes},
                             [this](const std::string& /*host*/, const std::string& name,
                                    EventLoop& loop, BlockVolume& volume) {
                               return std::make_unique<BusyGuest>(simulator_, loop, volume,

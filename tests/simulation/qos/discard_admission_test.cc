@@ -36,10 +36,10 @@ class DiscardAdmissionTest : public ScriptedFixture {
   std::vector<Future<Status>> discards_;
 };
 
-TEST_F(DiscardAdmissionTest, WriteDoesNotWaitForDiscardsOfPartialChunks) {
+TEST_F(DiscardAdmissionTest, WriteDoesNotWaitForManyDiscards) {
   start_without_destage(256 * kMiB);
-  for (std::uint64_t chunk_index = 1; chunk_index <= 40; ++chunk_index) {
-    start_discard({chunk_index * 4 * kMiB / kBlockSize, 3840 * kKiB / kBlockSize});
+  for (std::uint64_t index = 1; index <= 40; ++index) {
+    start_discard({index * 4 * kMiB / kBlockSize, 3840 * kKiB / kBlockSize});
   }
   EXPECT_TRUE(is_write_prompt());
 }

@@ -8,6 +8,7 @@
 #include "qos/admission/admission.h"
 #include "qos/signals.h"
 #include "support/checkers/targets/target_check.h"
+#include "support/cluster/load_scenario.h"
 #include "support/cluster/scenario_fixture.h"
 #include "support/cluster/volume_prefill.h"
 
@@ -91,37 +92,38 @@ class PaidRateTest : public testing::Test {
 
   double measure_mixed_guests_at_half_capacity(Duration duration = 8s) {
     start_guests({30, 50, 50, 70}, 64 * kMiB);
-    // A read and a write take four operations, and a quarter of one in an overwrite buffer.
-    constexpr double kCostFactor = 4.25 / 4;
-    set_floor_fraction(0.42 / kCostFactor);
+    set_floor_fraction(0.42);
     simulator_.run_for(2s);
-    set_floor_fraction(0.84 / kCostFactor);
-    return measure_worst_window(duration);
+    set_floor_fraction(0.84);
+    const double worst_window = measure_worst_window(duration);
+    expect_saturation();
+    return worst_window;
   }
 
   // Starts one host and one guest for each of `write_percents`.
   void start_guests(const std::vector<std::uint64_t>& write_percents,
                     std::uint64_t cache_size_bytes) {
-    cluster_.emplace(
-        simulator_,
-        ClusterOptions{.host_count = write_percents.size(),
-                       .storage_count = kStorageCount,
-                       .cache_size_bytes = cache_size_bytes,
-                       .storage_size_bytes = 512 * kMiB,
-                       .scrub_interval = 1h,
-                       .placement = {.chunk_size_bytes = 256 * kKiB, .group_count = 64},
-                       .cache_device = {.max_latency = 60us},
-                       .storage_device = {.max_latency = 60us, .is_zero_elided = true}},
-        [this](const std::string& /*host*/, const std::string& name, EventLoop& loop,
-               BlockVolume& volume) {
-          return std::make_unique<MixedGuest>(simulator_, loop, volume, records_[name]);
-        });
+    cluster_.emplace(simulator_,
+                     ClusterOptions{.host_count = write_percents.size(),
+                                    .storage_count = kStorageCount,
+                                    .cache_size_bytes = cache_size_bytes,
+                                    .storage_size_bytes = 4 * kGiB,
+                                    .scrub_interval = 1h,
+                                    .cache_device = {.max_latency = 60us},
+                                    .storage_device = {.max_latency = 60us, .is_zero_elided = true},
+                                    .stripes = kProductionStripes},
+                     [this](const std::string& /*host*/, const std::string& name, EventLoop& loop,
+                            BlockVolume& volume) {
+                       return std::make_unique<MixedGuest>(simulator_, loop, volume,
+                                                           records_[name]);
+                     });
     ASSERT_OK(simulator_.run_until_ready(cluster_->wait_for_health("ok", 60s)));
     simulator_.run_for(2s);
     for (std::size_t index = 0; index < write_percents.size(); ++index) {
       const std::string name = fmt::format("volume{}", index);
       records_[name].write_percent = write_percents[index];
-      floor_iops_ += kPaidIops * (100 + 2 * write_percents[index]) / 100;
+      // With 3+3, a write takes half an operation, and twice as much again to collect it.
+      floor_iops_ += kPaidIops * (100 + write_percents[index] / 2) / 100;
       attach_new_volume(name, fmt::format("host{}", index));
     }
     for (auto& entry : records_) {
@@ -190,6 +192,10 @@ class PaidRateTest : public testing::Test {
     return {reasons.begin(), reasons.end()};
   }
 
+  void expect_saturation() {
+    EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_saturated"));
+  }
+
   Simulator simulator_;
   SimulationLogScope log_scope_{simulator_};
   std::map<std::string, GuestRecord> records_;
@@ -217,6 +223,7 @@ TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
   set_floor_fraction(0.4);
   simulator_.run_for(8s);
   EXPECT_THAT(list_throttle_reasons(), testing::Contains("dirty_budget"));
+  expect_saturation();
   cluster_->set_paused(cluster_->get_node("storage0"), true);
   expect_at_least("worst_window", measure_worst_window(5s), kWindowTarget);
 }

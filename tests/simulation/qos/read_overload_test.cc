@@ -46,8 +46,8 @@ class BackendReadOverloadTest : public testing::Test {
                         {.storage_count = kStorageCount,
                          .storage_size_bytes = 4 * kGiB,
                          .scrub_interval = 24h,
-                         .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 8},
-                         .storage_device = {.is_zero_elided = true}}};
+                         .storage_device = {.is_zero_elided = true},
+                         .stripes = kProductionStripes}};
   std::vector<LoadedVolume*> volumes;
 };
 
@@ -138,7 +138,8 @@ TEST(TakeoverBacklogTest, SlowMirrorDestagesBacklogOfManyVolumes) {
                                           .storage_size_bytes = kGiB,
                                           .destage_delay = 600s,
                                           .cache_device = {.is_zero_elided = true},
-                                          .storage_device = {.is_zero_elided = true}});
+                                          .storage_device = {.is_zero_elided = true},
+                                          .stripes = kProductionStripes});
   SimulatedCluster& cluster = scenario.get_cluster();
   for (int index = 0; index < 30; ++index) {
     LoadedVolume& volume = scenario.add_volume("host0", 4 * kMiB, 5000);

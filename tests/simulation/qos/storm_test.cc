@@ -53,6 +53,7 @@ class StormTest : public testing::Test {
     scenario->run_for(2s);
     EXPECT_GE(find_worst_window(bystanders, scenario->run_for(2s)), kWindowTarget);
     EXPECT_GT(get_status().dirty_bytes(), 16 * kMiB);
+    EXPECT_GT(get_status().saturated_shard_count(), 0);
     start_time = scenario->get_simulator().get_elapsed_time();
   }
 
@@ -122,8 +123,8 @@ class StormTest : public testing::Test {
                          .rack_count = kRackCount,
                          .cache_size_bytes = 128 * kMiB,
                          .storage_size_bytes = kGiB,
-                         .placement{.chunk_size_bytes = 256 * kKiB, .group_count = 64},
-                         .storage_rack_count = 3};
+                         .storage_rack_count = 3,
+                         .stripes = kProductionStripes};
   std::optional<LoadScenario> scenario;
   std::vector<LoadedVolume*> bystanders;
   std::vector<LoadedVolume*> movers;
@@ -232,9 +233,9 @@ TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
   movers.push_back(&writer);
   limit_backend(1ms);
   writer.choose_offset = [block = std::uint64_t{0}]() mutable {
-    return (block += 7) * kBlockSize % (32 * kMiB);
+    return (block += 7) * 16 * kKiB % (32 * kMiB);
   };
-  set_mover_load({.write_fraction = 1, .queue_depth = 32});
+  set_mover_load({.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32});
   scenario->run_for(10s);
   const double device_iops = 3 * compute_goodput(movers, scenario->run_for(10s));
   // The busiest device limits the writer, so it cannot use the whole sum.

@@ -68,9 +68,9 @@ class TenantRateTest : public testing::Test {
     return reader;
   }
 
-  // The image's chunks are partly written, and their block tables exceed the storage nodes' caches.
+  // The image's map exceeds the hosts' memory.
   LoadedVolume& start_clone_of_sparse_image(std::uint64_t size_bytes) {
-    options.table_cache_bytes = kMiB;
+    options.stripes->map_memory_bytes = 0;
     start_cluster();
     LoadedVolume& source = add_volume("host0", 20'000, size_bytes, 0);
     source.load = {.write_fraction = 1, .queue_depth = 16, .requests_per_second = 4096};
@@ -98,14 +98,18 @@ class TenantRateTest : public testing::Test {
     return find_worst_window(std::array{&volume}, scenario->run_for(duration));
   }
 
+  void expect_saturation(const LoadedVolume& volume) {
+    EXPECT_THAT(scenario->list_throttle_reasons(volume), testing::Contains("backend_saturated"));
+  }
+
   ClusterOptions options{.host_count = 3,
                          .storage_count = 3,
                          .cache_size_bytes = 16 * kMiB,
                          .storage_size_bytes = 256 * kGiB,
                          .scrub_interval = 1h,
-                         .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
                          .cache_device = {.max_latency = 60us, .is_zero_elided = true},
-                         .storage_device = {.max_latency = 60us, .is_zero_elided = true}};
+                         .storage_device = {.max_latency = 60us, .is_zero_elided = true},
+                         .stripes = kProductionStripes};
   std::optional<LoadScenario> scenario;
 };
 
@@ -129,7 +133,7 @@ TEST_F(TenantRateTest, CloneKeepsItsRateWhileItsSiblingScans) {
   expect_at_least("clone_starves_sibling", measure_worst_window(reader), kWindowTarget);
 }
 
-TEST_F(TenantRateTest, WriterKeepsItsRateWhileANeighbourDiscardsPartsOfChunks) {
+TEST_F(TenantRateTest, WriterKeepsItsRateWhileANeighbourDiscardsManyRanges) {
   options.cache_size_bytes = 256 * kMiB;
   start_cluster();
   LoadedVolume& writer = add_volume("host0", 500);
@@ -181,7 +185,7 @@ TEST_F(TenantRateTest, HalfWrittenCloneGetsTheShareOfAPlainVolume) {
       1.25);
 }
 
-TEST_F(TenantRateTest, WriterOfUncopiedBlocksKeepsItsRateDuringAnImageCopy) {
+TEST_F(TenantRateTest, WriterKeepsItsRateWhileItsImageIsCreated) {
   options.cache_size_bytes = 24 * kMiB;
   start_cluster();
   LoadedVolume& writer = add_volume("host0", 200);
@@ -192,15 +196,11 @@ TEST_F(TenantRateTest, WriterOfUncopiedBlocksKeepsItsRateDuringAnImageCopy) {
   request.set_name("base");
   request.set_volume_name(writer.name);
   auto creation = scenario->get_cluster().call_manager(&Manager::create_image, request, 10min);
-  const std::uint64_t preserved_count = get_probe_counter("image.blocks_preserved");
   writer.choose_offset =
       make_scan(1021 * kBlockSize, writer.size_bytes, writer.size_bytes - 128 * kMiB);
   writer.load = make_paid_writes(writer);
-  ASSERT_TRUE(scenario->get_simulator().run_until(
-      [&] { return get_probe_counter("image.blocks_preserved") > preserved_count; }));
   reader.load = make_reads(kBlockSize, 128);
   expect_at_least("image_copy_stops_destage", measure_worst_window(writer, 14s), kWindowTarget);
-  EXPECT_FALSE(creation.is_ready());
   reader.load.queue_depth = 0;
   EXPECT_TRUE(scenario->get_simulator().run_until_ready(creation).is_ok());
 }
@@ -229,11 +229,10 @@ TEST_F(TenantRateTest, BlockStatusOfACloneDoesNotWaitForThatOfASibling) {
   expect_at_most("max_latency_ms", measure_max_latency_ms(sibling, 3s), 100);
 }
 
-TEST_F(TenantRateTest, ShortBlockStatusOfAStripedImageReadsOnlyTheTablesOfItsStripes) {
+TEST_F(TenantRateTest, ShortBlockStatusOfAnImageReadsOnlyItsPartOfTheMap) {
   LoadedVolume& clone = start_clone_of_sparse_image(4 * kGiB);
   saturate_backend(1000, 2400);
   scenario->run_for(1s);
-  // The two stripes of each request are in the first and the last chunk of their region.
   clone.choose_offset = make_scan(256 * kMiB, clone.size_bytes, 4 * kMiB - kBlockSize);
   clone.load = make_queries(68 * kKiB, 1);
   clone.load.requests_per_second = 5;
@@ -285,8 +284,54 @@ TEST_F(TenantRateTest, RandomWriterKeepsItsRateOverALargeVolume) {
   LoadedVolume& writer = add_volume("host0", 500, 200 * kGiB, 0);
   set_device_iops(NodeType::kStorage, 1000);
   writer.load = make_paid_writes(writer);
-  expect_at_least("wide_random_writes_miss_rate", measure_worst_window(writer, 60s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.05});
+  expect_at_least("wide_random_writes_miss_rate", measure_worst_window(writer, 60s), kWindowTarget);
+}
+
+TEST_F(TenantRateTest, OverwriterAndItsNeighbourKeepTheirRatesDuringCollection) {
+  options.cache_size_bytes = 256 * kMiB;
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 200, 64 * kMiB, 64 * kMiB);
+  writer.load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 16};
+  ASSERT_TRUE(
+      scenario->get_simulator().run_until([&] { return writer.completions.size() > 8192; }));
+  writer.load.requests_per_second = writer.paid_iops;
+  LoadedVolume& reader = add_volume("host2", 1000, 512 * kMiB, 512 * kMiB);
+  scenario->set_paid_iops(reader, 1000, /*weight=*/1'000'000);
+  reader.load = make_reads(kBlockSize, 128);
+  writer.load.requests_per_second = 0;
+  set_device_iops(NodeType::kStorage, 1500);
+  scenario->run_for(10s);
+  const std::uint64_t collection_count = get_probe_counter("stripe_volume.collection");
+  expect_at_least("worst_window",
+                  find_worst_window(std::array{&writer, &reader}, scenario->run_for(20s)),
+                  kWindowTarget);
+  EXPECT_GT(get_probe_counter("stripe_volume.collection"), collection_count);
+  expect_saturation(writer);
+}
+
+TEST_F(TenantRateTest, ReaderWithAnUncachedMapKeepsItsRateOnANearlySoldBackend) {
+  options.stripes->map_memory_bytes = 0;
+  start_cluster();
+  LoadedVolume& reader = add_volume("host0", 500);
+  // Each read of either volume takes two operations.
+  LoadedVolume& neighbour = saturate_backend(2000, 2250);
+  scenario->set_paid_iops(neighbour, neighbour.paid_iops, /*weight=*/1'000'000);
+  reader.load = make_reads(kBlockSize, 32);
+  const double worst_window = measure_worst_window(reader);
+  expect_at_least("worst_window", worst_window, kWindowTarget);
+  EXPECT_LE(worst_window, 1.2);
+  expect_at_least("neighbour_window", measure_worst_window(neighbour), kWindowTarget);
+}
+
+TEST_F(TenantRateTest, BlockStatusOfAWholeVolumeLeavesANeighbourItsRate) {
+  options.stripes->map_memory_bytes = 0;
+  start_cluster();
+  LoadedVolume& scanner = add_volume("host0", 500);
+  LoadedVolume& neighbour = saturate_backend(2000, 2500);
+  scanner.load = make_queries(kVolumeBytes, 8);
+  expect_at_least("worst_window", measure_worst_window(neighbour), kWindowTarget);
+  EXPECT_FALSE(scanner.completions.empty());
+  expect_saturation(scanner);
 }
 
 TEST_F(TenantRateTest, WriterKeepsItsRateAfterDiscardingALargeVolume) {

@@ -8,21 +8,22 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kPaidIops = 100;
-constexpr int kDeviceIops = 1000;
+constexpr int kDeviceIops = 667;
+// Each write takes 20 KiB of the log.
+constexpr std::uint64_t kLargeCacheBytes = 320 * kMiB;
 
 // Returns the lowest spare rate of three writers, divided by the share of its weight.
 double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_offset = 0) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
-  LoadScenario scenario(get_test_seed() + seed_offset,
-                        {.host_count = 3,
-                         .storage_count = 6,
-                         .cache_size_bytes = cache_size_bytes,
-                         .storage_size_bytes = 4 * kGiB,
-                         .scrub_interval = 1h,
-                         .placement = {.chunk_size_bytes = kMiB, .group_count = 64},
-                         .cache_device = {.is_zero_elided = true},
-                         .storage_device = {.is_zero_elided = true}});
+  LoadScenario scenario(get_test_seed() + seed_offset, {.host_count = 3,
+                                                        .storage_count = 6,
+                                                        .cache_size_bytes = cache_size_bytes,
+                                                        .storage_size_bytes = 4 * kGiB,
+                                                        .scrub_interval = 1h,
+                                                        .cache_device = {.is_zero_elided = true},
+                                                        .storage_device = {.is_zero_elided = true},
+                                                        .stripes = kProductionStripes});
   std::vector<LoadedVolume*> writers;
   for (const std::uint64_t weight : {1U, 2U, 4U}) {
     const std::string host = fmt::format("host{}", writers.size());
@@ -33,13 +34,24 @@ double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_of
     node->devices.front()->get_options().service_time = Duration(1s) / kDeviceIops;
   }
   for (LoadedVolume* writer : writers) {
-    writer->load = {.write_fraction = 1, .queue_depth = 32};
+    writer->load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32};
   }
   scenario.run_for(10s);
+  const auto sum_busy_seconds = [&] {
+    std::chrono::duration<double> busy_time{};
+    for (SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
+      busy_time += node->devices.front()->get_counters().service_time;
+    }
+    return busy_time.count();
+  };
+  const double initial_busy_seconds = sum_busy_seconds();
   const TimeInterval interval = scenario.run_for(4s);
   const double total_iops = compute_goodput(writers, interval);
-  // Each write takes three of the six devices, and syncs take about a tenth of them.
-  expect_at_least("utilization", total_iops / (2 * kDeviceIops), 0.75);
+  expect_at_least("utilization", (sum_busy_seconds() - initial_busy_seconds) / 4 / 6, 0.85);
+  if (cache_size_bytes == kLargeCacheBytes) {
+    // With 3+3, each write takes two operations. A small budget's stripes are written twice.
+    expect_at_least("goodput", total_iops / (3 * kDeviceIops), 0.75);
+  }
   double worst_share = 1;
   for (std::size_t index = 0; index < writers.size(); ++index) {
     const double spare_iops = compute_goodput({&writers[index], 1}, interval) - kPaidIops;
@@ -50,13 +62,14 @@ double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_of
 }
 
 TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
-  const std::array shares{measure_worst_share(128 * kMiB, 0), measure_worst_share(128 * kMiB, 1),
-                          measure_worst_share(128 * kMiB, 2)};
+  const std::array shares{measure_worst_share(kLargeCacheBytes, 0),
+                          measure_worst_share(kLargeCacheBytes, 1),
+                          measure_worst_share(kLargeCacheBytes, 2)};
   expect_at_least("worst_seed_share", std::ranges::min(shares), 0.9);
 }
 
 TEST(WriteWeightTest, SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds) {
-  expect_at_least("worst_share", measure_worst_share(16 * kMiB), 0.9,
+  expect_at_least("worst_share", measure_worst_share(kLargeCacheBytes / 8), 0.9,
                   ExpectedFailure{.regression_limit = 0.45});
 }
 

@@ -12,6 +12,10 @@
 
 namespace twinblk {
 
+// The daemons' sizes. Rates depend on them, since a large stripe occupies a slow drive for long.
+inline constexpr StripeClusterOptions kProductionStripes{.stripe_data_page_count = 1024,
+                                                         .map_memory_bytes = kGiB};
+
 // What the guest of one volume offers. It may be changed at any time.
 struct GuestLoad {
   std::uint64_t request_bytes = kBlockSize;

@@ -26,12 +26,12 @@ ClusterOptions make_cluster_options(Bottleneck bottleneck) {
                          .storage_size_bytes = 512 * kMiB,
                          .recent_data_bytes = 12 * kMiB,
                          .scrub_interval = 24h,
-                         .placement = {.chunk_size_bytes = kMiB, .group_count = 32},
                          .network = {.rechunk_probability = 0},
                          .cache_device = {.is_zero_elided = true},
                          .storage_device = {.is_zero_elided = true},
                          .host_cpu = bottleneck == Bottleneck::kHostCpu ? kSlowCpu : kFastCpu,
-                         .storage_cpu = kFastCpu};
+                         .storage_cpu = kFastCpu,
+                         .stripes = kProductionStripes};
   if (bottleneck == Bottleneck::kStorageCpu) {
     options.storage_cpu = {.event_time = 50us, .message_time = 50us, .kib_time = 20us};
   }

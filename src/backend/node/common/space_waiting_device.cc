@@ -16,6 +16,7 @@ Future<Status> SpaceWaitingDevice::repeat_write(std::optional<TimePoint> deadlin
                                                 std::uint64_t offset, BufferList data,
                                                 Durability durability) {
   while (true) {
+    scheduler_.record_overhead(deadline ? count_paid_ios(get_total_size(data)) : 0);
     Future<Status> attempt = deadline ? scheduler_.write_by(*deadline, offset, data)
                                       : scheduler_.write(offset, data, durability);
     Status status = co_await attempt;

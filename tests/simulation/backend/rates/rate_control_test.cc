@@ -2,10 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "base/paid_io.h"
 #include "support/checkers/targets/target_check.h"
 #include "tenant_load.h"
 
-namespace twinblk::testing {
+namespace twinblk::stripe::testing {
 namespace {
 
 using namespace std::chrono_literals;
@@ -38,9 +39,10 @@ std::vector<TenantOptions> make_fleet(Workload workload) {
   return tenants;
 }
 
-// A write of 4 KiB takes three operations, and a quarter of one in an overwrite buffer.
-double sum_device_iops(const DeviceRates& floors) {
-  return floors.get_total() + floors.write_iops / 12;
+// Each of a writer's ten rounds a second also takes a log write and a sync on every drive.
+double sum_device_iops(const std::vector<TenantOptions>& tenants, const DeviceRates& floors) {
+  const auto writer_count = std::ranges::count_if(tenants, &TenantOptions::is_writing);
+  return floors.get_total() + static_cast<double>(writer_count) * 10 * 2 * TenantLoad::kNodeCount;
 }
 
 class FleetTest : public ::testing::TestWithParam<Workload> {
@@ -48,7 +50,6 @@ class FleetTest : public ::testing::TestWithParam<Workload> {
   void start_load(double floor_fraction) {
     capacity_iops_ = load_.sum_floors().get_total() / floor_fraction;
     load_.set_total_iops(capacity_iops_);
-    map_version_ = load_.get_cluster().get_map().version();
     load_.measure_for(700ms);
   }
 
@@ -60,12 +61,11 @@ class FleetTest : public ::testing::TestWithParam<Workload> {
     expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget);
   }
 
-  void verify_no_eviction() { EXPECT_EQ(load_.get_cluster().get_map().version(), map_version_); }
+  void verify_no_eviction() { EXPECT_TRUE(load_.get_suspended_nodes().empty()); }
 
   std::vector<TenantOptions> tenants_ = make_fleet(GetParam());
   TenantLoad load_{tenants_};
   double capacity_iops_ = 0;
-  std::uint64_t map_version_ = 0;
 };
 
 TEST_P(FleetTest, SaturatedBackendServesEveryFloor) {
@@ -112,7 +112,7 @@ TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
 TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
   constexpr double kFloorFraction = 1.4;
   const DeviceRates floors = load_.sum_floors();
-  start_load(kFloorFraction * floors.get_total() / sum_device_iops(floors));
+  start_load(kFloorFraction * floors.get_total() / sum_device_iops(tenants_, floors));
   load_.measure_for(700ms);
   load_.measure_for(2s);
   verify_worst_window(kDisturbedWindowTarget / kFloorFraction);
@@ -132,48 +132,62 @@ TEST(OversubscribedRebuildTest, CatchUpKeepsItsShareWhenPaidRatesFarExceedTheCap
       6, {.paid_iops = 2000, .is_writing = true, .is_destage_urgent = true}));
   load.set_total_iops(3000);
   load.measure_for(3s);
-  BackendCluster& cluster = load.get_cluster();
-  cluster.stop_node(cluster.get_nodes()[0]);
+  StripeCluster& cluster = load.get_cluster();
+  cluster.stop_server(cluster.get_servers()[0]);
   load.get_device(0).wipe_contents();
-  cluster.start_node(cluster.get_nodes()[0]);
+  cluster.start_server(cluster.get_servers()[0]);
   load.measure_for(1s);
-  // The least floor copies the 1,536 chunks in 96 s.
   EXPECT_TRUE(cluster.wait_until_healthy(120s));
 }
 
-TEST(OversubscribedRebuildTest, CatchUpOfScatteredBlocksTakesOnlyItsShare) {
+TEST(OversubscribedRebuildTest, CatchUpTakesOnlyItsShare) {
   constexpr double kDeviceIops = 1000;
   TenantLoad load(std::vector<TenantOptions>(
       2, {.paid_iops = 2000, .is_writing = true, .is_destage_urgent = true}));
   load.set_total_iops(TenantLoad::kNodeCount * kDeviceIops);
-  BackendCluster& cluster = load.get_cluster();
-  TestStorageNode& node = cluster.get_nodes()[0];
-  cluster.stop_node(node);
+  StripeCluster& cluster = load.get_cluster();
+  TestServer& node = cluster.get_servers()[0];
+  cluster.stop_server(node);
   load.measure_for(8s);
-  cluster.start_node(node);
+  cluster.start_server(node);
   load.measure_for(3s);
-  const auto count_copied_blocks = [&] {
+  const auto count_copied_ios = [&] {
     return static_cast<double>(
                cluster.check_redundancy().load.usage_by_node.at(node.record.name()).copied_bytes) /
-           kBlockSize;
+           kPaidIoBytes;
   };
-  const double initial_count = count_copied_blocks();
-  cluster.get_simulator().run_for(3s);
-  const double share = (count_copied_blocks() - initial_count) / 3 / kDeviceIops;
+  const double initial_count = count_copied_ios();
+  cluster.get_simulator().run_for(20s);  // A unit takes over a second.
+  // A rebuild of one operation takes three reads, and its share counts half of the four.
+  const double share = 2 * (count_copied_ios() - initial_count) / 20 / kDeviceIops;
   expect_at_most("catch_up_share", share, 0.105);
   EXPECT_GE(share, 0.07);
 }
 
+TEST(OversubscribedRebuildTest, CatchUpBetweenEquallySlowDevicesSuspendsNoNode) {
+  TenantLoad load(std::vector{TenantOptions{.paid_iops = 50, .is_writing = true}});
+  load.set_total_iops(TenantLoad::kNodeCount * 125);
+  load.measure_for(10s);
+  load.get_cluster().add_server(0).devices[0]->get_options().service_time = 8ms;
+  load.measure_for(20s);
+  EXPECT_GT(load.get_cluster().check_redundancy().load.usage_by_node.at("storage6").copied_bytes,
+            0);
+  EXPECT_TRUE(load.get_suspended_nodes().empty());
+}
+
 TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
   start_load(0.6);
-  BackendCluster& cluster = load_.get_cluster();
-  cluster.stop_node(cluster.get_nodes()[0]);
+  StripeCluster& cluster = load_.get_cluster();
+  cluster.stop_server(cluster.get_servers()[0]);
   load_.get_device(0).wipe_contents();
-  cluster.start_node(cluster.get_nodes()[0]);
+  cluster.start_server(cluster.get_servers()[0]);
+  load_.measure_for(StripeClusterOptions().controller.replacement_delay);
+  verify_worst_window(kDisturbedWindowTarget);
   load_.measure_for(3s);
   verify_worst_window(kDisturbedWindowTarget);
   verify_utilization();
-  EXPECT_GT(load_.get_device(0).get_written_blocks().size(), 300);
+  EXPECT_GT(cluster.check_redundancy().load.usage_by_node.at("storage0").copied_bytes,
+            300 * kBlockSize);
   for (Tenant& tenant : load_.get_tenants()) {
     tenant.stop_load();
   }
@@ -200,9 +214,9 @@ TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
 }
 
 TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
-  for (const TestStorageNode& node : load_.get_cluster().get_nodes()) {
+  for (const TestServer& node : load_.get_cluster().get_servers()) {
     load_.set_link_iops(node.record.name(),
-                        load_.sum_floors().get_total() / 0.5 / TenantLoad::kNodeCount);
+                        load_.sum_floors().get_link_total() / 0.5 / TenantLoad::kNodeCount);
   }
   load_.measure_for(1s);
   load_.measure_for(2s);
@@ -212,7 +226,7 @@ TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
 
 TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
   load_.set_total_iops(load_.sum_floors().get_total() / 0.3);
-  load_.set_link_iops("host0", load_.sum_floors().get_total() / 0.7);
+  load_.set_link_iops("host0", load_.sum_floors().get_link_total() / 0.7);
   load_.measure_for(1s);
   load_.measure_for(2s);
   verify_worst_window(kSteadyWindowTarget);
@@ -240,7 +254,7 @@ TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
                        .is_writing = is_writing});
   }
   TenantLoad load(tenants);
-  load.set_total_iops(is_writing ? 45'000 : 15'000);
+  load.set_total_iops(is_writing ? 30'000 : 15'000);
   load.measure_for(1s);
   load.measure_for(2s);
   const double unit_iops = (load.get_iops(0) + load.get_iops(1) + load.get_iops(2) - 3000) / 7;
@@ -258,7 +272,8 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
 TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
   constexpr double kFloorFraction = 1.4;
   TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/70);
-  load.set_total_iops(sum_device_iops(load.sum_floors()) / kFloorFraction);
+  load.set_total_iops(sum_device_iops(make_fleet(Workload::kWrites), load.sum_floors()) /
+                      kFloorFraction);
   load.get_cluster().get_simulator().run_for(2s);
   load.measure_for(2s);
   expect_at_least("worst_window", load.get_worst_window() * kFloorFraction, kDisturbedWindowTarget,
@@ -283,7 +298,8 @@ TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {
 TEST(RateControlTest, QueueDepthGrowsForParallelDeviceWithHighLatency) {
   TenantLoad load(std::vector{TenantOptions{.read_depth = 256}});
   for (std::size_t index = 0; index < TenantLoad::kNodeCount; ++index) {
-    load.get_device(index).get_options() = {.min_latency = 1ms, .max_latency = 9ms};
+    load.get_device(index).get_options() = {
+        .min_latency = 1ms, .max_latency = 9ms, .is_zero_elided = true};
   }
   load.measure_for(1s);
   load.measure_for(1s);
@@ -322,19 +338,63 @@ TEST(RateControlTest, FloorsHoldWhenFarHeavierVolumeStopsAndRateChanges) {
   EXPECT_GE(load.get_utilization(), 0.9);
 }
 
-TEST(RateControlTest, VerySlowNodeIsEvictedInsteadOfLimitingEveryVolume) {
+TEST(RateControlTest, VerySlowNodeDoesNotLimitEveryVolume) {
   TenantLoad load(std::vector{TenantOptions{.paid_iops = 2000, .is_writing = true}});
   load.set_total_iops(15'000);
   load.measure_for(1s);
   load.set_node_iops(0, 100);
-  const bool is_suspended = load.get_cluster().get_simulator().run_until(
-      [&] {
-        return load.get_cluster().get_simulator().get_event_count() % 1024 == 0 &&
-               load.get_cluster().get_map().shards(0).is_suspended();
-      },
-      6s);
-  EXPECT_TRUE(is_suspended);
+  load.get_cluster().get_simulator().run_for(6s);
+  load.measure_for(3s);
+  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget);
 }
 
+// A pause of one process is no evidence against another. Three hosts oversubscribe the backend, and
+// the parameter is the pause in milliseconds.
+class PauseTest : public ::testing::TestWithParam<int> {
+ protected:
+  static std::vector<TenantOptions> make_tenants() {
+    std::vector<TenantOptions> tenants(6);
+    for (std::size_t index = 0; index < tenants.size(); ++index) {
+      tenants[index] = {.paid_iops = 1000,
+                        .host_index = index % 3,
+                        .read_depth = 4,
+                        .is_writing = true,
+                        .is_destage_urgent = true};
+    }
+    return tenants;
+  }
+
+  // Returns the nodes that were suspended during several pauses of `loop`.
+  std::set<std::string> run_pauses(SimulatedEventLoop& loop) {
+    load_.set_total_iops(4000);
+    load_.measure_for(3s);
+    for (int count = 0; count < 4; ++count) {
+      loop.pause();
+      load_.measure_for(GetParam() * 1ms);
+      loop.resume();
+      load_.measure_for(1630ms);
+    }
+    return load_.get_suspended_nodes();
+  }
+
+  TenantLoad load_{make_tenants()};
+};
+
+TEST_P(PauseTest, PausedHostSuspendsNoNode) {
+  EXPECT_EQ(run_pauses(load_.get_host(0).loop), std::set<std::string>());
+}
+
+TEST_P(PauseTest, PausedStorageNodeSuspendsNoOtherNode) {
+  std::set<std::string> nodes = run_pauses(load_.get_cluster().get_servers().front().process->loop);
+  // From 500 ms on, the paused node itself fails a poll while writes wait for it.
+  if (GetParam() >= 500) {
+    nodes.erase("storage0");
+  }
+  EXPECT_EQ(nodes, std::set<std::string>());
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, PauseTest, ::testing::Values(50, 150, 600, 3000),
+                         ::testing::PrintToStringParamName());
+
 }  // namespace
-}  // namespace twinblk::testing
+}  // namespace twinblk::stripe::testing

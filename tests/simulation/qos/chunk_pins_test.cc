@@ -1,5 +1,0 @@
-#include "support/cluster/chunk_pins.h"
-
-static const bool kIsPinned = twinblk::pin_to_chunks({
-    "simulation/qos/",
-});
