@@ -10,7 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kGroupRefreshTimeout = 2s;
-constexpr Duration kConnectivityCheckDelay = 250ms;
 
 // The answers of one version of a group. Calls that end after their query keep it alive.
 struct UnitSurvey {
@@ -48,7 +47,7 @@ Future<Status> query_members(StripeClientContext& client, StripeId stripe_id, Un
   }
   while (!is_decodable(survey->stored_units) && survey->pending_count > 0) {
     Future<> answer = survey->answered.wait();
-    Future<> timer = client.loop.sleep_for(kConnectivityCheckDelay);
+    Future<> timer = client.loop.sleep_for(kConnectivityCheckInterval);
     co_await wait_for_any(answer, timer);
     if (!answer.is_ready() && survey->stored_units == 0) {
       client.groups.check_connectivity(group.members.front().drive_id);

@@ -104,9 +104,14 @@ Future<Status> WriteAttempt::write_units() {
       transfer_->release_unit(member);
     }
   }
+  TimePoint check_time = start_time_ + kConnectivityCheckInterval;
   while (!is_refused_ && !rule_.is_satisfied_by(synced_units_) &&
          rule_.is_satisfied_by(synced_units_ | pending_units_) && !should_give_up()) {
     co_await wait_at_most(client_.loop, kProgressCheckInterval, progress_.wait());
+    if (synced_units_ == 0 && client_.loop.get_time() >= check_time) {
+      check_time = client_.loop.get_time() + kConnectivityCheckInterval;
+      client_.groups.check_connectivity(group_.members.front().drive_id);
+    }
   }
   Future<> timer =
       client_.loop.sleep_for(std::clamp(latest_latency_, kMinStragglerDelay, kMaxStragglerDelay));

@@ -10,6 +10,9 @@
 
 namespace twinblk::stripe {
 
+// While no drive answers, a request calls GroupDirectory::check_connectivity() at this interval.
+inline constexpr Duration kConnectivityCheckInterval = std::chrono::milliseconds(250);
+
 // For a request that may wait in a queue: it fails only if its server is silent (I28).
 constexpr CallOptions make_queued_call_options(Channel channel) {
   return {.timeout = std::chrono::seconds(2), .channel = channel, .waits_while_peer_answers = true};

@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
 constexpr Duration kSlowReplicaDelay = 2 * kRefreshInterval;
-constexpr int kSlowLatencyFactor = 4;
+constexpr int kSlowLatencyFactor = 2;
 
 constexpr Duration kRollbackWarningInterval = std::chrono::seconds(30);
 

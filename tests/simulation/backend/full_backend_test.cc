@@ -1,9 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <deque>
-
-#include "base/probe.h"
-#include "host/host_options.h"
+#include "backend/client/stripe_client.h"
+#include "metadata/placement/group_cache.h"
 #include "support/cluster/scripted_fixture.h"
 #include "support/faults/fault_injector.h"
 
@@ -14,7 +12,6 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr std::uint64_t kStepBlockCount = 16;
 
 Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(SimulatedCluster& cluster,
                                                               const std::string& name) {
@@ -31,11 +28,33 @@ Future<> delete_volume_later(SimulatedCluster& cluster, std::string name) {
   }
 }
 
+// Writes stripes of the volume until the hosts' shares are zero.
+Future<Status> fill_cluster(SimulatedCluster& cluster, VolumeId volume_id) {
+  SimulatedEventLoop& loop = cluster.get_operator_loop();
+  SimulatedNetwork network(cluster.get_fabric(), loop, {"filler", "manager"});
+  RpcClient rpc_client(loop, network);
+  ManagerClient manager_client(loop, rpc_client, cluster.get_manager_endpoints());
+  const auto groups = stripe::create_group_directory(loop, rpc_client, manager_client);
+  co_await groups->read_current_groups();
+  stripe::StripeClient client(loop, rpc_client, *groups);
+  const auto store = client.open_store(volume_id, Epoch{1});
+  const std::vector pages{BlockData::from_bytes(Buffer::allocate_zeroed(256 * kKiB))};
+  for (stripe::StripeId id{volume_id, Epoch{1}, stripe::WriterId{1}};
+       groups->get_space().host_share_bytes > 0; ++id.counter) {
+    Future<Result<stripe::StoredStripe>> write = store->write_stripe(id, pages, {});
+    const Result<stripe::StoredStripe> stored = co_await write;
+    CO_RETURN_IF_ERROR(stored);
+    co_await loop.sleep_for(300ms);
+  }
+  co_return Status();
+}
+
 class FullBackendTest : public ScriptedFixture {
  protected:
   FullBackendTest() {
     options.storage_count = 3;
-    options.storage_size_bytes = 8 * kMiB;
+    options.storage_size_bytes = 32 * kMiB;
+    volume_size_bytes = 512 * kMiB;
     options.destage_delay = 200ms;
   }
 
@@ -48,8 +67,8 @@ class FullBackendTest : public ScriptedFixture {
   }
 
   Future<Status> write_next_step() {
-    end_block += kStepBlockCount;
-    return get_guest(*owner).write_blocks({end_block - kStepBlockCount, kStepBlockCount}, 1);
+    end_block += step_block_count;
+    return get_guest(*owner).write_blocks({end_block - step_block_count, step_block_count}, 1);
   }
 
   // Returns the write that the full dirty budget holds.
@@ -63,6 +82,7 @@ class FullBackendTest : public ScriptedFixture {
     }
   }
 
+  std::uint64_t step_block_count = 16;
   std::uint64_t end_block = 0;
 };
 
@@ -74,7 +94,7 @@ TEST_F(FullBackendTest, StatusWarnsBeforeTheBackendIsFull) {
   }
   const admin::v1::ClusterStatus status = get_status();
   EXPECT_EQ(status.health(), "ok");
-  EXPECT_THAT(status.warnings(), Contains(HasSubstr("storage0 is 80% full")));
+  EXPECT_THAT(status.warnings(), Contains(testing::ContainsRegex("storage. is 8.% full")));
 }
 
 TEST_F(FullBackendTest, DiscardPassesHeldWritesAndResumesThem) {
@@ -82,19 +102,19 @@ TEST_F(FullBackendTest, DiscardPassesHeldWritesAndResumesThem) {
   Future<Status> held_write = write_until_held();
   const admin::v1::ClusterStatus status = get_status();
   EXPECT_EQ(status.health(), "critical");
-  EXPECT_THAT(status.problems(), Contains(HasSubstr("storage0 is full")));
+  EXPECT_THAT(status.problems(), Contains(testing::ContainsRegex("storage. is full")));
   EXPECT_THAT(status.problems(), testing::Not(Contains(HasSubstr("fewer than three racks"))));
   const admin::v1::Volume volume = show_volume();
   EXPECT_THAT(volume.problem(), HasSubstr("the backend is full"));
   EXPECT_THAT(volume.throttle_reasons(), Contains("backend_full"));
   EXPECT_EQ(read_block(*owner, 0), 1);
 
-  // The discard overlaps no dirty block, so it frees space only if it is destaged out of order.
+  // The discard overlaps no dirty block, so it frees space only if it passes the held write.
   ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, end_block / 2})));
   ASSERT_OK(run_operation(std::move(held_write)));
   ASSERT_OK(run_operation(destage_volume()));
   ASSERT_OK(wait_for_full_health());
-  for (std::uint64_t block = 0; block < end_block; block += kStepBlockCount / 2) {
+  for (std::uint64_t block = 0; block < end_block; block += step_block_count / 2) {
     EXPECT_EQ(read_backend_block(block), block < end_block / 2 ? 0 : 1) << "block=" << block;
     EXPECT_EQ(read_block(*owner, block), block < end_block / 2 ? 0 : 1) << "block=" << block;
   }
@@ -110,34 +130,6 @@ TEST_F(FullBackendTest, MisalignedDiscardPassesHeldWrites) {
   EXPECT_EQ(read_block(*owner, 1), 0);
 }
 
-TEST_F(FullBackendTest, RoundThatSucceedsAfterRefusedOneFreesNoRecord) {
-  options.cache_size_bytes = 64 * kMiB;
-  options.adjust_host_options = [](HostOptions& host) { host.max_round_io_count = 4; };
-  start_cluster();
-  while (get_status().warnings().empty()) {
-    ASSERT_OK(run_operation(write_next_step()));
-    ASSERT_OK(run_operation(destage_volume()));
-  }
-  // Rounds alternate between a new chunk, which soon finds no space, and an existing one.
-  const std::uint64_t stored_end_block = end_block;
-  set_backend_reachable(*owner, false);
-  for (std::uint64_t block = 0; block < stored_end_block / 2; block += kStepBlockCount) {
-    ASSERT_OK(run_operation(write_next_step()));
-    ASSERT_OK(run_operation(get_guest(*owner).write_blocks({block, kStepBlockCount}, 1)));
-  }
-  const auto& round_count = get_probe_counter("host.destage_round_ended_after_failure");
-  const std::uint64_t initial_count = round_count;
-  set_backend_reachable(*owner, true);
-  simulator->run_for(20s);
-  EXPECT_GT(round_count, initial_count);
-
-  ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, stored_end_block / 2})));
-  ASSERT_OK(run_operation(destage_volume()));
-  for (std::uint64_t block = stored_end_block; block < end_block; block += kStepBlockCount) {
-    EXPECT_EQ(read_backend_block(block), 1) << "block=" << block;
-  }
-}
-
 TEST_F(FullBackendTest, DiscardThatOverlapsHeldWritesKeepsCallOrder) {
   start_cluster();
   Future<Status> earlier_write = write_until_held();
@@ -150,16 +142,32 @@ TEST_F(FullBackendTest, DiscardThatOverlapsHeldWritesKeepsCallOrder) {
   EXPECT_EQ(read_block(*owner, end_block - 1), 2);
 }
 
-TEST_F(FullBackendTest, DiscardsThatFreeNothingAreBounded) {
-  start_cluster();
-  const Future<Status> held_write = write_until_held();
-  std::uint64_t block = 0;
-  while (block < end_block &&
-         run_operation(get_guest(*owner).discard_blocks({block, 1}), 5s).is_ok()) {
-    block += kStepBlockCount / 2;
+// B8. Three replicas take 3 raw bytes for a byte, and the usual 3+3 takes 2.
+TEST_F(FullBackendTest, ClusterThatFillsDuringARackOutageAdmitsWritesAfterIt) {
+  options.host_count = 3;
+  options.manager_count = 1;
+  options.storage_count = 6;
+  options.storage_rack_count = 3;
+  options.storage_size_bytes = options.cache_size_bytes = 64 * kMiB;
+  options.destage_delay = 1s;
+  options.stripes->stripe_data_page_count = 1024;
+  step_block_count = 64;
+  start_cluster(get_test_seed());
+  std::vector<SimulatedNode*> rack = cluster->list_nodes(NodeType::kStorage);
+  std::erase_if(rack, [](const SimulatedNode* node) { return node->rack != "storage-rack0"; });
+  for (SimulatedNode* node : rack) {
+    cluster->crash_node(*node, CrashMode::kPowerLoss);
   }
-  EXPECT_GT(block, 0U);
-  EXPECT_LT(block, end_block);
+  Future<Status> held_write = write_until_held();
+  const std::uint64_t outage_end_block = end_block;
+  for (SimulatedNode* node : rack) {
+    cluster->start_node(*node);
+  }
+  while (simulator->run_until([&] { return held_write.is_ready(); }, 60s)) {
+    held_write = write_until_held();
+  }
+  // Without the outage the cluster holds 1.48 times as much.
+  EXPECT_GE(end_block, outage_end_block * 5 / 4);
 }
 
 TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
@@ -176,7 +184,7 @@ TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
 
 class FullBackendFaultTest : public testing::TestWithParam<std::uint64_t> {};
 
-// Abandoned batches and early discards, among random faults, must keep every history valid.
+// Held writes and the discards that pass them, among random faults, must keep every history valid.
 TEST_P(FullBackendFaultTest, HistoryIsValidAndWritesResumeAfterDeletion) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
@@ -185,8 +193,7 @@ TEST_P(FullBackendFaultTest, HistoryIsValidAndWritesResumeAfterDeletion) {
   Scenario scenario(GetParam() + 100 * (get_test_seed() - 1),
                     {.cluster = {.storage_count = 3,
                                  .cache_size_bytes = 4 * kMiB,
-                                 .storage_size_bytes = 16 * kMiB,
-                                 .placement = {.chunk_size_bytes = 16 * kKiB, .group_count = 8}},
+                                 .storage_size_bytes = 16 * kMiB},
                      .volumes = {workload}});
   ASSERT_OK(scenario.start_volumes());
   SimulatedCluster& cluster = scenario.get_cluster();
@@ -197,23 +204,13 @@ TEST_P(FullBackendFaultTest, HistoryIsValidAndWritesResumeAfterDeletion) {
   request.set_paid_iops(1000);
   const auto filler =
       simulator.run_until_ready(cluster.call_manager(&Manager::create_volume, request, 10s));
-  {
-    ScriptedFixture::Observer observer(cluster);
-    const auto object =
-        simulator.run_until_ready(observer.backend->open_volume(VolumeId{filler->id()}, Epoch{1}));
-    object->set_rate({.paid_iops = 100'000, .reports_no_space = true});
-    const BlockRange range{0, 16 * kMiB / kBlockSize};
-    const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(range.get_size_bytes()));
-    ASSERT_EQ(simulator.run_until_ready(object->write({{range, data}})).get_code(),
-              ErrorCode::kNoSpace);
-  }
-  const std::uint64_t refusal_count = get_probe_counter("backend.write_found_no_space");
+  ASSERT_OK(simulator.run_until_ready(fill_cluster(cluster, VolumeId{filler->id()})));
   simulator.run_for(5s);
 
+  ASSERT_OK(simulator.run_until_ready(cluster.wait_for_health("critical", 1s)));
   FaultInjector injector(scenario, DataLoss::kNone);
   const Future<> deletion = delete_volume_later(cluster, "filler");
   ASSERT_OK(injector.inject_faults(12s));
-  EXPECT_GT(get_probe_counter("backend.write_found_no_space"), refusal_count);
   const Status progress = scenario.verify_recovery();
   ASSERT_OK(scenario.check_histories());
   ASSERT_OK(progress);

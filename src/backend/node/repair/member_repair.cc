@@ -288,7 +288,7 @@ std::optional<RebuildRequest> MemberRepair::take_rebuild() {
   }
   // A silent member may return while the others hang.
   for (std::size_t index = 0; !decodes_by_rows && index < group_.members.size(); ++index) {
-    if ((answering_members_ >> index & 1) == 0) {
+    if ((((listed_members_ & answering_members_) | sources) >> index & 1) == 0) {
       request.sources.push_back(group_.members[index]);
     }
   }

@@ -96,6 +96,7 @@ class StripeCluster {
   SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
   std::deque<TestServer>& get_servers() { return servers_; }
   std::deque<TestManager>& get_managers() { return managers_; }
+  std::vector<Endpoint> list_manager_endpoints() const;
   // That of the first manager which runs.
   GroupController& get_controller();
 
@@ -121,7 +122,6 @@ class StripeCluster {
   bool wait_until_healthy(Duration timeout = std::chrono::seconds(60));
 
  private:
-  std::vector<Endpoint> list_manager_endpoints() const;
   ClusterInventory make_inventory() const;
   void register_manager_methods(RpcServer& rpc_server);
 
