@@ -124,7 +124,8 @@ class Round {
       caller_.groups.request_refresh();
       caller_.groups.check_connectivity(witness_id_);
       // If no replica answers, the caller itself is probably cut off.
-      if (responses_.empty() || delay < std::max(kSlowReplicaDelay, kSlowLatencyFactor * response_latency_)) {
+      if (responses_.empty() ||
+          delay < std::max(kSlowReplicaDelay, kSlowLatencyFactor * response_latency_)) {
         continue;
       }
       for (const auto& [drive_id, code] : last_errors_) {
@@ -140,7 +141,7 @@ class Round {
   std::uint64_t version_;
   std::map<DriveId, ErrorCode> last_errors_;  // Of the members that have not answered.
   DriveId witness_id_{};                      // The member that is most likely to answer a ping.
-  Duration response_latency_{};  // Of the latest response.
+  Duration response_latency_{};               // Of the latest response.
   Responses responses_;
   Promise<Result<Responses>> promise_;
   Future<Result<Responses>> result_ = promise_.get_future();

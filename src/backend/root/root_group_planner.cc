@@ -104,6 +104,24 @@ void retire_members(Members& members) {
   }
 }
 
+// After a rollback of etcd, such a drive may have the only current roots.
+void add_unlisted_holders(Members& members, const RootGroupEnvironment& environment) {
+  for (const DriveId drive_id : environment.unlisted_holders) {
+    if (std::ranges::count_if(members, &Member::is_outgoing) >= kMaxOutgoingCount) {
+      const auto stopped = std::ranges::find_if(members, [](const Member& member) {
+        return member.is_outgoing() && !member.is_running();
+      });
+      if (stopped == members.end() || environment.observe_drive(drive_id).is_suspended) {
+        continue;
+      }
+      members.erase(stopped);
+    }
+    const RootMemberObservation observation = environment.observe_drive(drive_id);
+    members.push_back(
+        {drive_id, proto::GroupMember::OUTGOING, observation.session_id, observation});
+  }
+}
+
 void add_replacement(Members& members, const RootGroupEnvironment& environment) {
   std::vector<DriveId> kept_drive_ids;
   for (const Member& member : members) {
@@ -151,6 +169,7 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
   admit_members(members);
   evict_members(members);
   retire_members(members);
+  add_unlisted_holders(members, environment);
   add_replacement(members, environment);
   proto::StripeGroup next = group;
   store_members(members, next);

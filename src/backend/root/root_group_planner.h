@@ -37,6 +37,8 @@ struct RootGroupEnvironment {
   // `kept_drive_ids`, or nothing.
   absl::FunctionRef<std::optional<DriveId>(const std::vector<DriveId>& kept_drive_ids)>
       choose_drive;
+  // The drives that store roots of the group and are no members of it. choose_drive omits them.
+  std::vector<DriveId> unlisted_holders;
 };
 
 // The first version of a group on kRootReplicaCount drives.

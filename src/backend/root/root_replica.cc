@@ -72,6 +72,7 @@ void RootReplica::describe_replica(proto::DriveStatus& status) const {
   proto::GroupStatus& entry = *status.add_groups();
   entry.set_group_id(to_integer(group_id_));
   entry.set_version(persisted_version_);
+  entry.set_stored_bytes(slots_.size() * kRecordOverheadBytes);  // A lower bound.
   entry.set_is_caught_up(persisted_version_ == group_.version() &&
                          caught_up_session_id_ == drive_.get_session_id());
   const TimePoint now = caller_.loop.get_time();

@@ -192,7 +192,8 @@ class GroupPlanner {
         spread.add_drive(view_.get_drive(to_integer(drive_id)));
       }
       const DriveView* chosen = roots.selector.find_drive([&](const DriveView& drive) {
-        return spread.can_add_drive(drive) && find_member(group, drive.get_id()) == nullptr;
+        return spread.can_add_drive(drive) && find_member(group, drive.get_id()) == nullptr &&
+               drive.get_group_status(group).stored_bytes() == 0;
       });
       if (chosen == nullptr) {
         return std::nullopt;
@@ -200,7 +201,11 @@ class GroupPlanner {
       roots.selector.change_group_count(*chosen, 1);
       return chosen->get_id();
     };
-    add_next_version(group, plan_root_group(group, {observe_drive, choose_drive}));
+    RootGroupEnvironment environment{observe_drive, choose_drive};
+    for (const DriveView* holder : unlisted_holders_[group.id()]) {
+      environment.unlisted_holders.push_back(holder->get_id());
+    }
+    add_next_version(group, plan_root_group(group, environment));
   }
 
   std::uint64_t estimate_member_bytes(const Group& group) const {
@@ -215,7 +220,7 @@ class GroupPlanner {
   bool has_space(const DriveView& drive, std::uint64_t size_bytes) const {
     return drive.report->status.available_bytes() >=
            incoming_bytes_[view_.get_index(drive.record.id())] + size_bytes +
- get_move_margin_bytes(drive);
+               get_move_margin_bytes(drive);
   }
 
   void record_move(GroupClass& group_class, const DriveView& source, const DriveView& destination,

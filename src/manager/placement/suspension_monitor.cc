@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "manager/placement/drive_selector.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -19,6 +20,19 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 // A latency is high if it exceeds this, and this many times the median.
 constexpr std::uint64_t kMinHighLatencyUs = 500'000;
 constexpr std::uint64_t kHighLatencyFactor = 4;
+
+// Slowness of many nodes in several racks has a common cause, such as the reporter's own link.
+bool are_drives_outliers(const FleetView& view, DriveFilter is_slow) {
+  std::set<std::uint32_t> nodes;
+  std::set<std::uint32_t> racks;
+  for (const DriveView& drive : view.get_drives()) {
+    if (is_slow(drive)) {
+      nodes.insert(drive.node_index);
+      racks.insert(drive.rack_index);
+    }
+  }
+  return racks.size() <= 1 || nodes.size() <= view.get_node_count() / kSlowNodeDivisor;
+}
 
 }  // namespace
 
@@ -45,16 +59,23 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     record_poll(drive, histories_[drive.get_id()], poll_time, now);
   }
   record_latencies(view, now);
-  const bool are_outliers = are_slow_drives_outliers(view, now);
+  const bool are_reports_rare = are_drives_outliers(view, [&](const DriveView& drive) {
+    const std::optional<ReportSeries>& reports = histories_[drive.get_id()].reports;
+    return reports && now - reports->last_time <= kMaxReportGap;
+  });
+  const bool is_high_latency_rare = are_drives_outliers(view, [&](const DriveView& drive) {
+    return histories_[drive.get_id()].high_latency_time && !drive.record.is_suspended();
+  });
   for (DriveView& drive : view.get_drives()) {
     History& history = histories_[drive.get_id()];
     // After a failed poll or a high latency, this manager is the second observer.
-    const bool is_reported =
-        std::exchange(history.is_reported_slow, false) &&
-        (history.reports->is_confirmed || drive.report == nullptr || history.high_latency_time);
-    const bool has_lasting_latency =
-        now - history.high_latency_time.value_or(now) > 2 * options_.eviction_delay;
-    update_suspension(drive, history, are_outliers && (is_reported || has_lasting_latency), now);
+    const bool is_reported = std::exchange(history.is_reported_slow, false);
+    const bool is_report_confirmed = is_reported && are_reports_rare &&
+                                     (history.reports->is_confirmed || drive.report == nullptr);
+    const bool is_latency_confirmed =
+        history.high_latency_time && is_high_latency_rare &&
+        (is_reported || now - *history.high_latency_time > 2 * options_.eviction_delay);
+    update_suspension(drive, history, is_report_confirmed || is_latency_confirmed, now);
     history.first_poll_time = history.first_poll_time.value_or(now);
     if (drive.report != nullptr && !drive.has_needed_predecessor &&
         now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
@@ -106,21 +127,6 @@ void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
             std::max(kMinHighLatencyUs, kHighLatencyFactor * latencies_us[latencies_us.size() / 2]);
     time = is_high ? std::optional(time.value_or(now)) : std::nullopt;
   }
-}
-
-// Reports about many nodes in several racks have a common cause, such as the reporter's own link.
-bool SuspensionMonitor::are_slow_drives_outliers(const FleetView& view, TimePoint now) const {
-  std::set<std::uint32_t> nodes;
-  std::set<std::uint32_t> racks;
-  for (const DriveView& drive : view.get_drives()) {
-    const History& history = histories_.at(drive.get_id());
-    if ((history.reports && now - history.reports->last_time <= kMaxReportGap) ||
-        (history.high_latency_time && !drive.record.is_suspended())) {
-      nodes.insert(drive.node_index);
-      racks.insert(drive.rack_index);
-    }
-  }
-  return racks.size() <= 1 || nodes.size() <= view.get_node_count() / kSlowNodeDivisor;
 }
 
 bool SuspensionMonitor::is_down(const DriveView& drive, const History& history,

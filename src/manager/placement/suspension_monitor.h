@@ -43,7 +43,7 @@ class SuspensionMonitor {
     TimePoint first_failure_time;
     std::optional<ReportSeries> reports;
     std::optional<TimePoint> high_latency_time;  // Since when every poll has shown that.
-    bool is_reported_slow = false;  // Since the previous poll.
+    bool is_reported_slow = false;               // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.
     TimePoint min_report_time = TimePoint::min();
     // The table's suspension state and count, and when this manager first saw them.
@@ -53,7 +53,6 @@ class SuspensionMonitor {
 
   void record_poll(DriveView& drive, History& history, TimePoint poll_time, TimePoint now) const;
   void record_latencies(const FleetView& view, TimePoint now);
-  bool are_slow_drives_outliers(const FleetView& view, TimePoint now) const;
   bool is_down(const DriveView& drive, const History& history, TimePoint now) const;
   void update_suspension(DriveView& drive, const History& history, bool is_slow,
                          TimePoint now) const;

@@ -66,7 +66,9 @@ TEST_F(AbsentGroupTest, AcceptedLossEndsWaitOfRecovery) {
   }
   ASSERT_OK(get_status(run_operation(
       cluster->call_manager_with_retries(&Manager::abandon_storage, request, kTimeout))));
-  EXPECT_EQ(read_block(*owner, 0), 1);
+  // The volume's root is lost with the drives.
+  EXPECT_EQ(run_operation(get_guest(*owner).read_block(0)).get_status().get_code(),
+            ErrorCode::kRefused);
 }
 
 // The mirror destages its tail to two replicas, and the third one returns first.
@@ -86,11 +88,12 @@ TEST_F(AbsentGroupTest, BlockOfDroppedTailKeepsItsContentsWhenDevicesReturn) {
   cluster->get_fabric().heal_partitions();
   cluster->set_paused(*owner, false);
   cluster->start_node(*mirror);
-  ASSERT_OK(run_operation(attach_volume(*owner)));
+  const Future<Status> first_attach = attach_volume(*owner);
   simulator->run_for(10s);
 
   restart_nodes(NodeType::kStorage, {{first_name, stores[first_name]}});
   simulator->run_for(10s);
+  ASSERT_OK(run_operation(attach_volume(*owner)));
   const int value = read_block(*owner, 0);
   stores[first_name] = take_snapshots(NodeType::kStorage)[first_name];
   restart_nodes(NodeType::kStorage, stores);

@@ -61,6 +61,8 @@ class DiscardedMapRestoreTest : public RestoreTest {
       ASSERT_OK(volume->get_history().check_history());
     }
     cluster.start_node(cluster.get_node(name));
+    // An attach that timed out without the root may still commit.
+    simulator.run_for(20s);
     expect_current_data();
   }
 };

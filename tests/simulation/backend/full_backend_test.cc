@@ -12,7 +12,6 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-
 Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(SimulatedCluster& cluster,
                                                               const std::string& name) {
   admin::v1::DeleteVolumeRequest request;

@@ -25,7 +25,6 @@ class UnitRollbackTest : public ScriptedFixture {
     }
     return names;
   }
-
 };
 
 // B3. No drive of the root restarts, so its group keeps its version.

@@ -10,7 +10,7 @@
 
 namespace twinblk::storage {
 
-// Measures for how long a device has completed none of its outstanding reads.
+// Measures for how long a device has completed none of its outstanding reads, or writes.
 class MonitoredDevice final : public Device {
  public:
   MonitoredDevice(EventLoop& loop, Device& device) : loop_(loop), device_(device) {}
@@ -28,7 +28,13 @@ class MonitoredDevice final : public Device {
     co_return bytes;
   }
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override {
-    return device_.write(offset, std::move(data), durability);
+    if (write_count_++ == 0) {
+      write_progress_time_ = loop_.get_time();
+    }
+    const absl::Cleanup end_write = [this] { --write_count_; };
+    Status status = co_await device_.write(offset, std::move(data), durability);
+    write_progress_time_ = loop_.get_time();
+    co_return status;
   }
   Future<Status> sync() override { return device_.sync(); }
   std::optional<BackingSpace> get_backing_space() const override {
@@ -38,6 +44,9 @@ class MonitoredDevice final : public Device {
   Duration get_read_stall() const {
     return read_count_ == 0 ? Duration::zero() : loop_.get_time() - progress_time_;
   }
+  Duration get_write_stall() const {
+    return write_count_ == 0 ? Duration::zero() : loop_.get_time() - write_progress_time_;
+  }
   Duration get_last_read_latency() const { return last_read_latency_; }
 
  private:
@@ -45,6 +54,8 @@ class MonitoredDevice final : public Device {
   Device& device_;
   std::uint64_t read_count_ = 0;
   TimePoint progress_time_;
+  std::uint64_t write_count_ = 0;
+  TimePoint write_progress_time_;
   Duration last_read_latency_{};
 };
 

@@ -273,12 +273,11 @@ std::optional<RebuildRequest> MemberRepair::take_rebuild() {
     return std::nullopt;
   }
   entry->second.stage = Stage::kRebuilding;
-  RebuildRequest request{
-      .unit = {id, group_.id, static_cast<std::uint32_t>(own_index_), page_count,
-               group_.code.get_unit_page_count(page_count)},
-      .code = group_.code,
-      .verifies_result = needs_fenced_listing(),
-      .decodes_by_rows = decodes_by_rows};
+  RebuildRequest request{.unit = {id, group_.id, static_cast<std::uint32_t>(own_index_), page_count,
+                                  group_.code.get_unit_page_count(page_count)},
+                         .code = group_.code,
+                         .verifies_result = needs_fenced_listing(),
+                         .decodes_by_rows = decodes_by_rows};
   // The rotation spreads the reads over all members.
   for (std::size_t offset = 0; offset < group_.members.size(); ++offset) {
     const std::size_t index = (hash_stripe_id(id) / 2 + offset) % group_.members.size();

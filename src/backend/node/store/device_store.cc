@@ -121,8 +121,9 @@ void DeviceStore::fill_status(proto::DriveStatus& status) {
   status.set_completed_io_count(scheduler_.get_completed_cost());
   status.set_id(to_integer(get_drive_id()));
   status.set_session_id(session_id_);
-  status.set_operation_time_us(
-      static_cast<std::uint64_t>(committer_->measure_latency() / std::chrono::microseconds(1)));
+  const Duration latency =
+      std::max(committer_->measure_latency(), monitored_device_.get_write_stall());
+  status.set_operation_time_us(static_cast<std::uint64_t>(latency / std::chrono::microseconds(1)));
   if (!get_failure().is_ok()) {
     status.set_error(std::string(get_failure().get_message()));
   } else if (monitored_device_.get_read_stall() > kMaxReadStall) {

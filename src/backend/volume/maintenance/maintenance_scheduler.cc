@@ -29,12 +29,14 @@ constexpr std::uint64_t kMinCheckpointStripeCount = 4;
 constexpr std::uint64_t kMaxThresholdMultiple = 4;
 constexpr std::size_t kMinUndersizedRecordCount = 8;
 constexpr std::uint64_t kMinRoundStripeCount = 8;
+constexpr std::uint64_t kFullClusterRoundStripeCount = 2;
 // No checkpoint runs during a round, so the commits that it may last for are limited.
 constexpr std::uint64_t kRecordsPerRound = 8;
 // A volume is idle if an interval overwrites at most this part of it.
 constexpr std::uint64_t kIdleLiveDivisor = 4096;
 // Enough to finish a step, write a checkpoint and merge its undersized stripes.
 constexpr std::uint64_t kMaxAwaitedStepCount = 4;
+constexpr Duration kFullClusterPollInterval = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -95,7 +97,9 @@ Future<> MaintenanceScheduler::run_maintenance() {
     empty_step_count_ += has_worked ? 0 : 1;
     step_completed_.notify_all();
     if (!has_worked) {
-      Future<> timer = context_.loop.sleep_until(interval_end_time_);
+      // The end of an outage makes replicated stripes collectable, and nothing notifies that.
+      Future<> timer = is_cluster_full() ? context_.loop.sleep_for(kFullClusterPollInterval)
+                                         : context_.loop.sleep_until(interval_end_time_);
       co_await wait_for_any(change, timer);
     }
   }
@@ -124,9 +128,12 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
   if (!is_collection_paused_) {
     // Small rounds need little of a full cluster's reserve.
     const CollectionOptions options{
-        is_idle(), std::min(max_round_block_count_,
-                            std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
-                                     is_cluster_full() ? 0 : get_checkpoint_threshold() / 4))};
+        is_idle(),
+        std::min(max_round_block_count_,
+                 is_cluster_full()
+                     ? kFullClusterRoundStripeCount * context_.options.stripe_data_page_count
+                     : std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
+                                get_checkpoint_threshold() / 4))};
     victims = co_await choose_victims(context_, options);
   }
   if (victims.empty()) {

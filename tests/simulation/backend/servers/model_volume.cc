@@ -170,7 +170,8 @@ Status ModelVolume::check_allocation(BlockRange range,
   RETURN_IF_ERROR(result);
   for (std::uint64_t offset = 0; offset < range.count; ++offset) {
     const BlockRange block{range.first + offset, 1};
-    if (std::ranges::none_of(result->allocated, [&](BlockRange part) { return part.overlaps(block); })) {
+    if (std::ranges::none_of(result->allocated,
+                             [&](BlockRange part) { return part.overlaps(block); })) {
       RETURN_IF_ERROR(check_block(block.first, first_indexes[offset], 0));
     }
   }

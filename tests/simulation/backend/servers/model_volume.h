@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "test_holder.h"
 #include "support/stamped_blocks.h"
+#include "test_holder.h"
 
 namespace twinblk::stripe::testing {
 

@@ -45,8 +45,7 @@ class RandomFaultRun {
       hosts_[index] = cluster_.create_client(fmt::format("host{}", index));
     }
     for (std::uint64_t id = 1; id <= 2; ++id) {
-      volumes_.emplace_back(cluster_, VolumeId{id},
-                            random_.generate_between(8, 160));
+      volumes_.emplace_back(cluster_, VolumeId{id}, random_.generate_between(8, 160));
       volumes_.back().move_lease(*random_.choose_element(hosts_), false);
     }
   }
@@ -207,7 +206,9 @@ void RandomFaultRun::inject_host_fault() {
     }
   }
   hosts_[index] = nullptr;
-  hosts_[index] = std::make_unique<TestClient>(simulator_, cluster_.get_fabric(), PeerIdentity{fmt::format("host{}", index), "host"}, cluster_.list_manager_endpoints());
+  hosts_[index] = std::make_unique<TestClient>(simulator_, cluster_.get_fabric(),
+                                               PeerIdentity{fmt::format("host{}", index), "host"},
+                                               cluster_.list_manager_endpoints());
   for (ModelVolume* volume : held_volumes) {
     volume->move_lease(*random_.choose_element(hosts_), false);
   }
@@ -223,7 +224,8 @@ void RandomFaultRun::change_membership() {
   proto::NodeRecord& record = random_.choose_element(cluster_.get_servers()).record;
   spdlog::info("draining or removing node={}", record.name());
   record.set_is_draining(!record.is_draining());
-  record.set_is_removed(record.is_draining() && victim_ == nullptr && !unmounts_drives_ && random_.generate_bool(0.5));
+  record.set_is_removed(record.is_draining() && victim_ == nullptr && !unmounts_drives_ &&
+                        random_.generate_bool(0.5));
 }
 
 void RandomFaultRun::inject_data_loss() {
@@ -413,9 +415,9 @@ Status RandomFaultRun::verify_recovery() {
       stable_time = simulator_.get_elapsed_time();
     }
     if (stable_time > deadline) {
-      return make_error(ErrorCode::kTimeout,
-                        "no recovery: is_destaged={} is_draining={} {}{}", is_destaged,
-                        is_draining, fmt::join(report.problems, "; "), describe_draining_groups());
+      return make_error(ErrorCode::kTimeout, "no recovery: is_destaged={} is_draining={} {}{}",
+                        is_destaged, is_draining, fmt::join(report.problems, "; "),
+                        describe_draining_groups());
     }
   }
   for (ModelVolume& volume : volumes_) {
@@ -430,7 +432,7 @@ Result<std::uint64_t> RandomFaultRun::run_episodes() {
   for (int episode = 0; episode < kEpisodeCount; ++episode) {
     for (const TestServer& node : cluster_.get_servers()) {
       if (!cluster_.list_drives(node).empty()) {
-      known_names_.insert(node.record.name());
+        known_names_.insert(node.record.name());
       }
     }
     victim_ = !unmounts_drives_ && random_.generate_bool(0.6)

@@ -25,8 +25,8 @@ class ServerFailureTest : public ServerFixture {
 
   void expect_replacement_after(absl::FunctionRef<void()> inject_fault) {
     expect_service_after(inject_fault);
-    EXPECT_TRUE(poll_until([&] { return count_groups(0) == 0; },
-                           60s - get_simulator().get_elapsed_time()));
+    EXPECT_TRUE(
+        poll_until([&] { return count_groups(0) == 0; }, 60s - get_simulator().get_elapsed_time()));
     // The health names a failed drive until an operator removes it.
     get_server(0).record.set_is_removed(get_device(0).get_options().read_error_probability > 0);
     expect_recovery(Stamps(16, stamp_));

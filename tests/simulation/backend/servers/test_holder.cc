@@ -92,8 +92,10 @@ void TestHolder::store_anchor() {
 Future<> TestHolder::anchor_commits() {
   while (volume_->get_failure().is_ok()) {
     store_anchor();
+    volume_->set_closed_groups(client_.groups->list_closed_groups());
     Future<CommitState> commit = volume_->wait_for_commit(volume_->get_commit_state().version);
-    co_await wait_for_any(commit);
+    Future<> group_change = client_.groups->wait_for_change();
+    co_await wait_for_any(commit, group_change);
   }
 }
 
