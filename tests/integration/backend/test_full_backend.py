@@ -37,7 +37,8 @@ def test_discard_behind_held_writes_resumes_them(unstarted_cluster: LocalCluster
             handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), end_offset)
             end_offset += WRITE_BYTES
         wait_for_report(volume, lambda report: "the backend is full" in (report["problem"] or ""))
-        wait_until(lambda: " is full; delete" in cluster.run("status").stdout, "status reports it")
+        wait_until(lambda: " is full, so writes wait; delete" in cluster.run("status").stdout,
+                   "status reports it")
         assert cluster.run_json("status")["warnings"]
 
         handle.trim(32 * MIB, 0)
