@@ -117,7 +117,7 @@ class Layout:
                      "recent_data_size": f"{self.memory_cache_mib}MiB",
                      "device.size": f"{self.cache_mib}MiB"}
         elif node.role == "storage":
-            keys |= {"table_cache_size": f"{self.memory_cache_mib}MiB", "device.size": "2GiB"}
+            keys["device.size"] = "2GiB"
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
         return lines + tables + format_tls_table(node.name)
 
