@@ -29,7 +29,10 @@ def test_discard_behind_held_writes_resumes_them(unstarted_cluster: LocalCluster
                     handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), end_offset)
                     end_offset += WRITE_BYTES
             report = volume.get_report()
-            return "backend_full" in (report["throttle_reason"] or "")
+            # The host's own estimate holds writes earlier, until a manager's next report.
+            return ("backend_full" in (report["throttle_reason"] or "")
+                    and report["dirty_bytes"] == 0
+                    and cluster.run_json("status")["health"] == "critical")
 
         wait_until(write_until_held, "the backend is full")
         # The discard is queued behind these held writes.
