@@ -20,11 +20,16 @@ EntryPointers sort_by_block(std::span<const MapEntry> entries) {
   std::ranges::transform(entries, sorted.begin(), [](const MapEntry& entry) { return &entry; });
   // The input is usually one overlay's entries and then the leaves'.
   auto* const middle = std::ranges::is_sorted_until(sorted, {}, &MapEntry::first_block);
-  if (!std::ranges::is_sorted(middle, sorted.end(), {}, &MapEntry::first_block)) {
-    std::ranges::stable_sort(middle, sorted.end(), {}, &MapEntry::first_block);
+  if (middle == sorted.end()) {
+    return sorted;
   }
-  std::ranges::inplace_merge(sorted, middle, {}, &MapEntry::first_block);
-  return sorted;
+  if (!std::ranges::is_sorted(middle, sorted.end(), {}, &MapEntry::first_block)) {
+    std::ranges::sort(middle, sorted.end(), {}, &MapEntry::first_block);
+  }
+  EntryPointers merged(sorted.size());
+  std::ranges::merge(sorted.begin(), middle, middle, sorted.end(), merged.begin(), {},
+                     &MapEntry::first_block, &MapEntry::first_block);
+  return merged;
 }
 
 }  // namespace
