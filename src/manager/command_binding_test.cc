@@ -1,9 +1,11 @@
 #include <deque>
 #include <functional>
 
+#include "backend/attachment/host_backend.h"
 #include "manager/binding_request.h"
 #include "manager/test_fixture.h"
 #include "proto/migration.pb.h"
+#include "proto/root_lease.pb.h"
 
 namespace twinblk {
 namespace {
@@ -80,12 +82,31 @@ class CommandBindingTest : public ManagerTest {
     return revisions;
   }
 
+  // An image needs a real snapshot.
+  Future<Result<Message<proto::ChangeRootResponse>>> commit_root_changes(
+      proto::ChangeRootRequest request) {
+    if (!request.changes().added_snapshot_ids().empty()) {
+      const auto volume =
+          backend->open_stripe_volume(VolumeId{request.volume_id()}, Epoch{++root_epoch},
+                                      read_record(request.volume_id()).root_group_id());
+      const Result<RootState> root = co_await volume->acquire_root(RootVersion(), Sequence());
+      CO_RETURN_IF_ERROR(root);
+      const Result<ChangedRoot> changed = co_await volume->commit_changes(request.changes());
+      CO_RETURN_IF_ERROR(changed);
+    }
+    co_return Message<proto::ChangeRootResponse>();
+  }
+
   // Runs random commands, and repeats the calls of completed ones at later times. Returns the
   // methods whose late calls changed a record.
   std::set<std::string> find_effective_late_calls() {
     for (const auto& [index, host] : hosts) {
       host->add_method<proto::AwaitDestinationRequest, proto::AdoptVolumeResponse>(
           [](auto&) { return proto::AdoptVolumeResponse(); });
+      host->server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(
+          {"manager"}, [this](const PeerIdentity&, Message<proto::ChangeRootRequest> request) {
+            return commit_root_changes(std::move(request.body));
+          });
     }
     std::set<std::string> method_names;
     std::deque<Call> completed_calls;
@@ -108,6 +129,13 @@ class CommandBindingTest : public ManagerTest {
   }
 
   bool uses_bindings = true;
+  SimulatedEventLoop backend_loop{simulator, "committer"};
+  std::shared_ptr<HostBackend> backend =
+      connect_to_backend(backend_loop,
+                         std::make_shared<SimulatedNetwork>(fabric, backend_loop,
+                                                            PeerIdentity{"committer", "manager"}),
+                         {{"manager0", "manager0"}});
+  std::uint64_t root_epoch = 0;
 };
 
 TEST_F(CommandBindingTest, LateCallsOfCompletedCommandsChangeNothing) {
@@ -176,16 +204,17 @@ TEST_F(CommandBindingTest, TwoCallsOfOneImageCreationDoNotRestartEachOther) {
     return parse_record<proto::ClusterRecord>(server.read_key("cluster"))->next_volume_id();
   };
   const std::uint64_t first_id = get_next_id();
-  // Without storage nodes, neither copy ends.
-  storage_nodes.clear();
-  auto abandoned_call = get_manager().create_image(request, kTestTimeout);
+  for (const auto& [index, host] : hosts) {
+    host->add_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(
+        [](auto&) { return Status(ErrorCode::kTimeout, "the destage has not finished"); });
+  }
+  const auto abandoned_call = get_manager().create_image(request, kTestTimeout);
   simulator.run_for(3s);
   const auto repeated_call = other.manager->create_image(request, kTestTimeout);
   simulator.run_for(10s);
-  EXPECT_EQ(get_next_id() - first_id, 2U);
+  EXPECT_EQ(get_next_id() - first_id, 1U);
+  EXPECT_TRUE(abandoned_call.is_pending());
   EXPECT_TRUE(repeated_call.is_pending());
-  ASSERT_TRUE(abandoned_call.is_ready());
-  EXPECT_EQ(get_code(abandoned_call.get_value()), ErrorCode::kUnavailable);
 }
 
 TEST_F(ManagerTest, ConcurrentDrainsThroughTwoManagersLeaveThreeRacks) {

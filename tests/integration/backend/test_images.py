@@ -218,8 +218,9 @@ def test_discards_and_deletions_free_storage_space(cluster: LocalCluster) -> Non
     def get_allocated_bytes() -> int:
         return sum(cluster.get_storage_figures("allocated_bytes").values())
 
-    # The journals and tables grow too.
+    # The drives' metadata logs grow too.
     max_empty_bytes = get_file_bytes() + 16 * MIB
+    max_metadata_bytes = get_allocated_bytes() + 8 * MIB
     source = create_source(cluster, random.randbytes(32 * MIB))
     source.destage()
     raw_bytes = cluster.run_json("volume", "check", source.name)["raw_bytes"]
@@ -232,5 +233,5 @@ def test_discards_and_deletions_free_storage_space(cluster: LocalCluster) -> Non
     source.detach()
     source.delete()
     cluster.run("image", "delete", image)
-    wait_until(lambda: get_allocated_bytes() == 0, "status shows no data")
+    wait_until(lambda: get_allocated_bytes() < max_metadata_bytes, "status shows no data")
     wait_until(lambda: get_file_bytes() < max_empty_bytes, "the files hold no data")
