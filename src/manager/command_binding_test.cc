@@ -115,6 +115,8 @@ class CommandBindingTest : public ManagerTest {
         completed_calls.push_front(call);
         completed_calls.resize(std::min<std::size_t>(completed_calls.size(), 20));
       }
+      // The root leases that follow a deletion change records too.
+      simulator.run_for(1500ms);
       for (const Call& call : completed_calls) {
         if (simulator.get_random().generate_bool(0.2)) {
           const auto revisions = list_record_revisions();

@@ -65,6 +65,30 @@ TEST_F(CloneTest, CreationTakesUnderASecondAndNeitherCopiesNorFencesTheParent) {
   EXPECT_LT(get_allocated_bytes(), initial_bytes * 105 / 100);
 }
 
+TEST_F(CloneTest, HolesDoNotLengthenTheCreationOfAnImage) {
+  start_cluster({0, 256}, 8 * kTiB);
+  const Duration start_time = simulator.get_elapsed_time();
+  const auto image = run_command(&Manager::create_image, make_image_request("base", "source"));
+  EXPECT_EQ(image->data_bytes(), kMiB);
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, 1000);
+}
+
+TEST_F(CloneTest, ConcurrentClonesOfADeletedVolumesImageShareTheirCommits) {
+  start_cluster();
+  create_image("base");
+  delete_volume("source");
+  simulator.run_for(10s);
+  std::vector<Future<Result<admin::v1::Volume>>> calls(300);
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    calls[index] = cluster->call_manager(
+        &Manager::create_volume, make_clone_request(fmt::format("clone{}", index), "base"), 1s);
+  }
+  for (auto& call : calls) {
+    const Status status = simulator.run_until_ready(call).get_status();
+    ASSERT_OK(status);
+  }
+}
+
 TEST_F(CloneTest, B10LastCloneFreesTheDeletedImageAndVolume) {
   start_cluster();
   create_image("base");
