@@ -97,6 +97,21 @@ class CommandBindingTest : public ManagerTest {
     co_return Message<proto::ChangeRootResponse>();
   }
 
+  // The root leases that follow a command change records too. A real host releases them itself.
+  void finish_root_leases() {
+    simulator.run_for(1500ms);
+    for (const KeyValue& entry : server.read_prefix(std::string(kVolumeKeyPrefix)).entries) {
+      const proto::VolumeRecord record = *parse_record<proto::VolumeRecord>(entry);
+      if (const std::string& host = record.lease().host(); !host.empty()) {
+        const int host_index = host.back() - '0';
+        std::ignore = acquire_lease(host_index, record.id());
+        proto::UpdateLeaseRequest request = make_lease_update(host_index, record.id());
+        request.mutable_release();
+        std::ignore = call_manager<proto::VolumeView>(host_index, request);
+      }
+    }
+  }
+
   // Runs random commands, and repeats the calls of completed ones at later times. Returns the
   // methods whose late calls changed a record.
   std::set<std::string> find_effective_late_calls() {
@@ -115,8 +130,7 @@ class CommandBindingTest : public ManagerTest {
         completed_calls.push_front(call);
         completed_calls.resize(std::min<std::size_t>(completed_calls.size(), 20));
       }
-      // The root leases that follow a deletion change records too.
-      simulator.run_for(1500ms);
+      finish_root_leases();
       for (const Call& call : completed_calls) {
         if (simulator.get_random().generate_bool(0.2)) {
           const auto revisions = list_record_revisions();

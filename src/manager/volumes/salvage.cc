@@ -5,7 +5,6 @@
 #include "backend/root/root_client.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
-#include "manager/images/parent_chain.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/salvage_scan.h"
@@ -77,11 +76,11 @@ Future<Status> prepare_source(Operation& operation, const proto::VolumeRecord& s
     co_return make_error(ErrorCode::kFailedPrecondition, "volume {} may be intact: {}",
                          source.name(), health.problem);
   }
-  // A parent is older than its clones.
-  const std::vector<std::uint64_t> ancestor_ids =
-      list_ancestor_ids(operation.context.cache, source);
-  const VolumeId oldest_id{ancestor_ids.empty() ? source.id() : ancestor_ids.back()};
-  if (!operation.services.placement.may_have_lost_blocks(oldest_id)) {
+  const auto cluster = co_await operation.context.records.read_record<proto::ClusterRecord>(
+      std::string(kClusterKey));
+  CO_RETURN_IF_ERROR(cluster);
+  // After an accepted loss, any volume may have lost blocks, or inherit them.
+  if (cluster->abandon_count() == 0) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is not refused, and a salvaged copy would lack its recent "
                          "writes; attach it and copy it with an NBD client instead",

@@ -101,6 +101,17 @@ TEST_F(SalvageTest, CopiesOnlyRefusedVolumeToNewName) {
   EXPECT_EQ(salvage_volume(), ErrorCode::kAlreadyExists);
 }
 
+TEST_F(SalvageTest, ServedVolumeIsCopiedWithItsDirtyDataAfterAnAcceptedLoss) {
+  SimulatedMetadataServer& server = cluster->get_metadata_server();
+  proto::ClusterRecord record = *parse_record<proto::ClusterRecord>(server.read_key("cluster"));
+  record.set_abandon_count(1);
+  ASSERT_TRUE(server.commit({.mutations = {{"cluster", record.SerializeAsString()}}}).is_ok());
+  tear_block(2050);
+  ASSERT_EQ(salvage_volume(), ErrorCode::kOk);
+  values[kDirtyRange.first] = 200;
+  expect_complete_copy();
+}
+
 TEST_F(SalvageTest, CopyOutlivesItsRefusedSourceAndFreesItsSpace) {
   lose_both_copies("source");
   ASSERT_EQ(salvage_volume(), ErrorCode::kOk);
