@@ -190,7 +190,7 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
   }
   spdlog::info("opened device={} size_bytes={} shard_count={}", path, file->get_size_bytes(),
                layout->shards.size());
-  if (layout->shards.size() != config.shard_count) {
+  if (role == DeviceRole::kCache && layout->shards.size() != config.shard_count) {
     spdlog::warn("shards={} has no effect on a labelled device", config.shard_count);
   }
   if (role == DeviceRole::kCache) {

@@ -1,5 +1,7 @@
 #include "backend/conversion/chunk_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/backoff.h"
@@ -60,7 +62,8 @@ ChunkClient::ChunkClient(EventLoop& loop, RpcClient& rpc_client, ManagerClient& 
 
 Future<> ChunkClient::wait_for_record() {
   while (!record_) {
-    std::ignore = co_await record_read_.request_read();
+    const Status status = co_await record_read_.request_read();
+    spdlog::debug("fetching the freeze record: {}", status);
   }
 }
 
@@ -170,6 +173,7 @@ Future<> ChunkClient::read_variant(Attempt& attempt, const Record::Variant& vari
     const Result<Message<proto::FrozenBlocks>> response =
         co_await rpc_client_.call<proto::FrozenBlocks>(endpoint, attempt.request, options);
     if (!response.is_ok()) {
+      spdlog::debug("node={} returned no frozen chunk: {}", endpoint.name, response.get_status());
       if (!is_final_error(response.get_status())) {
         avoidance_deadlines_[source.node_name()] = loop_.get_time() + kAvoidanceDuration;
         attempt.has_silent_source |= !source.is_removed();
