@@ -165,7 +165,7 @@ def test_nearly_full_cluster_is_refused_before_any_change(upgraded: UpgradedClus
             error = cluster.run("storage", "--config", cluster.directory / "storage1/node.toml",
                                 *options, expected_exit_code=2).stderr
             assert "required_bytes=" in error
-        assert len(digests) == 6 and compute_digests() == digests
+        assert len(digests) == 7 and compute_digests() == digests
 
         run_program("mount", "--options", "remount,size=1G", data_directory)
         cluster.run("cluster", "up", cluster.directory)
