@@ -81,6 +81,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [rate-control-bottlenecks](decisions/rate-control-bottlenecks.md) | Floors on disks with a quota and behind saturated links |
 | [paid-rate-at-the-guest](decisions/paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
 | [stripe-drive](decisions/stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
+| [chunk-conversion](decisions/chunk-conversion.md) | Converting released chunks in place: regions, when chunks are freed, and which replicas count |
 | [stripe-groups](decisions/stripe-groups.md) | The table of drives and groups, its controller, and when the health may be `ok` |
 | [bug-remirror-targets-collide](bugs/remirror-targets-collide.md) | The volumes of lost hosts all copied to the same few partners |
 | [bug-unmounted-stripe-drives](bugs/unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |

@@ -32,5 +32,9 @@ None of the losing options was built. The figures are computed from the formats.
 - "One matching replica suffices" is unsafe for a replica that differs from all others: the map's high-water marks lag by up to
   10 s, so a rollback just before the freeze passes them. Such a replica serves alone only once the other nodes are removed.
 - A read of a lost group failed from the host's cached freeze record after the device had returned. It now refreshes the record first.
+- A restore from a backup that precedes the conversion made volumes look unconverted. A second root in another group would have
+  had a checkpoint that excludes the real stripes. After an unproven restore the managers now search every root group first.
+- A converted node whose device was replaced came back with one shard instead of one for each region, and could not register.
+  Nothing is placed by a storage node's shard count any more, so it may change.
 - etcd's trim point is only a lower bound, since the log's copies learn it first. A root created from it was "rolled back"
   by B5. `Root.has_inherited_sequence` lets holders raise it until a commit advances it.

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "backend/root/root_client.h"
+#include "manager/images/clone_creation.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_deletion.h"
 #include "manager/volumes/volume_roots.h"
@@ -32,24 +33,64 @@ Future<Status> commit_transaction(ManagerContext& context, Transaction transacti
   co_return revision.get_status();
 }
 
+std::unique_ptr<stripe::RootRegister> open_root_register(ManagerContext& context, std::uint64_t volume_id, stripe::GroupId group_id) {
+  return stripe::create_root_register(context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{volume_id}, group_id);
+}
+
+// A restore may have replaced a converted record by an older one. A second root's checkpoint would
+// then make the servers delete the first one's stripes. Returns true if `volume` had a root.
+Future<Result<bool>> adopt_existing_root(ManagerContext& context, proto::VolumeRecord& volume) {
+  if (!context.store.get_history().generation.is_unproven()) {
+    co_return false;
+  }
+  const std::vector<stripe::GroupId> group_ids =
+      context.volume_roots->get_controller().get_table().list_root_groups();
+  for (const stripe::GroupId group_id : group_ids) {
+    const auto root_register = open_root_register(context, volume.id(), group_id);
+    const Result<proto::Root> root = co_await root_register->read_root();
+    if (root.get_status().get_code() == ErrorCode::kRefused) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(root);
+    volume.set_root_group_id(to_integer(group_id));
+    encode_root_anchor(stripe::get_root_version(*root), volume);
+    volume.clear_legacy_layer();
+    if (root->has_legacy_layer()) {
+      *volume.mutable_legacy_layer() = root->legacy_layer();
+    }
+    if (root->has_parent()) {
+      *volume.mutable_parent() = root->parent();
+    } else {
+      volume.clear_image();
+    }
+    co_return true;
+  }
+  co_return false;
+}
+
+Status set_lower_layers(const MetadataCache& cache, proto::VolumeRecord& volume) {
+  volume.mutable_legacy_layer()->set_object_id(volume.id());
+  volume.mutable_legacy_layer()->set_block_count(divide_rounding_up(volume.size_bytes(), kBlockSize));
+  if (!volume.has_image()) {
+    return {};
+  }
+  const proto::VolumeRecord* image = cache.find_volume(volume.image().id());
+  if (image == nullptr || image->deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
+    return make_error(ErrorCode::kTimeout, "image {} has no snapshot yet", volume.image().name());
+  }
+  *volume.mutable_parent() = make_parent(*image, image->id(), image->size_bytes());
+  volume.mutable_parent()->clear_is_incomplete();
+  return {};
+}
+
 // The record is stored before the root, so that all managers create that in the same group.
 Future<Status> assign_legacy_layer(Operation& operation, proto::VolumeRecord volume,
                                    Transaction transaction) {
   CO_RETURN_IF_ERROR(assign_root_group(operation, volume));
-  volume.mutable_legacy_layer()->set_object_id(volume.id());
-  volume.mutable_legacy_layer()->set_block_count(
-      divide_rounding_up(volume.size_bytes(), kBlockSize));
-  if (volume.has_image()) {
-    const proto::VolumeRecord* image = operation.context.cache.find_volume(volume.image().id());
-    if (image == nullptr || image->deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
-      co_return make_error(ErrorCode::kTimeout, "image {} has no snapshot yet",
-                           volume.image().name());
-    }
-    proto::ParentSnapshot& parent = *volume.mutable_parent();
-    parent.set_volume_id(image->id());
-    parent.set_root_group_id(image->root_group_id());
-    parent.set_snapshot_id(image->id());
-    parent.set_block_count(divide_rounding_up(image->size_bytes(), kBlockSize));
+  const Result<bool> has_root = co_await adopt_existing_root(operation.context, volume);
+  CO_RETURN_IF_ERROR(has_root);
+  if (!*has_root) {
+    CO_RETURN_IF_ERROR(set_lower_layers(operation.context.cache, volume));
   }
   add_conditional_write(transaction, make_volume_key(volume.id()), volume);
   co_return co_await commit_transaction(operation.context, std::move(transaction));
@@ -71,9 +112,7 @@ Future<Status> create_converted_root(ManagerContext& context, proto::VolumeRecor
     root.set_acknowledged_sequence(
         std::max(volume.trim_sequence(), latest_version.batch_number >> kBatchCounterBits));
   }
-  const std::unique_ptr<stripe::RootRegister> root_register = stripe::create_root_register(
-      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{volume.id()},
-      stripe::GroupId{volume.root_group_id()});
+  const auto root_register = open_root_register(context, volume.id(), stripe::GroupId{volume.root_group_id()});
   const Status status = co_await root_register->create_root(root);
   CO_RETURN_IF_ERROR(status);
   encode_root_anchor(stripe::kCreatedRootVersion, volume);
@@ -112,6 +151,21 @@ Future<Status> insert_image_volume(Operation& operation, const proto::ImageRefer
   return assign_legacy_layer(operation, std::move(volume), std::move(transaction));
 }
 
+// Only a root that adopt_existing_root() has found can be a tombstone.
+Future<Status> change_unless_deleted(Operation& operation, std::uint64_t volume_id, proto::RootChanges changes) {
+  const Result<proto::VolumeRecord> volume = co_await operation.context.records.read_volume(volume_id);
+  CO_RETURN_IF_ERROR(volume);
+  CO_RETURN_IF_ERROR(require_converted_root(operation.context, *volume));
+  const auto root_register = open_root_register(operation.context, volume_id, stripe::GroupId{volume->root_group_id()});
+  const Result<proto::Root> root = co_await root_register->read_root();
+  if (!root.is_ok() || root->is_tombstone()) {
+    co_return root.get_status();
+  }
+  auto change = change_root(operation, volume_id, std::move(changes));
+  const Result<proto::SnapshotCatalog> catalog = co_await change;
+  co_return catalog.get_status();
+}
+
 // The volume is hidden only after all clones have their references, which keep its snapshot.
 Future<Status> complete_image(Operation& operation, KeyValue pending) {
   ManagerContext& context = operation.context;
@@ -141,9 +195,9 @@ Future<Status> complete_image(Operation& operation, KeyValue pending) {
   transaction.comparisons.push_back({image_key, context.cache.get_entry_revision(image_key)});
   transaction.comparisons.push_back({pending.key, pending.revision});
   transaction.mutations.push_back({pending.key, std::nullopt});
-  auto change = change_root(operation, image.id(), std::move(changes));
-  const Result<proto::SnapshotCatalog> catalog = co_await change;
-  CO_RETURN_IF_ERROR(catalog);
+  Future<Status> change = change_unless_deleted(operation, image.id(), std::move(changes));
+  const Status status = co_await change;
+  CO_RETURN_IF_ERROR(status);
   const Result<proto::VolumeRecord> volume = co_await context.records.read_volume(image.id());
   CO_RETURN_IF_ERROR(volume);
   add_volume_deletion(*volume, context.store.get_history().generation.generation(), transaction);

@@ -43,8 +43,8 @@ Status validate_registration(const Request& request) {
   return {};
 }
 
-// Volumes and copies were placed by a node's rack and shard count, so these may change only while
-// nothing depends on the node.
+// Volumes and copies were placed by a node's rack and a host's shard count, so these may change
+// only while nothing depends on the node.
 Status apply_layout(proto::NodeRecord& node, const Request& request) {
   const auto shard_count = static_cast<int>(request.shard_count());
   if (node.revision() != 0 && node.role() != request.role()) {
@@ -52,7 +52,7 @@ Status apply_layout(proto::NodeRecord& node, const Request& request) {
                       node.name(), get_role_name(node.role()), get_role_name(request.role()));
   }
   if (node.revision() != 0 && !node.is_removed() && node.role() != proto::NODE_ROLE_MANAGER &&
-      (node.rack() != request.rack() || node.shards_size() != shard_count)) {
+      (node.rack() != request.rack() || (node.role() == proto::NODE_ROLE_HOST && node.shards_size() != shard_count))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node {0} is registered with rack={1} and shard_count={2}, not {3} and {4}; "
                       "restore its configuration, or run `twinblk node remove {0}`, start it and "

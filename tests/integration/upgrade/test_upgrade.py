@@ -83,6 +83,8 @@ def test_refused_volume_stays_refused_until_its_device_returns(upgraded: Upgrade
     with connect_nbd(uri) as handle, pytest.raises(nbd.Error):
         handle.pread(4096, 0)
     assert Volume(cluster, "refused").get_report()["state"] == "refused"
+    wait_until(lambda: "conversion" not in cluster.run("status", expected_exit_code=None).stdout,
+               "the refused volume is converted too")
 
     cluster.kill_nodes([REFUSED_VOLUME_HOST])
     absent_path.replace(device_path)
@@ -135,6 +137,16 @@ def test_status_names_the_node_that_the_freeze_waits_for(upgraded: UpgradedClust
         )
         processes.start_node("storage2")
         upgraded.verify_conversion()
+
+        # The node registered two shards for its device's two regions, and now has one.
+        processes.kill_node("storage2")
+        (cluster.directory / "storage2/data/storage.device").unlink()
+        processes.start_node("storage2")
+        wait_until(
+            lambda: [drive["state"] for drive in cluster.run_json("drive", "list")
+                     if drive["node"] == "storage2"].count("up") == 1,
+            "storage2 serves its new device",
+        )
         upgraded.open_volumes()
         upgraded.verify_contents()
 
@@ -190,6 +202,25 @@ def test_backup_of_a_release_restores_current_records(upgraded: UpgradedCluster)
     upgraded.verify_contents()
     upgraded.verify_new_clone()
     upgraded.verify_conversion()
+
+
+@pytest.mark.parametrize("upgraded", ["200f777"], indirect=True)
+def test_backup_from_before_the_conversion_finds_the_converted_roots(
+    upgraded: UpgradedCluster
+) -> None:
+    """Without the nodes' journals the volumes are refused, but their data must survive."""
+    cluster = upgraded.cluster
+    cluster.run("cluster", "up", cluster.directory)
+    upgraded.verify_conversion()
+    cluster.kill_nodes(cluster.get_nodes())
+    cluster.erase_data_directory("etcd0")
+    for path in cluster.directory.glob("*/data/*.journal"):
+        path.unlink()
+    cluster.start()
+    result = cluster.run_json("metadata", "restore", cluster.directory / BACKUP_NAME)
+    assert "template" in result["refused_volumes"]
+    cluster.run("volume", "salvage", "template", "copy")
+    upgraded.models["template"].verify_contents(Volume(cluster, "copy").attach().nbd_uri)
 
 
 def test_qemu_arguments_of_a_release_still_serve(upgraded: UpgradedCluster) -> None:
