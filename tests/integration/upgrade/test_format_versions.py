@@ -10,7 +10,6 @@ from nbd_client import verify_bytes, write_bytes
 
 SHARD_OFFSET = 64 * KIB
 FRAME_HEADER_BYTES = 48
-SUPERBLOCK_CHECKSUM_OFFSET = 72
 
 
 def compute_crc32c(data: bytes) -> bytes:
@@ -29,9 +28,8 @@ def set_frame_version(page: bytearray, version: int) -> None:
 
 
 def set_superblock_version(page: bytearray, version: int) -> None:
-    page[8] = version
-    end = SUPERBLOCK_CHECKSUM_OFFSET
-    page[end:end + 4] = compute_crc32c(page[:end])
+    page[12] = version
+    page[8:12] = compute_crc32c(page[12:])
 
 
 def set_metadata_file_version(page: bytearray, version: int) -> None:
@@ -41,7 +39,7 @@ def set_metadata_file_version(page: bytearray, version: int) -> None:
 SET_VERSION = {
     "label": (0, set_frame_version),
     "log": (SHARD_OFFSET, set_frame_version),
-    "chunk_store": (SHARD_OFFSET, set_superblock_version),
+    "drive": (SHARD_OFFSET, set_superblock_version),
     "metadata_file": (0, set_metadata_file_version),
 }
 
@@ -79,13 +77,13 @@ def test_other_versions_are_refused_and_kept(
     for name, pattern, format_name in [
         ("host0", "*.device", "label"),
         ("host0", "*.device", "log"),
-        ("storage1", "*.device", "chunk_store"),
+        ("storage1", "*.device", "drive"),
         ("storage1", "*.journal", "metadata_file"),
     ]:
         wait_until(lambda: find_file(name, pattern).stat().st_size, f"{name} has written {pattern}")
         stop_node(name)
         path = find_file(name, pattern)
-        unsupported_version = {"label": 3, "log": 3, "chunk_store": 4}.get(format_name, 2)
+        unsupported_version = {"label": 3, "log": 3}.get(format_name, 2)
         write_version(path, format_name, unsupported_version)
         digest = compute_digest(path)
         if format_name == "log":

@@ -219,8 +219,8 @@ def test_backup_from_before_the_conversion_finds_the_converted_roots(
     cluster.start()
     result = cluster.run_json("metadata", "restore", cluster.directory / BACKUP_NAME)
     assert "template" in result["refused_volumes"]
-    cluster.run("volume", "salvage", "template", "copy")
-    upgraded.models["template"].verify_contents(Volume(cluster, "copy").attach().nbd_uri)
+    copy = Volume(cluster, cluster.run_json("volume", "salvage", "template")["name"])
+    upgraded.models["template"].verify_contents(copy.attach().nbd_uri)
 
 
 def test_qemu_arguments_of_a_release_still_serve(upgraded: UpgradedCluster) -> None:

@@ -32,7 +32,11 @@ Future<Result<std::unique_ptr<FrozenStore>>> load_chunk_store(Device& device) {
   const Result<storage::MetadataRead> area =
       co_await storage::read_metadata(device, 0, kSuperblockAreaBytes);
   CO_RETURN_IF_ERROR(area);
-  if (stripe::decode_superblocks(area->bytes).is_ok()) {
+  const Status drive_status = stripe::decode_superblocks(area->bytes).get_status();
+  if (drive_status.get_code() == ErrorCode::kUnsupported) {
+    co_return drive_status;
+  }
+  if (drive_status.is_ok()) {
     co_return make_error(ErrorCode::kNotFound, "the device is a drive");
   }
   const Result<Superblock> superblock = decode_superblocks(area->bytes.get_bytes());
