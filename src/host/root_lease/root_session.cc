@@ -43,7 +43,9 @@ void RootSession::start_with_log(const RootState& root) {
   has_log_ = true;
   anchoring_ = {};
   adopt_root(root);
-  flatten_job_.emplace(scope_, volume_, *root_, on_parent_removed_);
+  if (!flatten_job_) {
+    flatten_job_.emplace(scope_, volume_, *root_, on_parent_removed_);
+  }
 }
 
 Future<> RootSession::acquire_and_anchor() {
@@ -57,6 +59,9 @@ Future<> RootSession::acquire_and_anchor() {
     } else {
       co_await loop_.sleep_for(kRetryInterval);
     }
+  }
+  if (root_->legacy_layer && !is_hidden(scope_.metadata.get_record())) {
+    flatten_job_.emplace(scope_, volume_, *root_, on_parent_removed_);
   }
   while (true) {
     Future<> change = scope_.metadata.wait_for_change();

@@ -68,6 +68,16 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   return usage;
 }
 
+// The storage nodes free the released chunks' metadata only after the last volume is converted.
+Future<> LeaseSession::convert_while_refused() {
+  while (scope_.metadata.get_record().has_legacy_layer()) {
+    co_await scope_.context.loop.sleep_for(std::chrono::seconds(1));
+    if (!refusal_tracker_.get_availability().is_ok()) {
+      root_session_->start_without_log();
+    }
+  }
+}
+
 Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   // The owner stores the session before a fence or a callback can reach it.
   co_await scope_.context.loop.yield();
@@ -90,6 +100,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
     recovered.backend = co_await handover->backend;
   } else {
     RootAcquisition* const acquisition = acquisition_ ? &*acquisition_ : nullptr;
+    const Future<> conversion = convert_while_refused();
     recovered = co_await recover_log(scope_, refusal_tracker_, statistics_, acquisition);
   }
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",

@@ -84,6 +84,7 @@ class LeaseSession {
   void stop_activity();
 
  private:
+  Future<> convert_while_refused();
   Future<> run_session(std::optional<Handover> handover);
   bool has_too_many_fragments() const;
   bool has_unsealed_recovered_fragment() const;

@@ -216,11 +216,15 @@ def test_backup_from_before_the_conversion_finds_the_converted_roots(
     cluster.erase_data_directory("etcd0")
     for path in cluster.directory.glob("*/data/*.journal"):
         path.unlink()
-    cluster.start()
-    result = cluster.run_json("metadata", "restore", cluster.directory / BACKUP_NAME)
-    assert "template" in result["refused_volumes"]
-    copy = Volume(cluster, cluster.run_json("volume", "salvage", "template")["name"])
-    upgraded.models["template"].verify_contents(copy.attach().nbd_uri)
+    cluster.start_node("etcd0")
+    with NodeProcesses(cluster) as processes:
+        for name in processes.nodes.keys() - {"etcd0"}:
+            processes.start_node(name)
+        wait_until(lambda: cluster.run("status", expected_exit_code=None).stdout, "a manager runs")
+        result = cluster.run_json("metadata", "restore", cluster.directory / BACKUP_NAME)
+        assert "template" in result["refused_volumes"]
+        copy = Volume(cluster, cluster.run_json("volume", "salvage", "template")["name"])
+        upgraded.models["template"].verify_contents(copy.attach().nbd_uri)
 
 
 def test_qemu_arguments_of_a_release_still_serve(upgraded: UpgradedCluster) -> None:
