@@ -19,7 +19,7 @@ Future<Status> announce_references(Operation& operation, proto::VolumeView& view
     const Status status = co_await commit_volume(operation, view, std::move(transaction));
     CO_RETURN_IF_ERROR(status);
   }
-  co_return co_await operation.confirm_allocation();
+  co_return co_await wait_for_durable_records(operation);
 }
 
 }  // namespace

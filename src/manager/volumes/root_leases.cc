@@ -136,6 +136,16 @@ Result<Transaction> reserve_root_lease(const MetadataCache& cache, const proto::
 
 }  // namespace
 
+Future<Status> wait_for_durable_records(Operation& operation) {
+  ManagerContext& context = operation.context;
+  const Revision revision = context.store.get_position().latest_revision();
+  if (!context.has_metadata_replicas || context.replicas.is_durable(revision)) {
+    return Future<Status>::make_ready();
+  }
+  operation.pending_step = "too few of the storage nodes that replicate the metadata have stored it";
+  return context.replicas.wait_until_durable(revision);
+}
+
 Future<Status> ensure_lease_holder(Operation& operation, proto::VolumeView& view,
                                    std::size_t max_lease_count) {
   ManagerContext& context = operation.context;
@@ -149,7 +159,7 @@ Future<Status> ensure_lease_holder(Operation& operation, proto::VolumeView& view
   CO_RETURN_IF_ERROR(status);
   if (is_hidden(record)) {
     // The holder frees data, so the deletion must be one that no later restore loses.
-    status = co_await operation.confirm_allocation();
+    status = co_await wait_for_durable_records(operation);
     CO_RETURN_IF_ERROR(status);
   }
   const Result<proto::NodeRecord> host = co_await choose_host(context, record, max_lease_count);

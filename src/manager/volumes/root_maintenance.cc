@@ -199,7 +199,7 @@ Future<Status> RootMaintenance::commit_pending_tombstone(Operation& operation,
     if (volume.get_status().get_code() != ErrorCode::kNotFound) {
       co_return volume.get_status();
     }
-    Status status = co_await operation.confirm_allocation();
+    Status status = co_await wait_for_durable_records(operation);
     CO_RETURN_IF_ERROR(status);
     status = co_await stripe::commit_tombstone(context_.loop, context_.rpc_client, groups_,
                                                VolumeId{volume_id},
