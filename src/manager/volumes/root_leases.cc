@@ -142,7 +142,8 @@ Future<Status> wait_for_durable_records(Operation& operation) {
   if (!context.has_metadata_replicas || context.replicas.is_durable(revision)) {
     return Future<Status>::make_ready();
   }
-  operation.pending_step = "too few of the storage nodes that replicate the metadata have stored it";
+  operation.pending_step =
+      "too few of the storage nodes that replicate the metadata have stored it";
   return context.replicas.wait_until_durable(revision);
 }
 

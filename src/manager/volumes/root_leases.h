@@ -14,8 +14,8 @@ inline constexpr std::size_t kMaxLeaseCountForFlattening = 2;
 inline constexpr std::size_t kMaxLeaseCountForCollection = 8;
 inline constexpr std::size_t kMaxLeaseCountForCommand = 64;
 
-// Waits until no restore can undo a record that this manager has read (I22). Call it before a change
-// of a root that is safe only under such a record.
+// Waits until no restore can undo a record that this manager has read (I22). Call it before a
+// change of a root that is safe only under such a record.
 Future<Status> wait_for_durable_records(Operation& operation);
 
 // Succeeds if the volume's lease holder answers, or once a host has a root lease, which updates

@@ -14,7 +14,8 @@ bool is_without_hosts(const proto::VolumeRecord& record) {
 }
 
 bool needs_flattening(const proto::VolumeRecord& record) {
-  return !is_unproven(record) && (record.has_legacy_layer() || record.should_flatten());
+  return !is_unproven(record) &&
+         (record.has_legacy_layer() || (record.has_parent() && record.should_flatten()));
 }
 
 bool has_root_work(const proto::VolumeRecord& record) {
