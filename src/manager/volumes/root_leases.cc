@@ -109,9 +109,10 @@ Future<Status> confirm_hosts_are_lost(Operation& operation, const proto::VolumeV
       !has_copy_on_host(record, record.migration().destination())) {
     hosts.erase(record.migration().destination());
   }
+  Future<VolumeHealth> health_check = check_volume_health(operation.context, record);
   bool may_recover = co_await check_any_host_answers(operation.context, view, std::move(hosts));
   if (!may_recover && !record.fragments().empty()) {
-    const VolumeHealth health = co_await check_lasting_refusal(operation, record);
+    const VolumeHealth health = co_await health_check;
     may_recover = !health.is_refused;
   }
   if (may_recover) {

@@ -147,7 +147,7 @@ TEST_F(RootLeaseTest, CopiesAreSpreadOverTheHostsWithBoundedConcurrency) {
       }
     }
     return std::ranges::all_of(
-        calls, [](const auto& call) { return call.is_ready() && call.get_value().is_ok(); });
+        calls, [](auto& call) { return call.is_ready() && call.get_value().is_ok(); });
   }));
   EXPECT_EQ(max_lease_counts.size(), options.host_count);
   EXPECT_THAT(max_lease_counts,
