@@ -14,6 +14,7 @@
 #include "manager/restore/map_merger.h"
 #include "manager/restore/node_merger.h"
 #include "manager/snapshots/snapshot_merger.h"
+#include "manager/volumes/volume_deletion.h"
 
 namespace twinblk {
 namespace {
@@ -126,7 +127,7 @@ class HistoryMerger {
         if (const auto volume = find_record<proto::VolumeRecord>(values_, make_volume_key(id))) {
           obsolete_volumes_[volume->name()] = *volume;
         }
-        erase_object(values_, key);
+        replay_deletion(values_, key, input_.generation);
       }
     }
     for (auto& record : list_records<proto::ImageRecord>(input_.former, kImageKeyPrefix)) {
@@ -162,7 +163,9 @@ class HistoryMerger {
       if (key.starts_with(kUpdateKeyPrefix) &&
           read_update_revision(input_.former, key) > read_update_revision(values_, key)) {
         values_[key] = value;
-      } else if (key.starts_with(kRefusalKeyPrefix) || key.starts_with(kReleasedImageKeyPrefix)) {
+      } else if (key.starts_with(kRefusalKeyPrefix) ||
+                 key.starts_with(kPendingTombstoneKeyPrefix) ||
+                 key.starts_with(kReleasedImageKeyPrefix)) {
         values_.emplace(key, value);
       }
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "manager/volumes/volume_deletion.h"
 #include "metadata/generation.h"
 
 namespace twinblk {
@@ -26,6 +27,24 @@ void erase_object(PlanValues& values, const std::string& key) {
       values.erase(make_name_key(volume->name()));
     }
     values.erase(key);
+  }
+}
+
+void replay_deletion(PlanValues& values, const std::string& key, std::uint64_t generation) {
+  std::optional<proto::VolumeRecord> volume;
+  if (key.starts_with(kVolumeKeyPrefix)) {
+    volume = find_record<proto::VolumeRecord>(values, key);
+  }
+  erase_object(values, key);
+  Transaction deletion;
+  if (volume) {
+    end_exports(*volume);
+    add_volume_deletion(*std::move(volume), generation, deletion);
+  }
+  for (const Transaction::Mutation& mutation : deletion.mutations) {
+    if (mutation.value) {
+      values[mutation.key] = *mutation.value;
+    }
   }
 }
 
@@ -75,6 +94,9 @@ void end_exports(proto::VolumeRecord& volume) {
 
 // With epoch zero, the record shows no log record to be obsolete, so the hosts keep them all.
 void refuse_volume(proto::VolumeRecord& volume, std::string_view cause) {
+  if (is_hidden(volume)) {
+    return;
+  }
   if (!is_unproven(volume)) {
     volume.set_epoch(0);
     volume.clear_fragments();

@@ -55,6 +55,9 @@ void store_record(PlanValues& values, const std::string& key, Record record) {
 std::multimap<std::uint64_t, std::string> list_object_keys(const PlanValues& values);
 // Erases an image, or a volume and its name.
 void erase_object(PlanValues& values, const std::string& key);
+// The same for an object whose deletion is known. A volume gets its pending tombstone, or stays
+// hidden if it may have references (B10). `generation` is that of the plan.
+void replay_deletion(PlanValues& values, const std::string& key, std::uint64_t generation);
 
 // A missing or unreadable map has map_id zero.
 proto::PlacementMap read_map(const PlanValues& values);
@@ -66,7 +69,8 @@ void store_nested_values(PlanValues& values, std::string_view prefix, const Plan
 PlanValues take_nested_values(PlanValues& values, std::string_view prefix);
 
 void end_exports(proto::VolumeRecord& volume);
-// Makes the volume unproven, or replaces the cause if it already is.
+// Makes the volume unproven, or replaces the cause if it already is. A hidden volume needs no
+// proof, since it has no log and its root lists its references.
 void refuse_volume(proto::VolumeRecord& volume, std::string_view cause);
 
 }  // namespace twinblk

@@ -414,7 +414,7 @@ class RestorePlanner {
 
   void delete_object(const std::string& volume_key) {
     deleted_keys_.insert(volume_key);
-    erase_object(plan_.values, volume_key);
+    replay_deletion(plan_.values, volume_key, generation_);
   }
 
   // Only the devices of all storage nodes show what another branch did to the map.
@@ -637,6 +637,8 @@ class RestorePlanner {
       }
       if (!is_unproven(volume)) {
         volume.set_epoch(get_generation_base(generation_));
+        // The lost history may have removed its last reference.
+        volume.set_needs_root_lease(volume.needs_root_lease() || is_hidden(volume));
       }
       store_record(plan_.values, key, std::move(volume));
     }

@@ -135,7 +135,7 @@ std::set<ShardId> list_critical_shards(const MetadataCache& cache, const FleetSu
 
 void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const Status& visibility,
                  admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
-  status.set_volume_count(cache.get_volumes().size());
+  status.set_volume_count(cache.get_names().size());
   std::uint64_t unserved_write_iops = 0;
   int guest_warning_count = 0;
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
