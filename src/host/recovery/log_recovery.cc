@@ -362,7 +362,9 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
       known_committed = std::max(known_committed, witnessed);
       plan = plan_recovery(record, reports, known_committed);
     }
-    scope.metadata.raise_root_anchor(find_highest_anchor(record, reports));
+    if (acquisition != nullptr) {
+      acquisition->add_copy_anchors(reports);
+    }
     const Status availability =
         plan.is_ok() && acquisition != nullptr ? acquisition->get_refusal() : plan.get_status();
     co_await refusal_tracker.record_availability(availability, reports);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "host/mirror/recovery_plan.h"
 #include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
@@ -32,8 +33,18 @@ Future<> RootAcquisition::run_attempt(RootVersion anchor, Sequence trim_sequence
   attempt_completed_.notify_all();
 }
 
+void RootAcquisition::add_copy_anchors(const CopyReports& reports) {
+  proto::VolumeRecord record = scope_.metadata.get_record();
+  encode_root_anchor(anchor_, record);
+  anchor_ = find_highest_anchor(record, reports);
+  scope_.metadata.raise_root_anchor(anchor_);
+}
+
 Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) {
-  const RootVersion anchor = scope_.metadata.get_root_anchor();
+  if (!result_ || !result_->is_ok()) {
+    anchor_ = scope_.metadata.get_root_anchor();
+  }
+  const RootVersion anchor = anchor_;
   trim_sequence = get_min_destaged_sequence(scope_.metadata.get_record(), trim_sequence);
   if (result_ ? result_->get_status().get_code() == ErrorCode::kRefused : !attempt_.is_pending()) {
     attempt_ = run_attempt(anchor, trim_sequence);

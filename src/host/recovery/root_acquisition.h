@@ -22,6 +22,8 @@ class RootAcquisition {
  public:
   explicit RootAcquisition(LeaseScope& scope);
 
+  // Adds the anchors that the copies store to what acquire_root() requires.
+  void add_copy_anchors(const CopyReports& reports);
   // Requires of the root what the volume's anchor and `trim_sequence` show (B5), and returns its
   // state, or kRefused. Any other error ends the session. Destroying the Future does not abandon
   // the attempt, which concurrent calls share. The result includes the record's revert.
@@ -42,6 +44,7 @@ class RootAcquisition {
 
   LeaseScope& scope_;
   std::unique_ptr<CommittingVolume> volume_;
+  RootVersion anchor_;  // Without this lease's own commits, which may precede the log's recovery.
   Status refusal_;
   std::optional<Result<RootState>> result_;  // Of the last attempt, unless one is in progress.
   Condition attempt_completed_;

@@ -32,8 +32,10 @@ def test_revert_goes_both_ways_and_requires_a_detached_volume(volume: Volume) ->
 
 
 def test_flattened_clones_outlive_their_parent_and_nothing_leaks(cluster: LocalCluster) -> None:
+    metadata_bytes = sum(cluster.get_storage_figures("allocated_bytes").values())
+
     def get_allocated_bytes() -> int:
-        return sum(cluster.get_storage_figures("allocated_bytes").values())
+        return sum(cluster.get_storage_figures("allocated_bytes").values()) - metadata_bytes
 
     contents = random.randbytes(32 * MIB)
     source = cluster.create_volume(64 * MIB).attach()

@@ -32,6 +32,7 @@ class RevertTest : public RootLeaseFixture {
     for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
       cluster->start_node(*manager);
     }
+    simulator.run_for(1ms);
   }
 };
 
