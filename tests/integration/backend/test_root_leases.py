@@ -51,7 +51,7 @@ def test_flattened_clones_outlive_their_parent_and_nothing_leaks(cluster: LocalC
     for name in names:
         cluster.start_node(name)
     overwrite = random.randbytes(MIB)
-    write_bytes(attached.nbd_uri, overwrite)
+    write_bytes(attached.attach().nbd_uri, overwrite)
     assert not cluster.run_json("volume", "flatten", "attached")["is_flattening"]
     wait_until(lambda: not detached.get_report()["is_flattening"], "the copy is complete")
 
