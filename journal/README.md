@@ -86,6 +86,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [bug-remirror-targets-collide](bugs/remirror-targets-collide.md) | The volumes of lost hosts all copied to the same few partners |
 | [bug-unmounted-stripe-drives](bugs/unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |
 | [stripe-roots](decisions/stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
+| [root-leases](decisions/root-leases.md) | Who commits to a volume without a holder, why etcd decides a revert, and deletion with references |
 | [stripe-map](decisions/stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
 | [snapshot-map](decisions/snapshot-map.md) | Generations, reverts, diffs and flattening in the map, their costs, and mutations of their rules |
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
