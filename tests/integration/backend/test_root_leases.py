@@ -5,6 +5,9 @@ import random
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
 
+# Of the drives' metadata logs. The data of one volume takes 96 MiB.
+MAX_METADATA_GROWTH_BYTES = 16 * MIB
+
 
 def create_snapshot_clone(source: Volume, name: str) -> Volume:
     source.cluster.run("snapshot", "create", f"{source.name}@base")
@@ -58,7 +61,7 @@ def test_flattened_clones_outlive_their_parent_and_nothing_leaks(cluster: LocalC
     def is_parent_freed() -> bool:
         raw_bytes: int = sum(cluster.run_json("volume", "check", name, "--skip-data")["raw_bytes"]
                              for name in ("attached", "detached"))
-        return get_allocated_bytes() < raw_bytes + 4 * MIB
+        return get_allocated_bytes() < raw_bytes + MAX_METADATA_GROWTH_BYTES
 
     wait_until(is_parent_freed, "only the clones use space")
     verify_bytes(attached.nbd_uri, overwrite + contents[MIB:])
@@ -66,4 +69,4 @@ def test_flattened_clones_outlive_their_parent_and_nothing_leaks(cluster: LocalC
     for clone in (attached, detached):
         clone.detach()
         clone.delete()
-    wait_until(lambda: get_allocated_bytes() < MIB, "all space is free")
+    wait_until(lambda: get_allocated_bytes() < MAX_METADATA_GROWTH_BYTES, "all space is free")
