@@ -120,6 +120,8 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [request-monitoring](decisions/request-monitoring.md) | Latency histograms, the stage of a slow request, and scrapes without locks |
 | [protocol-review](decisions/protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
 | [node-identity](decisions/node-identity.md) | Duplicate processes, and cache devices that disappear and return |
+| [clones-on-stripes](decisions/clones-on-stripes.md) | Images, clones and salvage as referenced snapshots |
+| [successor-tests-images](decisions/successor-tests-images.md) | The tests that replace those of the image copy |
 | [specification-check](decisions/specification-check.md) | The NBD and vhost-user servers compared with their specifications, and a second audit of changed tests |
 | [reported-faults](decisions/reported-faults.md) | Faults reported for other systems, as tests |
 | [protocol-fuzzing](decisions/protocol-fuzzing.md) | Fuzzing the protocols and the storage device |

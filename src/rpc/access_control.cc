@@ -67,7 +67,7 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
     return add_holder(peer, presented);
   }
   // The two are renewed separately, so one may have a signer that is no longer trusted.
-  const Status status = presented.capability().empty() ? Status() : add_holder(peer, presented);
+  Status status = presented.capability().empty() ? Status() : add_holder(peer, presented);
   RETURN_IF_ERROR(add_reader(peer, presented.reader()));
   return status;
 }
