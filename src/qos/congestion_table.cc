@@ -13,21 +13,24 @@ constexpr Duration kPressureLifetime = 15ms;
 // A response is delayed above this multiple of the unloaded latency.
 constexpr int kDelayedLatencyFactor = 2;
 constexpr Duration kUnloadedWriteLatency = 5ms;
+constexpr Duration kMaxTransferDuration = 1ms;  // Of one part of a unit, on an idle link.
 constexpr int kTransitSampleCount = 256;
 
 }  // namespace
 
 void CongestionTable::record_response(const Response& response, VolumePacer& pacer, TimePoint now) {
   const bool is_read = response.traffic == Traffic::kRead;
+  const Duration residence = std::min(response.congestion.residence, response.latency);
+  const Duration transit = response.latency - residence;
+  min_transit_ = std::min(min_transit_, transit);
   if (is_read) {
-    const Duration residence = std::min(response.congestion.residence, response.latency);
-    min_transit_ = std::min(min_transit_, response.latency - residence);
     min_residence_ = std::min(min_residence_, residence);
   }
   transit_excess_ += (response.latency - 2 * response.congestion.residence - transit_excess_) /
                      kTransitSampleCount;
   const Duration unloaded_latency = is_read ? min_transit_ + min_residence_ : kUnloadedWriteLatency;
-  const bool is_delayed = response.latency > kDelayedLatencyFactor * unloaded_latency;
+  const bool is_delayed = response.latency > kDelayedLatencyFactor * unloaded_latency ||
+                          transit > kDelayedLatencyFactor * min_transit_ + kMaxTransferDuration;
   record_signal(response.shard_id, response.congestion, now);
   Entry& entry = entries_[response.shard_id];
   entry.delayed_fraction += ((is_delayed ? 1 : 0) - entry.delayed_fraction) / 8;

@@ -128,16 +128,16 @@ void DeviceScheduler::record_completion(std::uint64_t cost) {
   --active_count_;
   completed_cost_ += cost;
   price_.record_completion(static_cast<double>(cost));
-  constexpr double kMaxRecentCost = 1 << 17;  // Several checkpoints.
-  recent_cost_ += is_loaded() ? static_cast<double>(cost) : 0;
-  if (recent_cost_ > kMaxRecentCost) {
+  constexpr double kRecentSeconds = 16;  // Several rounds of collection.
+  recent_cost_ += was_recently_congested() ? static_cast<double>(cost) : 0;
+  if (recent_cost_ > kRecentSeconds * price_.get_capacity_iops()) {
     recent_cost_ /= 2;
     recent_overhead_ /= 2;
   }
 }
 
 void DeviceScheduler::record_overhead(std::uint64_t cost) {
-  recent_overhead_ += is_loaded() ? static_cast<double>(cost) : 0;
+  recent_overhead_ += was_recently_congested() ? static_cast<double>(cost) : 0;
 }
 
 double DeviceScheduler::get_net_capacity_iops() const {
@@ -150,7 +150,8 @@ double DeviceScheduler::get_net_capacity_iops() const {
 void DeviceScheduler::record_service_time(std::uint64_t cost, TimePoint start_time, TimePoint now) {
   constexpr Duration kMaxGap = std::chrono::milliseconds(10);
   // Under a price, a device that waits for requests is behind a saturated link or thread.
-  const Duration gap = price_.get_congestion().price > 0 ? kMaxGap : Duration::zero();
+  congestion_time_ = price_.get_congestion().price > 0 ? now : congestion_time_;
+  const Duration gap = was_recently_congested() ? kMaxGap : Duration::zero();
   const Duration duration = now - std::max(start_time - gap, std::exchange(completion_time_, now));
   const auto operation_cost = static_cast<double>(cost);
   seconds_per_cost_ = std::lerp(seconds_per_cost_, to_seconds(duration) / operation_cost,
@@ -236,8 +237,7 @@ Future<> DeviceScheduler::await_sync(Future<Status> sync, std::uint64_t written_
   quota.record_completion(written_cost + 1, start_time, true, sync_end_time_);
   const std::uint64_t cost = std::max<std::uint64_t>(written_cost, 1);
   record_completion(cost);
-  // Below saturation the rounds are small, and more writes would need no more syncs.
-  record_overhead(price_.get_congestion().price > 0 ? cost : 0);
+  record_overhead(cost);
   result.set_value(sync.take_value());
 }
 

@@ -93,7 +93,9 @@ class DeviceScheduler final : public Device {
   Direction* find_ready_direction(TimePoint now);
   Direction* find_startable_direction(TimePoint now);
   TimePoint advance_time();
-  bool is_loaded() const { return uncommitted_cost_ > 0 || price_.get_congestion().price > 0; }
+  bool was_recently_congested() const {
+    return price_.get_time() < congestion_time_ + std::chrono::seconds(2);
+  }
   template <typename T, typename Function>
   Future<T> schedule_operation(TimePoint deadline, Operation operation, Function start_operation);
   template <typename T, typename Function>
@@ -130,6 +132,7 @@ class DeviceScheduler final : public Device {
   double recent_overhead_ = 0;
   double seconds_per_cost_ = 0;  // The mean of the latest operations, without syncs.
   TimePoint completion_time_;
+  TimePoint congestion_time_ = TimePoint::min();  // Of the latest completion under a price.
   double metadata_urgency_ = 0;
   VirtualClock metadata_clock_;
   Condition full_urgency_;

@@ -14,7 +14,9 @@ constexpr double kFloorMargin = 1.02;
 constexpr double kFullOverheadDivisor = 1.025;
 constexpr double kMaxOverheadDivisor = 1.07;
 // One paid I/O may need four reads and a map page for each, or a read of eight units to decode.
-constexpr double kMaxSplitRatio = 7;
+constexpr double kMaxLookupRatio = 7;
+// A clone divides one paid I/O into at most four reads.
+constexpr double kMaxSplitRatio = 3;
 // Unused time that a volume may spend later. It covers the gap between two destage rounds.
 constexpr Duration kCredit = -kMinSlack;
 // A volume that keeps sending saves less, or it would follow a rising price too late.
@@ -103,16 +105,15 @@ void VolumePacer::record_split_reads(double cost, TimePoint now) {
 }
 
 void VolumePacer::update_lookup_ratio(TimePoint now) {
-  const double lookup_iops =
-      std::min(unwritten_read_meter_.get_rate(now), image_read_meter_.get_rate(now));
+  const double lookup_iops = unwritten_read_meter_.get_rate(now);
   // Cache hits are divided too, but must not raise the floor of writes.
   const double read_iops = std::max(get_iops(now) - write_meter_.get_rate(now), 0.0);
   const double split_iops =
       std::min(split_read_meter_.get_rate(now), read_iops * kMaxSplitRatio / (1 + kMaxSplitRatio));
   const double iops = lookup_iops + split_iops;
-  lookup_ratio_ =
-      iops < 1 ? 0
-               : iops / std::max(get_iops(now) - iops, lookup_iops + split_iops / kMaxSplitRatio);
+  lookup_ratio_ = iops < 1 ? 0
+                           : iops / std::max(get_iops(now) - iops, lookup_iops / kMaxLookupRatio +
+                                                                       split_iops / kMaxSplitRatio);
 }
 
 void VolumePacer::charge_image_reads(double cost, TimePoint now) {

@@ -4,7 +4,6 @@
 #include <cstdio>
 
 #include "host/host_shard.h"
-#include "support/cluster/load_scenario.h"
 
 namespace twinblk {
 namespace {
@@ -22,6 +21,7 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
           .cache_size_bytes = fleet.cache_size_bytes,
           .storage_size_bytes = fleet.node_stored_bytes / 8 * 9 / kMiB * kMiB,
           .max_clock_drift_ppm = 100,
+          .destage_delay = 1ms * fleet.destage_delay_ms,
           .recent_data_bytes = 256 * kKiB,
           .scrub_interval = 7 * 24h,
           .network = {.rechunk_probability = 0},
@@ -38,7 +38,8 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
                        .client_cpu_time = 60us},
           .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
                                   .is_measured = fleet.is_cpu_measured},
-          .stripes = kProductionStripes,
+          .stripes = StripeClusterOptions{.stripe_data_page_count = fleet.stripe_page_count,
+                                          .map_memory_bytes = kGiB},
           .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
             host.dirty_fraction = fraction;
           }};

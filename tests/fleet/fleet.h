@@ -24,6 +24,8 @@ struct FleetOptions {
   std::size_t burst_volume_count = 3000;  // Attached, migrated or booted at once.
   std::uint64_t cache_size_bytes = kGiB;
   std::uint64_t paid_iops = 100;
+  std::uint64_t destage_delay_ms = 200;
+  std::uint32_t stripe_page_count = 1024;
   double dirty_fraction = 0.2;
   double background_iops = 0.05;  // Of every volume but the observed ones.
   // These run at their paid rate, on the hosts that a scenario loads most.

@@ -88,12 +88,11 @@ void set_backend_partitioned(Fleet& fleet, bool is_partitioned) {
   }
 }
 
-// Stops destage and writes rack_dirty_bytes. Returns each volume's part.
+// Writes rack_dirty_bytes. Returns each volume's part.
 std::uint64_t fill_logs(Fleet& fleet, const RackUsage& usage) {
   const std::uint64_t volume_bytes =
       kRecordBytes * divide_rounding_up(fleet.get_options().rack_dirty_bytes,
                                         kRecordBytes * usage.affected_volumes.size());
-  set_backend_partitioned(fleet, true);
   fleet.run_actions(usage.affected_volumes, [&](FleetVolume& volume) {
     return transfer_bytes(volume, volume_bytes, kRecordBytes, /*is_write=*/true);
   });
@@ -241,6 +240,15 @@ void run_rack_loss(Fleet& fleet) {
   const std::uint64_t volume_bytes = fill_logs(fleet, usage);
   fleet.set_rates_divided(true);
   observer.start_measurement();
+  // This needs a long destage_delay, and budgets of four times the data.
+  fleet.require_at_least("remaining_dirty_bytes",
+                         static_cast<double>(fleet.get_status().dirty_bytes()),
+                         static_cast<double>(fleet.get_options().rack_dirty_bytes));
+  // A failover needs the roots, so the drives stay reachable. They are too slow for destage to
+  // replace the re-mirroring.
+  for (const SimulatedNode* node : fleet.get_cluster().list_nodes(NodeType::kStorage)) {
+    node->devices.front()->get_options().service_time *= 4;
+  }
   const ControlPlaneMeter meter(fleet);
   for (SimulatedNode* host : usage.hosts) {
     fleet.get_cluster().crash_node(*host, CrashMode::kPowerLoss);
@@ -257,7 +265,6 @@ void run_rack_loss(Fleet& fleet) {
   const std::vector<Duration> later_moves = fleet.run_actions(
       select_restarted_volumes(usage, 1), std::bind_front(move_and_write, std::ref(fleet)));
   fleet.require_at_most("writable_after_takeover_s", get_quantile(later_moves, 1), 5);
-  set_backend_partitioned(fleet, false);
   const Duration start_time = fleet.get_time();
   fleet.get_status();
   fleet.require_at_most("status_s", to_seconds(fleet.get_time() - start_time), 2);
@@ -305,6 +312,7 @@ void run_rack_flapping(Fleet& fleet) {
   fleet.verify_histories(usage.affected_volumes);
   fleet.record_figure("healthy_after_return_s", to_seconds(fleet.wait_until_healthy()));
   fleet.get_simulator().run_for(2s);
+  set_backend_partitioned(fleet, true);
   // Less than one record of fill_logs() remains; the rest is the background load's.
   fleet.require_at_most("log_bytes_after", static_cast<double>(query_log_bytes(fleet, usage)),
                         kRecordBytes - 1);

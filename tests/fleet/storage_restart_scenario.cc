@@ -44,7 +44,7 @@ Future<Status> add_unit_records(EventLoop& loop, Device& device, std::uint64_t u
   CO_RETURN_IF_ERROR(superblock);
   qos::DeviceScheduler scheduler(loop, device);
   storage::SpaceWaitingDevice waiting_device(loop, scheduler);
-  stripe::MetadataCommitter committer(loop, waiting_device, *superblock,
+  stripe::MetadataCommitter committer(loop, waiting_device, device, *superblock,
                                       [](const stripe::OperationEffects&) {});
   std::vector<stripe::StripeId> last_units;
   Result<stripe::PageAllocator> allocator = co_await committer.load_drive(last_units);

@@ -17,7 +17,7 @@ namespace twinblk::stripe {
 inline constexpr std::uint64_t kMaxWritingBytes = 128 * kMiB;
 inline constexpr std::uint64_t kMaxStragglerBytes = 128 * kMiB;
 inline constexpr std::uint64_t kMaxDriveStragglerBytes = 16 * kMiB;
-// The hedges that a client may start at once although the drives may only be busy.
+// The paid I/Os of hedges that a client may start at once although the drives may only be busy.
 inline constexpr double kMaxHedgeCredit = 32;
 
 // Estimates a median, which a few slow drives do not move.

@@ -118,6 +118,7 @@ class PieceRead {
   std::uint64_t cost_;  // Of each call, in paid I/Os.
   std::uint64_t window_cost_ = 0;
   bool prefers_decoding_ = false;
+  double hedge_cost_ = 0;  // Returned to the client if the drive was really late.
   int hedge_count_ = 0;
   TimePoint hedge_time_;
   PieceDecoder decoder_;
@@ -297,7 +298,8 @@ Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
   const TimePoint now = client_.loop.get_time();
   history.read_response_time = now;
   history.read_latency = now - start_time;
-  client_.hedge_credit = std::min(client_.hedge_credit + kHedgeCreditPerRead, kMaxHedgeCredit);
+  client_.hedge_credit =
+      std::min(client_.hedge_credit + kHedgeCreditPerRead * cost, kMaxHedgeCredit);
   get_median_latency().record_sample(now - start_time);
   client_.drives.record_success(source.holder.drive_id);
   if (source.state == State::kPending) {
@@ -365,10 +367,12 @@ bool PieceRead::admit_hedge() {
   if ((is_silent && is_known_late) || !has_queued_call()) {
     return true;
   }
-  if (client_.hedge_credit < 1 || (is_group_congested() && !is_silent)) {
+  if (client_.hedge_credit <= 0 || (is_group_congested() && !is_silent)) {
     return false;
   }
-  --client_.hedge_credit;
+  const auto cost = static_cast<double>(cost_ * code_.data_count);
+  client_.hedge_credit -= cost;
+  hedge_cost_ += cost;
   return true;
 }
 
@@ -412,6 +416,7 @@ void PieceRead::report_outcome() {
     DriveHistory& history = client_.drives.get_history(source.holder.drive_id);
     if (now >= history.read_avoidance_deadline &&
         (!is_group_congested() || get_silence(source) >= compute_hedge_delay())) {
+      client_.hedge_credit += std::exchange(hedge_cost_, 0);
       history.read_avoidance_deadline = now + history.read_backoff.take_delay();
     }
   }

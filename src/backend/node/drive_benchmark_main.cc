@@ -41,7 +41,7 @@ void fill_index(UringEventLoop& loop, Device& device, std::uint64_t unit_count) 
   qos::DeviceScheduler scheduler(loop, device);
   storage::SpaceWaitingDevice waiting_device(loop, scheduler);
   const double initial_bytes = get_heap_bytes();
-  MetadataCommitter committer(loop, waiting_device,
+  MetadataCommitter committer(loop, waiting_device, device,
                               {DriveId{1}, 1, device.get_size_bytes() / kBlockSize},
                               [](const OperationEffects&) {});
   PageAllocator allocator = *loop.run_until_ready(committer.format_drive({}));

@@ -11,6 +11,7 @@ namespace {
 
 // Limits a volume's etcd writes while it has no working open fragment.
 constexpr Duration kMinStoreInterval = std::chrono::milliseconds(250);
+constexpr Duration kMaxAnchorDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -51,6 +52,13 @@ Future<> LogTrimmer::trim_continuously() {
 
 Future<> LogTrimmer::trim_through(Sequence sequence, RootVersion anchor) {
   const proto::VolumeRecord& record = scope_.metadata.get_record();
+  // An owner is about to open a fragment, whose copies store an anchor without a write to etcd.
+  for (const TimePoint deadline = loop_.get_time() + kMaxAnchorDelay;
+       find_open_fragment(record) == nullptr && loop_.get_time() < deadline &&
+       record.attachment().host() == scope_.copies.get_local_host() &&
+       index_.get_destaged_sequence() == index_.get_trim_sequence();) {
+    co_await wait_at_most(loop_, deadline - loop_.get_time(), scope_.metadata.wait_for_change());
+  }
   std::vector<std::string> trimmed_hosts;
   if (const proto::Fragment* open = find_open_fragment(record)) {
     trimmed_hosts = {open->copies(0).host(), open->copies(1).host()};

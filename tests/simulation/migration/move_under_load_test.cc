@@ -137,6 +137,14 @@ class MoveUnderLoadTest : public testing::Test {
       node->devices.front()->get_options().service_time = 1ms;
     }
     simulator_.run_for(5s);
+    admin::v1::ShowVolumeRequest request;
+    request.set_name(get_volume_name(0));
+    const auto volume = simulator_.run_until_ready(
+        cluster_.call_manager_with_retries(&Manager::show_volume, request, 20s));
+    ASSERT_OK(volume.get_status());
+    ASSERT_TRUE(std::ranges::any_of(volume->throttle_reasons(), [](const std::string& reason) {
+      return reason == "backend_saturated" || reason == "backend_oversubscribed";
+    }));
   }
 
   double measure_recovery_from_stall() {
@@ -205,15 +213,13 @@ TEST_F(MoveUnderLoadTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
   expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5);
 }
 
-// About one seed in 24 misses the previous test's target.
-class MoveUnderLoadMissTest : public MoveUnderLoadTest {
+class MoveUnderLoadOtherSeedTest : public MoveUnderLoadTest {
  protected:
-  MoveUnderLoadMissTest() : MoveUnderLoadTest(/*seed=*/16) {}
+  MoveUnderLoadOtherSeedTest() : MoveUnderLoadTest(/*seed=*/16) {}
 };
 
-TEST_F(MoveUnderLoadMissTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
-  expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5,
-                  ExpectedFailure{.regression_limit = 0.25, .is_deterministic = false});
+TEST_F(MoveUnderLoadOtherSeedTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
+  expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5);
 }
 
 }  // namespace

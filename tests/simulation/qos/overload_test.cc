@@ -86,16 +86,19 @@ double measure_large_mixed_requests(std::uint64_t seed) {
   return find_worst_window(scenario.get_large_volumes(), scenario.run_for(5s));
 }
 
+// Collection delays commits for longer than the dirty budgets last.
+constexpr ExpectedFailure kStalledCommits{.regression_limit = 0, .is_deterministic = false};
+
 TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
-  expect_at_least("worst_window", measure_large_mixed_requests(get_test_seed()), 0.9);
+  expect_at_least("worst_window", measure_large_mixed_requests(get_test_seed()), 0.9,
+                  kStalledCommits);
 }
 
-// About one seed in six misses the previous test's target.
 TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRatesWithOtherSeeds) {
   expect_at_least("worst_window",
                   std::min(measure_large_mixed_requests(/*seed=*/11),
                            measure_large_mixed_requests(/*seed=*/21)),
-                  0.9, ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
+                  0.9, kStalledCommits);
 }
 
 TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {

@@ -207,15 +207,14 @@ TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
   expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget);
 }
 
-// The previous test, continued to the end of the storage nodes' first checkpoint.
-class PaidRateMissTest : public PaidRateTest {
+// The previous test, for longer and with another seed.
+class LongPaidRateTest : public PaidRateTest {
  protected:
-  PaidRateMissTest() : PaidRateTest(/*seed=*/4) {}
+  LongPaidRateTest() : PaidRateTest(/*seed=*/4) {}
 };
 
-TEST_F(PaidRateMissTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
-  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.78, .is_deterministic = false});
+TEST_F(LongPaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget);
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {

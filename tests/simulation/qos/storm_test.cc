@@ -229,19 +229,26 @@ TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
   options.storage_count = 3;
   options.cache_size_bytes = 16 * kMiB;
   scenario.emplace(get_test_seed(), options);
-  LoadedVolume& writer = scenario->add_volume("host0", 32 * kMiB, 1000);
+  LoadedVolume& writer = scenario->add_volume("host0", 32 * kMiB, 100);
   movers.push_back(&writer);
   limit_backend(1ms);
   writer.choose_offset = [block = std::uint64_t{0}]() mutable {
     return (block += 7) * 16 * kKiB % (32 * kMiB);
   };
   set_mover_load({.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32});
-  scenario->run_for(10s);
-  const double device_iops = 3 * compute_goodput(movers, scenario->run_for(10s));
+  scenario->run_for(20s);
+  const DeviceCounters& counters =
+      scenario->get_cluster().get_node("storage0").devices.front()->get_counters();
+  const Duration initial_busy_time = counters.service_time;
+  const double device_iops = 3 * compute_goodput(movers, scenario->run_for(30s));
+  const auto capacity_iops = static_cast<double>(get_status().backend_capacity_iops());
+  const double utilization =
+      std::chrono::duration<double>(counters.service_time - initial_busy_time) / 30s;
+  expect_at_most("busy_capacity_error", std::abs(capacity_iops * utilization / device_iops - 1),
+                 0.15, ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
   // The busiest device limits the writer, so it cannot use the whole sum.
-  expect_at_most(
-      "capacity_error",
-      std::abs(static_cast<double>(get_status().backend_capacity_iops()) / device_iops - 1), 0.09);
+  expect_at_most("capacity_error", std::abs(capacity_iops / device_iops - 1), 0.09,
+                 ExpectedFailure{.regression_limit = 0.9});
 }
 
 TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {

@@ -68,7 +68,7 @@ class TenantRateTest : public testing::Test {
     return reader;
   }
 
-  // The image's map exceeds the hosts' memory.
+  // No map page is cached, so each read takes two operations.
   LoadedVolume& start_clone_of_sparse_image(std::uint64_t size_bytes) {
     options.stripes->map_memory_bytes = 0;
     start_cluster();
@@ -207,7 +207,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateWhileItsImageIsCreated) {
 
 TEST_F(TenantRateTest, BlockStatusOfACloneLeavesANeighbourItsRate) {
   LoadedVolume& clone = start_clone_of_sparse_image(8 * kGiB);
-  LoadedVolume& reader = saturate_backend(1000, 2400);
+  LoadedVolume& reader = saturate_backend(1000, 1200);
   clone.choose_offset = make_scan(2 * kGiB, clone.size_bytes);
   clone.load = make_queries(2 * kGiB, 1);
   clone.load.requests_per_second = 10;
@@ -221,7 +221,7 @@ TEST_F(TenantRateTest, BlockStatusOfACloneLeavesANeighbourItsRate) {
 TEST_F(TenantRateTest, BlockStatusOfACloneDoesNotWaitForThatOfASibling) {
   LoadedVolume& scanner = start_clone_of_sparse_image(8 * kGiB);
   LoadedVolume& sibling = add_volume("host1", 500, scanner.size_bytes, 0, "base");
-  saturate_backend(1000, 1500);
+  saturate_backend(1000, 750);
   scanner.load = make_queries(2 * kGiB, 8);
   scenario->run_for(1s);
   sibling.load = make_queries(kBlockSize, 1);
@@ -231,7 +231,7 @@ TEST_F(TenantRateTest, BlockStatusOfACloneDoesNotWaitForThatOfASibling) {
 
 TEST_F(TenantRateTest, ShortBlockStatusOfAnImageReadsOnlyItsPartOfTheMap) {
   LoadedVolume& clone = start_clone_of_sparse_image(4 * kGiB);
-  saturate_backend(1000, 2400);
+  saturate_backend(1000, 1200);
   scenario->run_for(1s);
   clone.choose_offset = make_scan(256 * kMiB, clone.size_bytes, 4 * kMiB - kBlockSize);
   clone.load = make_queries(68 * kKiB, 1);

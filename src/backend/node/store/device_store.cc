@@ -173,17 +173,15 @@ Status DeviceStore::allocate_unit(StoredUnit& unit, SpaceClass space_class) {
 
 Future<Status> DeviceStore::write_extents(Extents extents, BufferList pages, TimePoint deadline) {
   const std::uint64_t page_count = get_total_size(pages) / kBlockSize;
-  const std::uint64_t cost = count_paid_ios(page_count * kBlockSize);
+  // A divided write leaves room for other requests, so not all of it counts as their backlog.
+  const std::uint64_t cost = std::min(count_paid_ios(page_count * kBlockSize),
+                                      qos::kMaxIdleSliceCount * scheduler_.get_slice_cost());
   scheduler_.set_uncommitted_cost(uncommitted_cost_ += cost);
   for (const BlockRange& extent : extents) {
     co_await reclaimer_.claim_range(extent.first * kBlockSize, extent.get_size_bytes());
   }
   std::uint64_t position = 0;
-  std::uint64_t written_cost = 0;
   const auto write_slice = [&](BlockRange slice, TimePoint slice_deadline) {
-    uncommitted_cost_ -= position / kPaidIoBytes - written_cost;
-    written_cost = position / kPaidIoBytes;
-    scheduler_.set_uncommitted_cost(uncommitted_cost_);
     BufferList data = slice_buffers(pages, position, slice.get_size_bytes());
     position += slice.get_size_bytes();
     return scheduler_.write_by(slice_deadline, slice.first * kBlockSize, std::move(data));
@@ -191,7 +189,7 @@ Future<Status> DeviceStore::write_extents(Extents extents, BufferList pages, Tim
   // The pages may be reused only after every write has ended.
   auto writes = transfer_slices<Status>(loop_, scheduler_, extents, deadline, write_slice);
   const auto statuses = co_await writes;
-  scheduler_.set_uncommitted_cost(uncommitted_cost_ -= cost - written_cost);
+  scheduler_.set_uncommitted_cost(uncommitted_cost_ -= cost);
   unwritten_page_count_ -= page_count;
   Status result;
   for (const Status& status : statuses) {

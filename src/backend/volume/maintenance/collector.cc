@@ -93,8 +93,16 @@ std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const Sto
     }
   }
   if (victims.size() < kMinUndersizedVictimCount) {
-    victims.clear();
+    return {};
   }
+  // Commits may wait for this round, so it merges only the smallest stripes and those like them.
+  const auto get_page_count = [&context](Ordinal ordinal) {
+    return context.stripes.find_stripe(ordinal)->descriptor.stored.pointer.page_count;
+  };
+  std::vector<Ordinal> by_size = victims;
+  std::ranges::sort(by_size, {}, get_page_count);
+  const std::uint32_t max_page_count = 4 * get_page_count(by_size[kMinUndersizedVictimCount - 1]);
+  std::erase_if(victims, [&](Ordinal ordinal) { return get_page_count(ordinal) > max_page_count; });
   return victims;
 }
 
