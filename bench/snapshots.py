@@ -158,8 +158,9 @@ def main() -> None:
     settings = Settings("tmpfs", arguments.directory, arguments.directory, 0, [], [])
     for name in arguments.cases:
         with start_cluster(settings, "--cache-size", "256MiB") as cluster:
-            for figures in cases[name](cluster):
-                print(json.dumps({"case": name, **figures}), flush=True)
+            results = list(cases[name](cluster))
+        for figures in results:
+            print(json.dumps({"case": name, **figures}), flush=True)
 
 
 if __name__ == "__main__":

@@ -69,6 +69,18 @@ TEST_F(LeaseTransitionsTest, NextFragmentStartsAfterSeal) {
   EXPECT_EQ(find_fragment(record_, Sequence{8}), find_open_fragment(record_));
 }
 
+TEST_F(LeaseTransitionsTest, PendingSnapshotsBelowTheTrimPointOrAfterTheSealAreRemoved) {
+  for (const std::uint64_t sequence : {4U, 5U, 7U, 8U}) {
+    record_.add_pending_snapshots()->set_sequence(sequence);
+  }
+  proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
+  request.set_trim_sequence(5);
+  ASSERT_EQ(apply_request(request), ErrorCode::kOk);
+  ASSERT_EQ(record_.pending_snapshots_size(), 2);
+  EXPECT_EQ(record_.pending_snapshots(0).sequence(), 5U);
+  EXPECT_EQ(record_.pending_snapshots(1).sequence(), 7U);
+}
+
 TEST_F(LeaseTransitionsTest, CopiesInOneRackOrOneCopyAreRejected) {
   EXPECT_EQ(reconfigure_log(7, {"a1", "a2"}), ErrorCode::kInvalidArgument);
   EXPECT_EQ(reconfigure_log(7, {"a1"}), ErrorCode::kInvalidArgument);

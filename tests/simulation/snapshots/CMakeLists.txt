@@ -1,0 +1,1 @@
+add_component(snapshot_simulation LIBRARIES twinblk_simulated_cluster)
