@@ -88,6 +88,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [stripe-roots](decisions/stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
 | [root-leases](decisions/root-leases.md) | Who commits to a volume without a holder, why etcd decides a revert, and deletion with references |
 | [stripe-map](decisions/stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
+| [snapshot-cut](decisions/snapshot-cut.md) | Why a snapshot is an entry of the volume's record and not of its log, and the pause of a group |
 | [snapshot-map](decisions/snapshot-map.md) | Generations, reverts, diffs and flattening in the map, their costs, and mutations of their rules |
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
 | [stripe-comparison](decisions/stripe-comparison.md) | The costs and throughput of stripes against three replicas |
