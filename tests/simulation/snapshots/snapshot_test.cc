@@ -262,7 +262,8 @@ TEST_F(LargeBudgetTest, CutThatANewHolderHasPassedIsNotUsed) {
   simulator->run_for(1s);
   cluster->set_paused(cluster->get_node("manager1"), true);
   Future<Status> creation = snapshots->create_snapshots({"volume0@s"});
-  ASSERT_OK(scenario->run_until("cut", [&] { return get_probe_counter("host.snapshot_cut") > cut_count; }));
+  ASSERT_OK(scenario->run_until(
+      "cut", [&] { return get_probe_counter("host.snapshot_cut") > cut_count; }));
   cluster->set_paused(cluster->get_node("manager0"), true);
   cluster->set_paused(cluster->get_node("manager1"), false);
   volume->start_burst();

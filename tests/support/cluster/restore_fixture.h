@@ -22,10 +22,12 @@ inline void configure_log() {
   spdlog::cfg::load_env_levels();
 }
 
-inline void expect_seeds_pass(Status (*run_seed)(std::uint64_t), std::uint64_t default_seed_count = 30) {
+inline void expect_seeds_pass(Status (*run_seed)(std::uint64_t),
+                              std::uint64_t default_seed_count = 30) {
   configure_log();
   const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", default_seed_count);
+  const std::uint64_t seed_count =
+      read_environment_integer("TWINBLK_SEED_COUNT", default_seed_count);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const Status status = run_seed(seed);
     EXPECT_TRUE(status.is_ok()) << "seed=" << seed << ": " << status.get_message();
