@@ -9,11 +9,9 @@ namespace twinblk {
 
 class RootLeaseFixture : public CloneFixture {
  protected:
-  std::vector<proto::VolumeRecord> list_records() { return read_volume_records(*cluster); }
-
   // The oldest record with this name, which may be hidden, or an empty one.
   proto::VolumeRecord read_record(const std::string& name) {
-    const std::vector<proto::VolumeRecord> records = list_records();
+    const std::vector<proto::VolumeRecord> records = read_volume_records(*cluster);
     const auto record = std::ranges::find(records, name, &proto::VolumeRecord::name);
     return record != records.end() ? *record : proto::VolumeRecord();
   }

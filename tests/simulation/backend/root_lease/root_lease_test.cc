@@ -2,6 +2,7 @@
 
 #include "manager/volumes/root_leases.h"
 #include "simulation/backend/root_lease/root_lease_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -43,6 +44,17 @@ TEST_F(RootLeaseTest, CollectionSurvivesTheLossOfItsHostAndOfEveryManager) {
   restart_managers();
   wait_for_release("source");
   EXPECT_LT(check_volume("source").stored_bytes(), 1200 * kKiB);
+}
+
+TEST_F(RootLeaseTest, HolderThatCannotReachTheStorageNodesIsReplaced) {
+  start_with_detached_snapshot();
+  create_image("first");
+  for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->get_fabric().set_partitioned(find_holder("source").name, node->name, true);
+  }
+  const auto image = run_command(&Manager::create_image, make_image_request("second", "source"));
+  expect_at_most("failed_command_count", image.is_ok() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(RootLeaseTest, AttachDoesNotWaitForAPausedHolderAndFencesIt) {
@@ -141,7 +153,7 @@ TEST_F(RootLeaseTest, CopiesAreSpreadOverTheHostsWithBoundedConcurrency) {
   std::map<std::string, std::size_t> max_lease_counts;
   ASSERT_TRUE(wait_until([&] {
     std::map<std::string, std::size_t> lease_counts;
-    for (const proto::VolumeRecord& record : list_records()) {
+    for (const proto::VolumeRecord& record : read_volume_records(*cluster)) {
       if (const std::string& host = record.lease().host(); host != record.attachment().host()) {
         max_lease_counts[host] = std::max(max_lease_counts[host], ++lease_counts[host]);
       }
@@ -191,7 +203,7 @@ TEST_F(RootLeaseTest, B10DeletionOfAChainResumesAfterCrashesAtEveryStep) {
   // Each crash follows the next change of a record.
   const auto encode_state = [this] {
     std::string state;
-    for (const proto::VolumeRecord& record : list_records()) {
+    for (const proto::VolumeRecord& record : read_volume_records(*cluster)) {
       state += fmt::format("{} {} {},", record.id(), static_cast<int>(record.deletion_phase()),
                            record.needs_root_lease());
     }
