@@ -51,3 +51,6 @@ since the log has the rest. The revert therefore changes `last_fragment_epoch`, 
   found by reading.
 - The grant for a volume with two silent hosts waited for 4 s of silence within one call, on top of serial pings. That took
   over 15 s, so a client with shorter calls never got one. The managers' check of their own visibility is enough.
+- A hidden volume whose root was destroyed never got its tombstone, since no holder could read its catalog (2 of 550 random
+  seeds; `B10HiddenVolumeWithADestroyedRootIsFreedWithItsLastUser`). Only in that case do the records decide. Every owner of a
+  reference has a record first, and an unproven generation decides nothing.

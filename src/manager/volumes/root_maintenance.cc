@@ -3,11 +3,14 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "backend/root/root_client.h"
 #include "base/probe.h"
 #include "manager/placement/group_controller.h"
+#include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/root_leases.h"
@@ -40,6 +43,30 @@ Future<Status> remove_clone_reference(Operation& operation, std::uint64_t clone_
     const Status status = co_await operation.wait_before_retry(catalog.get_status());
     CO_RETURN_IF_ERROR(status);
   }
+}
+
+// A clone, image or export has a record before it has a reference, so proven records list them all.
+Future<Result<bool>> check_records_refer_to(ManagerContext& context, std::uint64_t volume_id) {
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  const MetadataCache& cache = context.cache;
+  const auto is_clone = [&](const proto::VolumeRecord& record) {
+    return record.parent().volume_id() == volume_id;
+  };
+  const auto is_image = [&](const proto::ImageRecord& record) {
+    return record.source_volume_id() == volume_id;
+  };
+  const auto may_be_export = [&](const KeyValue& entry) {
+    const auto record = parse_record<proto::SnapshotExportRecord>(entry);
+    return !record.is_ok() || record->snapshot().volume_id() == volume_id;
+  };
+  const std::vector<KeyValue> exports =
+      context.store.get_replica().list_entries(std::string(kSnapshotExportKeyPrefix));
+  co_return context.store.get_history().generation.is_unproven() ||
+      !cache.get_unreadable_keys().empty() ||
+      std::ranges::any_of(std::views::values(cache.get_volumes()), is_clone) ||
+      std::ranges::any_of(std::views::values(cache.get_image_table().get_images()), is_image) ||
+      std::ranges::any_of(exports, may_be_export);
 }
 
 }  // namespace
@@ -136,12 +163,17 @@ Future<Status> RootMaintenance::keep_root_lease(Operation& operation, std::uint6
   CO_RETURN_IF_ERROR(view);
   proto::VolumeRecord& record = *view->mutable_volume();
   if (is_hidden(record) && !record.lease().host().empty()) {
-    // A restore can bring back the record of a tombstoned volume, whose root no holder acquires.
+    // No holder acquires a missing root, or the tombstone of a record that a restore brought back.
     const std::unique_ptr<stripe::RootRegister> root_register =
         stripe::create_root_register(context_.loop, context_.rpc_client, groups_,
                                      VolumeId{volume_id}, stripe::GroupId{record.root_group_id()});
     const Result<proto::Root> root = co_await root_register->read_root();
-    if (root.is_ok() && root->is_tombstone()) {
+    Result<bool> may_be_needed = !root.is_ok() || !root->is_tombstone();
+    if (root.get_status().get_code() == ErrorCode::kRefused) {
+      may_be_needed = co_await check_records_refer_to(context_, volume_id);
+      CO_RETURN_IF_ERROR(may_be_needed);
+    }
+    if (!*may_be_needed) {
       record.set_deletion_phase(proto::VolumeRecord::UNREFERENCED);
     }
   }

@@ -191,6 +191,29 @@ TEST_F(RootLeaseTest, B10HiddenVolumeStoresOnlyWhatItsCloneNeedsAndFreesItsName)
   expect_nothing_leaked();
 }
 
+TEST_F(RootLeaseTest, B10HiddenVolumeWithADestroyedRootIsFreedWithItsLastUser) {
+  start_cluster();
+  create_image("image");
+  attach_new_clone("clone", "image");
+  detach_and_release("clone");
+  delete_volume("source");
+  admin::v1::AbandonStorageRequest request;
+  request.set_accept_data_loss(true);
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    request.add_node_names(node->name);
+    cluster->wipe_node(*node);
+    cluster->start_node(*node);
+  }
+  simulator.run_for(5s);
+  ASSERT_OK(get_status(run_command(&Manager::abandon_storage, request)));
+
+  delete_volume("clone");
+  simulator.run_for(30s);
+  EXPECT_TRUE(is_hidden(read_record("source")));
+  apply_command(&Manager::delete_image, "image");
+  expect_nothing_leaked();
+}
+
 TEST_F(RootLeaseTest, B10DeletionOfAChainResumesAfterCrashesAtEveryStep) {
   start_cluster();
   create_snapshot("source@first");
