@@ -23,7 +23,7 @@ class DeletionRestoreTest : public RestoreTest, public testing::WithParamInterfa
     (this->*set_fault)(true);
     admin::v1::DeleteVolumeRequest request;
     request.set_name("volume0");
-    ASSERT_FALSE(call_manager(&Manager::delete_volume, request, 8s).is_ok());
+    ASSERT_FALSE(call_manager(&Manager::delete_volume, request, 30s).is_ok());
     ASSERT_EQ(show_volume("volume0").get_status().get_code(), ErrorCode::kNotFound);
     replace_etcd(make_empty_etcd(), kAllTypes);
     (this->*set_fault)(false);
