@@ -54,3 +54,22 @@ since the log has the rest. The revert therefore changes `last_fragment_epoch`, 
 - A hidden volume whose root was destroyed never got its tombstone, since no holder could read its catalog (2 of 550 random
   seeds; `B10HiddenVolumeWithADestroyedRootIsFreedWithItsLastUser`). Only in that case do the records decide. Every owner of a
   reference has a record first, and an unproven generation decides nothing.
+
+## Mutations
+
+Each of these made the named test fail.
+
+| Mutation | Test |
+|---|---|
+| A tombstone waits only for `confirm_history()` | `DeletionThatNoNodeHasStoredFreesNothing`. Its first version passed, because it lost etcd after 8 s and a confirmation waits 10 s for lagging replicas |
+| A revert keeps the cache stamp | `I20ReadCacheThatWasSavedBeforeTheRevertIsDropped` |
+| A manager that is cut off grants a root lease | `WorkingHolderThatOneManagerCannotReachKeepsItsLease` |
+| A host's leases are not counted | `CopiesAreSpreadOverTheHostsWithBoundedConcurrency` |
+| The copy ignores the free space | `B8CopyWaitsInAFullClusterAndDoesNotKeepItFromBeingEmptied` |
+| The guest's reads keep the former parent | `B6ConcurrentWritesAndDiscardsWinAndTheGuestKeepsItsLease` |
+| The copy reads at 1,000 times the clone's rate | `B12CopiesLeaveAnotherVolumeItsPaidRate`: the other volume fell to 53% of its paid rate |
+
+## Open
+
+A holder that answers pings but cannot reach the storage nodes keeps its root lease. A manager's timeout cannot tell it from
+one that loads a large map, so the holder should return a lease whose root it cannot reach.
