@@ -17,8 +17,8 @@ class ChunkClient {
   ChunkClient(EventLoop& loop, RpcClient& rpc_client, ManagerClient& manager_client);
 
   Future<std::uint64_t> get_chunk_block_count();
-  // `range` is within one chunk. It waits for as long as the result depends on a silent node that is
-  // not removed. It fails like merge_replicas(), and with kCorruption if no replica is left.
+  // `range` is within one chunk. It waits for as long as the result depends on a silent node that
+  // is not removed. It fails like merge_replicas(), and with kCorruption if no replica is left.
   Future<Result<std::vector<BlockCopy>>> read_blocks(std::uint64_t object_id, BlockRange range,
                                                      bool omits_data);
 

@@ -147,7 +147,8 @@ Future<Status> JournalReader::find_lost_entries() {
   if (size_bytes == 0) {
     co_return Status();
   }
-  const Result<MetadataRead> read = co_await read_metadata(device_, get_device_offset(), size_bytes);
+  const Result<MetadataRead> read =
+      co_await read_metadata(device_, get_device_offset(), size_bytes);
   CO_RETURN_IF_ERROR(read);
   std::uint64_t first_entry_bytes = kBlockSize;
   for (std::uint64_t offset = 0; offset < size_bytes; offset += kBlockSize) {

@@ -30,7 +30,8 @@ Map::Device get_bound_device(const Map::Shard& shard, const Map::Replica& replic
 bool is_bound_to_store(const Map& map, const Map::Group& group, const std::string& node_name,
                        const Inventory::Store& store) {
   // Just after an accepted loss, a group has only joining replicas, which have nothing to copy.
-  const bool is_reset = group.loss_version() != 0 &&
+  const bool is_reset =
+      group.loss_version() != 0 &&
       std::ranges::count(group.replicas(), Map::Replica::IN_SYNC, &Map::Replica::state) == 0;
   return std::ranges::any_of(group.replicas(), [&](const Map::Replica& replica) {
     const Map::Shard& shard = map.shards(static_cast<int>(replica.shard_id()));
@@ -63,8 +64,9 @@ Result<Map> parse_chunk_placement(const std::string& value) {
   Map map;
   bool is_valid = map.ParseFromString(value) && map.format_version() != 0;
   if (is_valid && map.format_version() > kFrozenPlacementVersion) {
-    return make_error(ErrorCode::kUnsupported, "etcd key={} has format_version={}, expected 1 to {}",
-                      kChunkPlacementKey, map.format_version(), kFrozenPlacementVersion);
+    return make_error(ErrorCode::kUnsupported,
+                      "etcd key={} has format_version={}, expected 1 to {}", kChunkPlacementKey,
+                      map.format_version(), kFrozenPlacementVersion);
   }
   for (const Map::Group& group : map.groups()) {
     for (const Map::Replica& replica : group.replicas()) {
@@ -115,7 +117,8 @@ void add_inventory(const Map& map, int source_index, const Inventory& inventory,
   const int group_count = std::min(map.groups_size(), record.groups_size());
   for (const Inventory::Store& store : inventory.stores()) {
     for (const Inventory::Group& replica : store.groups()) {
-      if (store.map_id() != record.map_id() || std::cmp_greater_equal(replica.index(), group_count)) {
+      if (store.map_id() != record.map_id() ||
+          std::cmp_greater_equal(replica.index(), group_count)) {
         continue;
       }
       const Map::Group& placement = map.groups(static_cast<int>(replica.index()));
@@ -124,8 +127,8 @@ void add_inventory(const Map& map, int source_index, const Inventory& inventory,
         continue;
       }
       // Once a group has been readable, a late replica must not change what it returns.
-      const bool is_decided =
-          record.is_frozen() && std::ranges::any_of(group.variants(), &Record::Variant::is_complete);
+      const bool is_decided = record.is_frozen() &&
+                              std::ranges::any_of(group.variants(), &Record::Variant::is_complete);
       add_replica(group, source_index, replica.digest(),
                   !is_decided && replica.has_marker() &&
                       (group.is_unproven() || is_bound_to_store(map, placement, node_name, store)));

@@ -115,7 +115,8 @@ Future<Status> FrozenStore::load_records(Device& device) {
 bool FrozenStore::is_valid_record(const ChunkRecord& record, std::uint32_t record_index) const {
   const ChunkKey key = record.get_key();
   if (key.is_zero_range() &&
-      (record.first_zero_chunk.value() > (key.chunk_index & ~kZeroRangeBit) || record.has_table())) {
+      (record.first_zero_chunk.value() > (key.chunk_index & ~kZeroRangeBit) ||
+       record.has_table())) {
     return false;
   }
   return record.checksum.value() ==
@@ -136,7 +137,10 @@ bool FrozenStore::sort_valid_records() {
     }
   }
   std::erase_if(records_, [](const ChunkRecord& record) { return record.is_in_use == 0; });
-  std::ranges::stable_sort(records_, {}, &ChunkRecord::get_key);
+  // The checksum orders conflicting records, so that every load keeps the same one.
+  std::ranges::sort(records_, {}, [](const ChunkRecord& record) {
+    return std::pair(record.get_key(), record.checksum.value());
+  });
   std::vector<bool> used_tables(layout_.table_capacity);
   std::vector<bool> used_slots(layout_.slot_capacity);
   std::size_t kept_count = 0;
@@ -257,8 +261,9 @@ ChunkRecord FrozenStore::find_chunk(ChunkKey key) const {
 }
 
 bool FrozenStore::has_replica(const proto::ReadFrozenChunkRequest& request) const {
-  const auto group = groups_.find(
-      superblock_.get_geometry().locate_block(request.volume_id(), request.first_block()).group_index);
+  const auto group = groups_.find(superblock_.get_geometry()
+                                      .locate_block(request.volume_id(), request.first_block())
+                                      .group_index);
   return request.map_id() == superblock_.map_id.value() && group != groups_.end() &&
          group->second.digest() == request.group_digest();
 }

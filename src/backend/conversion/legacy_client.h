@@ -15,8 +15,8 @@ class LegacyClient {
 
   // Returns a read-only view of a frozen object, which reports unwritten and zeroed blocks exactly.
   // A host needs a capability for layer.object_id(), which is the id of the layer's volume. A read
-  // fails with kNotFound if flattening has copied and freed one of its blocks; the caller then reads
-  // the volume's own layer again, from its current root. The client outlives the result.
+  // fails with kNotFound if flattening has copied and freed one of its blocks; the caller then
+  // reads the volume's own layer again, from its current root. The client outlives the result.
   virtual std::unique_ptr<BackendVolume> open_legacy_layer(const proto::LegacyLayer& layer) = 0;
 };
 

@@ -32,8 +32,8 @@ Result<std::vector<BlockCopy>> decode_frozen_blocks(const proto::ReadFrozenChunk
 
 // Returns each block's highest valid version among those that the complete replicas have. One
 // answer is complete, and all have the same size. A lower version replaces a bad block only with
-// `accepts_lower_version`. Fails with kNotFound for a freed block, and with kCorruption for one that
-// has no valid copy, or two that differ.
+// `accepts_lower_version`. Fails with kNotFound for a freed block, and with kCorruption for one
+// that has no valid copy, or two that differ.
 Result<std::vector<BlockCopy>> merge_replicas(std::span<const ReplicaAnswer> answers,
                                               bool accepts_lower_version);
 

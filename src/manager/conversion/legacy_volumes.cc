@@ -33,8 +33,12 @@ Future<Status> commit_transaction(ManagerContext& context, Transaction transacti
   co_return revision.get_status();
 }
 
-std::unique_ptr<stripe::RootRegister> open_root_register(ManagerContext& context, std::uint64_t volume_id, stripe::GroupId group_id) {
-  return stripe::create_root_register(context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{volume_id}, group_id);
+std::unique_ptr<stripe::RootRegister> open_root_register(ManagerContext& context,
+                                                         std::uint64_t volume_id,
+                                                         stripe::GroupId group_id) {
+  return stripe::create_root_register(context.loop, context.rpc_client,
+                                      context.volume_roots->get_groups(), VolumeId{volume_id},
+                                      group_id);
 }
 
 // A restore may have replaced a converted record by an older one. A second root's checkpoint would
@@ -70,7 +74,8 @@ Future<Result<bool>> adopt_existing_root(ManagerContext& context, proto::VolumeR
 
 Status set_lower_layers(const MetadataCache& cache, proto::VolumeRecord& volume) {
   volume.mutable_legacy_layer()->set_object_id(volume.id());
-  volume.mutable_legacy_layer()->set_block_count(divide_rounding_up(volume.size_bytes(), kBlockSize));
+  volume.mutable_legacy_layer()->set_block_count(
+      divide_rounding_up(volume.size_bytes(), kBlockSize));
   if (!volume.has_image()) {
     return {};
   }
@@ -112,7 +117,8 @@ Future<Status> create_converted_root(ManagerContext& context, proto::VolumeRecor
     root.set_acknowledged_sequence(
         std::max(volume.trim_sequence(), latest_version.batch_number >> kBatchCounterBits));
   }
-  const auto root_register = open_root_register(context, volume.id(), stripe::GroupId{volume.root_group_id()});
+  const auto root_register =
+      open_root_register(context, volume.id(), stripe::GroupId{volume.root_group_id()});
   const Status status = co_await root_register->create_root(root);
   CO_RETURN_IF_ERROR(status);
   encode_root_anchor(stripe::kCreatedRootVersion, volume);
@@ -152,11 +158,14 @@ Future<Status> insert_image_volume(Operation& operation, const proto::ImageRefer
 }
 
 // Only a root that adopt_existing_root() has found can be a tombstone.
-Future<Status> change_unless_deleted(Operation& operation, std::uint64_t volume_id, proto::RootChanges changes) {
-  const Result<proto::VolumeRecord> volume = co_await operation.context.records.read_volume(volume_id);
+Future<Status> change_unless_deleted(Operation& operation, std::uint64_t volume_id,
+                                     proto::RootChanges changes) {
+  const Result<proto::VolumeRecord> volume =
+      co_await operation.context.records.read_volume(volume_id);
   CO_RETURN_IF_ERROR(volume);
   CO_RETURN_IF_ERROR(require_converted_root(operation.context, *volume));
-  const auto root_register = open_root_register(operation.context, volume_id, stripe::GroupId{volume->root_group_id()});
+  const auto root_register =
+      open_root_register(operation.context, volume_id, stripe::GroupId{volume->root_group_id()});
   const Result<proto::Root> root = co_await root_register->read_root();
   if (!root.is_ok() || root->is_tombstone()) {
     co_return root.get_status();
@@ -256,6 +265,7 @@ Future<Status> adopt_legacy_objects(AdminServices& services, std::uint64_t end_o
   std::deque<Operation> operations;
   std::vector<Future<Status>> steps;
   const auto images = list_unadopted_images(cache, end_object_id, versions);
+  steps.reserve(images.size() + versions.size());
   for (const auto& [image_id, image] : images) {
     steps.push_back(image.size_bytes() == 0
                         ? delete_unbuilt_image(context, image.name())

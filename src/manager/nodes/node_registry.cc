@@ -52,7 +52,8 @@ Status apply_layout(proto::NodeRecord& node, const Request& request) {
                       node.name(), get_role_name(node.role()), get_role_name(request.role()));
   }
   if (node.revision() != 0 && !node.is_removed() && node.role() != proto::NODE_ROLE_MANAGER &&
-      (node.rack() != request.rack() || (node.role() == proto::NODE_ROLE_HOST && node.shards_size() != shard_count))) {
+      (node.rack() != request.rack() ||
+       (node.role() == proto::NODE_ROLE_HOST && node.shards_size() != shard_count))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node {0} is registered with rack={1} and shard_count={2}, not {3} and {4}; "
                       "restore its configuration, or run `twinblk node remove {0}`, start it and "

@@ -186,6 +186,20 @@ def test_nearly_full_cluster_is_refused_before_any_change(upgraded: UpgradedClus
         upgraded.verify_contents()
 
 
+@pytest.mark.parametrize("upgraded", ["200f777"], indirect=True)
+def test_deleting_everything_during_the_conversion_frees_all_space(
+    upgraded: UpgradedCluster
+) -> None:
+    cluster = upgraded.cluster
+    cluster.run("cluster", "up", cluster.directory)
+    for name in upgraded.models:
+        Volume(cluster, name).detach()
+        Volume(cluster, name).delete()
+    cluster.run("image", "delete", "image")
+    wait_until(lambda: not any(cluster.get_storage_figures("allocated_bytes").values()),
+               "no chunk or stripe is left")
+
+
 def test_backup_of_a_release_restores_current_records(upgraded: UpgradedCluster) -> None:
     """The backup is older than the nodes' journals, so the restore needs both."""
     cluster = upgraded.cluster

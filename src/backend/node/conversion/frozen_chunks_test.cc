@@ -411,7 +411,8 @@ TEST_F(FrozenChunksTest, UnknownVersionIsRefusedAndKept) {
   server.builder.write_checkpoint();
   server.device.restore_snapshot(server.builder.get_pages());
   const Status status = simulator.run_until_ready(check_conversion_space({&server.device}, 0));
-  EXPECT_THAT(std::string(status.get_message()), ::testing::HasSubstr("version=4, expected 1 to 3"));
+  EXPECT_THAT(std::string(status.get_message()),
+              ::testing::HasSubstr("version=4, expected 1 to 3"));
   EXPECT_FALSE(simulator.run_until_ready(open_or_freeze_store(loop, server.device)).is_ok());
   EXPECT_EQ(server.device.get_counters().write_count, 0);
 }
