@@ -8,14 +8,12 @@
 #include <string>
 #include <vector>
 
-#include "backend/chunk/node/storage_shard.h"
 #include "backend/node/stripe_server.h"
 #include "manager/manager.h"
 #include "manager/store/records.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
-#include "support/cluster/chunk_pins.h"
 #include "support/simulator/simulated_device.h"
 #include "support/simulator/simulated_metadata_store.h"
 #include "support/simulator/simulated_network.h"
@@ -54,8 +52,7 @@ struct TestManager : TestProcess {
         manager(*start_manager(loop, network, store,
                                {.node_name = name,
                                 .listen_address = name,
-                                .placement = {.chunk_size_bytes = 64 * kKiB, .group_count = 8},
-                                .uses_stripes = !is_pinned_to_chunks,
+                                .uses_stripes = true,
                                 .has_metadata_replicas = false})) {}
 
   SimulatedMetadataStore store;
@@ -124,7 +121,6 @@ struct TestStorageNode : TestProcess {
   using TestProcess::TestProcess;
 
   SimulatedDevice device{loop, 128 * kMiB};
-  std::unique_ptr<StorageShard> shard;
   std::unique_ptr<stripe::StripeServer> server;
 };
 
@@ -174,12 +170,6 @@ class ManagerTest : public ::testing::Test {
                                .listen_address = name,
                                .advertised_address = name,
                                .managers = {{"manager0", "manager0"}}};
-    if (is_pinned_to_chunks) {
-      node.shard =
-          *wait_for(start_storage_shard(node.loop, node.network, node.device,
-                                        {.shard = options, .requires_capabilities = false}));
-      return;
-    }
     node.server =
         *wait_for(stripe::start_stripe_server(node.loop, node.network, {&node.device},
                                               {.shard = options, .requires_capabilities = false}));

@@ -9,9 +9,8 @@
 #include <string>
 #include <utility>
 
-#include "backend/chunk/placement/placement_map.h"
+#include "backend/conversion/freeze_record.h"
 #include "base/probe.h"
-#include "manager/restore/map_merger.h"
 #include "manager/restore/node_merger.h"
 #include "manager/snapshots/snapshot_merger.h"
 #include "manager/volumes/volume_deletion.h"
@@ -112,9 +111,12 @@ class HistoryMerger {
         keys_(list_object_keys(values)),
         nodes_(input.former, input.reports, values) {}
 
-  bool merge_records() {
-    if (!merge_maps()) {
-      return false;
+  void merge_records() {
+    // The conversion of released data needs these, and the refusal may have known neither.
+    for (const char* key : {conversion::kChunkPlacementKey, conversion::kFreezeRecordKey}) {
+      if (const auto entry = input_.former.find(key); entry != input_.former.end()) {
+        values_.insert(*entry);
+      }
     }
     nodes_.merge_nodes();
     erase_outdated_update_keys();
@@ -141,7 +143,6 @@ class HistoryMerger {
       store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
     }
     copy_refusal_keys();
-    return true;
   }
 
  private:
@@ -173,47 +174,6 @@ class HistoryMerger {
 
   bool was_deleted_since(std::uint64_t id, std::string_view prefix) const {
     return find_object_key(keys_, id, prefix) == nullptr && is_volume_id_allocated(cluster_, id);
-  }
-
-  bool merge_maps() {
-    const proto::PlacementMap former = read_map(input_.former);
-    proto::PlacementMap map = read_map(values_);
-    if (former.map_id() == 0) {
-      return true;
-    }
-    // The refusal knew no map. The devices of two maps cannot serve one cluster.
-    if (former.map_id() != map.map_id()) {
-      const bool is_map_used =
-          map.map_id() != 0 && std::ranges::any_of(keys_, [&](const auto& key) {
-            return !is_volume_id_allocated(former_cluster_, key.first);
-          });
-      if (!is_map_used) {
-        store_map(values_, former, input_.generation);
-      }
-      return !is_map_used;
-    }
-    copy_accepted_losses(former, map);
-    // The devices then decide, as in any restore with an outdated map.
-    const bool is_outdated = input_.is_map_outdated || placement::has_unproven_group(former);
-    const bool is_merged =
-        (!is_outdated || input_.has_every_storage_journal) && merge_in_sync_replicas(former, map);
-    if (is_merged && is_outdated) {
-      placement::mark_map_unproven(map);
-    }
-    for (proto::PlacementGroup& group : *map.mutable_groups()) {
-      if (group.loss_version() > former.groups(static_cast<int>(group.index())).loss_version()) {
-        group.set_first_intact_volume_id(
-            std::max(group.first_intact_volume_id(), find_former_end_id()));
-      }
-    }
-    store_map(values_, std::move(map), input_.generation);
-    return is_merged;
-  }
-
-  // A plan's last skipped range ends at next_volume_id.
-  std::uint64_t find_former_end_id() const {
-    const auto& ranges = former_cluster_.skipped_ranges();
-    return ranges.empty() ? former_cluster_.next_volume_id() : ranges.rbegin()->first_id();
   }
 
   // The former plan has the generation after that of its records.
@@ -309,8 +269,8 @@ class HistoryMerger {
 
 }  // namespace
 
-bool merge_histories(const MergeInput& input, PlanValues& values) {
-  return HistoryMerger(input, values).merge_records();
+void merge_histories(const MergeInput& input, PlanValues& values) {
+  HistoryMerger(input, values).merge_records();
 }
 
 }  // namespace twinblk

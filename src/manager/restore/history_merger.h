@@ -12,14 +12,10 @@ namespace twinblk {
 struct MergeInput {
   const PlanValues& former;
   const RestoreReports& reports;
-  std::uint64_t generation = 0;  // That the restore begins.
-  bool is_map_outdated = false;  // A node has seen a later one than the current map.
-  bool has_every_storage_journal = false;
+  std::uint64_t generation = 0;   // That the restore begins.
   Revision refused_revision = 0;  // Of the refusal's source.
 };
 
-// Returns false, and lifts no refusal, while the in-sync replicas of a placement group are not
-// known to hold the former history's writes.
-bool merge_histories(const MergeInput& input, PlanValues& values);
+void merge_histories(const MergeInput& input, PlanValues& values);
 
 }  // namespace twinblk

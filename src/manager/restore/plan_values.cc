@@ -48,27 +48,6 @@ void replay_deletion(PlanValues& values, const std::string& key, std::uint64_t g
   }
 }
 
-proto::PlacementMap read_map(const PlanValues& values) {
-  proto::PlacementMap map;
-  if (const auto entry = values.find(kMapKey);
-      entry != values.end() && !map.ParseFromString(entry->second)) {
-    map.Clear();
-  }
-  return map;
-}
-
-void store_map(PlanValues& values, proto::PlacementMap map, std::uint64_t generation) {
-  map.set_version(get_generation_base(generation));
-  for (proto::PlacementShard& shard : *map.mutable_shards()) {
-    shard.set_version(map.version());
-  }
-  for (proto::PlacementGroup& group : *map.mutable_groups()) {
-    group.set_version(map.version());
-  }
-  values[kMapKey] = map.SerializeAsString();
-  values["placement/version"] = std::to_string(map.version());
-}
-
 void store_nested_values(PlanValues& values, std::string_view prefix, const PlanValues& nested) {
   for (const auto& [key, value] : nested) {
     values[fmt::format("{}{}", prefix, key)] = value;

@@ -9,13 +9,11 @@
 
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
-#include "proto/placement.pb.h"
 
 namespace twinblk {
 
 using PlanValues = std::map<std::string, std::string>;
 
-inline constexpr const char* kMapKey = "placement/map";
 // Precedes each key of the proven records from before a restore that refused every volume.
 inline constexpr std::string_view kFormerKeyPrefix = "refusal/former/";
 // Precedes each key of a plan that is stored before it is applied.
@@ -58,11 +56,6 @@ void erase_object(PlanValues& values, const std::string& key);
 // The same for an object whose deletion is known. A volume gets its pending tombstone, or stays
 // hidden if it may have references (B10). `generation` is that of the plan.
 void replay_deletion(PlanValues& values, const std::string& key, std::uint64_t generation);
-
-// A missing or unreadable map has map_id zero.
-proto::PlacementMap read_map(const PlanValues& values);
-// Every entry gets the generation's first version, so that it replaces whatever a node has cached.
-void store_map(PlanValues& values, proto::PlacementMap map, std::uint64_t generation);
 
 // These add and remove the keys of `nested`, each with `prefix`.
 void store_nested_values(PlanValues& values, std::string_view prefix, const PlanValues& nested);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "manager/placement/table_store.h"
 #include "manager/store/records.h"
 
 namespace twinblk {
@@ -31,16 +32,17 @@ Mutations list_mutations(const PlanValues& contents, const PlanValues& values,
   return mutations;
 }
 
-// The last transaction begins the new generation. It also holds the map and its version, which must
-// have the same revision, and the id counter, which makes an unwritten volume look deleted.
+// The last transaction begins the new generation. It also holds the table's header and version,
+// which must have the same revision, and the id counter, which makes an unwritten volume look
+// deleted.
 std::vector<Transaction> make_transactions(Mutations mutations, std::string_view prefix) {
   Transaction last_transaction;
   std::vector<Transaction> transactions;
   std::size_t size_bytes = 0;
   for (Transaction::Mutation& mutation : mutations) {
     const std::string_view key = std::string_view(mutation.key).substr(prefix.size());
-    if (key.starts_with(kHistoryKeyPrefix) || key == kMapKey || key == "placement/header" ||
-        key == "placement/version" || key == kClusterKey) {
+    if (key.starts_with(kHistoryKeyPrefix) || key == stripe::kTableHeaderKey ||
+        key == stripe::kTableVersionKey || key == kClusterKey) {
       last_transaction.mutations.push_back(std::move(mutation));
       continue;
     }

@@ -7,8 +7,6 @@
 #include <optional>
 #include <ranges>
 
-#include "backend/chunk/placement/group_holders.h"
-#include "backend/chunk/placement/placement_map.h"
 #include "base/probe.h"
 #include "manager/placement/table_store.h"
 #include "manager/restore/history_merger.h"
@@ -19,7 +17,6 @@
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/replica/metadata_replica.h"
 #include "proto/image.pb.h"
-#include "proto/placement.pb.h"
 
 namespace twinblk {
 namespace {
@@ -57,7 +54,7 @@ class RestorePlanner {
     restore_images();
     advance_volumes();
     advance_volume_ids();
-    RETURN_IF_ERROR(advance_placement_map());
+    advance_group_table();
     plan_.is_source_proven = general_cause_.empty();
     if (input_.former_plans != nullptr) {
       update_refusals();
@@ -570,7 +567,7 @@ class RestorePlanner {
     if (entry == plan_.values.end() || !absl::SimpleAtoi(entry->second, &map_version)) {
       return;
     }
-    is_map_outdated_ = std::ranges::any_of(input_.reports, [&](const auto& report) {
+    const bool is_map_outdated = std::ranges::any_of(input_.reports, [&](const auto& report) {
       const proto::MetadataPosition& position = report.second.position();
       return position.generation() > plan_.history.generation.generation() ||
              (position.map_version() > map_version && plan_.history.is_compatible_with(position));
@@ -584,18 +581,15 @@ class RestorePlanner {
         names.insert(node.name());
       }
     }
-    lost_storage_names_ = names;
     // Each write is on two storage nodes.
     const bool has_every_write = names.size() < 2;
-    if (((is_map_outdated_ && !names.empty()) || (has_discarded_map_ && !has_every_write)) &&
+    if (((is_map_outdated && !names.empty()) || (has_discarded_map_ && !has_every_write)) &&
         general_cause_.empty()) {
       general_cause_ = fmt::format(
           "no replica of the metadata has the latest placement map, and {} may have had the only "
           "current data",
           *names.begin());
     }
-    // A discarded branch may have moved data too.
-    is_map_outdated_ |= has_every_write && !discarded_terms_.empty();
   }
 
   void compare_log_epochs() {
@@ -678,78 +672,11 @@ class RestorePlanner {
     store_record(plan_.values, key, *cluster);
   }
 
-  // They joined on a discarded branch. The map must list them for reads to wait for their data.
-  void add_unlisted_shards(proto::PlacementMap& map) const {
-    std::set<ReportingShard> listed_shards;
-    for (const proto::PlacementShard& shard : map.shards()) {
-      listed_shards.emplace(shard.node_name(), shard.shard_index());
-    }
-    for (const auto& [shard, report] : input_.reports) {
-      const auto& entries = report.recent_entries();
-      const auto entry =
-          std::ranges::find(entries, make_node_key(shard.first), &proto::MetadataEntry::key);
-      proto::NodeRecord node;
-      if (listed_shards.contains(shard) || report.position().is_provisional() ||
-          input_.lost_nodes.contains(shard.first) || entry == entries.end() ||
-          !node.ParseFromString(entry->value()) || node.role() != proto::NODE_ROLE_STORAGE ||
-          std::cmp_greater_equal(shard.second, node.shards_size())) {
-        continue;
-      }
-      proto::PlacementShard& added = *map.add_shards();
-      added.set_id(static_cast<std::uint32_t>(map.shards_size() - 1));
-      added.set_node_name(shard.first);
-      added.set_shard_index(shard.second);
-      added.set_rack(node.rack());
-      added.set_address(node.shards(static_cast<int>(shard.second)).address());
-      added.set_is_suspended(true);
-    }
-  }
-
-  Status advance_placement_map() {
-    // The stripe backend's controllers then rebuild their table from what the members store.
+  // The controllers then rebuild the table from what the groups' members store.
+  void advance_group_table() {
     if (plan_.values.contains(stripe::kTableHeaderKey)) {
       plan_.values[stripe::kTableVersionKey] = std::to_string(get_generation_base(generation_));
     }
-    if (!plan_.values.contains(kMapKey)) {
-      return {};
-    }
-    proto::PlacementMap map = read_map(plan_.values);
-    if (map.map_id() == 0) {
-      return make_error(ErrorCode::kCorruption, "the newest snapshot has an invalid placement map");
-    }
-    if (!general_cause_.empty() || is_map_outdated_) {
-      if (general_cause_.empty() && !discarded_terms_.empty()) {
-        add_unlisted_shards(map);
-      }
-      placement::mark_map_unproven(map);
-      for (const std::string& name : lost_storage_names_) {
-        placement::record_lost_node(map, name);
-      }
-      // Any replica may have been in sync in a later map.
-      for (proto::PlacementGroup& group : *map.mutable_groups()) {
-        group.set_needs_every_write(general_cause_.empty());
-        for (const proto::Replica& replica : group.replicas()) {
-          if (!placement::is_in_sync(replica)) {
-            placement::retain_shard(group, replica.shard_id(), map.version());
-          }
-        }
-      }
-    }
-    // A node that returns with its state directory may bring its device too, and a removed one may
-    // have been released without a merge.
-    for (proto::PlacementShard& shard : *map.mutable_shards()) {
-      const auto report = input_.reports.find({shard.node_name(), shard.shard_index()});
-      const auto node =
-          find_record<proto::NodeRecord>(plan_.values, make_node_key(shard.node_name()));
-      if (plan_.history.generation.is_unproven() &&
-          ((report != input_.reports.end() &&
-            input_.source.follows_refusal_after(report->second.position())) ||
-           (node && node->is_removed()))) {
-        shard.set_needs_inventory(true);
-      }
-    }
-    store_map(plan_.values, std::move(map), generation_);
-    return {};
   }
 
   proto::Refusal describe_refusal() const {
@@ -797,22 +724,8 @@ class RestorePlanner {
       store_nested_values(plan_.values, prefix, former);
       return false;
     }
-    if (merge_histories({former, input_.reports, generation_, is_map_outdated_,
-                         lost_storage_names_.empty(), refusal.source_revision()},
-                        plan_.values)) {
-      return true;
-    }
-    COUNT_PROBE("manager.restore_deferred_lift");
-    store_nested_values(plan_.values, prefix, former);
-    for (auto& volume : list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
-      if (const std::string key = make_volume_key(volume.id()); is_unproven(volume)) {
-        refuse_volume(volume,
-                      "a placement group has not merged the storage devices that it had before the "
-                      "refusal; start their nodes, and then repeat `twinblk metadata restore`");
-        store_record(plan_.values, key, std::move(volume));
-      }
-    }
-    return false;
+    merge_histories({former, input_.reports, generation_, refusal.source_revision()}, plan_.values);
+    return true;
   }
 
   // Such a node is refused until the next restore, so it cannot keep a replica.
@@ -863,7 +776,6 @@ class RestorePlanner {
   // Why one volume, by key, or every volume is not proven to be current.
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
-  bool is_map_outdated_ = false;
   std::map<std::uint64_t, DiscardedTerm> discarded_terms_;  // By id.
   bool has_discarded_map_ = false;            // A discarded branch has changed the placement map.
   std::set<std::string> lost_storage_names_;  // Of the nodes that are lost or lack their journals.

@@ -9,7 +9,7 @@
 #include "metadata/generation.h"
 #include "metadata/lease/legacy_refusal.h"
 #include "metadata/record_keys.h"
-#include "proto/placement.pb.h"
+#include "proto/stripe_placement.pb.h"
 
 namespace twinblk {
 namespace {
@@ -328,10 +328,9 @@ Future<Status> NodeJournal::accept_response(Endpoint manager,
   if (file_ == nullptr) {
     co_return Status();
   }
-  // A map makes the shard release data, and comes without a position.
-  if (const auto* map = dynamic_cast<const proto::PlacementMap*>(&body);
-      map != nullptr &&
-      (!map->groups().empty() || !map->shards().empty() || !map->encoded_delta().empty())) {
+  // A change of the groups makes the shard release data, and comes without a position.
+  if (const auto* update = dynamic_cast<const proto::GroupTableUpdate*>(&body);
+      update != nullptr && !update->groups().empty()) {
     co_return co_await sync_with_manager(std::move(manager));
   }
   proto::MetadataPosition position;

@@ -1,0 +1,9 @@
+# Bugs that the simulation found when it moved to stripes
+
+| Symptom | Cause | Fix | Test that failed |
+|---|---|---|---|
+| A detach waited for the storage nodes. A volume without a root could be neither detached nor deleted | Recovery left the seal to the session, which starts only with the root | It seals by itself if the root is refused or takes over 100 ms | `CopyReleasesLeaseOfDetachedVolume`, `MirrorAloneHoldsTheLog*`, 1% of the random seeds |
+| After an owner's crash, dirty data kept one copy for as long as the root was unreachable | Only the session repaired fragments | Recovery repairs them while it waits for the root. It does not while the root is refused | `OwnerIsCopiedAgainOnlyAfterCrash` |
+| A volume stayed refused as rolled back after a long recovery | The lease's own root changes raised the anchor above the root that it had acquired | An anchor of the lease's epoch is no evidence | `OwnCommitsDuringRecoveryAreNoRollbackOfTheRoot`, 3% of the random seeds |
+| A host could forge a capability. No release had this | A refactoring dropped the signature check for holders | The check is back | `CapabilityIsUselessUnlessAManagerSigned*` |
+| A restore listed a deleted volume as refused | It counted hidden records | It skips them | `DeletionInTheBackupRenamesNoLaterVolume` |
