@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "backend/chunk/client/replicated_backend.h"
 #include "manager/store/records.h"
 #include "metadata/lease/lease_transitions.h"
 #include "proto/mirror.pb.h"
@@ -82,7 +81,6 @@ ScriptedFixture::Observer::Observer(SimulatedCluster& cluster)
     : network(cluster.get_fabric(), cluster.get_operator_loop(), {"observer", "manager"}),
       rpc_client(cluster.get_operator_loop(), network),
       manager_client(cluster.get_operator_loop(), rpc_client, list_manager_endpoints(cluster)),
-      backend(create_replicated_backend(cluster.get_operator_loop(), rpc_client, manager_client)),
       reader(cluster.get_operator_loop(), rpc_client, manager_client) {}
 
 void ScriptedFixture::start_cluster(std::uint64_t seed) {
@@ -114,10 +112,6 @@ void ScriptedFixture::create_volume() {
   CHECK(volume.is_ok(), "{}", volume.get_status());
   const Status status = run_operation(attach_volume(*owner));
   CHECK(status.is_ok(), "{}", status);
-  if (!options.stripes) {
-    backend_volume = simulator->run_until_ready(
-        observer->backend->open_volume(VolumeId{read_record().id()}, Epoch{0}));
-  }
 }
 
 proto::VolumeRecord ScriptedFixture::read_record() {
@@ -178,8 +172,7 @@ int ScriptedFixture::read_block(const SimulatedNode& host, std::uint64_t block) 
 
 int ScriptedFixture::read_backend_block(std::uint64_t block) {
   const Result<std::vector<Extent>> extents =
-      run_operation(backend_volume ? backend_volume->read({block, 1})
-                                   : observer->reader.read_blocks(read_record(), {block, 1}));
+      run_operation(observer->reader.read_blocks(read_record(), {block, 1}));
   if (!extents.is_ok()) {
     return get_value_or_add_failure(extents.get_status(), block);
   }

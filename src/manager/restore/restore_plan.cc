@@ -777,8 +777,7 @@ class RestorePlanner {
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
   std::map<std::uint64_t, DiscardedTerm> discarded_terms_;  // By id.
-  bool has_discarded_map_ = false;            // A discarded branch has changed the placement map.
-  std::set<std::string> lost_storage_names_;  // Of the nodes that are lost or lack their journals.
+  bool has_discarded_map_ = false;  // A discarded branch has changed the placement map.
 };
 
 }  // namespace

@@ -149,7 +149,7 @@ TEST_F(FullBackendTest, ClusterThatFillsDuringARackOutageAdmitsWritesAfterIt) {
   options.storage_rack_count = 3;
   options.storage_size_bytes = options.cache_size_bytes = 64 * kMiB;
   options.destage_delay = 1s;
-  options.stripes->stripe_data_page_count = 1024;
+  options.stripes.stripe_data_page_count = 1024;
   step_block_count = 64;
   start_cluster(get_test_seed());
   std::vector<SimulatedNode*> rack = cluster->list_nodes(NodeType::kStorage);

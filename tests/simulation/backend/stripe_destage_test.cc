@@ -16,8 +16,6 @@ class StripeDestageTest : public ScriptedFixture {
  protected:
   using Snapshots = std::map<SimulatedNode*, SimulatedDevice::Snapshot>;
 
-  StripeDestageTest() { options.stripes.emplace(); }
-
   admin::v1::VolumeCheck check_volume() {
     admin::v1::CheckVolumeRequest request;
     request.set_name(kVolumeName);

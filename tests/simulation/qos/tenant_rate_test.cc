@@ -70,7 +70,7 @@ class TenantRateTest : public testing::Test {
 
   // No map page is cached, so each read takes two operations.
   LoadedVolume& start_clone_of_sparse_image(std::uint64_t size_bytes) {
-    options.stripes->map_memory_bytes = 0;
+    options.stripes.map_memory_bytes = 0;
     start_cluster();
     LoadedVolume& source = add_volume("host0", 20'000, size_bytes, 0);
     source.load = {.write_fraction = 1, .queue_depth = 16, .requests_per_second = 4096};
@@ -310,7 +310,7 @@ TEST_F(TenantRateTest, OverwriterAndItsNeighbourKeepTheirRatesDuringCollection) 
 }
 
 TEST_F(TenantRateTest, ReaderWithAnUncachedMapKeepsItsRateOnANearlySoldBackend) {
-  options.stripes->map_memory_bytes = 0;
+  options.stripes.map_memory_bytes = 0;
   start_cluster();
   LoadedVolume& reader = add_volume("host0", 500);
   // Each read of either volume takes two operations.
@@ -324,7 +324,7 @@ TEST_F(TenantRateTest, ReaderWithAnUncachedMapKeepsItsRateOnANearlySoldBackend) 
 }
 
 TEST_F(TenantRateTest, BlockStatusOfAWholeVolumeLeavesANeighbourItsRate) {
-  options.stripes->map_memory_bytes = 0;
+  options.stripes.map_memory_bytes = 0;
   start_cluster();
   LoadedVolume& scanner = add_volume("host0", 500);
   LoadedVolume& neighbour = saturate_backend(2000, 2500);

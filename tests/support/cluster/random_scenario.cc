@@ -92,7 +92,7 @@ void generate_storage(RandomSource& random, ClusterOptions& cluster) {
 
 // Drives that one more volume fills within a seed.
 void shrink_drives(ClusterOptions& cluster) {
-  cluster.stripes->drives_per_shard = 1;
+  cluster.stripes.drives_per_shard = 1;
   cluster.storage_shard_count = 1;
   cluster.storage_size_bytes = 128 / cluster.storage_count * kMiB;
 }
@@ -134,7 +134,7 @@ SeedResult run_random_scenario(std::uint64_t seed) {
       "seed={} cache_size_bytes={} destage_delay_ms={} recent_data_bytes={} "
       "stripe_data_page_count={} max_clock_drift_ppm={} fills_cluster={}",
       seed, cluster.cache_size_bytes, cluster.destage_delay / 1ms, cluster.recent_data_bytes,
-      cluster.stripes->stripe_data_page_count, cluster.max_clock_drift_ppm, fills_cluster);
+      cluster.stripes.stripe_data_page_count, cluster.max_clock_drift_ppm, fills_cluster);
   const Status progress = run_phases(scenario, fills_cluster);
   const Status safety = scenario.check_histories();
   const Simulator& simulator = scenario.get_simulator();

@@ -209,9 +209,7 @@ Status Scenario::verify_recovery() {
   }
   // With two intact racks, guests must not need the replacement; only health does.
   replace_unusable_devices();
-  if (cluster_.get_options().stripes) {
-    replace_failed_drives();
-  }
+  replace_failed_drives();
   RETURN_IF_ERROR(
       run_step("health after faults", cluster_.wait_for_health("ok", kProgressTimeout)));
   for (const std::unique_ptr<VolumeWorkload>& volume : volumes_) {

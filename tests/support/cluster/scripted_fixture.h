@@ -7,7 +7,6 @@
 #include <optional>
 #include <string>
 
-#include "backend/api/backend.h"
 #include "metadata/manager_client.h"
 #include "support/cluster/committed_reader.h"
 #include "support/cluster/scenario_fixture.h"
@@ -58,12 +57,11 @@ class ScriptedGuest final : public Export {
 // open, nothing is destaged for 30 s. SPDLOG_LEVEL=debug prints the log.
 class ScriptedFixture : public testing::Test {
  public:
-  // A client with a host's certificate, which no fault affects.
+  // A client with a manager's certificate, which no fault affects.
   struct Observer {
     SimulatedNetwork network;
     RpcClient rpc_client;
     ManagerClient manager_client;
-    std::unique_ptr<Backend> backend;
     CommittedReader reader;
 
     explicit Observer(SimulatedCluster& cluster);
@@ -129,7 +127,6 @@ class ScriptedFixture : public testing::Test {
   std::map<std::string, ScriptedGuest*> guests;  // By host; null without an export.
   std::optional<SimulatedCluster> cluster;
   std::optional<Observer> observer;
-  std::unique_ptr<BackendVolume> backend_volume;
   SimulatedNode* owner = nullptr;
   SimulatedNode* mirror = nullptr;  // The first one.
 };

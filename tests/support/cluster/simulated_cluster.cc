@@ -7,7 +7,6 @@
 
 #include "backend/api/threaded_backend.h"
 #include "backend/attachment/host_backend.h"
-#include "backend/chunk/node/storage_shard.h"
 #include "backend/node/store/drive_format.h"
 #include "backend/node/stripe_server.h"
 #include "base/back_thread_count.h"
@@ -24,9 +23,6 @@
 
 namespace twinblk {
 namespace {
-
-// The simulated guests write little, and forwarding must still be common.
-constexpr BackendOptions kBackendOptions{.min_fetch_bytes = 2 * kBlockSize};
 
 using namespace std::chrono_literals;
 
@@ -168,7 +164,6 @@ struct NodeProcess final : ExportFactory {
   std::map<std::uint32_t, std::shared_ptr<HostBackend>> shared_backends;  // By back thread.
   std::vector<std::unique_ptr<HostBackend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
-  std::vector<std::unique_ptr<StorageShard>> storage_shards;
   std::vector<std::unique_ptr<stripe::StripeServer>> stripe_servers;
   std::unique_ptr<Manager> manager;
   std::vector<Future<>> rejections;
@@ -361,7 +356,6 @@ Future<> SimulatedCluster::run_process(SimulatedNode& node) {
     spdlog::warn("{} failed to start: {}", node.name, status);
     process.rejections.clear();
     process.host_shards.clear();
-    process.storage_shards.clear();
     process.stripe_servers.clear();
     // The operator replaces a device without either superblock, or with many bad sectors.
     const bool is_unusable =
@@ -394,8 +388,10 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     const std::string address = make_address(node.name, 0);
     Result<std::unique_ptr<Manager>> manager =
         start_manager(process.loop, process.network, process.store,
-                      {node.name, node.rack, address, address, "", options_.placement,
-                       options_.stripes.has_value()});
+                      {.node_name = node.name,
+                       .rack = node.rack,
+                       .listen_address = address,
+                       .uses_stripes = true});
     CO_RETURN_IF_ERROR(manager);
     process.manager = *std::move(manager);
   }
@@ -428,7 +424,7 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
 }
 
 std::uint32_t SimulatedCluster::count_devices_per_shard(NodeType type) const {
-  return type == NodeType::kStorage && options_.stripes ? options_.stripes->drives_per_shard : 1;
+  return type == NodeType::kStorage ? options_.stripes.drives_per_shard : 1;
 }
 
 Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOptions shard) {
@@ -436,10 +432,10 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
   std::shared_ptr<HostBackend>& shared_backend =
       process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
   if (!shared_backend) {
-    const StripeClusterOptions stripes = options_.stripes.value_or(StripeClusterOptions());
+    const StripeClusterOptions& stripes = options_.stripes;
     shared_backend = connect_to_backend(
         process.loop, backend_filters_[node.name].wrap_network(process.network), manager_endpoints_,
-        kBackendOptions, {stripes.map_memory_bytes, stripes.stripe_data_page_count});
+        {}, {stripes.map_memory_bytes, stripes.stripe_data_page_count});
   }
   HostBackend& backend = *process.backends.emplace_back(
       create_threaded_backend(std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
@@ -474,24 +470,13 @@ Future<Status> SimulatedCluster::start_storage_shard(SimulatedNode& node, ShardO
                               .emplace_back(std::make_unique<SimulatedLabels>(
                                   drive_cluster_ids_, drives, node.label_cluster_id))
                               .get();
-  if (options_.stripes) {
-    auto startup =
-        stripe::start_stripe_server(process.loop, process.network, devices,
-                                    {.shard = shard, .scrub_interval = options_.scrub_interval});
-    Result<std::unique_ptr<stripe::StripeServer>> server = co_await startup;
-    CO_RETURN_IF_ERROR(server);
-    process.rejections.push_back(record_rejection(node, **server));
-    process.stripe_servers.push_back(*std::move(server));
-    co_return Status{};
-  }
-  StorageOptions options{.shard = shard, .scrub_interval = options_.scrub_interval};
-  options.table_cache_bytes = options_.table_cache_bytes.value_or(options.table_cache_bytes);
   auto startup =
-      twinblk::start_storage_shard(process.loop, process.network, *devices.front(), options);
-  Result<std::unique_ptr<StorageShard>> storage = co_await startup;
-  CO_RETURN_IF_ERROR(storage);
-  process.rejections.push_back(record_rejection(node, **storage));
-  process.storage_shards.push_back(*std::move(storage));
+      stripe::start_stripe_server(process.loop, process.network, devices,
+                                  {.shard = shard, .scrub_interval = options_.scrub_interval});
+  Result<std::unique_ptr<stripe::StripeServer>> server = co_await startup;
+  CO_RETURN_IF_ERROR(server);
+  process.rejections.push_back(record_rejection(node, **server));
+  process.stripe_servers.push_back(*std::move(server));
   co_return Status{};
 }
 

@@ -31,9 +31,6 @@ struct StripeClusterOptions {
   std::uint64_t map_memory_bytes = 4 * kMiB;
 };
 
-// Set while a test runs that is pinned with chunk_pins.h.
-inline bool is_pinned_to_chunks = false;
-
 struct ClusterOptions {
   std::size_t host_count = 4;
   std::size_t storage_count = 4;
@@ -43,12 +40,10 @@ struct ClusterOptions {
   std::optional<std::uint32_t> storage_shard_count;  // Replaces that number on storage nodes.
   std::uint64_t cache_size_bytes = 8 * kMiB;         // For each shard.
   std::uint64_t storage_size_bytes = 64 * kMiB;
-  std::optional<std::uint64_t> table_cache_bytes;
   std::int64_t max_clock_drift_ppm = 0;
   Duration destage_delay = std::chrono::milliseconds(200);
   std::uint64_t recent_data_bytes = 64 * kKiB;
   Duration scrub_interval = std::chrono::seconds(20);
-  PlacementOptions placement{.chunk_size_bytes = 64 * kKiB, .group_count = 8};
   SimulatedNetworkOptions network;
   std::size_t storage_rack_count = 0;  // If not zero, storage nodes have racks of their own.
   SimulatedDeviceOptions cache_device;
@@ -58,8 +53,7 @@ struct ClusterOptions {
   std::optional<CpuModel> host_cpu;
   std::optional<CpuModel> storage_cpu;
   std::optional<CpuModel> manager_cpu;
-  std::optional<StripeClusterOptions> stripes =
-      is_pinned_to_chunks ? std::nullopt : std::optional(StripeClusterOptions());
+  StripeClusterOptions stripes;
   // Receives each host's options before it starts.
   std::function<void(HostOptions&)> adjust_host_options;
 };

@@ -23,7 +23,6 @@ double measure_clone_to_plain_ratio(std::uint64_t seed,
                                .storage_shard_count = storage_shard_count,
                                .storage_size_bytes = 4 * kGiB,
                                .scrub_interval = 1h,
-                               .placement = {.chunk_size_bytes = 4 * kMiB, .group_count = 64},
                                .cache_device = {.is_zero_elided = true},
                                .storage_device = {.is_zero_elided = true}});
   const SimulatedNode* host = find_host_with_most_shards(scenario.get_cluster());
