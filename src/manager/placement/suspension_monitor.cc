@@ -20,6 +20,7 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 // A latency is high if it exceeds this, and this many times the median.
 constexpr std::uint64_t kMinHighLatencyUs = 500'000;
 constexpr std::uint64_t kHighLatencyFactor = 4;
+constexpr std::uint64_t kMinRelapseLatencyUs = 20'000;
 
 // Slowness of many nodes in several racks has a common cause, such as the reporter's own link.
 bool are_drives_outliers(const FleetView& view, DriveFilter is_slow) {
@@ -66,6 +67,8 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
   const bool is_high_latency_rare = are_drives_outliers(view, [&](const DriveView& drive) {
     return histories_[drive.get_id()].high_latency_time && !drive.record.is_suspended();
   });
+  const bool are_relapses_rare = are_drives_outliers(
+      view, [&](const DriveView& drive) { return histories_[drive.get_id()].has_relapsed; });
   for (DriveView& drive : view.get_drives()) {
     History& history = histories_[drive.get_id()];
     // After a failed poll or a high latency, this manager is the second observer.
@@ -75,7 +78,10 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     const bool is_latency_confirmed =
         history.high_latency_time && is_high_latency_rare &&
         (is_reported || now - *history.high_latency_time > 2 * options_.eviction_delay);
-    update_suspension(drive, history, is_report_confirmed || is_latency_confirmed, now);
+    update_suspension(
+        drive, history,
+        is_report_confirmed || is_latency_confirmed || (history.has_relapsed && are_relapses_rare),
+        now);
     history.first_poll_time = history.first_poll_time.value_or(now);
     if (drive.report != nullptr && !drive.has_needed_predecessor &&
         now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
@@ -125,6 +131,12 @@ void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
         drive.report != nullptr &&
         drive.report->status.operation_time_us() >
             std::max(kMinHighLatencyUs, kHighLatencyFactor * latencies_us[latencies_us.size() / 2]);
+    // Only load shows whether a device has recovered, so a readmitted drive has a lower limit.
+    histories_[drive.get_id()].has_relapsed =
+        drive.report != nullptr && drive.record.suspension_count() > 0 &&
+        drive.report->status.operation_time_us() >
+            std::max(kMinRelapseLatencyUs,
+                     kHighLatencyFactor * latencies_us[latencies_us.size() / 2]);
     time = is_high ? std::optional(time.value_or(now)) : std::nullopt;
   }
 }

@@ -43,7 +43,8 @@ class SuspensionMonitor {
     TimePoint first_failure_time;
     std::optional<ReportSeries> reports;
     std::optional<TimePoint> high_latency_time;  // Since when every poll has shown that.
-    bool is_reported_slow = false;               // Since the previous poll.
+    bool has_relapsed = false;
+    bool is_reported_slow = false;  // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.
     TimePoint min_report_time = TimePoint::min();
     // The table's suspension state and count, and when this manager first saw them.

@@ -129,6 +129,25 @@ class UnitGroupPlanner {
         });
   }
 
+  // A drive stores one unit of a stripe, so it can replace a lost member only after its release.
+  // That needs only its own replacement and the other reachable members to be complete (B11).
+  bool is_needed_as_replacement(const Member& outgoing) const {
+    const DriveView& candidate = view_.get_drive(outgoing.drive_id());
+    bool is_needed = false;
+    for (const Member& member : group_.members()) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      if (!is_active_member(member) || drive.has_all_units(group_)) {
+        continue;
+      }
+      if (drive.report != nullptr || !drive.needs_replacement() ||
+          member.unit_index() == outgoing.unit_index()) {
+        return false;
+      }
+      is_needed |= get_remaining_spread(group_, view_, member.drive_id()).can_add_drive(candidate);
+    }
+    return is_needed && candidate.is_candidate();
+  }
+
   void advance_members() {
     const bool has_inactive_member = !std::ranges::all_of(group_.members(), is_active_member);
     const bool is_complete = has_inactive_member && has_all_units(group_, view_);
@@ -150,7 +169,7 @@ class UnitGroupPlanner {
         }
       } else if (drive.record.is_abandoned() || (is_lost && (is_complete || drive.is_removed()))) {
         erase_member(edit_group(), member.drive_id());
-      } else if (is_complete) {
+      } else if (is_complete || is_needed_as_replacement(member)) {
         get_member(edit_group(), member.drive_id()).set_state(Member::RELEASED);
       }
     }

@@ -192,6 +192,11 @@ class ModelCluster {
     request.set_size_bytes(kChunkCount * kChunkBlockCount * kBlockSize);
     request.set_paid_iops(object.paid_iops);
     const Result<api::Volume> volume = call_manager(&Manager::create_volume, request);
+    // While half of the storage nodes are down, no group may be able to store a root.
+    if (volume.get_status().get_message().find("no root group") != std::string_view::npos &&
+        !SimulatedCluster::is_running(*cluster.list_nodes(NodeType::kStorage).back())) {
+      return {};
+    }
     RETURN_IF_ERROR(volume);
     RETURN_IF_ERROR(require_condition(ids_.insert(volume->id()).second, "reuses an id", *volume));
     volumes[volume->id()] = object;
