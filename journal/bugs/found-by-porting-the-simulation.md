@@ -7,3 +7,8 @@
 | A volume stayed refused as rolled back after a long recovery | The lease's own root changes raised the anchor above the root that it had acquired | An anchor of the lease's epoch is no evidence | `OwnCommitsDuringRecoveryAreNoRollbackOfTheRoot`, 3% of the random seeds |
 | A host could forge a capability. No release had this | A refactoring dropped the signature check for holders | The check is back | `CapabilityIsUselessUnlessAManagerSigned*` |
 | A restore listed a deleted volume as refused | It counted hidden records | It skips them | `DeletionInTheBackupRenamesNoLaterVolume` |
+| After a drive's loss, groups stayed degraded and `node remove` never ended | The only candidate was an outgoing member of the group, whose release waited for the lost member | It is released once its own replacement and all reachable members are complete | `RandomMachineLossTest.StorageLoss*`, up to 3 of 30 seeds |
+| A slow drive stalled writes for 0.77 s after each readmission | It was suspended again only after two hosts had waited 500 ms | A recently suspended drive's own latency suffices, above 20 ms and four times the median | `ReadmittedNodeThatIsStillSlow*` |
+
+One more was found by reading, and has no test that failed: a node synced its metadata position before it acted on a new placement map, but
+not before a change of the groups. It now does.

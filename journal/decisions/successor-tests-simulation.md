@@ -38,8 +38,9 @@ A test that changed only in those three ways keeps its name, assertions, limits 
 | `LiftKeepsALossThatWasAcceptedMeanwhile` | The same | A new volume destages and no group is lost again. The old one has no root and is refused |
 | `CloneOfAnImageThatWasDeletedMeanwhileIsRefused`, `SalvageListsTheBlocksOfADeletedImage` | `CloneOfAnImage*KeepsItsData` | The clone's reference keeps the image's blocks (B10) |
 | `MapThatWasCreatedAfterTheRefusalStaysWhileItHasAVolume` | `LiftRestoresAMissingChunkPlacementAndReplacesNone` | No map is created any more, and the groups of two tables coexist |
+| `LiftKeepsTheDataAndTheCommandsOfBothHistories` | The same | While half of the storage nodes are down, a creation may find no root group |
 | `MarksAreBatchedAndWrittenOnlyWhenChanged` | The same | It first waits for the fixture's new storage nodes |
-| `RandomScenarioTest`, `RandomStripeScenarioTest` | `RandomScenarioTest` | All faults of both, a full cluster, and a final deletion that must leave no unit |
+| `RandomScenarioTest`, `RandomStripeScenarioTest` | `RandomScenarioTest` | All faults of both, a full cluster, and a final deletion that must leave no unit. The determinism test repeats 8 seeds instead of 29 |
 | After `node abandon`, every volume destages | The same seeds | **Weaker, as the product is:** only one whose root and map survive. The others can be deleted, and health becomes `ok` |
 | After exchanges, one device returns for each lost group | The same seeds | While health is critical, a node gets its needed drives back beside its present ones |
 | `DamagedCacheTest`, `RareStripeSeedTest` | None | Their seeds now give other schedules. The bugs' entries name directed tests |

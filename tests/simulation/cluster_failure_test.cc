@@ -56,6 +56,15 @@ INSTANTIATE_TEST_SUITE_P(Faults, StorageFailureTest,
                                          NodeFault::kIsolation, NodeFault::kSlowDevice),
                          get_fault_name);
 
+TEST_F(BackendTest, UnitsOfADeletedVolumeAreFoundUntilTheirIsolatedNodeReturns) {
+  is_recovery_expected = false;
+  start_with_filled_backend();
+  cluster->get_fabric().set_isolated(storage[0]->name, true);
+  EXPECT_TRUE(scenario->verify_deletion().get_message().ends_with("remain without any volume"));
+  end_faults(*storage[0]);
+  ASSERT_OK(scenario->verify_deletion());
+}
+
 TEST_F(BackendTest, ThreeCopiesAreRestoredWithoutOperator) {
   start_with_filled_backend();
   // Some group is on all three nodes at some time, so its data must have been copied.

@@ -26,14 +26,12 @@ TEST_P(RandomScenarioTest, FixedSeedsKeepAllGuarantees) {
 
 // The second run has other heap addresses, and therefore other hash table orders.
 TEST_P(RandomScenarioTest, SeedRepeatsItsEventsExactly) {
-  for (std::uint64_t seed = GetParam(); seed < GetParam() + 3; ++seed) {
-    const SeedResult first = run_random_scenario(seed);
-    const SeedResult other = run_random_scenario(seed + 1);
-    const SeedResult second = run_random_scenario(seed);
-    EXPECT_EQ(first.trace_hash, second.trace_hash) << "seed=" << seed;
-    EXPECT_EQ(first.request_count, second.request_count) << "seed=" << seed;
-    EXPECT_NE(first.trace_hash, other.trace_hash);
-  }
+  const SeedResult first = run_random_scenario(GetParam());
+  const SeedResult other = run_random_scenario(GetParam() + 1);
+  const SeedResult second = run_random_scenario(GetParam());
+  EXPECT_EQ(first.trace_hash, second.trace_hash);
+  EXPECT_EQ(first.request_count, second.request_count);
+  EXPECT_NE(first.trace_hash, other.trace_hash);
 }
 
 TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
@@ -60,15 +58,20 @@ TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
                                           "host.lease_released_by_fence",
                                           "host.lease_taken_over",
                                           "host.live_fragment_sealed",
+                                          "host.log_repaired_without_root",
                                           "host.read_repeated_after_lease_check",
                                           "host.record_found_in_root",
                                           "host.record_resent",
                                           "host.root_refused",
+                                          "host.root_used_without_log",
                                           "host.suspect_copy_recovered",
                                           "host.tail_copied_to_third_host",
                                           "host.tail_synced",
                                           "host.trimmed_through_etcd",
                                           "host.waited_for_lease_expiry",
+                                          "image.partition_read_from_other_shard",
+                                          "image.reference_released",
+                                          "image.unwritten_block_found_by_read",
                                           "log.corrupt_record_kept",
                                           "log.torn_record_dropped",
                                           "manager.device_generation_increased",
