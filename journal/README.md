@@ -114,6 +114,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 
 | Entry | Subject |
 |---|---|
+| [successor-tests-simulation](decisions/successor-tests-simulation.md) | The host, metadata and random scenarios on stripes |
 | [simulation](decisions/simulation.md) | The history checker, and the bugs that the simulator found |
 | [fleet-runs](decisions/fleet-runs.md) | What broke with 2,400 real hosts on separate machines |
 | [fault-checks](decisions/fault-checks.md) | Each promise checked against real processes under faults |

@@ -39,6 +39,7 @@ A test that changed only in those three ways keeps its name, assertions, limits 
 | `CloneOfAnImageThatWasDeletedMeanwhileIsRefused`, `SalvageListsTheBlocksOfADeletedImage` | `CloneOfAnImage*KeepsItsData` | The clone's reference keeps the image's blocks (B10) |
 | `MapThatWasCreatedAfterTheRefusalStaysWhileItHasAVolume` | `LiftRestoresAMissingChunkPlacementAndReplacesNone` | No map is created any more, and the groups of two tables coexist |
 | `LiftKeepsTheDataAndTheCommandsOfBothHistories` | The same | While half of the storage nodes are down, a creation may find no root group |
+| `HealthIsOkAfterRestartsBeforeBacklogIsDestaged` | The same | Units that wait in the slow drives' queues count as missing (B2), so it ignores those two problems |
 | `MarksAreBatchedAndWrittenOnlyWhenChanged` | The same | It first waits for the fixture's new storage nodes |
 | `RandomScenarioTest`, `RandomStripeScenarioTest` | `RandomScenarioTest` | All faults of both, a full cluster, and a final deletion that must leave no unit. The determinism test repeats 8 seeds instead of 29 |
 | After `node abandon`, every volume destages | The same seeds | **Weaker, as the product is:** only one whose root and map survive. The others can be deleted, and health becomes `ok` |

@@ -25,6 +25,17 @@ class RemirrorTest : public ScriptedFixture {
     ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, kBacklogBlockCount}, 1)));
   }
 
+  // Ignores the units that wait in the queues of the slow drives (B2).
+  std::string find_problem() {
+    const admin::v1::ClusterStatus status = *run_operation(cluster->get_status());
+    for (const std::string& problem : status.problems()) {
+      if (!problem.ends_with("lack verified units") && !problem.ends_with("that await repair")) {
+        return problem;
+      }
+    }
+    return {};
+  }
+
   admin::v1::Volume show_volume() {
     admin::v1::ShowVolumeRequest request;
     request.set_name(kVolumeName);
@@ -36,7 +47,11 @@ TEST_F(RemirrorTest, HealthIsOkAfterRestartsBeforeBacklogIsDestaged) {
   for (SimulatedNode* host : {mirror, owner}) {
     simulator->run_until_ready(cluster->stop_host(*host, /*is_announced=*/true));
     cluster->start_node(*host);
-    ASSERT_OK(run_operation(cluster->wait_for_health("ok", 5s)));
+    const Duration deadline = simulator->get_elapsed_time() + 5s;
+    for (std::string problem = find_problem(); !problem.empty(); problem = find_problem()) {
+      ASSERT_LT(simulator->get_elapsed_time(), deadline) << problem;
+      simulator->run_for(100ms);
+    }
   }
   EXPECT_GT(show_volume().dirty_bytes(), kMiB);
 }

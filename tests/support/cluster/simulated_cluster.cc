@@ -232,8 +232,10 @@ std::uint64_t SimulatedCluster::count_stored_bytes() const {
     for (const std::unique_ptr<stripe::StripeServer>& server : node->process->stripe_servers) {
       const proto::StripeServerStatus status = server->create_status();
       for (const proto::DriveStatus& drive : status.drives()) {
-        for (const proto::GroupStatus& group : drive.groups()) {
-          stored_bytes += group.stored_bytes();
+        if (const stripe::DriveStore* store = server->find_drive(stripe::DriveId{drive.id()})) {
+          for (const auto& [group_id, summary] : store->get_group_summaries()) {
+            stored_bytes += summary.stored_bytes;
+          }
         }
       }
     }
