@@ -38,3 +38,20 @@ None of the losing options was built. The figures are computed from the formats.
   Nothing is placed by a storage node's shard count any more, so it may change.
 - etcd's trim point is only a lower bound, since the log's copies learn it first. A root created from it was "rolled back"
   by B5. `Root.has_inherited_sequence` lets holders raise it until a commit advances it.
+- A refused volume got its root but was not copied, because only a holder with a recovered log ran the copy. It would have kept
+  every node's chunk metadata, and blocked every drain.
+
+## Runs with the binary of 1e356d5
+
+Each run wrote random data to an image, its clone, two attached volumes and a detached one, killed every process, and started
+this version. Clients wrote and verified on the attached volumes throughout. The machine was overloaded, so there are no timings.
+
+| Storage nodes, two regions each | Slots used | Faults | Result |
+|---|---|---|---|
+| 3 of 700 MiB | 74% | None | `--check` and `cluster up` refused, and 1e356d5 then served every byte |
+| 3 of 700 MiB; the largest volume exceeds the free space | 70% | 22 kills of hosts, storage nodes and managers | Every byte, no I/O error, clean checks |
+| 4 of 525 MiB; one was killed before the last destage | Not recorded | 15 such kills | The same. The 32 MiB clone stores 7 MB |
+
+Five deliberate defects each failed one unit test: no digest comparison, a lone differing replica that serves, no high-water mark,
+markers that survive damaged metadata, and freeing one chunk too many. The restore test first passed without the search for
+existing roots while it salvaged one volume, so it now salvages all.

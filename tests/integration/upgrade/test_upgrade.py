@@ -226,6 +226,7 @@ def test_backup_from_before_the_conversion_finds_the_converted_roots(
     cluster = upgraded.cluster
     cluster.run("cluster", "up", cluster.directory)
     upgraded.verify_conversion()
+    upgraded.destage_volumes()
     cluster.kill_nodes(cluster.get_nodes())
     cluster.erase_data_directory("etcd0")
     for path in cluster.directory.glob("*/data/*.journal"):
@@ -236,9 +237,10 @@ def test_backup_from_before_the_conversion_finds_the_converted_roots(
             processes.start_node(name)
         wait_until(lambda: cluster.run("status", expected_exit_code=None).stdout, "a manager runs")
         result = cluster.run_json("metadata", "restore", cluster.directory / BACKUP_NAME)
-        assert "template" in result["refused_volumes"]
-        copy = Volume(cluster, cluster.run_json("volume", "salvage", "template")["name"])
-        upgraded.models["template"].verify_contents(copy.attach().nbd_uri)
+        assert {"template", "clone"} <= set(result["refused_volumes"])
+        for name in upgraded.models.keys() & set(result["refused_volumes"]):
+            copy = Volume(cluster, cluster.run_json("volume", "salvage", name)["name"])
+            upgraded.models[name].verify_contents(copy.attach().nbd_uri)
 
 
 def test_qemu_arguments_of_a_release_still_serve(upgraded: UpgradedCluster) -> None:
