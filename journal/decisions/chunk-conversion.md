@@ -50,7 +50,7 @@ this version. Clients wrote and verified on the attached volumes throughout. The
 |---|---|---|---|
 | 3 of 700 MiB | 74% | None | `--check` and `cluster up` refused, and 1e356d5 then served every byte |
 | 3 of 700 MiB; the largest volume exceeds the free space | 70% | 22 kills of hosts, storage nodes and managers | Every byte, no I/O error, clean checks |
-| 4 of 525 MiB; one was killed before the last destage | Not recorded | 15 such kills | The same. The 32 MiB clone stores 7 MB |
+| 4 of 525 MiB; one was killed before the last destage | 30 to 66% | 15 such kills | The same. The 32 MiB clone stores 7 MB |
 
 Five deliberate defects each failed one unit test: no digest comparison, a lone differing replica that serves, no high-water mark,
 markers that survive damaged metadata, and freeing one chunk too many. The restore test first passed without the search for
