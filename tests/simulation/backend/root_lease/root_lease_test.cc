@@ -128,6 +128,7 @@ TEST_F(RootLeaseTest, ConcurrentClonesShareOneLeaseAndFewCommits) {
   const std::uint64_t commit_count = get_probe_counter("host.root_changes_committed");
   const std::uint64_t grant_count = get_probe_counter("manager.root_lease_granted");
   std::vector<Future<Result<admin::v1::Volume>>> calls;
+  calls.reserve(kCloneCount);
   for (std::size_t index = 0; index < kCloneCount; ++index) {
     calls.push_back(cluster->call_manager_with_retries(
         &Manager::create_volume, make_clone_request(fmt::format("clone{}", index), "source@old"),
