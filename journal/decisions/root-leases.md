@@ -40,6 +40,12 @@ since the log has the rest. The revert therefore changes `last_fragment_epoch`, 
 | Read the root's reference count, and then commit the tombstone | A holder can add a reference between the two |
 | **Set a flag in the record before the first reference** | One etcd write for each volume that is ever cloned |
 
+## Measured
+
+A default local cluster ran on three cores of a busy virtual machine, with a 500 GB volume that held 129 MiB. Three reverts took
+0.32, 0.24 and 0.19 s, the CLI's start included. One flattening of a detached clone took 3.3 s. A revert waits for the map to
+load, which was not measured for a large, fragmented one.
+
 ## Bugs that the tests found
 
 - A root lease refused the log that returned to it. The recovery compared the root that the lease had adopted with the
