@@ -237,7 +237,8 @@ class SnapshotCollector {
         std::ignore = co_await context_.records.commit(std::move(erasure));
       } else {
         // It follows every character of a name.
-        after_key = std::max(after_key, prefix + "~");
+        const std::string end_key = prefix + "~";
+        after_key = std::max(after_key, end_key);
       }
       if (volume_count % kSweepSliceVolumeCount == 0) {
         co_await context_.loop.sleep_for(kPollInterval);

@@ -108,8 +108,7 @@ Status validate_volume(const ManagerContext& context, const proto::VolumeRecord&
                       volume.refusal());
   }
   if (volume.root_commit_number() == 0) {
-    return make_error(ErrorCode::kTimeout, "volume {} has no root yet",
-                      volume.name());
+    return make_error(ErrorCode::kTimeout, "volume {} has no root yet", volume.name());
   }
   if (context.store.get_replica().list_entries(make_snapshot_key(volume.id(), "")).size() >=
       kMaxSnapshotCount) {

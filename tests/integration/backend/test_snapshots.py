@@ -127,7 +127,7 @@ def test_commands_are_repeatable_and_name_their_errors(volume: Volume) -> None:
 
 
 class DependentWriter:
-    """Writes each counter value to the first volume, and after its acknowledgement to the second."""
+    """Writes each value to the first volume, and after its acknowledgement to the second."""
 
     def __init__(self, volumes: list[Volume]) -> None:
         self._volumes = volumes

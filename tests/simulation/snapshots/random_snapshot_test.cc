@@ -35,6 +35,7 @@ class RandomSnapshotCommands {
   }
 
  private:
+  static constexpr std::size_t kMaxSnapshotCount = 120;  // Their blocks fit the simulated drives.
   static constexpr std::size_t kMaxOwnVolumeCount = 4;
   static constexpr int kMaxCloneCount = 12;  // Below the longest chain.
 
@@ -55,6 +56,9 @@ class RandomSnapshotCommands {
   }
 
   Future<Status> snapshot_busy_volumes() {
+    if (operator_.get_snapshots().size() >= kMaxSnapshotCount) {
+      co_return Status();
+    }
     std::vector<std::string> names;
     for (const std::unique_ptr<VolumeWorkload>& volume : scenario_.get_volumes()) {
       if (names.empty() || random_.generate_bool(0.7)) {
