@@ -332,6 +332,7 @@ class ReplicatedRootRegister final : public RootRegister {
       });
       if (lacking_count == std::ssize(*responses)) {
         COUNT_PROBE("stripe_root.predecessor_missing");
+        CO_RETURN_IF_ERROR(check_predecessor_drives(group));
         co_return false;
       }
       if (lacking_count != 0) {
@@ -339,9 +340,24 @@ class ReplicatedRootRegister final : public RootRegister {
         CO_RETURN_IF_ERROR(responses);
       }
       if (!responses->empty()) {
+        predecessor_replicas_ = list_replicas(group, {proto::GroupMember::IN_SYNC});
         co_return true;
       }
     }
+  }
+
+  // Fails if an operator has given up every drive that stored this writer's last root.
+  Status check_predecessor_drives(const proto::StripeGroup& group) const {
+    const auto is_member = [&group](const proto::RootReplicaAddress& replica) {
+      return std::ranges::count(group.members(), replica.drive_id(),
+                                &proto::GroupMember::drive_id) > 0;
+    };
+    if (is_acquired_ && std::ranges::none_of(predecessor_replicas_, is_member)) {
+      return make_error(ErrorCode::kFenced,
+                        "volume_id={}: root group_id={:x} has lost every drive that had the root",
+                        volume_id_, group_id_);
+    }
+    return {};
   }
 
   Future<proto::StripeGroup> wait_for_group() {
@@ -396,6 +412,7 @@ class ReplicatedRootRegister final : public RootRegister {
   WriterId writer_id_{};
   std::function<Future<Status>()> commit_check_;
   std::uint64_t commit_number_ = 0;
+  std::vector<proto::RootReplicaAddress> predecessor_replicas_;
   bool is_acquired_ = false;
 };
 

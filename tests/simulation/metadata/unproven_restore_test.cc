@@ -1,5 +1,7 @@
 // I22: a restore that refuses every volume keeps the evidence for a later one.
 
+#include "base/probe.h"
+#include "manager/volumes/volume_deletion.h"
 #include "metadata/record_keys.h"
 #include "support/cluster/image_operator.h"
 #include "support/cluster/restore_fixture.h"
@@ -98,6 +100,35 @@ TEST_F(UnprovenRestoreTest, VolumeThatWasDeletedMeanwhileStaysDeleted) {
   mount_state_directories();
   ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
   EXPECT_EQ(show_volume("volume1").get_status().get_code(), ErrorCode::kNotFound);
+}
+
+// Only the replicas of the metadata know of the deletion.
+class PendingTombstoneRestoreTest : public UnprovenRestoreTest {
+ protected:
+  void SetUp() override {}
+};
+
+TEST_F(PendingTombstoneRestoreTest, LiftCommitsTheTombstoneOfAnInterruptedDeletion) {
+  const std::uint64_t volume_id = create_spare_volume("deleted");
+  SimulatedMetadataServer& etcd = cluster.get_metadata_server();
+  const std::string key = make_pending_tombstone_key(volume_id);
+  // The managers find it within 500 ms, and the replicas keep their state from before that.
+  ASSERT_OK(delete_volume("deleted"));
+  ASSERT_TRUE(etcd.read_key(key).value);
+  crash_nodes(NodeType::kStorage);
+  exchange_storage_journals();
+  replace_etcd(make_empty_etcd(), {NodeType::kStorage, NodeType::kManager});
+  cluster.permit_data_errors();
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    ASSERT_FALSE(simulator.run_until_ready(volume->change_attachment("", 1s)).is_ok());
+  }
+  ASSERT_EQ(restore_backup()->refused_volumes_size(), 2);
+  const std::uint64_t tombstone_count = get_probe_counter("manager.tombstone_committed");
+  mount_state_directories();
+  ASSERT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  simulator.run_for(10s);
+  EXPECT_GT(get_probe_counter("manager.tombstone_committed"), tombstone_count);
+  EXPECT_FALSE(etcd.read_key(key).value);
 }
 
 TEST_F(UnprovenRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted) {

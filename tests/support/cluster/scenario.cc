@@ -10,6 +10,7 @@
 #include <set>
 #include <tuple>
 
+#include "backend/node/store/metadata_log.h"
 #include "base/probe.h"
 
 namespace twinblk {
@@ -168,21 +169,34 @@ void Scenario::replace_unusable_devices() {
   }
 }
 
-// A stripe server keeps running with a drive whose metadata is damaged beyond its copies. The
-// operator replaces the drives of the node that `status` names, if their damage was injected.
+// A drive must survive one damaged metadata page. The operator replaces one that has more, if
+// `status` reports a failure of its node.
 void Scenario::replace_failed_drives() {
   for (SimulatedNode* node : cluster_.list_nodes(NodeType::kStorage)) {
-    if (!node->has_corrupt_device) {
+    std::vector<SimulatedDevice*> devices;
+    for (const auto& [device, blocks] : node->damaged_blocks) {
+      const std::uint64_t metadata_page_count =
+          stripe::kSuperblockCount + stripe::count_frame_pages(0) +
+          2 * stripe::compute_log_half_page_count(device->get_size_bytes() / kBlockSize);
+      if (std::distance(blocks.begin(), blocks.lower_bound(metadata_page_count)) > 1) {
+        devices.push_back(device);
+      }
+    }
+    if (devices.empty()) {
       continue;
     }
-    const std::string problems(
-        simulator_.run_until_ready(cluster_.wait_for_health("ok", 3s)).get_message());
-    if (absl::StrContains(problems, node->name + " runs but has no registered shard") ||
-        (absl::StrContains(problems, "storage node " + node->name + " ") &&
-         (absl::StrContains(problems, "cannot be loaded") ||
-          absl::StrContains(problems, " has failed: ")))) {
+    simulator_.run_for(3s);
+    const Result<admin::v1::ClusterStatus> status =
+        simulator_.run_until_ready(cluster_.get_status());
+    const auto is_failure = [node](const std::string& problem) {
+      return absl::StrContains(problem, node->name + " runs but has no registered shard") ||
+             (absl::StrContains(problem, "storage node " + node->name + " ") &&
+              absl::StrContains(problem, "cannot be loaded"));
+    };
+    if (status.is_ok() && std::ranges::any_of(status->problems(), is_failure)) {
       COUNT_PROBE("fault.failed_drive_replaced");
-      cluster_.wipe_node(*node);
+      cluster_.crash_node(*node, CrashMode::kPowerLoss);
+      std::ranges::for_each(devices, &SimulatedDevice::wipe_contents);
       cluster_.start_node(*node);
     }
   }

@@ -549,6 +549,7 @@ void SimulatedCluster::wipe_node(SimulatedNode& node) {
   }
   std::ranges::fill(node.journals, std::string());
   node.has_corrupt_device = false;
+  node.damaged_blocks.clear();
 }
 
 Manager* SimulatedCluster::choose_manager(std::function<void()> cancel_operation,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,7 @@ struct SimulatedNode {
   bool is_decommissioned = false;                         // It never starts again.
   // While set, a failed start is followed by a device replacement and is no violation.
   bool has_corrupt_device = false;
+  std::map<SimulatedDevice*, std::set<std::uint64_t>> damaged_blocks;  // Since the last wipe.
   std::vector<std::string> journals;     // The metadata journal of each shard.
   std::shared_ptr<NodeProcess> process;  // Null while stopped.
   // In its certificate and configuration. Only a duplicate's differs from `name`.

@@ -75,6 +75,7 @@ Future<> FaultInjector::damage_blocks(
     const std::uint64_t block_index = random_.choose_element(blocks);
     spdlog::info("fault: damaging block_index={} of {}", block_index, node.name);
     damage_block(device, block_index);
+    node.damaged_blocks[&device].insert(block_index);
   }
   node.has_corrupt_device = true;
   if (random_.generate_bool(0.5)) {
