@@ -14,14 +14,9 @@ bool is_drive_needed(const GroupTable& table, DriveId drive_id) {
   return std::ranges::any_of(table.list_groups_of_drive(drive_id), [&](GroupId group_id) {
     const proto::StripeGroup& group = *table.find_group(group_id);
     const proto::GroupMember& member = *find_member(group, drive_id);
-    const auto is_unfinished_replacement = [&](const proto::GroupMember& other) {
-      return group.kind() == proto::StripeGroup::UNITS &&
-             other.state() == proto::GroupMember::JOINING &&
-             other.unit_index() == member.unit_index();
-    };
     return group.state() != proto::StripeGroup::RETIRED &&
-           (is_active_member(member) ||
-            std::ranges::any_of(group.members(), is_unfinished_replacement));
+           (is_active_member(member) || (group.kind() == proto::StripeGroup::UNITS &&
+                                         member.state() == proto::GroupMember::OUTGOING));
   });
 }
 

@@ -103,6 +103,30 @@ TEST(GroupPlannerTest, OutgoingMemberIsReleasedOnlyAfterEveryMemberHasAllCurrent
   EXPECT_EQ(count_members(fleet.get_table(), Member::RELEASED), 0U);
 }
 
+TEST(GroupPlannerTest, LostMemberLeavesAsSoonAsItsReplacementHasAllUnits) {
+  TestFleet fleet(4, 3);
+  ASSERT_TRUE(fleet.commit_plans_until_settled());
+  ServerPoll& server = fleet.get_servers()[0];
+  server.is_draining = true;
+  fleet.commit_plan();
+  server.drives.clear();
+  fleet.report_groups([](const Member& member, proto::GroupStatus& status) {
+    status.set_is_caught_up(member.state() == Member::JOINING);
+  });
+  FleetView view = fleet.make_view();
+  for (DriveView& drive : view.get_drives()) {
+    drive.record.set_is_suspended(drive.report == nullptr);
+  }
+  const auto groups = plan_groups(fleet.get_table(), view, kReplicatedCode, {}, [] { return 1U; });
+  const auto is_complete = [](const proto::StripeGroup& group) {
+    return group.version() != 0 && group.kind() == proto::StripeGroup::UNITS &&
+           group.members_size() == 3;
+  };
+  EXPECT_EQ(std::ranges::count_if(groups, is_complete),
+            count_members(fleet.get_table(), Member::OUTGOING));
+  EXPECT_TRUE(std::ranges::any_of(groups, is_complete));
+}
+
 // B7.
 TEST(GroupPlannerTest, UnlistedDriveWithUnitsBecomesAnOutgoingMember) {
   TestFleet fleet(3, 3);

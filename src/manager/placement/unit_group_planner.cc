@@ -148,6 +148,14 @@ class UnitGroupPlanner {
     return is_needed && candidate.is_candidate();
   }
 
+  // A lost member that stayed longer would count against the next loss in its group.
+  bool is_replacement_complete(const Member& replaced) const {
+    return std::ranges::any_of(group_.members(), [&](const Member& member) {
+      return is_active_member(member) && member.unit_index() == replaced.unit_index() &&
+             view_.get_drive(member.drive_id()).has_all_units(group_);
+    });
+  }
+
   void advance_members() {
     const bool has_inactive_member = !std::ranges::all_of(group_.members(), is_active_member);
     const bool is_complete = has_inactive_member && has_all_units(group_, view_);
@@ -167,7 +175,8 @@ class UnitGroupPlanner {
         if (is_lost || (is_current && status.stored_bytes() == 0)) {
           erase_member(edit_group(), member.drive_id());
         }
-      } else if (drive.record.is_abandoned() || (is_lost && (is_complete || drive.is_removed()))) {
+      } else if (drive.record.is_abandoned() ||
+                 (is_lost && (is_replacement_complete(member) || drive.is_removed()))) {
         erase_member(edit_group(), member.drive_id());
       } else if (is_complete || is_needed_as_replacement(member)) {
         get_member(edit_group(), member.drive_id()).set_state(Member::RELEASED);

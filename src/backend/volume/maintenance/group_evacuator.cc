@@ -28,7 +28,8 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
   const TimePoint now = context_.loop.get_time();
   std::vector<Ordinal> victims;
   std::uint64_t block_count = 0;
-  bool needs_checkpoint = has_closed_record_stripe();
+  // The units of a failed write keep their group from being retired until a checkpoint.
+  bool needs_checkpoint = has_closed_record_stripe() || context_.has_uncovered_stripes;
   const auto add_stripe = [&](const LiveStripe& stripe) {
     if (block_count >= max_block_count || !is_closed(stripe.descriptor.stored)) {
       return;

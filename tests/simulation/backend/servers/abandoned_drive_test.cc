@@ -58,7 +58,8 @@ TEST_F(AbandonedDriveTest, SupersededHolderCannotCommitToTheEmptiedGroup) {
   ASSERT_TRUE(take_new_lease().is_ok());
   write_blocks({0, 1}, 9);
   destroy_and_abandon_drives();
-  EXPECT_EQ(run_operation(superseded->commit_extents({make_extent({0, 1}, 8)})).get_code(), ErrorCode::kFenced);
+  EXPECT_EQ(run_operation(superseded->commit_extents({make_extent({0, 1}, 8)})).get_code(),
+            ErrorCode::kFenced);
   EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
 }
 
