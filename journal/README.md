@@ -123,6 +123,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [protocol-review](decisions/protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
 | [node-identity](decisions/node-identity.md) | Duplicate processes, and cache devices that disappear and return |
 | [clones-on-stripes](decisions/clones-on-stripes.md) | Images, clones and salvage as referenced snapshots |
+| [successor-tests-servers](decisions/successor-tests-servers.md) | The tests that replace those of the chunk backend |
 | [successor-tests-images](decisions/successor-tests-images.md) | The tests that replace those of the image copy |
 | [specification-check](decisions/specification-check.md) | The NBD and vhost-user servers compared with their specifications, and a second audit of changed tests |
 | [reported-faults](decisions/reported-faults.md) | Faults reported for other systems, as tests |

@@ -31,6 +31,9 @@ within 8 s of the return, in one run each. In 480 seeds of the whole cluster, no
 
 If disks of two racks are replaced within a minute and no other drive can take their units, the second
 rebuild waits for the rest of that minute. A drive that has stopped being provisional is an ordinary drive.
-So unmounting nodes of different racks one by one, each for longer than that and each fully rebuilt, and then
-remounting them together, equals destroying those drives at once. The status names them, and the data is
-readable again if they return.
+So unmounting nodes of different racks one by one, each fully rebuilt, and then remounting them together, lost data.
+
+Keeping drives provisional for good would need an operator for every second rack's new disk. Instead, a drive
+reports its mount point. One whose mount point is a proper ancestor of a lost drive's is not used until that drive is
+removed or abandoned (`RemountTest`). Swapping old disks back at the same mount points is not detected: it equals
+destroying the new ones at once, and the data is readable again if they return.

@@ -311,7 +311,7 @@ The random scenarios omit these faults on stripes. The chunk backend's draws are
 |---|---|
 | Images | Accepted: the backend has none |
 | `run_storage_destruction` | **A gap.** Its comment says that stripes have no `node abandon`, which is no longer true |
-| `exchange_storage_devices` | **A gap.** It is the kind of fault in the open `RemountOfRebuiltNodes*`. Only directed tests exchange drives |
+| `exchange_storage_devices` | **A gap.** It is the kind of fault in `RemountTest`. Only directed tests exchange drives |
 | A drive of another cluster | **A gap.** Simulated drives have no label, and this reader found no real-process test of it on stripes |
 | `inject_restore_faults` | **A gap.** `test_stripe_groups.py` has one directed restore |
 

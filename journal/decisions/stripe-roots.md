@@ -62,10 +62,9 @@ the roots that such a rollback erases, and finds the loss without the new rule.
 | Chosen: each refuses, and one that has it lets the client repeat without the condition | The condition returns with each group version, so with each restart |
 
 A rollback can also erase a commit's new stripes and no root. An extra commit between the stripes and the
-root does not show that, since the rollback may precede it. So before a root is sent under a new group
-version, the holder reads the last page of each uncommitted stripe, and gives up its lease if one is gone.
-This misses a rollback of unit drives alone, and a write that was acknowledged before the rollback but
-completes after the check. The health does not show a waiting commit.
+root does not show that, since the rollback may precede it. A check only under a new version of the root
+group missed a rollback of unit drives alone. So every commit confirms `k` units of each new stripe, which
+costs a round trip and no device operation, and the holder gives up its lease if a stripe is gone.
 
 ## Stripes that look lost
 
