@@ -62,4 +62,3 @@ returns with a newer root, until the operator removes it. A drain does not wait 
 - A cluster cannot shrink below the width of a code that it has used, because no stripe is recoded for a
   drain.
 - A plan at full size visits every group. It is skipped while no report changes, except every 5 s.
-- The 1.2 s assume repair rounds of 500 ms. A server with more than 50 peers has longer rounds.

@@ -17,7 +17,7 @@ own names. The tests of rates and images are listed with those topics.
 | `PartitionTest`, `PartialPartitionTest`, `HostPauseTest`, `SlowLinkTest` | `ServerPartitionTest`, `SuspensionTest` | The limit after a host's pause is 2 s, not 1 s. The slow link test counts sent bytes, since repair connections still close at 128 KiB/s |
 | `ShardMonitorTest`, `SlowShardTest` | `SuspensionMonitorTest` | A lasting high latency replaces the rule of `DeviceThatLimitsFloors*` |
 | `ReplicaPlannerTest` | `GroupPlannerTest`, `GroupTableTest` | |
-| `RandomSeedsTest`, `RandomFaultsTest` | `RandomServerFaultsTest` | 16 seeds in each mode, not 40 |
+| `RandomSeedsTest`, `RandomFaultsTest`, `BackendCoverageTest` | `RandomServerFaultsTest` | 16 seeds in each mode, not 40 |
 
 ## Without a successor
 
@@ -27,7 +27,7 @@ own names. The tests of rates and images are listed with those topics.
 | `CompletedWritesTest`, `LatestCommitTest`, `ShardDevicesTest`, `GroupHoldersTest` | Anchored roots and drive ids replace high-water marks and device histories |
 | `WritePathTest` | Servers forward no write. `ConcurrentUnitsShareSyncs*` covers commit rounds |
 | `PausedNodeTest` | An allocation query reads the volume's map |
-| `BackendCoverageTest`, `SeedsThatFoundBugsPass` | They name branches and seeds of the deleted code. No test asserts the new seeds' coverage |
+| `SeedsThatFoundBugsPass` | Its seeds reproduce only on the deleted code |
 
 ## Changed tests of stripes
 
