@@ -1,5 +1,5 @@
 add_component(host
-  LIBRARIES twinblk_backend twinblk_cache twinblk_frontend twinblk_layers twinblk_mirror
+  LIBRARIES twinblk_stripe twinblk_cache twinblk_frontend twinblk_layers twinblk_mirror
   TEST_LIBRARIES twinblk_simulation)
 
 add_executable(host_memory_benchmark memory_benchmark_main.cc)

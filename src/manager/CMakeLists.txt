@@ -1,7 +1,7 @@
 add_component(manager
-  LIBRARIES twinblk_backend twinblk_layers twinblk_metadata twinblk_placement twinblk_rpc
+  LIBRARIES twinblk_stripe twinblk_layers twinblk_metadata twinblk_rpc
     twinblk_stripe_placement twinblk_stripe_client twinblk_stripe_volume
-  TEST_LIBRARIES twinblk_simulation twinblk_storage twinblk_stripe_backend twinblk_stripe_node)
+  TEST_LIBRARIES twinblk_simulation twinblk_stripe_backend twinblk_stripe_node)
 
 # g++ 12 reports a false overflow in std::string's move constructor.
 set_source_files_properties(status/cluster_status.cc PROPERTIES

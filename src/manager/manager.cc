@@ -7,7 +7,6 @@
 #include <utility>
 #include <vector>
 
-#include "backend/chunk/client/replicated_backend.h"
 #include "manager/command_binding.h"
 #include "manager/control/control_service.h"
 #include "manager/conversion/converter.h"
@@ -61,15 +60,14 @@ class ActiveManager final : public Manager {
         control_service_(context_, registry_),
         restorer_(context_),
         own_client_(loop, context_.rpc_client, {{options.node_name, options.advertised_address}}),
-        backend_(create_replicated_backend(loop, context_.rpc_client, own_client_)),
         rpc_server_(std::in_place, loop),
-        placement_(start_backend_controller(options)),
-        services_{context_, *placement_, *backend_} {
-    if (group_controller_ != nullptr) {
-      volume_roots_.emplace(context_, *group_controller_, own_client_);
-      reference_maintenance_ = maintain_references(services_);
-      root_maintenance_.emplace(services_, volume_roots_->get_groups());
-    }
+        placement_(stripe::start_group_controller(
+            context_.loop, context_.store, context_.rpc_client, *rpc_server_,
+            [this] { return make_inventory(context_.cache); }, options.placement)),
+        services_{context_, *placement_} {
+    volume_roots_.emplace(context_, *placement_, own_client_);
+    reference_maintenance_ = maintain_references(services_);
+    root_maintenance_.emplace(services_, volume_roots_->get_groups());
     context_.has_metadata_replicas = options.has_metadata_replicas;
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
@@ -233,21 +231,6 @@ class ActiveManager final : public Manager {
   }
 
  private:
-  std::unique_ptr<BackendController> start_backend_controller(const ManagerOptions& options) {
-    if (!options.uses_stripes) {
-      return std::make_unique<PlacementController>(
-          context_.loop, context_.store, context_.rpc_client, *rpc_server_,
-          [this] { return context_.cache.list_storage_nodes(); }, options.placement);
-    }
-    std::unique_ptr<stripe::GroupController> controller = stripe::start_group_controller(
-        context_.loop, context_.store, context_.rpc_client, *rpc_server_,
-        [this] { return make_inventory(context_.cache); },
-        {.eviction_delay = options.placement.eviction_delay,
-         .replacement_delay = options.placement.replacement_delay});
-    group_controller_ = controller.get();
-    return controller;
-  }
-
   // The record serves only the status report. A restore replaces it with an older one.
   Future<> register_in_each_generation(ManagerOptions options) {
     const auto get_generation = [this] {
@@ -292,12 +275,10 @@ class ActiveManager final : public Manager {
   NodeRegistry registry_;
   ControlService control_service_;
   MetadataRestorer restorer_;
-  // Salvage reaches the placement map as a host does.
+  // Commands reach the storage nodes as a host does.
   ManagerClient own_client_;
-  std::unique_ptr<Backend> backend_;
   std::optional<RpcServer> rpc_server_;
-  stripe::GroupController* group_controller_ = nullptr;  // On stripes, it is placement_.
-  std::unique_ptr<BackendController> placement_;
+  std::unique_ptr<stripe::GroupController> placement_;
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
   std::optional<RootMaintenance> root_maintenance_;

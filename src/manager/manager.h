@@ -4,12 +4,12 @@
 #include <memory>
 #include <string>
 
-#include "backend/chunk/placement/placement_controller.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "base/types.h"
 #include "io/loop/event_loop.h"
 #include "io/net/network.h"
+#include "manager/placement/controller_options.h"
 #include "metadata/metadata_store.h"
 #include "proto/admin.pb.h"
 #include "proto/admin_backup.pb.h"
@@ -23,9 +23,7 @@ struct ManagerOptions {
   std::string listen_address;
   std::string advertised_address;
   std::string metrics_url;
-  // On stripes, only its two delays apply.
-  PlacementOptions placement;
-  bool uses_stripes = false;
+  stripe::ControllerOptions placement;
   // False only in tests of the manager alone, in which no node has a journal.
   bool has_metadata_replicas = true;
 };

@@ -15,9 +15,9 @@
 #include "base/task_set.h"
 #include "manager/binding_request.h"
 #include "manager/context.h"
+#include "manager/placement/group_controller.h"
 #include "manager/status/fleet_survey.h"
 #include "manager/store/volume_id_allocator.h"
-#include "metadata/backend_controller.h"
 #include "proto/admin.pb.h"
 
 namespace twinblk {
@@ -25,8 +25,7 @@ namespace twinblk {
 // What the commands of one manager share.
 struct AdminServices {
   ManagerContext& context;
-  BackendController& placement;
-  Backend& backend;
+  stripe::GroupController& placement;
   VolumeIdAllocator id_allocator{context.loop, context.records};
   PagedSurvey list_survey;
   TaskSet notifications;

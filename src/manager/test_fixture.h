@@ -52,7 +52,7 @@ struct TestManager : TestProcess {
         manager(*start_manager(loop, network, store,
                                {.node_name = name,
                                 .listen_address = name,
-                                .uses_stripes = true,
+
                                 .has_metadata_replicas = false})) {}
 
   SimulatedMetadataStore store;

@@ -7,7 +7,6 @@
 #include "host/monitoring/host_metrics.h"
 #include "metrics/metric_set.h"
 #include "proto/admin.pb.h"
-#include "proto/placement.pb.h"
 #include "proto/stripe_placement.pb.h"
 
 namespace twinblk {

@@ -1,5 +1,5 @@
 add_component(fuzz LIBRARIES
-  twinblk_frontend twinblk_mirror twinblk_rpc twinblk_simulation twinblk_storage
+  twinblk_frontend twinblk_mirror twinblk_rpc twinblk_simulation
   twinblk_conversion twinblk_stripe_fakes twinblk_stripe_node twinblk_stripe_placement
   twinblk_stripe_volume)
 

@@ -25,7 +25,6 @@ FuzzTarget create_rpc_client_target();
 FuzzTarget create_mirror_target();
 FuzzTarget create_storage_target();
 FuzzTarget create_group_table_target();
-FuzzTarget create_storage_device_target();
 FuzzTarget create_frozen_store_target();
 FuzzTarget create_conversion_message_target();
 FuzzTarget create_stripe_format_target();
@@ -38,7 +37,6 @@ inline std::vector<FuzzTarget> create_fuzz_targets() {
           create_mirror_target(),
           create_storage_target(),
           create_group_table_target(),
-          create_storage_device_target(),
           create_frozen_store_target(),
           create_conversion_message_target(),
           create_stripe_format_target(),

@@ -1,5 +1,5 @@
 add_component(simulated_cluster LIBRARIES
-  twinblk_history twinblk_host twinblk_manager twinblk_simulation twinblk_storage
+  twinblk_history twinblk_host twinblk_manager twinblk_simulation
   twinblk_stripe_backend twinblk_stripe_node
   TEST_LIBRARIES twinblk_targets)
 

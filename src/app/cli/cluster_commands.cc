@@ -5,7 +5,6 @@
 #include "app/daemon/config/config.h"
 #include "app/local_cluster/local_cluster.h"
 #include "app/local_cluster/node_process.h"
-#include "backend/chunk/placement/placement_map.h"
 
 namespace twinblk {
 namespace {

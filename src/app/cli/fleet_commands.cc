@@ -24,8 +24,8 @@ Json convert_to_json(const Node& node) {
 }
 
 std::string format_backend_load(const ClusterStatus& status) {
-  std::string text = fmt::format("Backend: measured capacity of {} device IOPS (a write takes 3)",
-                                 status.backend_capacity_iops());
+  std::string text =
+      fmt::format("Backend: measured capacity of {} device IOPS", status.backend_capacity_iops());
   if (status.is_oversubscribed()) {
     return text + "; OVERSUBSCRIBED, so busy volumes get less than their paid rates\n";
   }

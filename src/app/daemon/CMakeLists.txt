@@ -1,3 +1,3 @@
 add_component(daemon LIBRARIES
   twinblk_admin twinblk_etcd twinblk_host twinblk_log twinblk_manager twinblk_metrics
-  twinblk_storage twinblk_stripe_backend twinblk_stripe_node OpenSSL::Crypto PkgConfig::toml)
+  twinblk_stripe_backend twinblk_stripe_node OpenSSL::Crypto PkgConfig::toml)

@@ -335,8 +335,7 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
                                .listen_address = node.listen_address.format_address(),
                                .advertised_address = node.advertised_address.format_address(),
                                .metrics_url = node.format_metrics_url(),
-                               .placement = config.placement,
-                               .uses_stripes = true};
+                               .placement = config.placement};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(

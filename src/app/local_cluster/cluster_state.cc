@@ -157,9 +157,8 @@ Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::ui
        {"cpus", std::string()},
        {"storage-iops", std::uint64_t{0}},
        {"storage-bandwidth", std::uint64_t{0}},
-       {"chunk-size", PlacementOptions().chunk_size_bytes},
        {"dirty-fraction", host_defaults.dirty_fraction},
-       {"destage-delay", static_cast<std::uint64_t>(host_defaults.commit_delay.count())}});
+       {"destage-delay", static_cast<std::uint64_t>(host_defaults.destage_delay.count())}});
   add_default_shard_counts(options, core_count);
   RETURN_IF_ERROR(validate_topology(options));
   return options;

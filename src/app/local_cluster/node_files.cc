@@ -218,7 +218,8 @@ Status remove_obsolete_settings(ClusterState& state) {
     }
   }
   if (state.get_integer_option("destage-delay") == kFormerDestageDelayNanoseconds) {
-    state.options["destage-delay"] = static_cast<std::uint64_t>(HostOptions().commit_delay.count());
+    state.options["destage-delay"] =
+        static_cast<std::uint64_t>(HostOptions().destage_delay.count());
   }
   state.options.erase("chunk-size");
   return save_cluster_state(state);

@@ -21,25 +21,12 @@ struct Extent {
   bool is_zero() const { return data.bytes.is_empty(); }
 };
 
-// The lease holder of `epoch` had committed the volume's records through `sequence`.
-struct CommitEvidence {
-  Epoch epoch{};
-  Sequence sequence{};
-
-  auto operator<=>(const CommitEvidence&) const = default;
-};
-
 // Sorted, disjoint ranges. A block in neither list is unwritten.
 struct WrittenRanges {
   std::vector<BlockRange> allocated;  // These may be in any state.
   std::vector<BlockRange> zeroed;
-  CommitEvidence latest_commit;  // From the versions of the chunks whose replicas answered.
-  bool is_throttled = false;     // Further queries may have to wait for the rate controller.
+  bool is_throttled = false;  // Further queries may have to wait for the rate controller.
 };
-
-// Opens an object that no longer changes, for reading. Many hosts read it, so each prefers other
-// replicas.
-inline constexpr Epoch kImmutableEpoch{0};
 
 // What a tenant bought. One paid I/O is a request of up to 16 KiB.
 struct VolumeRate {
@@ -56,10 +43,6 @@ struct VolumeRate {
   std::uint64_t guest_write_count = 0;
   // The backend I/Os that partial blocks have recently added to each paid I/O of the guest.
   double overhead_ratio = 0;
-  // write() fails with kNoSpace instead of waiting for a full storage node.
-  bool reports_no_space = false;
-  // The volume's last committed record. The versions of later writes preserve it.
-  Sequence committed_sequence{};
 
   bool operator==(const VolumeRate&) const = default;
 };
@@ -91,7 +74,7 @@ class BackendVolume {
 
   // Returns verified extents that cover `range` exactly, in order. It reflects every write() that
   // completed earlier, under this or any earlier epoch. Blocks of an unfinished write() may have
-  // their old or new contents. Fails only if no replica has an intact copy of a block.
+  // their old or new contents. Fails only if a block cannot be read or decoded.
   virtual Future<Result<std::vector<Extent>>> read(BlockRange range) = 0;
   // The same, but charged to `payer`: together with its own traffic if this Backend has it open,
   // and otherwise at the given rate.
@@ -106,14 +89,8 @@ class BackendVolume {
   // image.
   virtual void record_split_reads(std::uint64_t /*paid_io_count*/) {}
 
-  // Stores sorted, disjoint extents and completes once they are synced on every in-sync replica.
-  // Outstanding calls have no block in common, and complete in any order. The holder stops at an
-  // abandoned or failed one: the next lease holder writes those blocks again, with the same or
-  // newer contents, in batches of its own choice. Fails with kFenced if a higher epoch has written
-  // one of the chunks, or if the loss of one of their groups was accepted after the volume was
-  // opened.
-  // After kNoSpace (see VolumeRate) the same holder may continue. Any part of that batch may be
-  // stored, even later, until another batch covers its blocks.
+  // Adds sorted, disjoint extents to the next commit; see CommittingVolume. The holder stops at an
+  // abandoned or failed call.
   virtual Future<Status> write(std::vector<Extent> extents) = 0;
 
   // Returns the sorted, disjoint parts of `range` that may hold data; the rest reads as zeroes.
@@ -131,30 +108,10 @@ class BackendVolume {
                                                                       ReadPayer /*payer*/) {
     return find_written_ranges(range);
   }
-  // Returns the highest version in the chunks of the sorted `ranges`. It waits for silent nodes,
-  // and omits only chunks whose reads fail. The default claims nothing.
-  virtual Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> /*ranges*/) {
-    return Future<CommitEvidence>::make_ready();
-  }
-
-  // States that the caller does not distinguish unwritten blocks from zeroed ones from
-  // `block_count` on, under any epoch. Reads may then report those unwritten blocks as zeroed,
-  // which lets the backend forget where discards began and ended.
-  virtual void set_image_size(std::uint64_t /*block_count*/) {}
 
   virtual void set_rate(const VolumeRate& rate) = 0;
   // Completes when the rate controller next delays a request.
   virtual Future<BackendThrottling> wait_for_throttling() = 0;
-};
-
-// A host's only view of the storage nodes.
-class Backend {
- public:
-  virtual ~Backend() = default;
-
-  // Call after the previous lease holder was fenced, and at most once for each epoch that writes.
-  // Waits until the current placement is known. The Backend outlives the result.
-  virtual Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) = 0;
 };
 
 }  // namespace twinblk

@@ -64,9 +64,11 @@ class CommittingVolume : public BackendVolume {
   virtual Future<Status> collect_before_release() = 0;
 };
 
-// A host's view of both kinds of storage nodes.
-class HostBackend : public Backend {
+// A host's only view of the storage nodes.
+class HostBackend {
  public:
+  virtual ~HostBackend() = default;
+
   // Call at most once for each epoch. It sends nothing. The HostBackend outlives the result.
   virtual std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                                std::uint64_t root_group_id) = 0;

@@ -5,12 +5,6 @@
 namespace twinblk {
 namespace {
 
-Future<Status> open_into_slot(Backend& backend, VolumeId volume_id, Epoch epoch,
-                              std::unique_ptr<BackendVolume>* slot) {
-  *slot = co_await backend.open_volume(volume_id, epoch);
-  co_return Status();
-}
-
 // `Volume` is BackendVolume or an extension of it.
 template <typename Volume>
 class ThreadedVolume : public Volume {
@@ -61,17 +55,6 @@ class ThreadedVolume : public Volume {
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
     return channel_.call<Result<WrittenRanges>>(
         [range, slot = volume_.get_slot()] { return (*slot)->find_written_ranges(range); });
-  }
-
-  Future<CommitEvidence> find_latest_commit(std::vector<BlockRange> ranges) override {
-    return channel_.call<CommitEvidence>([ranges = std::move(ranges), slot = volume_.get_slot()] {
-      return (*slot)->find_latest_commit(ranges);
-    });
-  }
-
-  void set_image_size(std::uint64_t block_count) override {
-    channel_.post(
-        [block_count, slot = volume_.get_slot()] { (*slot)->set_image_size(block_count); });
   }
 
   void set_rate(const VolumeRate& rate) override {
@@ -169,16 +152,6 @@ class ThreadedBackend final : public HostBackend {
  public:
   ThreadedBackend(std::unique_ptr<CallChannel> channel, HostBackend& backend)
       : channel_(std::move(channel)), backend_(backend) {}
-
-  Future<std::unique_ptr<BackendVolume>> open_volume(VolumeId volume_id, Epoch epoch) override {
-    auto volume = std::make_unique<ThreadedVolume<BackendVolume>>(*channel_);
-    Future<Status> opened =
-        channel_->call<Status>([=, backend = &backend_, slot = volume->get_slot()] {
-          return open_into_slot(*backend, volume_id, epoch, slot);
-        });
-    co_await wait_for_any(opened);
-    co_return std::move(volume);
-  }
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id) override {

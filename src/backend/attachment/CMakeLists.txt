@@ -1,2 +1,2 @@
-add_component(stripe_backend LIBRARIES twinblk_backend twinblk_stripe_client twinblk_group_directory
+add_component(stripe_backend LIBRARIES twinblk_stripe twinblk_stripe_client twinblk_group_directory
   twinblk_layers twinblk_stripe_root twinblk_stripe_volume)

@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "backend/api/committing_volume.h"
-#include "backend/chunk/client/replicated_backend.h"
+#include "io/loop/event_loop.h"
+#include "io/net/network.h"
 
 namespace twinblk {
 
@@ -20,7 +21,7 @@ struct StripeBackendOptions {
 // sends nothing before a volume is opened.
 std::shared_ptr<HostBackend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
                                                 std::vector<Endpoint> managers,
-                                                BackendOptions chunk_options = {},
+
                                                 StripeBackendOptions stripe_options = {});
 
 }  // namespace twinblk

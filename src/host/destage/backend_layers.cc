@@ -29,7 +29,6 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
       cache->adopt_kept_blocks(make_stamp(record, last_sequence));
     }
   }
-  backend->set_image_size(record.parent().block_count());
   BackendVolume* const object = backend.get();
   cache->set_backend(std::move(backend));
   cache_ = cache.get();

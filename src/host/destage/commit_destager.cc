@@ -50,8 +50,6 @@ void CommitDestager::adjust_usage(DirtyUsage& usage) const {
     usage.cost_bytes -= usage.credited_bytes;
     usage.record_count -= std::min(credited_sequence_ - trimmed, kMaxSpanRecordCount);
   }
-  // Stripes cost nothing for the size of a discard.
-  usage.discard_io_count = 0;
 
   // B8: all budgets of the host together stay within its share of the free space.
   const std::uint64_t host_limit_bytes =
@@ -105,7 +103,7 @@ Future<> CommitDestager::destage_continuously() {
   Sequence end{};                           // Of the latest span.
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
-    const TimePoint due_time = dirty_time + scope_.context.options.commit_delay;
+    const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;
     if (destaged == index_.get_committed_sequence()) {
       co_await became_dirty_.wait();
       dirty_time = loop_.get_time();

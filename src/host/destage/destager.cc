@@ -64,8 +64,7 @@ bool Destager::is_under_pressure() const {
   return index_.get_cost_bytes(destaged, committed) >
              get_burst_bytes(usage, rate_.paid_iops) / kPressureDivisor ||
          committed - destaged >
-             compute_record_limit(usage.budget_bytes, rate_.paid_iops) / kPressureDivisor ||
-         usage.get_discard_fraction(rate_.paid_iops) > 1.0 / kPressureDivisor;
+             compute_record_limit(usage.budget_bytes, rate_.paid_iops) / kPressureDivisor;
 }
 
 Future<> Destager::follow_throttling() {
@@ -120,8 +119,7 @@ void Destager::handle_commit() {
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
   if (committed == destaged + 1 || to_integer(committed) % kCommitsPerBudgetCheck == 0 ||
-      index_.get_cost_bytes(destaged, committed) >= min_pressure_cost_bytes_ ||
-      (index_.get_discard_io_count() > 0 && index_.get_header(committed).is_zero)) {
+      index_.get_cost_bytes(destaged, committed) >= min_pressure_cost_bytes_) {
     handle_new_work();
   }
 }
@@ -129,8 +127,6 @@ void Destager::handle_commit() {
 void Destager::handle_new_work() {
   became_dirty_.notify_all();
   VolumeRate rate = scope_.metadata.get_rate();
-  rate.reports_no_space = true;
-  rate.committed_sequence = rate_.committed_sequence;
   rate.is_destage_urgent = is_under_pressure();
   rate.overhead_ratio = overhead_ratio_;
   rate.is_destage_periodic = is_periodic_;
@@ -169,8 +165,6 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
   if (scope_.is_ended) {
     co_return Status(ErrorCode::kUnavailable, "the lease has ended");
   }
-  rate_.committed_sequence = index_.get_committed_sequence();
-  contents_.get_backend().set_rate(rate_);
   const auto start_time = write_start_times_.insert(loop_.get_time());
   const absl::Cleanup erase_start_time = [&] { write_start_times_.erase(start_time); };
   const std::uint64_t io_count = std::max(extents.size(), count_paid_ios(size_bytes));
@@ -179,7 +173,7 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
   detect_latency_bound(io_count, write_duration_);
   if (status.is_ok()) {
     statistics_.destaged_bytes += size_bytes;
-  } else if (status.get_code() != ErrorCode::kNoSpace) {
+  } else {
     handle_failure(status);
   }
   co_return status;

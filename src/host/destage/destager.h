@@ -19,7 +19,6 @@ class Destager {
   struct Callbacks {
     // The budget is zero while no fragment is open; destage then does not wait for more writes.
     std::function<DirtyUsage()> get_usage;
-    std::function<bool(Sequence)> has_two_copies;
     std::function<double()> get_overhead_ratio;
     std::function<void()> on_usage_change;  // The result of adjust_usage() may admit more writes.
   };
@@ -58,7 +57,7 @@ class Destager {
            Callbacks callbacks);
 
   bool is_under_pressure() const;
-  // Ends the session after any error but kNoSpace.
+  // Ends the session after any error.
   Future<Status> write_extents(std::vector<Extent> extents);
   // Ends the session, since no write may follow a failed one under the same lease.
   void handle_failure(const Status& status);

@@ -281,12 +281,7 @@ Future<std::optional<Handover>> MigrationReplica::request_handover() {
       const std::uint64_t epoch = response->released_epoch();
       std::vector<proto::Copy> copies =
           choose_first_copies(reports_.value_or(CopyReports()), index_.get_destaged_sequence());
-      Handover handover{std::move(index_), epoch, std::move(copies), {}, std::move(cache_view_)};
-      // I16: the source has stopped destaging, so the placement map may be read from now on. A root
-      // is fenced only under an epoch that etcd has granted.
-      if (metadata_.get_record().root_group_id() == 0) {
-        handover.backend = context_.backend.open_volume(metadata_.get_id(), Epoch{epoch + 1});
-      }
+      Handover handover{std::move(index_), epoch, std::move(copies), std::move(cache_view_)};
       co_return std::move(handover);
     }
   }

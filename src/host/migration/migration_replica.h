@@ -21,7 +21,6 @@ struct Handover {
   DirtyIndex index;  // The source acknowledged no record beyond it, and has stopped.
   std::uint64_t released_epoch = 0;
   std::vector<proto::Copy> copies;  // For the first fragment; empty if too few hosts answered.
-  Future<std::unique_ptr<BackendVolume>> backend;
   std::unique_ptr<CacheView> cache_view;  // Current as of the index, and without a backend.
 };
 

@@ -1,4 +1,4 @@
-add_component(cache LIBRARIES twinblk_backend absl::function_ref TEST_LIBRARIES twinblk_simulation twinblk_targets)
+add_component(cache LIBRARIES twinblk_stripe absl::function_ref TEST_LIBRARIES twinblk_simulation twinblk_targets)
 
 foreach(subject cpu trace)
   add_executable(cache_${subject}_benchmark ${subject}_benchmark_main.cc)

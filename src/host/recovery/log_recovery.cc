@@ -7,7 +7,6 @@
 #include "base/probe.h"
 #include "host/mirror/commit_witness.h"
 #include "host/mirror/recovery_plan.h"
-#include "host/recovery/backend_evidence.h"
 #include "host/recovery/fragment_repairer.h"
 #include "host/recovery/tail_replication.h"
 #include "metadata/lease/lease_transitions.h"
@@ -219,21 +218,8 @@ Future<bool> check_for_restarted_copy(LeaseScope& scope, const proto::Fragment& 
   });
 }
 
-Future<Sequence> read_backend_evidence(LeaseScope& scope, const proto::Fragment& open,
-                                       Future<Result<DirtyIndex>>& index,
-                                       Future<std::unique_ptr<BackendVolume>>& backend) {
-  co_await wait_for_any(index);
-  scope.is_reading_backend_versions = true;
-  co_await wait_for_any(backend);
-  if (!index.get_value().is_ok()) {
-    co_return Sequence{0};
-  }
-  co_return co_await find_commit_on_backend(scope.context.loop, *backend.get_value(),
-                                            *index.get_value(), Epoch{open.lease_epoch()});
-}
-
 Future<Sequence> read_root_evidence(LeaseScope& scope, Future<Result<RootState>>& root) {
-  scope.is_reading_backend_versions = true;
+  scope.is_waiting_for_root = true;
   co_await wait_for_any(root);
   co_return root.get_value().is_ok() ? root.get_value()->acknowledged_sequence : Sequence{0};
 }
@@ -266,9 +252,9 @@ Future<> repair_log_until_root_answers(LeaseScope& scope, RefusalTracker& refusa
   if (root.is_pending()) {
     COUNT_PROBE("host.log_repaired_without_root");
     const FragmentRepairer repairer(scope, index, refusal_tracker, statistics);
-    scope.is_reading_backend_versions = true;
+    scope.is_waiting_for_root = true;
     co_await wait_for_any(root);
-    scope.is_reading_backend_versions = false;
+    scope.is_waiting_for_root = false;
   }
 }
 
@@ -279,16 +265,8 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
                                                  const proto::VolumeRecord& record,
                                                  RecoveryPlan plan, const CopyReports& reports,
                                                  Sequence& known_committed,
-                                                 RootAcquisition* acquisition) {
-  Future<std::unique_ptr<BackendVolume>> backend;
-  Future<Result<RootState>> root;
-  if (acquisition != nullptr) {
-    root = acquisition->acquire_root(plan.trim_sequence);
-  } else {
-    // I16: the placement map is read after fencing.
-    backend =
-        scope.context.backend.open_volume(scope.metadata.get_id(), scope.copies.get_lease_epoch());
-  }
+                                                 RootAcquisition& acquisition) {
+  Future<Result<RootState>> root = acquisition.acquire_root(plan.trim_sequence);
   const proto::Fragment* open = find_open_fragment(record);
   if (open != nullptr) {
     COUNT_PROBE("host.open_fragment_recovered");
@@ -296,14 +274,11 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
   }
   Future<Result<DirtyIndex>> index_load = load_index(scope, plan);
   // I7: a seal is final, so it waits for the backend too. An earlier release has no lease_epoch.
-  if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0 &&
-      (acquisition != nullptr || plan.trim_sequence < plan.last_sequence)) {
-    Future<Sequence> evidence = acquisition != nullptr
-                                    ? read_root_evidence(scope, root)
-                                    : read_backend_evidence(scope, *open, index_load, backend);
+  if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0) {
+    Future<Sequence> evidence = read_root_evidence(scope, root);
     const std::optional<Sequence> committed =
         co_await wait_for_evidence(scope, *open, plan, reports, evidence);
-    scope.is_reading_backend_versions = false;
+    scope.is_waiting_for_root = false;
     if (!committed || (root.is_ready() && !root.get_value().is_ok())) {
       co_return std::nullopt;
     }
@@ -326,12 +301,8 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
     co_return std::nullopt;
   }
   RecoveredLog recovered{.index = std::move(*index)};
-  if (acquisition == nullptr) {
-    recovered.backend = co_await backend;
-    co_return std::move(recovered);
-  }
   // The repairer would end a refusal of the root.
-  if (acquisition->get_refusal().is_ok()) {
+  if (acquisition.get_refusal().is_ok()) {
     co_await repair_log_until_root_answers(scope, refusal_tracker, statistics, recovered.index,
                                            root);
   }
@@ -339,18 +310,18 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
   if (!root.get_value().is_ok()) {
     co_return std::nullopt;
   }
-  const Status status = co_await acquisition->align_index(recovered.index);
+  const Status status = co_await acquisition.align_index(recovered.index);
   if (!status.is_ok()) {
     co_return std::nullopt;
   }
-  recovered.root = acquisition->take_root();
+  recovered.root = acquisition.take_root();
   co_return std::move(recovered);
 }
 
 }  // namespace
 
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
-                                 VolumeStatistics& statistics, RootAcquisition* acquisition) {
+                                 VolumeStatistics& statistics, RootAcquisition& acquisition) {
   EventLoop& loop = scope.context.loop;
   Sequence known_committed{};
   while (true) {
@@ -362,11 +333,8 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
       known_committed = std::max(known_committed, witnessed);
       plan = plan_recovery(record, reports, known_committed);
     }
-    if (acquisition != nullptr) {
-      acquisition->add_copy_anchors(reports);
-    }
-    const Status availability =
-        plan.is_ok() && acquisition != nullptr ? acquisition->get_refusal() : plan.get_status();
+    acquisition.add_copy_anchors(reports);
+    const Status availability = plan.is_ok() ? acquisition.get_refusal() : plan.get_status();
     co_await refusal_tracker.record_availability(availability, reports);
     if (const auto request = find_tail_resolution(record, reports)) {
       COUNT_PROBE("host.tail_resolved_by_survivor");

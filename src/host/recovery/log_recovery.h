@@ -13,8 +13,7 @@ struct RecoveredLog {
   // Its last record is where the open fragment must be sealed. Until that is committed, its records
   // may be neither read nor destaged.
   DirtyIndex index;
-  std::unique_ptr<BackendVolume> backend;  // Of a volume on the chunk backend.
-  AcquiredRoot root;  // Of one on the stripe backend. The index starts at its destaged sequence.
+  AcquiredRoot root;  // The index starts at its destaged sequence.
 };
 
 // Fences the previous holder, finds the end of the log, loads the index and waits until the
@@ -22,7 +21,7 @@ struct RecoveredLog {
 // tail. It retries for as long as copies are missing, or as storage nodes that could show a
 // rollback of both are silent. A fragment that it leaves open has every record on both copies.
 Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_tracker,
-                                 VolumeStatistics& statistics, RootAcquisition* acquisition);
+                                 VolumeStatistics& statistics, RootAcquisition& acquisition);
 
 // Completes a log that a migration has handed over with the volume's root. It retries for as long
 // as the root is refused.

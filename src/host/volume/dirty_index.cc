@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "backend/chunk/placement/discard_cost.h"
-
 namespace twinblk {
 namespace {
 
@@ -65,7 +63,6 @@ void DirtyIndex::add_record(const RecordHeader& header) {
   const bool is_in_tree = header.range.count != 1 || table_.empty();
   ++committed_sequence_;
   committed_data_blocks_ += header.is_zero ? 1 : header.range.count;
-  discard_io_count_ += header.is_zero ? placement::estimate_extra_discard_ios(header.range) : 0;
   records_.push_back({first, narrow_to_32_bits(header.range.count) & 0x3FFFFFFFU, is_in_tree,
                       header.is_zero, committed_data_blocks_});
   if (!is_in_tree) {
@@ -86,7 +83,6 @@ void DirtyIndex::mark_next_destaged() {
   const RecordEntry& record = get_record(++destaged_sequence_);
   const BlockRange range{record.first_block, record.block_count};
   destaged_data_blocks_ = record.cumulative_data_blocks;
-  discard_io_count_ -= record.is_zero != 0 ? placement::estimate_extra_discard_ios(range) : 0;
   if (record.is_in_tree == 0) {
     TableEntry& entry = table_[get_table_index(range.first)];
     if (entry.sequence_low_bits == narrow_to_32_bits(to_integer(destaged_sequence_))) {

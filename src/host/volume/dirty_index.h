@@ -57,8 +57,6 @@ class DirtyIndex {
   std::uint64_t get_cost_bytes(Sequence after, Sequence last) const {
     return get_data_bytes(after, last) + (last - after) * kBlockSize;
   }
-  // The sum of placement::estimate_extra_discard_ios() over the records that are not destaged.
-  std::uint64_t get_discard_io_count() const { return discard_io_count_; }
 
  private:
   struct RecordEntry {
@@ -106,7 +104,6 @@ class DirtyIndex {
   std::uint64_t trimmed_data_blocks_ = 0;
   std::uint64_t destaged_data_blocks_ = 0;
   std::uint64_t committed_data_blocks_ = 0;
-  std::uint64_t discard_io_count_ = 0;
   std::deque<RecordEntry> records_;
   IntervalMap<ExtentEntry> extents_;
   // A direct-mapped table of one-block records, which takes one cache miss where the tree takes

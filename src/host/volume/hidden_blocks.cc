@@ -37,16 +37,7 @@ HiddenBlocks::HiddenBlocks(const DirtyIndex& index, const proto::VolumeRecord& r
       tails_.push_back({{Sequence{fragment.tail().first_sequence()}, last},
                         decode_ranges(fragment.tail().blocks())});
     }
-    if (last <= index.get_destaged_sequence()) {
-      continue;
-    }
-    // The destage of a dirty block replaces it on every replica.
-    for (const BlockRange& range : decode_ranges(fragment.dropped_blocks())) {
-      const std::vector<BlockRange> clean = find_clean_ranges(range, index.find_extents(range));
-      dropped_ranges_.insert(dropped_ranges_.end(), clean.begin(), clean.end());
-    }
   }
-  dropped_ranges_ = merge_ranges(std::move(dropped_ranges_));
 }
 
 bool HiddenBlocks::has_block_in(BlockRange range) const {
@@ -63,8 +54,7 @@ bool HiddenBlocks::has_block_in(BlockRange range) const {
                     !index_.get_header(extent.sequence).is_zero;
            });
   };
-  return have_common_block(clean_ranges, dropped_ranges_) ||
-         std::ranges::any_of(tails_, overlaps_range);
+  return std::ranges::any_of(tails_, overlaps_range);
 }
 
 Future<> HiddenBlocks::wait_until_visible(BlockRange range) {
@@ -89,11 +79,6 @@ void HiddenBlocks::apply_record(const proto::VolumeRecord& record) {
   if (std::erase_if(tails_, is_visible) > 0) {
     changed_.notify_all();
   }
-}
-
-void HiddenBlocks::mark_rewritten(const std::vector<BlockRange>& ranges) {
-  dropped_ranges_ = subtract_ranges(dropped_ranges_, ranges);
-  changed_.notify_all();
 }
 
 }  // namespace twinblk

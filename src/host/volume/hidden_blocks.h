@@ -9,15 +9,14 @@
 namespace twinblk {
 
 // I7. The blocks whose reads wait, because their contents could still return to an earlier write:
-// those of the data records of a tail with one copy, and those that a dropped record may have
-// changed on only some storage replicas. A block that a later record has overwritten is not hidden
-// while that is dirty.
+// those of the data records of a tail with one copy. A block that a later record has overwritten is
+// not hidden while that is dirty.
 class HiddenBlocks {
  public:
   // `index` has just been recovered from the log of `record`, and outlives this object.
   HiddenBlocks(const DirtyIndex& index, const proto::VolumeRecord& record);
 
-  bool is_empty() const { return tails_.empty() && dropped_ranges_.empty(); }
+  bool is_empty() const { return tails_.empty(); }
   bool has_block_in(BlockRange range) const;
   // Completes once no block of `range` is hidden.
   Future<> wait_until_visible(BlockRange range);
@@ -27,9 +26,6 @@ class HiddenBlocks {
   void notify_overwrite() { changed_.notify_all(); }
   // Removes the tails that are trimmed, or no longer pending in `record`.
   void apply_record(const proto::VolumeRecord& record);
-  // Sorted. They must be rewritten on the backend before any record counts as destaged.
-  const std::vector<BlockRange>& get_dropped_ranges() const { return dropped_ranges_; }
-  void mark_rewritten(const std::vector<BlockRange>& ranges);
 
  private:
   struct Tail {
@@ -39,7 +35,6 @@ class HiddenBlocks {
 
   const DirtyIndex& index_;
   std::vector<Tail> tails_;
-  std::vector<BlockRange> dropped_ranges_;
   Condition changed_;
 };
 

@@ -35,7 +35,7 @@ struct LeaseScope {
   LogReader log_reader;
   PendingSnapshots pending_snapshots{metadata.get_record()};
   bool is_ended = false;
-  bool is_reading_backend_versions = false;  // In recover_log().
+  bool is_waiting_for_root = false;  // In recover_log().
 };
 
 }  // namespace twinblk

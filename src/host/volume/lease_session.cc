@@ -6,7 +6,6 @@
 
 #include "base/probe.h"
 #include "host/destage/commit_destager.h"
-#include "host/destage/round_destager.h"
 #include "host/mirror/recovery_plan.h"
 #include "host/recovery/log_recovery.h"
 #include "host/recovery/tail_append.h"
@@ -59,7 +58,6 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   DirtyUsage usage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
                    committed - trimmed, destager_ && destager_->is_backend_full()};
   usage.is_backend_saturated = destager_ && destager_->is_backend_saturated();
-  usage.discard_io_count = index.get_discard_io_count();
   if (destager_) {
     destager_->adjust_usage(usage);
   }
@@ -83,55 +81,41 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   co_await scope_.context.loop.yield();
   const TimePoint start_time = scope_.context.loop.get_time();
   const proto::VolumeRecord& record = scope_.metadata.get_record();
-  if (record.root_group_id() != 0) {
-    root_session_.emplace(scope_, acquisition_.emplace(scope_), [this] { layers_.drop_parent(); });
+  // A volume of an earlier release gets its root from the managers.
+  while (record.root_group_id() == 0) {
+    co_await scope_.metadata.wait_for_change();
   }
+  root_session_.emplace(scope_, acquisition_.emplace(scope_), [this] { layers_.drop_parent(); });
   if (is_hidden(record) || is_unproven(record)) {
     root_session_->start_without_log();
     root_session_->release_when_idle(Sequence{0});
     co_return;
   }
   RecoveredLog recovered;
-  if (handover && acquisition_) {
+  if (handover) {
     recovered = co_await acquire_root_for_log(scope_, refusal_tracker_, *acquisition_,
                                               std::move(handover->index));
-  } else if (handover) {
-    recovered.index = std::move(handover->index);
-    recovered.backend = co_await handover->backend;
   } else {
-    RootAcquisition* const acquisition = acquisition_ ? &*acquisition_ : nullptr;
     const Future<> conversion = convert_while_refused();
-    recovered = co_await recover_log(scope_, refusal_tracker_, statistics_, acquisition);
+    recovered = co_await recover_log(scope_, refusal_tracker_, statistics_, *acquisition_);
   }
   spdlog::info("volume={}: lease_epoch={} recovered trim_sequence={} last_sequence={}",
                record.name(), get_lease_epoch(), recovered.index.get_trim_sequence(),
                recovered.index.get_committed_sequence());
   stripe_volume_ = recovered.root.volume.get();
-  if (stripe_volume_ != nullptr) {
-    recovered.backend = std::move(recovered.root.volume);
-  }
   std::unique_ptr<BackendVolume> backend =
       layers_.wrap_backend(scope_.context, record, recovered.index.get_committed_sequence(),
-                           std::move(recovered.backend),
+                           std::move(recovered.root.volume),
                            handover ? std::move(handover->cache_view) : nullptr, statistics_.reads);
   contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index), record,
                     std::move(backend), statistics_.reads);
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
-  if (stripe_volume_ != nullptr) {
-    // I7: the adopted root has decided whether a dropped record took effect.
-    const std::vector<BlockRange> ranges = contents_->get_hidden_blocks().get_dropped_ranges();
-    contents_->get_hidden_blocks().mark_rewritten(ranges);
-  }
   if (commit_queue_ != nullptr) {
     std::function<void()> on_commit = [this] { handle_commit(); };
     supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
   }
-  const DirtyIndex& index = contents_->get_index();
   if (has_unsealed_recovered_fragment()) {
     co_await seal_recovered_fragment();
-  } else if (stripe_volume_ == nullptr &&
-             index.get_destaged_sequence() < index.get_committed_sequence()) {
-    co_await confirm_lease();
   }
   if (is_over()) {
     // Another holder may have sealed the fragment before the end of this index (I3).
@@ -172,30 +156,6 @@ Future<> LeaseSession::seal_recovered_fragment() {
   }
 }
 
-// An accepted group loss erases the epochs that fence a superseded holder, and storage nodes then
-// refuse only holders that opened the backend before it. So no destage starts until the lease was
-// current at some time after that opening. A seal, a committed record and a valid read lease
-// (I6) each show that, as does a linearizable read.
-Future<> LeaseSession::confirm_lease() {
-  COUNT_PROBE("host.sealed_dirty_log_recovered");
-  Future<> refresh = refresh_until_success();
-  while (!refresh.is_ready() && !has_written_ && !is_serving()) {
-    Future<> change = scope_.metadata.wait_for_change();
-    Future<> timer = scope_.context.loop.sleep_for(kRetryInterval);
-    co_await wait_for_any(refresh, change, timer);
-  }
-}
-
-Future<> LeaseSession::refresh_until_success() {
-  while (true) {
-    const Status status = co_await scope_.metadata.refresh_record();
-    if (status.is_ok()) {
-      co_return;
-    }
-    co_await scope_.context.loop.sleep_for(kRetryInterval);
-  }
-}
-
 void LeaseSession::notify_progress() {
   if (commit_queue_ != nullptr) {
     commit_queue_->notify_progress();
@@ -213,21 +173,15 @@ void LeaseSession::start_background_work(const RootState& root) {
   });
   Destager::Callbacks callbacks{
       .get_usage = [this] { return get_usage().value_or(DirtyUsage()); },
-      .has_two_copies = [this](Sequence sequence) { return has_two_copies(sequence); },
       .get_overhead_ratio =
           [this] {
             return commit_queue_ != nullptr ? commit_queue_->get_admission().get_overhead_ratio()
                                             : 0;
           },
       .on_usage_change = [this] { notify_progress(); }};
-  if (stripe_volume_ != nullptr) {
-    destager_ = std::make_unique<CommitDestager>(scope_, *contents_, statistics_,
-                                                 std::move(callbacks), *stripe_volume_, root);
-    root_session_->start_with_log(root);
-  } else {
-    destager_ =
-        std::make_unique<RoundDestager>(scope_, *contents_, statistics_, std::move(callbacks));
-  }
+  destager_ = std::make_unique<CommitDestager>(scope_, *contents_, statistics_,
+                                               std::move(callbacks), *stripe_volume_, root);
+  root_session_->start_with_log(root);
   scope_.metadata.notify_changed();
 }
 
@@ -247,20 +201,7 @@ Future<> LeaseSession::release_when_empty() {
   while (index.get_destaged_sequence() < index.get_committed_sequence()) {
     co_await scope_.metadata.wait_for_change();
   }
-  if (root_session_) {
-    root_session_->release_when_idle(index.get_destaged_sequence());
-    co_return;
-  }
-  proto::UpdateLeaseRequest request;
-  request.mutable_release();
-  while (true) {
-    const auto record = co_await scope_.update_lease(request, index.get_destaged_sequence());
-    if (record.is_ok()) {
-      COUNT_PROBE("host.lease_released");
-      co_return;
-    }
-    co_await scope_.context.loop.sleep_for(kRetryInterval);
-  }
+  root_session_->release_when_idle(index.get_destaged_sequence());
 }
 
 void LeaseSession::handle_commit() {
@@ -306,11 +247,6 @@ bool LeaseSession::is_redundant(const proto::Fragment& fragment) const {
   const FragmentWriter* writer = get_writer();
   return repairer_ && repairer_->is_redundant(fragment) &&
          (fragment.is_sealed() || (writer != nullptr && !writer->has_suspect_copy()));
-}
-
-bool LeaseSession::has_two_copies(Sequence sequence) const {
-  const proto::Fragment* fragment = find_fragment(scope_.metadata.get_record(), sequence);
-  return fragment != nullptr && is_redundant(*fragment);
 }
 
 bool LeaseSession::poll_destage(std::uint64_t operation_id) {
@@ -364,7 +300,7 @@ bool LeaseSession::can_open_fragment() const {
   if (supervisor_) {
     return !supervisor_->is_log_closed();
   }
-  return commit_queue_ != nullptr && !scope_.is_reading_backend_versions &&
+  return commit_queue_ != nullptr && !scope_.is_waiting_for_root &&
          refusal_tracker_.get_availability().is_ok();
 }
 
@@ -380,7 +316,7 @@ std::string LeaseSession::describe_problem() const {
   if (const Status& status = refusal_tracker_.get_availability(); !status.is_ok()) {
     return std::string(status.get_message());
   }
-  if (scope_.is_reading_backend_versions) {
+  if (scope_.is_waiting_for_root) {
     return "the recovery of the write log waits for the storage nodes";
   }
   if (!destager_) {

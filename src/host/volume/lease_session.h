@@ -89,9 +89,6 @@ class LeaseSession {
   bool has_too_many_fragments() const;
   bool has_unsealed_recovered_fragment() const;
   Future<> seal_recovered_fragment();
-  // Completes when the lease is known to have been current after this call, or is_over() is true.
-  Future<> confirm_lease();
-  Future<> refresh_until_success();
   void start_background_work(const RootState& root);
   void notify_progress();
   Future<> follow_record();
@@ -99,7 +96,6 @@ class LeaseSession {
   void handle_commit();
   const FragmentWriter* get_writer() const;
   bool is_redundant(const proto::Fragment& fragment) const;
-  bool has_two_copies(Sequence sequence) const;
   std::string describe_problem() const;
 
   LeaseScope scope_;
@@ -112,7 +108,7 @@ class LeaseSession {
   std::optional<RootAcquisition> acquisition_;
   WritePause write_pause_{scope_.context.loop};
   BackendLayers layers_;
-  // The lowest layer of the backend of contents_, if the volume is on the stripe backend.
+  // The lowest layer of the backend of contents_.
   CommittingVolume* stripe_volume_ = nullptr;
   std::optional<VolumeContents> contents_;
   std::optional<FragmentRepairer> repairer_;

@@ -3,7 +3,6 @@
 #include <ranges>
 #include <utility>
 
-#include "backend/chunk/placement/discard_cost.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 
@@ -127,15 +126,6 @@ void CommitQueue::drop_abandoned_records() {
   cost_bytes_ = 0;
   resent_count_ = 0;
   notify_progress();
-}
-
-std::uint64_t CommitQueue::count_discard_ios() const {
-  std::uint64_t io_count = 0;
-  for (const Entry& entry : entries_) {
-    io_count +=
-        entry.header.is_zero ? placement::estimate_extra_discard_ios(entry.header.range) : 0;
-  }
-  return io_count;
 }
 
 std::optional<Buffer> CommitQueue::find_block(std::uint64_t block) const {

@@ -58,8 +58,6 @@ class CommitQueue {
   std::size_t get_record_count() const { return entries_.size(); }
   std::uint64_t get_cost_bytes() const { return cost_bytes_; }
   std::uint64_t get_data_bytes() const { return cost_bytes_ - entries_.size() * kBlockSize; }
-  // The sum of placement::estimate_extra_discard_ios(). It takes time linear in the record count.
-  std::uint64_t count_discard_ios() const;
   VolumeAdmission& get_admission() { return admission_; }
 
   // Signals that more writes may be admitted.

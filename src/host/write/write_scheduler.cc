@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "backend/chunk/placement/discard_cost.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "io/loop/sliced_checksums.h"
@@ -19,8 +18,6 @@ constexpr Duration kStagingDuration = std::chrono::milliseconds(100);
 // How far discards may exceed the dirty budget while the backend is full.
 constexpr std::uint64_t kDiscardReserveDivisor = 8;
 constexpr std::uint64_t kMinDiscardReserveBytes = 512 * kKiB;
-// Destage lowers the discard backlog before a trim signals progress.
-constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(100);
 
 // The size of the first record's share of `range`.
 std::uint64_t get_first_piece_size(ByteRange range, bool is_zero) {
@@ -56,10 +53,6 @@ Future<Status> wait_for_all(std::vector<Future<Status>> completions, RequestTime
 }  // namespace
 
 BlockRange WriteScheduler::Piece::get_blocks() const { return get_covering_blocks(range); }
-
-bool WriteScheduler::Piece::is_large_discard() const {
-  return data.is_empty() && placement::estimate_extra_discard_ios(get_blocks()) > 0;
-}
 
 WriteScheduler::WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, RequestTracker& tracker,
                                Callbacks callbacks)
@@ -130,7 +123,6 @@ void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange r
     return piece.origin.submitter_id == submitter_id && piece.origin.range.overlaps(range);
   };
   if (std::ranges::none_of(waiting_, is_cancelled) &&
-      std::ranges::none_of(deferred_, is_cancelled) &&
       std::ranges::none_of(blocked_ranges_, is_cancelled)) {
     return;
   }
@@ -142,24 +134,20 @@ void WriteScheduler::cancel_waiting_pieces(SubmitterId submitter_id, ByteRange r
       blocked.cancellation.set_value(error);
     }
   }
-  for (std::deque<Piece>* queue : {&deferred_, &waiting_}) {
-    for (Piece& piece : std::exchange(*queue, {})) {
-      if (is_cancelled(piece)) {
-        COUNT_PROBE("host.waiting_piece_cancelled");
-        drop_piece(piece, error);
-      } else {
-        queue->push_back(std::move(piece));
-      }
+  for (Piece& piece : std::exchange(waiting_, {})) {
+    if (is_cancelled(piece)) {
+      COUNT_PROBE("host.waiting_piece_cancelled");
+      drop_piece(piece, error);
+    } else {
+      waiting_.push_back(std::move(piece));
     }
   }
   commit_queue_.notify_progress();
 }
 
 void WriteScheduler::fail_waiting_writes(const Status& error) {
-  for (std::deque<Piece>* queue : {&deferred_, &waiting_}) {
-    for (Piece& piece : std::exchange(*queue, {})) {
-      drop_piece(piece, error);
-    }
+  for (Piece& piece : std::exchange(waiting_, {})) {
+    drop_piece(piece, error);
   }
   ++failure_count_;
   last_failure_ = error;
@@ -168,13 +156,6 @@ void WriteScheduler::fail_waiting_writes(const Status& error) {
 
 std::optional<TimePoint> WriteScheduler::try_admit_piece(Piece& piece, TimePoint now,
                                                          bool has_waited) {
-  if (must_defer_piece(piece)) {
-    deferred_.push_back(std::move(piece));
-    if (!deferred_release_.is_pending()) {
-      deferred_release_ = release_deferred_pieces();
-    }
-    return std::nullopt;
-  }
   std::optional<DirtyUsage> usage = callbacks_.get_usage();
   const std::uint64_t uncommitted_bytes = commit_queue_.get_cost_bytes() + blocked_cost_bytes_;
   if (!usage || uncommitted_bytes >= kMaxUncommittedBytes ||
@@ -234,54 +215,12 @@ Future<> WriteScheduler::admit_waiting_pieces() {
   }
 }
 
-bool WriteScheduler::exceeds_discard_backlog(const Piece& piece) {
-  std::optional<DirtyUsage> usage =
-      piece.is_large_discard() ? callbacks_.get_usage() : std::nullopt;
-  if (!usage) {
-    return false;
-  }
-  usage->discard_io_count += commit_queue_.count_discard_ios();
-  return !admission_.check_discard_backlog(*usage, loop_.get_time());
-}
-
-bool WriteScheduler::must_defer_piece(const Piece& piece) {
-  if (piece.was_deferred) {
-    return false;
-  }
-  if (deferred_.empty()) {
-    return exceeds_discard_backlog(piece);
-  }
-  return piece.is_large_discard() ||
-         std::ranges::any_of(deferred_, std::bind_front(&BlockRange::overlaps, piece.get_blocks()),
-                             &Piece::get_blocks);
-}
-
-// Returns deferred pieces to the front of waiting_. Unless the backend is full, large discards go
-// one at a time, so that the backlog includes the previous one.
-Future<> WriteScheduler::release_deferred_pieces() {
-  while (!deferred_.empty()) {
-    co_await wait_at_most(loop_, kDeferralCheckInterval, commit_queue_.wait_for_progress());
-    const bool is_backend_full = callbacks_.get_usage().value_or(DirtyUsage()).is_backend_full;
-    auto position = std::ranges::find_if_not(waiting_, &Piece::was_deferred);
-    while (!deferred_.empty() &&
-           (is_backend_full || !deferred_.front().is_large_discard() ||
-            (position == waiting_.begin() && !exceeds_discard_backlog(deferred_.front())))) {
-      deferred_.front().was_deferred = true;
-      position = std::next(waiting_.insert(position, std::move(deferred_.front())));
-      deferred_.pop_front();
-      piece_enqueued_.notify_all();
-      commit_queue_.notify_progress();
-    }
-  }
-}
-
 void WriteScheduler::admit_discards_early() {
   const std::optional<DirtyUsage> usage = callbacks_.get_usage();
   const auto is_discard = [](const Piece& piece) {
     return piece.data.is_empty() || piece.is_discard_edge;
   };
-  if (!usage || !usage->is_backend_full || !deferred_.empty() ||
-      std::ranges::none_of(waiting_, is_discard)) {
+  if (!usage || !usage->is_backend_full || std::ranges::none_of(waiting_, is_discard)) {
     return;
   }
   // Destage continues in that case, so the reserve is free again once the log is empty.
@@ -317,8 +256,7 @@ void WriteScheduler::admit_discards_early() {
     const auto make_part = [&](BlockRange range) {
       Piece part{.range = {range.first * kBlockSize, range.get_size_bytes()},
                  .limit_position = piece.limit_position,
-                 .origin = piece.origin,
-                 .was_deferred = piece.was_deferred};
+                 .origin = piece.origin};
       completions.push_back(part.completion.get_future());
       return part;
     };

@@ -24,9 +24,6 @@ namespace twinblk {
 //
 // While the backend is full, a discard passes the waiting writes that it does not overlap, because
 // they may be waiting for the space that it frees.
-//
-// A large discard is deferred while earlier ones await their destage. Only the pieces that overlap
-// it, and later large discards, wait behind it.
 class WriteScheduler {
  public:
   struct Callbacks {
@@ -50,19 +47,13 @@ class WriteScheduler {
   void cancel_waiting_pieces(SubmitterId submitter_id, ByteRange range = kWholeVolume);
   // Fails the modifications that are not yet in the CommitQueue.
   void fail_waiting_writes(const Status& error);
-  bool has_waiting_writes() const {
-    return !waiting_.empty() || !deferred_.empty() || !blocked_ranges_.empty();
-  }
+  bool has_waiting_writes() const { return !waiting_.empty() || !blocked_ranges_.empty(); }
   bool has_uncancelled_writes() const {
-    return !waiting_.empty() || !deferred_.empty() ||
-           !std::ranges::all_of(blocked_ranges_, &BlockedRange::is_cancelled);
+    return !waiting_.empty() || !std::ranges::all_of(blocked_ranges_, &BlockedRange::is_cancelled);
   }
   // Why the first waiting piece was not admitted. Nothing if it waits only for earlier records.
   std::optional<VolumeAdmission::Reason> find_delay_reason() const {
-    if (!waiting_.empty()) {
-      return delay_reason_;
-    }
-    return deferred_.empty() ? std::nullopt : std::optional(VolumeAdmission::Reason::kDirtyBudget);
+    return waiting_.empty() ? std::nullopt : delay_reason_;
   }
 
  private:
@@ -80,12 +71,10 @@ class WriteScheduler {
     RequestTimer timer;  // Set if the piece is a whole request.
     Promise<Status> completion;
     bool is_discard_edge = false;  // The partial first or last block of a discard.
-    bool was_deferred = false;     // It precedes every piece that is still deferred.
     bool is_abandoned = false;     // It was cancelled too late to be dropped.
 
     BlockRange get_blocks() const;
     bool is_partial() const { return (range.offset | range.size_bytes) % kBlockSize != 0; }
-    bool is_large_discard() const;
     bool is_large() const { return data.get_size() > kMaxSmallBytes; }
   };
   struct BlockedRange {
@@ -100,13 +89,10 @@ class WriteScheduler {
   Future<Status> enqueue_piece(ByteRange range, Buffer data, Origin origin, TimePoint now,
                                RequestTimer timer = {});
   void drop_piece(Piece& piece, const Status& error);
-  // Admits or defers the piece, or returns when to try again; TimePoint::max() means after
+  // Admits the piece, or returns when to try again; TimePoint::max() means after
   // progress.
   std::optional<TimePoint> try_admit_piece(Piece& piece, TimePoint now, bool has_waited);
   Future<> admit_waiting_pieces();
-  bool exceeds_discard_backlog(const Piece& piece);
-  bool must_defer_piece(const Piece& piece);
-  Future<> release_deferred_pieces();
   void admit_discards_early();
   // Returns false if the piece must keep waiting.
   bool admit_edge_early(Piece& piece, std::vector<BlockRange>& earlier_ranges);
@@ -126,7 +112,6 @@ class WriteScheduler {
   RequestTracker& tracker_;
   Callbacks callbacks_;
   std::deque<Piece> waiting_;
-  std::deque<Piece> deferred_;  // In call order.
   std::optional<VolumeAdmission::Reason> delay_reason_;
   Condition piece_enqueued_;
   TimePoint last_small_write_time_ = TimePoint::min();
@@ -138,7 +123,6 @@ class WriteScheduler {
   std::uint64_t failure_count_ = 0;        // Calls of fail_waiting_writes().
   Status last_failure_;
   TaskSet tasks_;
-  Future<> deferred_release_;
 };
 
 }  // namespace twinblk

@@ -129,29 +129,13 @@ TEST_F(WriteSchedulerTest, WriteToTheEndOfTheVolumeIsPaddedWithZeroes) {
   EXPECT_EQ(get_byte(kGiB + 1024), 0);
 }
 
-TEST_F(WriteSchedulerTest, OnlyOverlappingWritesWaitForADeferredDiscardOfAPartialChunk) {
-  usage.discard_io_count = kGiB;
-  start_discard({0, 3 * kMiB});
-  start_write(3 * kMiB - kBlockSize, 2 * kBlockSize, 1);
-  start_write(3 * kMiB, kBlockSize, 2);
-  EXPECT_EQ(commit_queue.get_record_count(), 0);
-  start_write(4 * kMiB, kBlockSize, 3);
-  start_discard({5 * kMiB, kBlockSize});
-  EXPECT_EQ(commit_queue.get_record_count(), 2);
-  EXPECT_TRUE(scheduler.has_waiting_writes());
-  usage.discard_io_count = 0;
-  simulator.run_for(std::chrono::seconds(1));
-  EXPECT_EQ(get_byte(3 * kMiB - 1), 1);
-  EXPECT_EQ(get_byte(3 * kMiB), 2);
-}
-
-TEST_F(WriteSchedulerTest, DeferredDiscardsAreCancelledAndFailed) {
-  usage.discard_io_count = kGiB;
+TEST_F(WriteSchedulerTest, WaitingDiscardsAreCancelledAndFailed) {
+  usage.cost_bytes = 2 * kGiB;
   start_discard({0, 3 * kMiB});
   scheduler.cancel_waiting_pieces(SubmitterId::kNone);
   start_discard({0, 3 * kMiB});
   scheduler.fail_waiting_writes({ErrorCode::kFenced, "the lease has moved"});
-  usage.discard_io_count = 0;
+  usage.cost_bytes = 0;
   simulator.run_for(std::chrono::seconds(1));
   ASSERT_EQ(commit_queue.get_record_count(), 0);
   EXPECT_EQ(writes[0].get_value().get_code(), ErrorCode::kUnavailable);
@@ -163,7 +147,6 @@ TEST_F(WriteSchedulerTest, OverlappingModificationsKeepTheirOrderUnderRandomLimi
   for (int round = 0; round < 500; ++round) {
     std::map<std::uint64_t, int> expected_values;
     for (int value = 1; value <= 20; ++value) {
-      usage.discard_io_count = loop.generate_random() % 4 == 0 ? 0 : kGiB;
       usage.cost_bytes = loop.generate_random() % 2 * 2 * kGiB;
       usage.is_backend_full = loop.generate_random() % 4 == 0;
       const std::uint64_t offset = loop.generate_random() % kUnitCount * kMiB;

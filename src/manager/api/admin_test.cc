@@ -28,6 +28,21 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::Volume>>, commit_migration,
               (api::CommitMigrationRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, abort_migration, (api::AbortMigrationRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Volume>>, revert_volume, (api::RevertVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Volume>>, flatten_volume, (api::FlattenVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::CreateSnapshotsResponse>>, create_snapshots,
+              (api::CreateSnapshotsRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListSnapshotsResponse>>, list_snapshots,
+              (api::ListSnapshotsRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Snapshot>>, show_snapshot, (api::ShowSnapshotRequest, Duration));
+  MOCK_METHOD(Future<Result<api::DeleteSnapshotResponse>>, delete_snapshot,
+              (api::DeleteSnapshotRequest, Duration));
+  MOCK_METHOD(Future<Result<api::AttachSnapshotResponse>>, attach_snapshot,
+              (api::AttachSnapshotRequest, Duration));
+  MOCK_METHOD(Future<Result<api::DetachSnapshotResponse>>, detach_snapshot,
+              (api::DetachSnapshotRequest, Duration));
+  MOCK_METHOD(Future<Result<api::DiffSnapshotResponse>>, diff_snapshot,
+              (api::DiffSnapshotRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, show_volume, (api::ShowVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::ListVolumesResponse>>, list_volumes,
               (api::ListVolumesRequest, Duration));

@@ -164,7 +164,7 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
 
 Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std::string name,
                                                     bool is_removed) {
-  BackendController& placement = services.placement;
+  stripe::GroupController& placement = services.placement;
   DrainProgress progress;
   if (services.context.converter->needs_node(name) && !is_removed) {
     progress.add_wait_reasons("it holds chunks until the conversion to stripes ends");

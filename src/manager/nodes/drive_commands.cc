@@ -17,11 +17,6 @@ using Descriptions = std::vector<stripe::DriveDescription>;
 Future<Result<stripe::GroupController*>> find_controller(Operation& operation,
                                                          std::string node_name) {
   operation.needs_replicas = false;
-  auto* controller = dynamic_cast<stripe::GroupController*>(&operation.services.placement);
-  if (controller == nullptr) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "drives exist only with backend = \"stripes\"; use `twinblk node`");
-  }
   if (!node_name.empty()) {
     CO_RETURN_IF_ERROR(validate_name("node", node_name));
     const Status status = co_await operation.context.cache.synchronize();
@@ -33,7 +28,7 @@ Future<Result<stripe::GroupController*>> find_controller(Operation& operation,
           "no storage node named {} is registered; `twinblk status` lists the nodes", node_name);
     }
   }
-  co_return controller;
+  co_return &operation.services.placement;
 }
 
 api::Drive describe_drive(const stripe::DriveDescription& description) {

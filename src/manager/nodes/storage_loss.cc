@@ -50,7 +50,7 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
   if (request.node_names().empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "node_names must name a storage node");
   }
-  GroupLoss loss{.is_accepted = request.accept_data_loss()};
+  stripe::GroupLoss loss{.is_accepted = request.accept_data_loss()};
   for (const std::string& name : request.node_names()) {
     CO_RETURN_IF_ERROR(validate_name("node", name));
     const proto::NodeRecord* node = context.cache.find_node(name);

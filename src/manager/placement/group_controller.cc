@@ -120,9 +120,6 @@ class ActiveController final : public GroupController {
     co_return group_count;
   }
 
-  // A lost unit is an error for every reader, so no volume needs a mark.
-  bool may_have_lost_blocks(VolumeId /*volume_id*/) const override { return false; }
-
   std::uint32_t count_groups_on_node(const std::string& node_name) const override {
     return static_cast<std::uint32_t>(list_groups_on_node(node_name).size());
   }

@@ -8,7 +8,7 @@
 
 #include "io/loop/event_loop.h"
 #include "manager/placement/controller_options.h"
-#include "metadata/backend_controller.h"
+#include "manager/placement/redundancy_report.h"
 #include "metadata/metadata_store.h"
 #include "metadata/placement/group_table.h"
 #include "proto/metadata.pb.h"
@@ -27,6 +27,14 @@ struct ClusterInventory {
   std::size_t volume_count = 0;
 };
 
+struct GroupLoss {
+  std::set<std::string> destroyed_nodes;
+  bool is_accepted = false;  // Otherwise the groups are only counted.
+  // The next volume id, and the comparison that shows that it is still unallocated.
+  std::uint64_t first_intact_volume_id = 0;
+  Transaction::Comparison allocator_comparison;
+};
+
 struct DriveDescription {
   proto::Drive drive;
   // "up", "draining", "removed", "suspended", "failed", "missing" or "down".
@@ -38,8 +46,27 @@ struct DriveDescription {
 
 // Maintains the drives and groups in etcd, and serves them to hosts and storage servers. Every
 // manager runs one; they need no election. It runs until it is destroyed, and outlives its Futures.
-class GroupController : public BackendController {
+class GroupController {
  public:
+  virtual ~GroupController() = default;
+
+  // True once groups exist, which needs registered storage nodes in three racks. From then on
+  // volumes can be opened.
+  virtual bool is_ready() const = 0;
+
+  // Asks every storage shard for its state now. Takes at most about a second.
+  virtual Future<RedundancyReport> check_redundancy() = 0;
+
+  // Gives up the groups that depend on the destroyed nodes, and returns their number. After
+  // kConflict the caller may repeat it.
+  virtual Future<Result<std::uint32_t>> reset_destroyed_groups(GroupLoss loss) = 0;
+
+  // The number of groups that still need the node's data. A node that is draining or removed can
+  // be switched off once this is zero.
+  virtual std::uint32_t count_groups_on_node(const std::string& node_name) const = 0;
+  // Those among them whose data is being copied.
+  virtual std::uint32_t count_copying_groups_on_node(const std::string& node_name) const = 0;
+
   // Returns a random root group among those with the most in-sync replicas. Fails with
   // kUnavailable while none can store a root.
   virtual Result<GroupId> choose_root_group() = 0;

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "manager/placement/fleet_view.h"
-#include "metadata/backend_controller.h"
+#include "manager/placement/redundancy_report.h"
 
 namespace twinblk::stripe {
 

@@ -42,7 +42,7 @@ std::vector<Transaction> make_transactions(Mutations mutations, std::string_view
   for (Transaction::Mutation& mutation : mutations) {
     const std::string_view key = std::string_view(mutation.key).substr(prefix.size());
     if (key.starts_with(kHistoryKeyPrefix) || key == stripe::kTableHeaderKey ||
-        key == stripe::kTableVersionKey || key == kClusterKey) {
+        key == stripe::kTableVersionKey || key == stripe::kChunkMapKey || key == kClusterKey) {
       last_transaction.mutations.push_back(std::move(mutation));
       continue;
     }

@@ -674,7 +674,8 @@ class RestorePlanner {
 
   // The controllers then rebuild the table from what the groups' members store.
   void advance_group_table() {
-    if (plan_.values.contains(stripe::kTableHeaderKey)) {
+    if (plan_.values.contains(stripe::kTableHeaderKey) ||
+        plan_.values.contains(stripe::kChunkMapKey)) {
       plan_.values[stripe::kTableVersionKey] = std::to_string(get_generation_base(generation_));
     }
   }

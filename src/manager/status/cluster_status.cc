@@ -6,7 +6,6 @@
 #include <tuple>
 #include <vector>
 
-#include "backend/chunk/placement/placement_map.h"
 #include "manager/conversion/converter.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/nodes/node_commands.h"
@@ -165,7 +164,8 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
   }
   // Slow syncs keep these writes on their hosts, so no storage shard sees the whole demand.
   if (status.backend_capacity_iops() > 0 &&
-      placement::kReplicaCount * unserved_write_iops > status.backend_capacity_iops()) {
+      stripe::kReplicatedCode.get_unit_count() * unserved_write_iops >
+          status.backend_capacity_iops()) {
     status.set_is_oversubscribed(true);
   }
 }

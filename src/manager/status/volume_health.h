@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "backend/chunk/placement/placement_controller.h"
 #include "manager/context.h"
+#include "manager/placement/redundancy_report.h"
 #include "manager/status/fleet_survey.h"
 #include "proto/control.pb.h"
 

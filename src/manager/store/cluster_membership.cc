@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 #include "manager/store/records.h"
-#include "proto/placement.pb.h"
+#include "proto/conversion.pb.h"
 
 namespace twinblk {
 namespace {
@@ -81,7 +81,7 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
 
 std::uint64_t ClusterMembership::find_map_id(std::uint64_t cluster_id) {
   std::uint64_t& map_id = map_ids_[cluster_id];
-  proto::PlacementMap map;
+  proto::ChunkPlacement map;
   if (map_id == 0 && map.ParseFromString(replica_.find_entry("placement/map").value.value_or(""))) {
     map_id = map.map_id();
   }

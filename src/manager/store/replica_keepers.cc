@@ -5,12 +5,12 @@
 #include <ranges>
 #include <utility>
 
-#include "backend/chunk/placement/placement_map.h"
 #include "manager/store/records.h"
 
 namespace twinblk {
 namespace {
 
+constexpr int kMinKeeperCount = 3;
 bool is_one_rack(const std::multiset<std::string>& racks) {
   return !racks.empty() && *racks.begin() == *racks.rbegin();
 }
@@ -86,7 +86,7 @@ std::set<std::string> select_replica_keepers(const std::vector<proto::NodeRecord
     }
   }
   // A drained node may be switched off, but no drain completes without that many other nodes.
-  if (std::ssize(racks_by_name) < placement::kReplicaCount) {
+  if (std::ssize(racks_by_name) < kMinKeeperCount) {
     racks_by_name.merge(draining_racks_by_name);
   }
   std::map<std::string, std::size_t> counts_by_rack;

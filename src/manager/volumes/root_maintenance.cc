@@ -111,8 +111,7 @@ void RootMaintenance::start_volume_tasks() {
 
 // Every holder rewrites the stripes of closed groups, and nearly every volume has some.
 void RootMaintenance::start_recoding_tasks() {
-  const auto* controller = dynamic_cast<stripe::GroupController*>(&services_.placement);
-  if (controller == nullptr || controller->get_table().list_closed_groups().empty()) {
+  if (services_.placement.get_table().list_closed_groups().empty()) {
     next_recoding_times_.clear();
     return;
   }

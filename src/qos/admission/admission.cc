@@ -82,11 +82,6 @@ double DirtyUsage::get_fill_fraction(std::uint64_t paid_iops) const {
       static_cast<double>(record_count) / static_cast<double>(get_record_limit(paid_iops)));
 }
 
-double DirtyUsage::get_discard_fraction(std::uint64_t paid_iops) const {
-  return DirtyUsage{budget_bytes, 2 * kBlockSize * discard_io_count, discard_io_count}
-      .get_fill_fraction(paid_iops);
-}
-
 double DirtyUsage::get_burst_fraction(std::uint64_t paid_iops) const {
   if (!is_backend_saturated) {
     return 1;

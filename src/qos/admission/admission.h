@@ -17,16 +17,12 @@ struct DirtyUsage {
   bool is_backend_full = false;
   std::uint64_t record_allowance = 0;  // See RecordAllowance.
   bool is_backend_saturated = false;
-  std::uint64_t discard_io_count = 0;  // What large discards will cost to destage, in paid I/Os.
-  bool admits_only_discards = false;   // The backend has no space for further dirty data (B8).
-  std::uint64_t credited_bytes = 0;    // Still in the log, but left out of cost_bytes.
+  bool admits_only_discards = false;  // The backend has no space for further dirty data (B8).
+  std::uint64_t credited_bytes = 0;   // Still in the log, but left out of cost_bytes.
 
   std::uint64_t get_record_limit(std::uint64_t paid_iops) const;
   // Of the budget or of the record limit, whichever is fuller.
   double get_fill_fraction(std::uint64_t paid_iops) const;
-  // The fill fraction that small writes at the destage rate reach while those discards are
-  // destaged.
-  double get_discard_fraction(std::uint64_t paid_iops) const;
   // The part of the budget that writes above the paid rate may use. On a saturated backend, the
   // rest lets the paid rate continue while destage stalls.
   double get_burst_fraction(std::uint64_t paid_iops) const;

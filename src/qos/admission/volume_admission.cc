@@ -10,8 +10,6 @@ namespace {
 constexpr std::uint64_t kReadSliceBytes = 64 * kKiB;
 // Zeroing for one paid I/O may need two reads and two more writes for its edges.
 constexpr double kMaxOverheadRatio = 4;
-// The log is trimmed in order, so the writes behind discards must fit in the budget meanwhile.
-constexpr double kMaxDiscardFraction = 0.5;
 
 }  // namespace
 
@@ -100,14 +98,6 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
     overhead_meter_.record_amount(io_count - paced_write.paid_io_count, now);
   }
   return std::nullopt;
-}
-
-bool VolumeAdmission::check_discard_backlog(const DirtyUsage& usage, TimePoint now) {
-  if (usage.is_backend_full || usage.get_discard_fraction(paid_iops_) <= kMaxDiscardFraction) {
-    return true;
-  }
-  budget_delay_time_ = std::max(budget_delay_time_, now);
-  return false;
 }
 
 void VolumeAdmission::record_delivery(double io_count, TimePoint now) {

@@ -70,8 +70,6 @@ class VolumeAdmission {
   // records that have not committed.
   std::optional<Delay> try_admit_write(const Write& write, const DirtyUsage& usage,
                                        std::uint64_t in_flight_bytes, TimePoint now);
-  // Returns false, and reports a delay, if a large discard must wait for the destage of others.
-  bool check_discard_backlog(const DirtyUsage& usage, TimePoint now);
 
   // For backend I/Os that a request needs beyond its paid I/Os, because it has partial blocks.
   void record_overhead(std::uint64_t io_count);

@@ -390,10 +390,7 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     const std::string address = make_address(node.name, 0);
     Result<std::unique_ptr<Manager>> manager =
         start_manager(process.loop, process.network, process.store,
-                      {.node_name = node.name,
-                       .rack = node.rack,
-                       .listen_address = address,
-                       .uses_stripes = true});
+                      {.node_name = node.name, .rack = node.rack, .listen_address = address});
     CO_RETURN_IF_ERROR(manager);
     process.manager = *std::move(manager);
   }
@@ -437,13 +434,12 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
     const StripeClusterOptions& stripes = options_.stripes;
     shared_backend = connect_to_backend(
         process.loop, backend_filters_[node.name].wrap_network(process.network), manager_endpoints_,
-        {}, {stripes.map_memory_bytes, stripes.stripe_data_page_count});
+        {stripes.map_memory_bytes, stripes.stripe_data_page_count});
   }
   HostBackend& backend = *process.backends.emplace_back(
       create_threaded_backend(std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
   HostOptions options{.shard = shard,
                       .destage_delay = options_.destage_delay,
-                      .commit_delay = options_.destage_delay,
                       .recent_data_bytes = options_.recent_data_bytes};
   if (options_.adjust_host_options) {
     options_.adjust_host_options(options);

@@ -207,7 +207,6 @@ HostConfig read_host(const ConfigTable& root) {
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   read_override(root, "max_paid_iops", config.max_paid_iops, make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);
-  read_override(root, "destage_delay", options.commit_delay, parse_duration);
   read_override(root, "slow_request_threshold", options.slow_request_threshold, parse_duration);
   if (options.slow_request_threshold < std::chrono::milliseconds(20)) {
     root.add_error("slow_request_threshold", "it must be at least 20ms");
@@ -238,7 +237,7 @@ ManagerConfig read_manager(const ConfigTable& root) {
                            "admin_listen_address", parse_address),
                        .etcd_members = read_endpoints(root, "etcd")};
   const ConfigTable table = root.read_table("placement");
-  PlacementOptions& placement = config.placement;
+  stripe::ControllerOptions& placement = config.placement;
   read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);
   if (placement.eviction_delay < std::chrono::milliseconds(100)) {
     table.add_error("eviction_delay", "expected at least 100ms");

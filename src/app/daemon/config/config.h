@@ -18,7 +18,7 @@
 #include "io/tls/certificates.h"
 #include "io/tls/tls_network.h"
 #include "manager/etcd/etcd_member.h"
-#include "manager/manager.h"
+#include "manager/placement/controller_options.h"
 
 namespace twinblk {
 
@@ -78,7 +78,7 @@ struct ManagerConfig {
   NodeConfig node;
   NetworkAddress admin_listen_address;
   std::vector<Endpoint> etcd_members;
-  PlacementOptions placement;
+  stripe::ControllerOptions placement;
 };
 
 struct ClientConfig {

@@ -375,17 +375,5 @@ TEST_F(GroupControllerTest, RandomFaultsOfServersManagersAndEtcdLoseNoUnit) {
   }
 }
 
-TEST_F(GroupControllerTest, ClusterOfTheReplicatedBackendIsReportedAndLeftUnchanged) {
-  cluster_ = std::make_unique<StripeCluster>();
-  SimulatedMetadataServer& etcd = cluster_->get_metadata_server();
-  const Result<Revision> revision =
-      etcd.commit({.mutations = {{"placement/map", "map"}, {"placement/version", "1"}}});
-  cluster_->get_simulator().run_for(5s);
-  const RedundancyReport report = cluster_->check_redundancy();
-  EXPECT_EQ(report.level, RedundancyLevel::kCritical);
-  EXPECT_THAT(report.problems, Contains(HasSubstr("created with backend = \"replicated\"")));
-  EXPECT_EQ(etcd.get_revision(), *revision);
-}
-
 }  // namespace
 }  // namespace twinblk::stripe::testing

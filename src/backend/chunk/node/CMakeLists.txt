@@ -1,2 +1,0 @@
-add_component(storage LIBRARIES twinblk_placement twinblk_storage_common
-  TEST_LIBRARIES twinblk_simulation)

@@ -1,1 +1,0 @@
-add_component(placement LIBRARIES twinblk_metadata)

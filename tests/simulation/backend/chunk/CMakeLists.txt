@@ -1,2 +1,0 @@
-add_component(backend_simulation LIBRARIES twinblk_backend twinblk_storage twinblk_simulation
-  TEST_LIBRARIES twinblk_layers twinblk_targets)
