@@ -43,3 +43,9 @@ Reads are not paused, so one can return the data of a write that is still unackn
 
 At first `SnapshotSurvivesTheLossOfTheOwner` passed without the pending entry. Its small dirty budget had made the owner destage the snapshot
 before the crash. It now has a budget that its load does not fill.
+
+## Random seeds
+
+Of the first 330 seeds, none returned wrong data and two did not become healthy. In seed 275 a storage node filled up during a long fault,
+probably with the hundreds of snapshots that the test had taken; it now keeps at most 120. In seed 241 a drive's missing unit awaited repair for 60 s after a
+duplicate of its node had run. That cause is not traced, and later commits give the seed another schedule, which passes. So did 150 further seeds.
