@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/probe.h"
+#include "proto/stripe_placement.pb.h"
 #include "support/cluster/restore_operator.h"
 #include "support/cluster/scenario.h"
 #include "support/faults/fault_injector.h"
@@ -97,6 +98,18 @@ void shrink_drives(ClusterOptions& cluster) {
   cluster.storage_size_bytes = 128 / cluster.storage_count * kMiB;
 }
 
+void log_changing_groups(SimulatedCluster& cluster) {
+  const KeyValueList list = cluster.get_metadata_server().read_prefix("placement/groups/");
+  for (const KeyValue& entry : list.entries) {
+    proto::StripeGroup group;
+    if (group.ParseFromString(*entry.value) &&
+        std::ranges::count(group.members(), proto::GroupMember::IN_SYNC,
+                           &proto::GroupMember::state) < group.members_size()) {
+      spdlog::info("group: {}", group.ShortDebugString());
+    }
+  }
+}
+
 Status run_phases(Scenario& scenario, bool fills_cluster) {
   RETURN_IF_ERROR(scenario.start_volumes());
   RandomSource& random = scenario.get_simulator().get_random();
@@ -136,6 +149,9 @@ SeedResult run_random_scenario(std::uint64_t seed) {
       seed, cluster.cache_size_bytes, cluster.destage_delay / 1ms, cluster.recent_data_bytes,
       cluster.stripes.stripe_data_page_count, cluster.max_clock_drift_ppm, fills_cluster);
   const Status progress = run_phases(scenario, fills_cluster);
+  if (!progress.is_ok()) {
+    log_changing_groups(scenario.get_cluster());
+  }
   const Status safety = scenario.check_histories();
   const Simulator& simulator = scenario.get_simulator();
   SeedResult result{.status = safety.is_ok() ? progress : safety,
