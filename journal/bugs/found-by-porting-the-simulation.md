@@ -9,6 +9,8 @@
 | A restore listed a deleted volume as refused | It counted hidden records | It skips them | `DeletionInTheBackupRenamesNoLaterVolume` |
 | After a drive's loss, groups stayed degraded and `node remove` never ended | The only candidate was an outgoing member of the group, whose release waited for the lost member | It is released once its own replacement and all reachable members are complete | `RandomMachineLossTest.StorageLoss*`, up to 3 of 30 seeds |
 | A slow drive stalled writes for 0.77 s after each readmission | It was suspended again only after two hosts had waited 500 ms | A recently suspended drive's own latency suffices, above 20 ms and four times the median | `ReadmittedNodeThatIsStillSlow*` |
+| Without any fault, a cluster whose drives were mostly in one rack got 8 more groups each second, and was never healthy. A slow CPU was the wrong first guess | Rebalancing moved the one group outside that rack into it, and the planner then created another | The last such group stays | `PlansEndAlthoughOneRackHasMostDrives` |
+| A unit awaited repair forever although it could be decoded | Each hedge restored the list of sources, so an outgoing member without the unit and a dead one took turns | A hedge restores no source of a pending index, and none after 30 s | `UnitIsDecodedIfOneOutgoingMemberLacksIt*` |
 
 One more was found by reading, and has no test that failed: a node synced its metadata position before it acted on a new placement map, but
 not before a change of the groups. It now does.

@@ -42,6 +42,7 @@ A test that changed only in those three ways keeps its name, assertions, limits 
 | `HealthIsOkAfterRestartsBeforeBacklogIsDestaged` | The same | Units that wait in the slow drives' queues count as missing (B2), so it ignores those two problems |
 | `MarksAreBatchedAndWrittenOnlyWhenChanged` | The same | It first waits for the fixture's new storage nodes |
 | `RandomScenarioTest`, `RandomStripeScenarioTest` | `RandomScenarioTest` | All faults of both, a full cluster, and a final deletion that must leave no unit. The determinism test repeats 8 seeds instead of 29 |
+| `RecoveryCoverageTest` | The same | 35 probes of stripes, roots and images replace 21 of chunks, rounds and image copies |
 | After `node abandon`, every volume destages | The same seeds | **Weaker, as the product is:** only one whose root and map survive. The others can be deleted, and health becomes `ok` |
 | After exchanges, one device returns for each lost group | The same seeds | While health is critical, a node gets its needed drives back beside its present ones |
 | `DamagedCacheTest`, `RareStripeSeedTest` | None | Their seeds now give other schedules. The bugs' entries name directed tests |

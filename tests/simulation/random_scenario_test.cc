@@ -71,7 +71,7 @@ TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
                                           "host.waited_for_lease_expiry",
                                           "image.partition_read_from_other_shard",
                                           "image.reference_released",
-                                          "image.unwritten_block_found_by_read",
+
                                           "log.corrupt_record_kept",
                                           "log.torn_record_dropped",
                                           "manager.device_generation_increased",

@@ -384,6 +384,22 @@ class GroupPlanner {
     }
   }
 
+  // create_groups() would replace it after a move into that rack, and so on without end.
+  bool is_last_group_outside_rack(const GroupClass& group_class, const Group& group,
+                                  std::uint32_t rack_index) const {
+    const auto is_outside = [&](const Group& candidate) {
+      return is_usable_group(candidate) &&
+             std::ranges::none_of(candidate.members(), [&](const Member& member) {
+               return is_active_member(member) &&
+                      view_.get_drive(member.drive_id()).rack_index == rack_index;
+             });
+    };
+    return group_class.code == kReplicatedCode && is_outside(group) &&
+           std::ranges::none_of(group_class.group_ids, [&](GroupId group_id) {
+             return group_id != GroupId{group.id()} && is_outside(get_planned_group(group_id));
+           });
+  }
+
   // A move leaves its source at least as loaded as its destination, so moves come to an end.
   void move_member_if_better(GroupClass& group_class, const Group& group,
                              const DriveView& destination) {
@@ -403,7 +419,8 @@ class GroupPlanner {
         source = &drive;
       }
     }
-    if (source == nullptr || !has_all_units(group, view_)) {
+    if (source == nullptr || !has_all_units(group, view_) ||
+        is_last_group_outside_rack(group_class, group, destination.rack_index)) {
       return;
     }
     // The move must leave space for new writes.

@@ -72,6 +72,17 @@ TEST(GroupPlannerTest, SomeReplicatedGroupAvoidsEvenTheLargestRack) {
   }
 }
 
+TEST(GroupPlannerTest, PlansEndAlthoughOneRackHasMostDrives) {
+  TestFleet fleet(4, 4, /*drives_per_server=*/2);
+  fleet.add_server(0, /*drive_count=*/6);
+  ASSERT_TRUE(fleet.commit_plans_until_settled());
+  // A plan samples the groups, so one without a change proves little.
+  for (int plan_count = 0; plan_count < 20; ++plan_count) {
+    fleet.report_groups();
+    ASSERT_EQ(fleet.commit_plan(), 0U);
+  }
+}
+
 // B11.
 TEST(GroupPlannerTest, OutgoingMemberIsReleasedOnlyAfterEveryMemberHasAllCurrentUnits) {
   TestFleet fleet(4, 3);

@@ -69,7 +69,13 @@ Future<> FaultInjector::fill_cluster() {
       COUNT_PROBE("fault.cluster_full");
     }
   }
-  const Status status = co_await volume.delete_volume(Scenario::kProgressTimeout);
+  // The last faults may refuse the detach until they end.
+  const TimePoint deadline = loop_.get_time() + Scenario::kProgressTimeout;
+  Status status;
+  do {
+    co_await loop_.sleep_for(status.is_ok() ? 0s : 1s);
+    status = co_await volume.delete_volume(10s);
+  } while (!status.is_ok() && loop_.get_time() < deadline);
   if (data_loss_ == DataLoss::kNone) {
     cluster_.record_violation(status);
   }

@@ -194,6 +194,17 @@ TEST_F(RepairTest, WriteUnderAnOldVersionDoesNotCompleteAfterTheReplacementHasLi
 }
 
 // Counterexample 19: no root lists the stripe, and the third member lacks it.
+TEST_F(RepairTest, UnitIsDecodedIfOneOutgoingMemberLacksItAndAnotherIsSilent) {
+  start_nodes(8, 3);
+  add_group({3, 3});
+  write_stripes(1);
+  nodes_[0].drive.units.clear();
+  nodes_[6].loop.pause();
+  replace_member(GroupId{1}, 0, 6);
+  replace_member(GroupId{1}, 6, 7);
+  EXPECT_TRUE(wait_until_caught_up(7, 20s));
+}
+
 TEST_F(RepairTest, ReplacementWaitsWhileSilentMembersMayHoldAllUnitsOfAStripe) {
   start_nodes(4, 3);
   add_group(kReplicas);

@@ -86,7 +86,15 @@ Future<Result<std::vector<FetchedUnit>>> fetch_units(ServerContext& context, Uni
       co_await wait_for_any(change, timer);
       if (!change.is_ready()) {
         ++hedge_count;
-        sources = all_sources;
+        // Retries must end, so that the caller can try its other sources. Those of a pending index
+        // would take turns forever.
+        for (const UnitHolder& holder : all_sources) {
+          if ((progress.requested_units >> holder.unit_index & 1) == 0 &&
+              std::cmp_less(hedge_count, kSourceTimeout / kHedgeDelay) &&
+              std::ranges::count(sources, holder.drive_id, &UnitHolder::drive_id) == 0) {
+            sources.push_back(holder);
+          }
+        }
       }
     }
   }
