@@ -373,13 +373,22 @@ Status RandomFaultRun::get_violation() const {
 std::string RandomFaultRun::describe_draining_groups() {
   const GroupTable& table = cluster_.get_controller().get_table();
   std::string text;
-  for (const TestServer& node : cluster_.get_servers()) {
+  for (TestServer& node : cluster_.get_servers()) {
     text += fmt::format("\n{} {} drive_ids={}", node.record.name(), node.record.rack(),
                         fmt::join(cluster_.list_drives(node), ","));
     for (const DriveId drive_id : cluster_.list_drives(node)) {
       for (const GroupId group_id : table.list_groups_of_drive(drive_id)) {
         if (node.record.is_draining()) {
           text += "\n  " + table.find_group(group_id)->ShortDebugString();
+        }
+        const DriveStore* drive = node.get_server().find_drive(drive_id);
+        if (drive == nullptr || !table.list_closed_groups().contains(group_id)) {
+          continue;
+        }
+        for (const UnitDescriptor& unit : drive->list_group_units(group_id, {}, 4)) {
+          const StripeId& id = unit.stripe_id;
+          text += fmt::format("\n  unit of a closed group: volume_id={} epoch={} counter={}",
+                              id.volume_id, id.epoch, id.counter);
         }
       }
     }
