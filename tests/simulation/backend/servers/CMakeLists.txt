@@ -1,2 +1,3 @@
 add_component(stripe_simulation
-  LIBRARIES twinblk_simulation twinblk_stripe_client twinblk_stripe_node twinblk_stripe_placement)
+  LIBRARIES twinblk_simulation twinblk_stripe_client twinblk_stripe_node twinblk_stripe_placement
+    twinblk_targets)

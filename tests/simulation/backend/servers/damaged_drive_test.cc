@@ -47,7 +47,8 @@ class DamagedDriveTest : public ServerFixture {
       restart_running_servers(CrashMode::kPowerLoss);
       const Stamps new_stamps(kRange.count, stamp);
       const Stamps stamps = read_on_new_host(kRange);
-      ASSERT_THAT(stamps, ::testing::AnyOf(new_stamps, is_completed ? new_stamps : previous_stamps));
+      ASSERT_THAT(stamps,
+                  ::testing::AnyOf(new_stamps, is_completed ? new_stamps : previous_stamps));
       previous_stamps = stamps;
     }
   }

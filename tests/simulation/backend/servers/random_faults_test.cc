@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "model_volume.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/simulator/environment.h"
 
 namespace twinblk::stripe::testing {
@@ -484,6 +485,21 @@ TEST_P(RandomServerFaultsTest, ResultsMatchTheModelAndRedundancyReturns) {
 TEST_P(RandomServerFaultsTest, SeedReproducesItsRun) {
   EXPECT_EQ(*RandomFaultRun(7, GetParam()).run_episodes(),
             *RandomFaultRun(7, GetParam()).run_episodes());
+}
+
+// A member of a closed group misses a deletion, and keeps the unit until the idle checkpoint.
+TEST(ClosedGroupTest, MissedDeletionDoesNotDelayADrain) {
+  int delayed_count = 0;
+  for (const std::uint64_t seed : {72U, 312U}) {
+    const Status status = RandomFaultRun(seed, false).run_episodes().get_status();
+    const std::string message(status.get_message());
+    const bool is_delayed =
+        message.starts_with("no recovery: is_destaged=true is_draining=true \n");
+    EXPECT_TRUE(status.is_ok() || is_delayed) << message;
+    delayed_count += is_delayed ? 1 : 0;
+  }
+  expect_at_most("delayed_drain_count", delayed_count, 0,
+                 ExpectedFailure{.regression_limit = 2, .is_deterministic = false});
 }
 
 INSTANTIATE_TEST_SUITE_P(Unmounts, RandomServerFaultsTest, ::testing::Bool());
