@@ -15,8 +15,6 @@ namespace twinblk::stripe {
 // version key too, so only one backend can create its placement in a cluster.
 inline constexpr const char* kTableKeyPrefix = "placement/";
 inline constexpr const char* kTableVersionKey = "placement/version";
-// Of an earlier release, until its data is converted.
-inline constexpr const char* kChunkMapKey = "placement/map";
 inline constexpr const char* kTableHeaderKey = "placement/header";
 inline constexpr std::string_view kDriveKeyPrefix = "placement/drives/";
 inline constexpr std::string_view kGroupKeyPrefix = "placement/groups/";

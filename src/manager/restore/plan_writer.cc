@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "backend/conversion/freeze_record.h"
 #include "base/types.h"
 #include "manager/placement/table_store.h"
 #include "manager/store/records.h"
@@ -42,7 +43,8 @@ std::vector<Transaction> make_transactions(Mutations mutations, std::string_view
   for (Transaction::Mutation& mutation : mutations) {
     const std::string_view key = std::string_view(mutation.key).substr(prefix.size());
     if (key.starts_with(kHistoryKeyPrefix) || key == stripe::kTableHeaderKey ||
-        key == stripe::kTableVersionKey || key == stripe::kChunkMapKey || key == kClusterKey) {
+        key == stripe::kTableVersionKey || key == conversion::kChunkPlacementKey ||
+        key == kClusterKey) {
       last_transaction.mutations.push_back(std::move(mutation));
       continue;
     }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <ranges>
 
+#include "backend/conversion/freeze_record.h"
 #include "base/probe.h"
 #include "manager/placement/table_store.h"
 #include "manager/restore/history_merger.h"
@@ -675,7 +676,7 @@ class RestorePlanner {
   // The controllers then rebuild the table from what the groups' members store.
   void advance_group_table() {
     if (plan_.values.contains(stripe::kTableHeaderKey) ||
-        plan_.values.contains(stripe::kChunkMapKey)) {
+        plan_.values.contains(conversion::kChunkPlacementKey)) {
       plan_.values[stripe::kTableVersionKey] = std::to_string(get_generation_base(generation_));
     }
   }
