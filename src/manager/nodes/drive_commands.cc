@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "manager/conversion/converter.h"
 #include "manager/placement/group_controller.h"
 
 namespace twinblk {
@@ -113,6 +114,12 @@ Future<Result<api::Drive>> try_update_drive(Operation& operation,
   }
   const auto found = co_await find_controller(operation, node_name);
   CO_RETURN_IF_ERROR(found);
+  if (request.action() != Request::UNDRAIN && operation.context.converter->needs_node(node_name)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "storage node {} holds chunks until the conversion to stripes ends, so "
+                         "drive {:016x} cannot be drained or removed yet",
+                         node_name, id);
+  }
   stripe::GroupController& controller = **found;
   const stripe::DriveId drive_id{id};
   Future<Status> change = request.action() == Request::UNDRAIN

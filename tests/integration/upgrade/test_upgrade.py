@@ -122,6 +122,28 @@ def test_conversion_resumes_after_random_kills(upgraded: UpgradedCluster) -> Non
     upgraded.verify_new_clone()
 
 
+@pytest.mark.parametrize("upgraded", ["1e356d5"], indirect=True)
+def test_drive_with_unconverted_chunks_is_not_released(upgraded: UpgradedCluster) -> None:
+    cluster = upgraded.cluster
+    upgraded.create_node_files()
+    cluster.start_node("etcd0")
+    with NodeProcesses(cluster) as processes:
+        # Without hosts, the conversion stays pending.
+        for name in processes.nodes:
+            if name.startswith(("manager", "storage")):
+                processes.start_node(name)
+        wait_until(
+            lambda: "storage0" in cluster.run("drive", "list", expected_exit_code=None).stdout,
+            "the drives are listed",
+        )
+        drive = cluster.run_json("drive", "list")[0]
+        for action in ("drain", "remove"):
+            result = cluster.run(
+                "drive", action, drive["node"], drive["id"], expected_exit_code=None)
+            assert result.returncode != 0
+            assert "holds chunks until the conversion" in result.stderr
+
+
 @pytest.mark.parametrize("upgraded", ["200f777"], indirect=True)
 def test_status_names_the_node_that_the_freeze_waits_for(upgraded: UpgradedCluster) -> None:
     cluster = upgraded.cluster
