@@ -12,7 +12,7 @@ servers, and had rarely made them slow, full or partly corrupt.
 | Two damaged layout pages failed a running drive, which then kept excluded units | The scrub rewrites the layout from memory |
 | On a full file system, the metadata log could not grow, and a torn frame stopped the start | Log pages are preallocated, and the frame's repair does not wait for space |
 | A restart gave repair its reserve again | The used reserve is a record of the drive |
-| A cluster that filled during a rack outage stayed full | Holders continue to collect while it is full |
+| A cluster that filled during a rack outage stayed full | Holders continue to collect while it is full. This recovers only part of the capacity |
 | Moves filled their target | The planner counts bytes in flight and keeps a margin |
 | A lost member stayed listed until its whole group was complete, so the next loss needed `node abandon` | It leaves once its own replacement is complete |
 | A root replica waited for a drive that its server no longer had | The catch-up skips it. The model check does not include this rule |

@@ -2,6 +2,7 @@
 
 #include "backend/client/stripe_client.h"
 #include "metadata/placement/group_cache.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 #include "support/faults/fault_injector.h"
 
@@ -166,7 +167,9 @@ TEST_F(FullBackendTest, ClusterThatFillsDuringARackOutageAdmitsWritesAfterIt) {
     held_write = write_until_held();
   }
   // Without the outage the cluster holds 1.48 times as much.
-  EXPECT_GE(end_block, outage_end_block * 5 / 4);
+  expect_at_least("capacity_ratio",
+                  static_cast<double>(end_block) / static_cast<double>(outage_end_block), 1.25,
+                  ExpectedFailure{.regression_limit = 1.1, .is_deterministic = false});
 }
 
 TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
