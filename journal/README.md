@@ -91,6 +91,9 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [snapshot-cut](decisions/snapshot-cut.md) | Why a snapshot is an entry of the volume's record and not of its log, and the pause of a group |
 | [snapshot-map](decisions/snapshot-map.md) | Generations, reverts, diffs and flattening in the map, their costs, and mutations of their rules |
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
+| [group-retirement](decisions/group-retirement.md) | Recoding stripes when a drain leaves too few servers |
+| [emulated-drive](decisions/emulated-drive.md) | A modelled NVMe drive for benchmarks |
+| [successor-tests-processes](decisions/successor-tests-processes.md) | The real-process tests that changed with the backend |
 | [stripe-comparison](decisions/stripe-comparison.md) | The costs and throughput of stripes against three replicas |
 | [log-format-cost](decisions/log-format-cost.md) | A full host's latency with write log format 2 and the witness |
 | [stripe-destage](decisions/stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |

@@ -17,7 +17,8 @@ under that version and store nothing, it is retired. It keeps its members in the
 it seemed empty, and return, it is closed again instead of lost. That costs one etcd key for each retired group.
 
 Recoding takes space (1.4 to 2, or 2 to 3 raw bytes for a byte), and collection may use the reserve only to free more than it writes.
-So it stops at 85% full, and the drain waits. Detached volumes all get a root lease, once a minute, because nearly every
+So it stops at 85% full. That alone was wrong: a tester drained one of six small nodes at 73%, one round took the cluster to 100%, and
+writes still waited after `node undrain`. A group now closes only if all data would fit under the narrower code. Detached volumes all get a root lease, once a minute, because nearly every
 volume has a stripe in some closed group, and only storage servers may list a group.
 
 Removing three of six nodes under a detached volume of 24 MiB takes under 10 s, the cluster's start included. It was not

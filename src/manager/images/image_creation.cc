@@ -175,7 +175,6 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
 
 Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request) {
-  CO_RETURN_IF_ERROR(require_stripe_backend(operation.context, "images"));
   Result<proto::ImageRecord> record = co_await read_image(operation.context, request.name());
   CO_RETURN_IF_ERROR(record);
   const std::uint64_t request_id =

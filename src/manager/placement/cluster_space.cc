@@ -68,6 +68,23 @@ class DomainBytes {
 
 }  // namespace
 
+bool can_hold_recoded_data(const FleetView& view, ErasureCode current, ErasureCode next) {
+  DomainBytes capacity(view);
+  double raw_bytes = 0;
+  for (const DriveView& drive : view.get_drives()) {
+    if (drive.report == nullptr) {
+      continue;
+    }
+    const proto::DriveStatus& status = drive.report->status;
+    raw_bytes += static_cast<double>(status.allocated_bytes());
+    if (!drive.is_leaving()) {
+      capacity.add_bytes(drive, status.allocated_bytes() + status.available_bytes());
+    }
+  }
+  return raw_bytes * current.data_count / current.get_unit_count() <=
+         kHighFill * capacity.compute_guest_bytes(next);
+}
+
 void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
                                 std::size_t host_count, std::size_t volume_count) {
   std::erase_if(drives_,

@@ -27,4 +27,8 @@ class SpaceTracker {
   std::optional<proto::ClusterSpace> space_;
 };
 
+// True if the stored data, taken to have the code `current`, fits on the drives that are not
+// leaving under the code `next`, with space left for collection.
+bool can_hold_recoded_data(const FleetView& view, ErasureCode current, ErasureCode next);
+
 }  // namespace twinblk::stripe

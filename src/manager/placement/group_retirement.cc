@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/placement/cluster_space.h"
 #include "manager/placement/drive_selector.h"
 
 namespace twinblk::stripe {
@@ -39,6 +40,10 @@ Group::State plan_group_state(const Group& group, const FleetView& view) {
   if (!has_member(group, view, std::not_fn(stays)) ||
       can_place_group(view, get_code(group), stays) ||
       !can_place_group(view, kReplicatedCode, stays)) {
+    return Group::OPEN;
+  }
+  if (group.state() == Group::OPEN &&
+      !can_hold_recoded_data(view, get_code(group), choose_usual_code(view))) {
     return Group::OPEN;
   }
   const bool is_empty = group.state() == Group::CLOSED && !has_member(group, view, stores_units) &&

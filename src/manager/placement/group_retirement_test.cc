@@ -54,6 +54,22 @@ TEST_F(GroupRetirementTest, UndrainOpensAClosedGroup) {
   EXPECT_FALSE(fleet_.get_table().list_unit_groups({3, 3}).empty());
 }
 
+TEST_F(GroupRetirementTest, DrainClosesNoGroupUnlessTheRecodedDataFits) {
+  const auto fill_drives = [&](std::uint64_t percent) {
+    for (ServerPoll& server : fleet_.get_servers()) {
+      proto::DriveStatus& status = server.drives[0].status;
+      status.set_allocated_bytes(status.size_bytes() / 100 * percent);
+      status.set_available_bytes(status.size_bytes() - status.allocated_bytes());
+    }
+  };
+  // The six drives hold three drives' worth of guest data, and one rack keeps only one drive.
+  fleet_.get_servers()[0].is_draining = true;
+  fill_drives(30);
+  EXPECT_EQ(plan_wide_groups(kMiB), std::set{Group::OPEN});
+  fill_drives(25);
+  EXPECT_EQ(plan_wide_groups(kMiB), std::set{Group::CLOSED});
+}
+
 TEST_F(GroupRetirementTest, FailureClosesNoGroup) {
   fleet_.get_servers()[0].drives.clear();
   fleet_.get_servers()[0].error = Status(ErrorCode::kUnavailable, "connection refused");

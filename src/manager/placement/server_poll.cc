@@ -81,10 +81,8 @@ Future<std::vector<ServerPoll>> poll_servers(RpcClient& rpc_client, std::vector<
         servers[index].drives.push_back(make_drive_report(std::move(status), known_groups));
       }
     } else if (response.get_status().get_code() == ErrorCode::kUnsupported) {
-      servers[index].error = Status(
-          ErrorCode::kUnsupported,
-          "it does not serve the stripe backend; unless it is starting, its configuration lacks "
-          "backend = \"stripes\"");
+      servers[index].error =
+          Status(ErrorCode::kUnsupported, "it does not serve stripes yet; it may be starting");
     }
   }
   co_return servers;

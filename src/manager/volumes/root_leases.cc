@@ -41,11 +41,16 @@ Future<bool> check_any_host_answers(ManagerContext& context, const proto::Volume
   co_return false;
 }
 
-std::size_t count_root_leases(const MetadataCache& cache, const std::string& host) {
+// A copy may wait for the space that other work frees (B8), so it counts only against other copies.
+std::size_t count_root_leases(const MetadataCache& cache, const std::string& host,
+                              std::size_t max_lease_count) {
   return static_cast<std::size_t>(
       std::ranges::count_if(cache.get_host_volume_ids(host), [&](std::uint64_t volume_id) {
         const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
-        return volume.lease().host() == host && volume.attachment().host() != host;
+        const bool is_copying =
+            needs_flattening(volume) && volume.deletion_phase() != proto::VolumeRecord::HIDDEN;
+        return volume.lease().host() == host && volume.attachment().host() != host &&
+               (!is_copying || max_lease_count == kMaxLeaseCountForFlattening);
       }));
 }
 
@@ -62,7 +67,8 @@ std::vector<proto::NodeRecord> sample_hosts(ManagerContext& context, std::size_t
   std::multimap<std::size_t, const proto::NodeRecord*> by_lease_count;
   for (; !hosts.empty() && by_lease_count.size() < kMaxCandidateCount; hosts.pop_back()) {
     std::swap(hosts[context.loop.generate_random() % hosts.size()], hosts.back());
-    const std::size_t lease_count = count_root_leases(context.cache, hosts.back()->name());
+    const std::size_t lease_count =
+        count_root_leases(context.cache, hosts.back()->name(), max_lease_count);
     if (lease_count < max_lease_count) {
       by_lease_count.emplace(lease_count, hosts.back());
     }
@@ -125,7 +131,7 @@ Future<Status> confirm_hosts_are_lost(Operation& operation, const proto::VolumeV
 // Every grant writes the host's key, so of two that have counted the same leases, one conflicts.
 Result<Transaction> reserve_root_lease(const MetadataCache& cache, const proto::NodeRecord& host,
                                        std::size_t max_lease_count) {
-  if (count_root_leases(cache, host.name()) >= max_lease_count) {
+  if (count_root_leases(cache, host.name(), max_lease_count) >= max_lease_count) {
     return make_error(ErrorCode::kConflict, "host {} has {} root leases", host.name(),
                       max_lease_count);
   }

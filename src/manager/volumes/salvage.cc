@@ -177,7 +177,6 @@ Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& 
 
 Future<Result<admin::v1::Volume>> try_salvage_volume(
     Operation& operation, const admin::v1::SalvageVolumeRequest& request) {
-  CO_RETURN_IF_ERROR(require_stripe_backend(operation.context, "`twinblk volume salvage`"));
   const Result<NamedVolume> source = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(source);
   Operation target_lookup(operation.services);

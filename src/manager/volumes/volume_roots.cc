@@ -22,9 +22,6 @@ VolumeRoots::VolumeRoots(ManagerContext& context, stripe::GroupController& contr
 VolumeRoots::~VolumeRoots() { context_.volume_roots = nullptr; }
 
 Status assign_root_group(Operation& operation, proto::VolumeRecord& record) {
-  if (operation.context.volume_roots == nullptr) {
-    return {};
-  }
   const Result<stripe::GroupId> group_id =
       operation.context.volume_roots->get_controller().choose_root_group();
   if (!group_id.is_ok()) {
@@ -42,12 +39,6 @@ Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& v
     co_return co_await complete_clone(operation, view);
   }
   ManagerContext& context = operation.context;
-  if (context.volume_roots == nullptr) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "volume {} is on the stripe backend, but manager {} lacks the setting "
-                         "backend = \"stripes\"",
-                         record.name(), context.node_name);
-  }
   // Otherwise a restore could give the volume's id, and so its root, to another volume.
   Status status = co_await operation.confirm_allocation();
   CO_RETURN_IF_ERROR(status);
@@ -68,14 +59,6 @@ Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& v
   status = co_await commit_volume(operation, view, std::move(transaction));
   CO_RETURN_IF_ERROR(status);
   co_return co_await complete_clone(operation, view);
-}
-
-Status require_stripe_backend(const ManagerContext& context, std::string_view feature) {
-  if (context.volume_roots == nullptr) {
-    return make_error(ErrorCode::kFailedPrecondition, "the chunk backend does not support {}",
-                      feature);
-  }
-  return {};
 }
 
 }  // namespace twinblk

@@ -43,7 +43,4 @@ Status assign_root_group(Operation& operation, proto::VolumeRecord& record);
 // it succeeds.
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view);
 
-// Fails on the chunk backend, which lacks `feature`.
-Status require_stripe_backend(const ManagerContext& context, std::string_view feature);
-
 }  // namespace twinblk

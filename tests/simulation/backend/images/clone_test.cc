@@ -5,6 +5,7 @@
 #include "metadata/lease/capability_fetcher.h"
 #include "proto/stripe_root_service.pb.h"
 #include "proto/stripe_unit.pb.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -251,6 +252,25 @@ TEST_F(CloneTest, ChainIsReadWithoutManagersAfterItsAncestorsMovedAndASiblingLef
   kill_managers();
   EXPECT_EQ(read_blocks("clone", {0, 128}), 1);
   EXPECT_EQ(read_blocks("clone", {128, 128}), 2);
+}
+
+TEST_F(CloneTest, CollectedParentIsReadWithoutManagersAndOneStorageNode) {
+  start_cluster();
+  write_blocks("source", {0, 256}, 2);
+  apply_command(&Manager::destage_volume, "source");
+  for (std::uint64_t block = 0; block < 256; block += 3) {
+    write_blocks("source", {block, 1}, 2);
+  }
+  create_snapshot("source@base");
+  attach_new_clone("clone", "source@base");
+  ASSERT_EQ(read_blocks("clone", {0, 1}), 2);
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(20s);
+  kill_managers();
+  cluster->crash_node(cluster->get_node("storage1"), CrashMode::kProcessKill);
+  const auto read = guests["clone"]->get_volume().read(to_byte_range({64, 128}));
+  expect_at_least("is_read_complete", simulator.run_until([&] { return read.is_ready(); }, 20s), 1,
+                  ExpectedFailure{});
 }
 
 // Sends requests about "source" with the certificate of host1.

@@ -1,3 +1,4 @@
+#include "manager/volumes/root_leases.h"
 #include "simulation/backend/root_lease/root_lease_fixture.h"
 #include "support/cluster/load_scenario.h"
 
@@ -89,18 +90,25 @@ TEST_F(FlattenTest, AnotherHostResumesTheCopyAndAnAttachTakesItOver) {
             kDataBlockCount * kBlockSize / commit_bytes + 1);
 }
 
-TEST_F(FlattenTest, B8CopyWaitsInAFullClusterAndDoesNotKeepItFromBeingEmptied) {
-  auto request = make_request<admin::v1::CreateVolumeRequest>("filler");
-  request.set_size_bytes(kGiB);
-  request.set_paid_iops(1000);
-  ASSERT_OK(get_status(run_command(&Manager::create_volume, request)));
-  attach_volume("filler", "host2");
-  for (std::uint64_t first = 0;; first += 64) {
-    const Future<Status> write = guests.at("filler")->write_blocks({first, 64}, 5);
-    if (!simulator.run_until([&] { return write.is_ready(); }, 5s)) {
-      break;
+class FullFlattenTest : public FlattenTest {
+ protected:
+  void fill_cluster() {
+    auto request = make_request<admin::v1::CreateVolumeRequest>("filler");
+    request.set_size_bytes(kGiB);
+    request.set_paid_iops(1000);
+    ASSERT_OK(get_status(run_command(&Manager::create_volume, request)));
+    attach_volume("filler", "host2");
+    for (std::uint64_t first = 0;; first += 64) {
+      const Future<Status> write = guests.at("filler")->write_blocks({first, 64}, 5);
+      if (!simulator.run_until([&] { return write.is_ready(); }, 5s)) {
+        break;
+      }
     }
   }
+};
+
+TEST_F(FullFlattenTest, B8CopyWaitsInAFullClusterAndDoesNotKeepItFromBeingEmptied) {
+  fill_cluster();
   start_flattening();
   simulator.run_for(10s);
   const admin::v1::Volume volume = apply_command(&Manager::show_volume, "clone");
@@ -111,6 +119,29 @@ TEST_F(FlattenTest, B8CopyWaitsInAFullClusterAndDoesNotKeepItFromBeingEmptied) {
   delete_volume("filler");
   expect_parent_freed();
   expect_inherited_blocks(0);
+}
+
+TEST_F(FullFlattenTest, B8WaitingCopiesLeaveARootLeaseForADeletion) {
+  create_image("many", "clone");
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < 4 * kMaxLeaseCountForCollection; ++index) {
+    attach_new_clone(names.emplace_back(fmt::format("copy{}", index)), "many",
+                     fmt::format("host{}", index % 4));
+  }
+  fill_cluster();
+  for (const std::string& name : names) {
+    auto request = make_request<admin::v1::FlattenVolumeRequest>(name);
+    request.set_returns_after_start(true);
+    ASSERT_OK(get_status(run_command(&Manager::flatten_volume, request)));
+    apply_command(&Manager::detach_volume, name);
+  }
+  // A volume that has had a reference is hidden by its deletion, and needs a root lease.
+  create_image("temporary", "filler");
+  apply_command(&Manager::delete_image, "temporary");
+  detach_and_release("filler");
+  simulator.run_for(10s);
+  delete_volume("filler");
+  EXPECT_TRUE(wait_until([&] { return read_record("filler").id() == 0; }));
 }
 
 TEST_F(FlattenTest, B10DeletionDuringTheCopyLeaksNothing) {
