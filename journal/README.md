@@ -94,6 +94,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [group-retirement](decisions/group-retirement.md) | Recoding stripes when a drain leaves too few servers |
 | [emulated-drive](decisions/emulated-drive.md) | A modelled NVMe drive for benchmarks |
 | [successor-tests-processes](decisions/successor-tests-processes.md) | The real-process tests that changed with the backend |
+| [chunk-backend-removal](decisions/chunk-backend-removal.md) | Why stripes replaced the chunks, and what went with them |
 | [stripe-comparison](decisions/stripe-comparison.md) | The costs and throughput of stripes against three replicas |
 | [log-format-cost](decisions/log-format-cost.md) | A full host's latency with write log format 2 and the witness |
 | [stripe-destage](decisions/stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |

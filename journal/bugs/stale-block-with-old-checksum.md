@@ -16,4 +16,6 @@ which is right. It would have to precede every read of a block of 0.1.0, since a
 It would not close the bug either: a group with one running replica must serve, and the two histories above
 then apply again. It was therefore not built. Each new write of the block ends the weakness.
 
-**Test.** `KnownLimitsTest.LostWriteOfFirstReleaseIsDetected` is an expected failure.
+The conversion to stripes does compare the replicas that answer, and a difference makes the block unreadable.
+
+**Test.** `FrozenChunksTest.LostWriteOfFirstReleaseIsDetected` asserts that, and is an expected failure for one running replica.

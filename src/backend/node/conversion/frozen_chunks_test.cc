@@ -233,6 +233,31 @@ TEST_F(FrozenChunksTest, HighestValidVersionCountsAndOnlyDifferentContentsAreUnr
   EXPECT_EQ(read_blocks({3, 1}), "unreadable");
 }
 
+// journal/bugs/stale-block-with-old-checksum.md
+TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetected) {
+  // All blocks that end in their own CRC32C have one checksum. The first server lost the write.
+  for (Server& server : servers) {
+    Buffer block = make_block(&server == &servers[0] ? 'a' : 'b').bytes;
+    const std::span<std::byte> body = block.get_mutable_bytes().first(kBlockSize - 4);
+    const std::uint32_t checksum = compute_crc32c(body);
+    std::memcpy(body.data() + body.size(), &checksum, sizeof(checksum));
+    server.builder.write_block(kObjectId, 0, {1, 2},
+                               BlockData::from_bytes(block, BlockChecksumType::kCrc32c));
+  }
+  write_checkpoints();
+  freeze_servers();
+  const auto is_read_stale = [&] {
+    const auto read = volume->read({0, 1});
+    return simulator.run_until([&read] { return read.is_ready(); }, 10s) &&
+           read.get_value().is_ok() &&
+           read.get_value()->front().data.bytes.get_bytes().front() == std::byte{'a'};
+  };
+  EXPECT_FALSE(is_read_stale());
+  servers[1].stop_serving();
+  servers[2].stop_serving();
+  expect_at_most("stale_read_count", is_read_stale(), 0, ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(FrozenChunksTest, OneMatchingReplicaServesWhenOthersReturnEmptyOrOld) {
   write_block(0, 1, "aaa");
   write_checkpoints();
