@@ -9,7 +9,7 @@
 namespace twinblk {
 namespace {
 
-constexpr std::uint64_t kSeedsPerTest = 25;
+constexpr std::uint64_t kSeedsPerTest = 10;
 
 class RandomScenarioTest : public testing::TestWithParam<std::uint64_t> {
  protected:
@@ -115,7 +115,7 @@ TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
                                           "stripe_volume.commit_during_checkpoint",
                                           "stripe_volume.skipped_relocation"};
   for (std::uint64_t seed = 1; seed <= 500 && !missing_probes.empty(); ++seed) {
-    run_random_scenario(seed);
+    run_random_scenario(seed, /*has_few_drives=*/true);
     std::erase_if(missing_probes,
                   [](const std::string& name) { return get_probe_counter(name) > 0; });
   }

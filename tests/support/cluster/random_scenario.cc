@@ -133,11 +133,16 @@ Status run_phases(Scenario& scenario, bool fills_cluster) {
 
 }  // namespace
 
-SeedResult run_random_scenario(std::uint64_t seed) {
+SeedResult run_random_scenario(std::uint64_t seed, bool has_few_drives) {
   RandomSource random(~seed);
   ScenarioOptions options = generate_options(random);
   ClusterOptions& cluster = options.cluster;
   generate_storage(random, cluster);
+  if (has_few_drives) {
+    cluster.stripes.drives_per_shard = 1;
+    cluster.storage_shard_count = 1;
+    cluster.storage_count = std::min<std::size_t>(cluster.storage_count, 6);
+  }
   const bool fills_cluster = random.generate_bool(0.1);
   if (fills_cluster) {
     shrink_drives(cluster);

@@ -16,6 +16,7 @@ struct SeedResult {
 };
 
 // Runs a cluster whose topology, workload and faults all derive from `seed`, and checks it.
-SeedResult run_random_scenario(std::uint64_t seed);
+// With `has_few_drives` it has at most six, which takes less CPU time.
+SeedResult run_random_scenario(std::uint64_t seed, bool has_few_drives = false);
 
 }  // namespace twinblk
