@@ -40,6 +40,7 @@ A test that changed only in those three ways keeps its name, assertions, limits 
 | `MapThatWasCreatedAfterTheRefusalStaysWhileItHasAVolume` | `LiftRestoresAMissingChunkPlacementAndReplacesNone` | No map is created any more, and the groups of two tables coexist |
 | `LiftKeepsTheDataAndTheCommandsOfBothHistories` | The same | While half of the storage nodes are down, a creation may find no root group |
 | `HealthIsOkAfterRestartsBeforeBacklogIsDestaged` | The same | Units that wait in the slow drives' queues count as missing (B2), so it ignores those two problems |
+| `UnannouncedGroupLossIsAViolation` | The same | Guests wait instead of failing until `node abandon`, so it runs that |
 | `MarksAreBatchedAndWrittenOnlyWhenChanged` | The same | It first waits for the fixture's new storage nodes |
 | `RandomScenarioTest`, `RandomStripeScenarioTest` | `RandomScenarioTest` | All faults of both, a full cluster, and a final deletion that must leave no unit. The determinism test repeats 20 seeds instead of 29 |
 | `RecoveryCoverageTest` | The same | 35 probes of stripes, roots and images replace 21 of chunks, rounds and image copies |

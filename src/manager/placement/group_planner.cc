@@ -273,7 +273,9 @@ class GroupPlanner {
     const auto get_count = [&](const DriveView* drive) -> std::uint32_t& {
       return group_class.data_unit_counts[view_.get_index(drive->record.id())];
     };
-    std::ranges::stable_sort(drives, {}, get_count);
+    std::ranges::sort(drives, {}, [&, unsorted = drives](const DriveView* drive) {
+      return std::pair(get_count(drive), std::ranges::find(unsorted, drive) - unsorted.begin());
+    });
     for (const DriveView* drive : std::span(drives).first(group_class.code.data_count)) {
       ++get_count(drive);
     }

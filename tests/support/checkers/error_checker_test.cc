@@ -60,6 +60,14 @@ TEST_F(ErrorCheckerTest, UnannouncedGroupLossIsAViolation) {
     cluster.wipe_node(*node);
     cluster.start_node(*node);
   }
+  // Until then, guests wait for the drives.
+  scenario.get_simulator().run_for(3s);
+  admin::v1::AbandonStorageRequest request;
+  request.set_accept_data_loss(true);
+  for (const SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    request.add_node_names(node->name);
+  }
+  const auto abandonment = cluster.call_manager(&Manager::abandon_storage, request, 10s);
   const Future<Status> attach = volume.change_attachment("host3", 10s);
   scenario.get_simulator().run_for(15s);
   EXPECT_EQ(cluster.get_violation().get_code(), ErrorCode::kRefused);

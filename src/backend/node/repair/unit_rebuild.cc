@@ -130,7 +130,10 @@ Future<Result<BlockData>> obtain_unit(ServerContext& context, DriveStore& drive,
   Result<std::vector<FetchedUnit>> units = Status(ErrorCode::kNotFound, "it has no source");
   for (std::vector<UnitHolder>& sources : source_lists) {
     if (!units.is_ok() && !sources.empty()) {
-      std::ranges::stable_partition(sources, is_trusted);
+      std::vector<UnitHolder> untrusted;
+      std::ranges::remove_copy_if(sources, std::back_inserter(untrusted), is_trusted);
+      std::erase_if(sources, std::not_fn(is_trusted));
+      sources.insert(sources.end(), untrusted.begin(), untrusted.end());
       const std::size_t count =
           sources[0].unit_index == request.unit.unit_index ? 1 : request.code.data_count;
       charge_reads(count);
