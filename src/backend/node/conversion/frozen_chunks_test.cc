@@ -9,6 +9,7 @@
 #include "backend/node/conversion/device_freeze.h"
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/store/device_store_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::conversion {
 namespace {
@@ -247,7 +248,7 @@ TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetected) {
   write_checkpoints();
   freeze_servers();
   const auto is_read_stale = [&] {
-    const auto read = volume->read({0, 1});
+    auto read = volume->read({0, 1});
     return simulator.run_until([&read] { return read.is_ready(); }, 10s) &&
            read.get_value().is_ok() &&
            read.get_value()->front().data.bytes.get_bytes().front() == std::byte{'a'};
