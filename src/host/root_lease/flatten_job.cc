@@ -203,12 +203,13 @@ Future<Status> FlattenJob::read_range(Pass& pass, BlockRange range) {
 
 Future<Status> FlattenJob::write_extents(Pass& pass, std::uint64_t end_block) {
   if (!pass.extents.empty()) {
-    // B8. The report lets the storage nodes free the converted part of a legacy layer.
+    // B8. The report lets the storage nodes free the converted part of a legacy layer. Only that
+    // copy frees the chunks that guests have overwritten, so it does not wait.
     if (root_.host_share_bytes == 0) {
       COUNT_PROBE("host.flatten_waited_for_space");
       co_await report_progress(pass);
     }
-    while (root_.host_share_bytes == 0) {
+    while (root_.host_share_bytes == 0 && !pass.is_legacy_layer) {
       co_await scope_.metadata.wait_for_change();
     }
     sort_extents(pass.extents);
