@@ -17,14 +17,12 @@
 
 namespace twinblk {
 namespace proto {
-class FindAllocatedRequest;
 class InspectCopyRequest;
-class ReadBlocksRequest;
 class ReadFrozenChunkRequest;
 class ReadImageRequest;
 class ReadRootRequest;
 class ReadUnitRequest;
-class WriteBlocksRequest;
+class VerifyUnitRequest;
 }  // namespace proto
 
 // What a host's request needs.
@@ -48,13 +46,10 @@ AccessRequest get_required_access(const Request& request) {
   if constexpr (std::is_same_v<Request, proto::ReadImageRequest> ||
                 !requires { request.volume_id(); }) {
     return {.needs_capability = false};
-  } else if constexpr (std::is_same_v<Request, proto::WriteBlocksRequest>) {
-    return {.object_id = request.volume_id(), .lease_epoch = request.epoch()};
   } else if constexpr (requires { request.lease_epoch(); }) {
     return {.object_id = request.volume_id(), .lease_epoch = request.lease_epoch()};
   } else {
-    return {request.volume_id(), std::is_same_v<Request, proto::ReadBlocksRequest> ||
-                                     std::is_same_v<Request, proto::FindAllocatedRequest> ||
+    return {request.volume_id(), std::is_same_v<Request, proto::VerifyUnitRequest> ||
                                      std::is_same_v<Request, proto::ReadFrozenChunkRequest> ||
                                      std::is_same_v<Request, proto::ReadRootRequest> ||
                                      std::is_same_v<Request, proto::ReadUnitRequest>};

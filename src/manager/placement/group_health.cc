@@ -238,13 +238,13 @@ void report_full_cluster(const FleetView& view, RedundancyReport& report) {
       available_bytes[drive.record.node_name()] += drive.report->status.available_bytes();
     }
   }
-  const auto fullest = std::ranges::min_element(available_bytes, {},
-                                                [](const auto& entry) { return entry.second; });
+  const auto fullest =
+      std::ranges::min_element(available_bytes, {}, [](const auto& entry) { return entry.second; });
   if (fullest != available_bytes.end()) {
     report.level = RedundancyLevel::kCritical;
     report.problems.push_back(
         fmt::format("storage node {} is full, so writes wait; delete volumes, discard data or add "
- "storage nodes",
+                    "storage nodes",
                     fullest->first));
   }
 }

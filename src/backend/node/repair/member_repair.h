@@ -67,7 +67,7 @@ class MemberRepair {
     Stage stage = Stage::kFound;
     // It was missing when this member could not assume that it had all earlier writes.
     bool is_overdue = false;
-    bool is_unreferenced = false;  // At its latest check.
+    bool is_unreferenced = false;       // At its latest check.
     MemberMask failed_row_sources = 0;  // Decoding by rows from these has failed for good.
   };
   using Entries = std::map<StripeId, Entry>;

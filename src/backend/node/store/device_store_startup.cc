@@ -1,8 +1,8 @@
 // The parts of DeviceStore that format and load a drive.
 
-#include <functional>
-
 #include <absl/strings/numbers.h>
+
+#include <functional>
 
 #include "backend/node/common/sector_errors.h"
 #include "backend/node/store/device_store.h"

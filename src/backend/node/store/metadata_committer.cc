@@ -26,7 +26,7 @@ constexpr int kIdleFactor = 3;
 }  // namespace
 
 MetadataCommitter::MetadataCommitter(EventLoop& loop, storage::SpaceWaitingDevice& device,
- const Device& backing_device,
+                                     const Device& backing_device,
                                      const DriveSuperblock& superblock,
                                      EffectHandler handle_effects)
     : loop_(loop),
@@ -129,8 +129,8 @@ bool MetadataCommitter::needs_checkpoint(std::uint64_t update_bytes) const {
   const std::uint64_t min_bytes = space && space->available_bytes < kLowSpaceBytes
                                       ? kLowSpaceGenerationBytes
                                       : kMinGenerationBytes;
-  const std::uint64_t max_page_count = std::min(
-      log_.get_half_page_count(), (state_bytes * 3 / 2 + min_bytes) / kBlockSize);
+  const std::uint64_t max_page_count =
+      std::min(log_.get_half_page_count(), (state_bytes * 3 / 2 + min_bytes) / kBlockSize);
   return is_rewrite_requested_ ||
          log_.get_used_page_count() + count_frame_pages(update_bytes) > max_page_count;
 }

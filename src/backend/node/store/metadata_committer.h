@@ -17,8 +17,9 @@ class MetadataCommitter {
   using EffectHandler = std::function<void(const OperationEffects&)>;
 
   // The arguments outlive it.
-  MetadataCommitter(EventLoop& loop, storage::SpaceWaitingDevice& device, const Device& backing_device,
-                    const DriveSuperblock& superblock, EffectHandler handle_effects);
+  MetadataCommitter(EventLoop& loop, storage::SpaceWaitingDevice& device,
+                    const Device& backing_device, const DriveSuperblock& superblock,
+                    EffectHandler handle_effects);
 
   const DriveSuperblock& get_superblock() const { return log_.get_superblock(); }
   const DriveState& get_state() const { return state_; }

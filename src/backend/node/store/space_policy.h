@@ -87,8 +87,7 @@ class SpacePolicy {
   std::uint64_t count_used_repair_pages(DriveSpace space) const {
     const std::uint64_t unfilled_count = subtract_count(
         count_reserves(space) + count_destage_margin(space.total_count), space.free_count);
-    return std::min({used_repair_count_, unfilled_count,
-                     count_repair_reserve(space.total_count)});
+    return std::min({used_repair_count_, unfilled_count, count_repair_reserve(space.total_count)});
   }
 
   std::uint64_t used_repair_count_;

@@ -317,6 +317,8 @@ TEST_F(ParentAccessTest, I23HostReadsAParentOnlyWhileItHasACloneAndNeverWritesIt
   EXPECT_EQ(fetch_capability(), ErrorCode::kOk);
   EXPECT_FALSE(is_denied<proto::ReadRootRequest>());
   EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+  // Otherwise a corrupt page that a clone reads would be neither reported nor repaired.
+  EXPECT_FALSE(is_denied<proto::VerifyUnitRequest>());
   EXPECT_TRUE(is_denied<proto::UpdateRootRequest>());
   EXPECT_TRUE(is_denied<proto::WriteUnitRequest>());
   EXPECT_TRUE(is_denied<proto::DeleteUnitsRequest>());
