@@ -148,11 +148,8 @@ double DeviceScheduler::get_net_capacity_iops() const {
 }
 
 void DeviceScheduler::record_service_time(std::uint64_t cost, TimePoint start_time, TimePoint now) {
-  constexpr Duration kMaxGap = std::chrono::milliseconds(10);
-  // Under a price, a device that waits for requests is behind a saturated link or thread.
   congestion_time_ = price_.get_congestion().price > 0 ? now : congestion_time_;
-  const Duration gap = was_recently_congested() ? kMaxGap : Duration::zero();
-  const Duration duration = now - std::max(start_time - gap, std::exchange(completion_time_, now));
+  const Duration duration = now - std::max(start_time, std::exchange(completion_time_, now));
   const auto operation_cost = static_cast<double>(cost);
   seconds_per_cost_ = std::lerp(seconds_per_cost_, to_seconds(duration) / operation_cost,
                                 std::clamp(operation_cost / 32, 1.0 / 16, 0.5));

@@ -94,8 +94,8 @@ double VolumePacer::get_floor_iops() const {
          (1 + get_overhead_fraction() * (options_.overhead_ratio + lookup_ratio_));
 }
 
-void VolumePacer::record_unwritten_read(double cost, TimePoint now) {
-  unwritten_read_meter_.record_amount(cost, now);
+void VolumePacer::record_overhead_reads(double cost, TimePoint now) {
+  overhead_read_meter_.record_amount(cost, now);
   update_lookup_ratio(now);
 }
 
@@ -105,7 +105,7 @@ void VolumePacer::record_split_reads(double cost, TimePoint now) {
 }
 
 void VolumePacer::update_lookup_ratio(TimePoint now) {
-  const double lookup_iops = unwritten_read_meter_.get_rate(now);
+  const double lookup_iops = overhead_read_meter_.get_rate(now);
   // Cache hits are divided too, but must not raise the floor of writes.
   const double read_iops = std::max(get_iops(now) - write_meter_.get_rate(now), 0.0);
   const double split_iops =
@@ -117,7 +117,6 @@ void VolumePacer::update_lookup_ratio(TimePoint now) {
 }
 
 void VolumePacer::charge_image_reads(double cost, TimePoint now) {
-  record_image_read(cost, now);
   // These reads do not wait for the debt, so it needs a bound.
   if (std::min(floor_clock_, spare_clock_) < now + kCredit) {
     charge_request(Traffic::kRead, cost, {mean_price_, floor_divisor_}, now);

@@ -62,10 +62,8 @@ class VolumePacer {
 
   // Accounts for writes that the guest has completed, and that destage will send later.
   void record_guest_writes(double cost, TimePoint now) { advance_guest_clock(cost, now); }
-  // A clone's read costs both if it finds an unwritten block and then misses the image's cache. The
-  // floor grows by the first, as for PacerOptions::overhead_ratio.
-  void record_unwritten_read(double cost, TimePoint now);
-  void record_image_read(double cost, TimePoint now) { image_read_meter_.record_amount(cost, now); }
+  // The floor grows by the reads that no guest pays for, as for PacerOptions::overhead_ratio.
+  void record_overhead_reads(double cost, TimePoint now);
   // The floor also grows by the cost of dividing reads between a clone and its image.
   void record_split_reads(double cost, TimePoint now);
   // Accounts for completed reads of the volume's image that another pacer has admitted.
@@ -153,8 +151,7 @@ class VolumePacer {
   double mean_write_share_ = 0;
   double write_balance_ = 0;  // Positive if writes have had less than their share.
   RateMeter meter_{kRateTimeConstant};
-  RateMeter unwritten_read_meter_{kRateTimeConstant};
-  RateMeter image_read_meter_{kRateTimeConstant};
+  RateMeter overhead_read_meter_{kRateTimeConstant};
   RateMeter split_read_meter_{kRateTimeConstant};
   RateMeter write_meter_{kRateTimeConstant};
   double lookup_ratio_ = 0;  // Like PacerOptions::overhead_ratio, for those kinds of read.

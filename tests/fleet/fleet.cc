@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "host/host_shard.h"
+#include "support/cluster/load_scenario.h"
 
 namespace twinblk {
 namespace {
@@ -38,8 +39,9 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
                        .client_cpu_time = 60us},
           .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
                                   .is_measured = fleet.is_cpu_measured},
-          .stripes = StripeClusterOptions{.stripe_data_page_count = fleet.stripe_page_count,
-                                          .map_memory_bytes = kGiB},
+          .stripes = fleet.has_small_destage_bursts
+                         ? StripeClusterOptions{.stripe_data_page_count = 8, .map_memory_bytes = 0}
+                         : kProductionStripes,
           .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
             host.dirty_fraction = fraction;
           }};

@@ -25,7 +25,8 @@ struct FleetOptions {
   std::uint64_t cache_size_bytes = kGiB;
   std::uint64_t paid_iops = 100;
   std::uint64_t destage_delay_ms = 200;
-  std::uint32_t stripe_page_count = 1024;
+  // Small stripes and few buffers. The meter of a link counts a large burst as re-mirroring.
+  bool has_small_destage_bursts = false;
   double dirty_fraction = 0.2;
   double background_iops = 0.05;  // Of every volume but the observed ones.
   // These run at their paid rate, on the hosts that a scenario loads most.

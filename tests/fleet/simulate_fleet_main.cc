@@ -23,7 +23,7 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
     add_count(name, value, description)->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   };
   app.add_option("--seed", options.seed, "Determines the run, unless CPU time is measured");
-  add_count("--stripe-pages", options.stripe_page_count, "rack-loss needs small stripes");
+  app.add_flag("--small-destage-bursts", options.has_small_destage_bursts, "For rack-loss");
   add_count("--destage-delay-ms", options.destage_delay_ms, "rack-loss needs a long one");
   add_count("--hosts", options.host_count, "Hosts");
   add_count("--rack-hosts", options.rack_host_count, "Hosts in each rack");

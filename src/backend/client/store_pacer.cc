@@ -162,7 +162,7 @@ qos::RequestTag StorePacer::charge_read(Traffic traffic, std::uint64_t cost,
   const std::uint64_t paid_cost = std::min(cost, unused_read_cost_);
   unused_read_cost_ -= paid_cost;
   if (guest_read_cost_ > 0 && paid_cost < cost) {
-    guest_.pacer.record_unwritten_read(static_cast<double>(cost - paid_cost), now);
+    guest_.pacer.record_overhead_reads(static_cast<double>(cost - paid_cost), now);
     tag.is_overhead = 2 * paid_cost < cost;
   }
   return tag;

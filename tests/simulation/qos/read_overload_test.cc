@@ -66,7 +66,7 @@ TEST_F(BackendReadOverloadTest, TenTimesOverloadIsSharedInProportion) {
   scenario.run_for(20s);
   expect_at_least("small_reader_share",
                   compute_goodput({&volumes.back(), 1}, scenario.run_for(40s)) / (0.1 * kPaidIops),
-                  0.9, ExpectedFailure{.regression_limit = 0.7, .is_deterministic = false});
+                  0.9);
 }
 
 TEST_F(BackendReadOverloadTest, ColdScansLeaveNeighbourItsPaidRateAndReadEachBlockOnce) {

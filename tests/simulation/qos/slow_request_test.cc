@@ -25,6 +25,20 @@ class SlowRequestTest : public ScriptedFixture {
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("captured", sink));
   }
 
+  // The map answers for an unwritten block, so only a stored one that is not cached needs a drive.
+  void start_with_uncached_block() {
+    start_with_threshold(1s);
+    const auto logger = spdlog::default_logger();
+    logger->set_level(spdlog::level::off);
+    ASSERT_OK(write_block(*owner, 0, 1));
+    ASSERT_OK(run_operation(destage_volume()));
+    cluster->crash_node(*owner, CrashMode::kProcessKill);
+    cluster->start_node(*owner);
+    ASSERT_OK(write_block(*owner, 1, 1));
+    simulator->run_for(15s);
+    logger->set_level(spdlog::level::info);
+  }
+
   std::vector<std::string> list_log_lines(const std::string& text) const {
     std::vector<std::string> lines = sink->last_formatted();
     std::erase_if(lines, [&](const std::string& line) { return line.find(text) == line.npos; });
@@ -152,14 +166,14 @@ TEST_F(SlowRequestTest, ReadWaitsForLog) {
 }
 
 TEST_F(SlowRequestTest, ReadWaitsForBackend) {
-  start_with_threshold(1s);
+  start_with_uncached_block();
   set_storage_paused(true);
   expect_stage(get_guest(*owner).read_block(0), 3s, "operation=read stage=backend_read ",
                [this] { set_storage_paused(false); });
 }
 
 TEST_F(SlowRequestTest, PartialWriteWaitsForBackend) {
-  start_with_threshold(1s);
+  start_with_uncached_block();
   set_storage_paused(true);
   expect_stage(get_guest(*owner).write_bytes({512, 512}, 1), 3s,
                "operation=write stage=backend_read ", [this] { set_storage_paused(false); });

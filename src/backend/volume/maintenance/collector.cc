@@ -101,7 +101,9 @@ std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const Sto
   };
   std::vector<Ordinal> by_size = victims;
   std::ranges::sort(by_size, {}, get_page_count);
-  const std::uint32_t max_page_count = 4 * get_page_count(by_size[kMinUndersizedVictimCount - 1]);
+  constexpr std::uint32_t kTinyPageCount = 64;
+  const std::uint32_t max_page_count =
+      std::max(kTinyPageCount, 4 * get_page_count(by_size[kMinUndersizedVictimCount - 1]));
   std::erase_if(victims, [&](Ordinal ordinal) { return get_page_count(ordinal) > max_page_count; });
   return victims;
 }

@@ -27,7 +27,7 @@ constexpr std::uint64_t kCheckpointLiveDivisor = 64;
 constexpr std::uint64_t kMinCheckpointStripeCount = 4;
 // Until a checkpoint, overwritten blocks count as live, so this also limits the garbage.
 constexpr std::uint64_t kMaxThresholdMultiple = 4;
-constexpr std::size_t kMinUndersizedRecordCount = 8;
+constexpr std::size_t kMinUndersizedRecordCount = 22;
 constexpr std::uint64_t kMinRoundStripeCount = 8;
 constexpr std::uint64_t kFullClusterRoundStripeCount = 2;
 // No checkpoint runs during a round, so the commits that it may last for are limited.

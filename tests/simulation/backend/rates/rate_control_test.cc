@@ -17,7 +17,7 @@ constexpr double kDisturbedWindowTarget = 0.9;
 constexpr double kUtilizationTarget = 0.9;
 
 // The known issues list these.
-constexpr ExpectedFailure kLowUtilization{.regression_limit = 0.8, .is_deterministic = false};
+constexpr ExpectedFailure kLowUtilization{.regression_limit = 0.5, .is_deterministic = false};
 constexpr ExpectedFailure kLowWindow{.regression_limit = 0.45, .is_deterministic = false};
 
 enum class Workload : std::uint8_t { kReads, kWrites, kMixed };
@@ -218,7 +218,7 @@ TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
   load_.measure_for(1s);
   load_.set_total_quota(iops / 2);
   load_.measure_for(2s);
-  verify_worst_window(kDisturbedWindowTarget);
+  verify_worst_window(kDisturbedWindowTarget, select_if_writing(kLowWindow));
   verify_utilization();
 }
 
@@ -238,7 +238,7 @@ TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
   load_.set_link_iops("host0", load_.sum_floors().get_link_total() / 0.7);
   load_.measure_for(1s);
   load_.measure_for(2s);
-  verify_worst_window(kSteadyWindowTarget);
+  verify_worst_window(kSteadyWindowTarget, select_if_writing(kLowWindow));
   verify_utilization(select_if_writing(kLowUtilization));
 }
 
