@@ -34,7 +34,7 @@ A test that changed only in those three ways keeps its name, assertions, limits 
 | `DrainWaitsWhileCommandsDependOnTheNode` | The same | Two silent racks block the groups, so a deletion shows the quorum, and the drain ends after their return |
 | `CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas` | The same | A creation waits for the replicas earlier, so a deletion shows the old message |
 | `ImageFromARolledBackEtcdIsNotWrittenIntoALaterVolume` | The same | The creation needs a host, so it times out instead of being refused |
-| `LiftWaitsUntilTheOutdatedReplicasHaveMergedTheCurrentOnes` | `LiftServesNothingFromOutdatedDrives*` | The lift proceeds, and the anchor stops the attach (B5) |
+| `LiftWaitsUntilTheOutdatedReplicasHaveMergedTheCurrentOnes` | `LiftServesNothingFromOutdatedDrives*` | The lift proceeds, and the attach waits for the current drives |
 | `LiftKeepsALossThatWasAcceptedMeanwhile` | The same | A new volume destages and no group is lost again. The old one has no root and is refused |
 | `CloneOfAnImageThatWasDeletedMeanwhileIsRefused`, `SalvageListsTheBlocksOfADeletedImage` | `CloneOfAnImage*KeepsItsData` | The clone's reference keeps the image's blocks (B10) |
 | `MapThatWasCreatedAfterTheRefusalStaysWhileItHasAVolume` | `LiftRestoresAMissingChunkPlacementAndReplacesNone` | No map is created any more, and the groups of two tables coexist |

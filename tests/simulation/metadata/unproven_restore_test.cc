@@ -205,9 +205,9 @@ TEST_F(RestoreTest, LiftServesNothingFromOutdatedDrivesUntilTheCurrentOnesReturn
   replace_etcd(intact_etcd, {NodeType::kManager});
   ASSERT_OK(get_status(restore_backup(current_names)));
   simulator.run_for(5s);
-  // B5: the lifted record has the anchor.
+  // The root group waits for its current members.
   cluster.permit_data_errors();
-  EXPECT_FALSE(change_attachment(0, "host0").is_ok());
+  EXPECT_EQ(change_attachment(0, "host0").get_code(), ErrorCode::kTimeout);
 
   for (const std::string& name : current_names) {
     cluster.get_node(name).journals = {""};

@@ -101,6 +101,10 @@ bool FaultInjector::has_readable_map(const VolumeWorkload& volume) {
       cluster_.call_manager(&Manager::check_volume, request, Scenario::kProgressTimeout));
   spdlog::info("operator: check of {}: {}", volume.get_name(),
                check.is_ok() ? check->ShortDebugString() : fmt::to_string(check.get_status()));
+  // kCorruption states that the root, the checkpoint or a commit record is lost.
+  if (check.get_status().get_code() != ErrorCode::kCorruption) {
+    cluster_.record_violation(check.get_status());
+  }
   return check.is_ok() && check->lost_map_page_count() + check->inconsistency_count() == 0;
 }
 
