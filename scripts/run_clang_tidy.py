@@ -3,7 +3,8 @@
 
 Runs clang-tidy on concatenations of each component's sources, because most of its time goes to
 the headers that they share. A concatenation that fails is checked again file by file, so every
-reported finding is one that clang-tidy reports for that file alone. See journal/decisions/ci-time.md.
+reported finding is one that clang-tidy reports for that file alone.
+See journal/decisions/ci-time.md.
 """
 
 import json
