@@ -24,6 +24,16 @@ class AbandonedDriveTest : public ServerFixture {
     EXPECT_EQ(abandon_nodes(node_names_), 0U);
   }
 
+  void inject_power_losses() {
+    RandomSource& random = get_simulator().get_random();
+    for (int count = 0; count < 12; ++count) {
+      get_simulator().run_for(random.generate_duration(0ms, count == 0 ? 2ms : 150ms));
+      TestServer& server = get_server(random.generate_between(0, 2));
+      cluster_->stop_server(server, CrashMode::kPowerLoss);
+      cluster_->start_server(server);
+    }
+  }
+
   const std::set<std::string> node_names_{"storage0", "storage1", "storage2"};
   Drives old_images_;
 };
@@ -37,6 +47,24 @@ TEST_F(AbandonedDriveTest, VolumeStaysRefusedWhenOldImagesReturn) {
     if (index < 3) {
       exchange_drives({{index, old_images_.at(index)}});
     }
+  }
+}
+
+TEST_F(AbandonedDriveTest, AbandonmentOfRolledBackDrivesServesNoOldData) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    start_and_overwrite(seed);
+    exchange_drives(old_images_);
+    get_simulator().run_for(3s);
+    abandon_nodes(node_names_);
+    EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
+    inject_power_losses();
+    EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
+    open_new_volume(VolumeId{2});
+    Future<Status> write = start_write({0, 1}, 8);
+    inject_power_losses();
+    expect_completion(std::move(write), 60s);
+    expect_recovery({8, 0});
   }
 }
 
@@ -138,15 +166,6 @@ TEST_F(AbandonedDriveTest, PowerLossesAfterAnAbandonmentLeaveNoOldDataAndLoseNoN
     SCOPED_TRACE(seed);
     start_and_overwrite(seed);
     destroy_and_abandon_drives();
-    RandomSource& random = get_simulator().get_random();
-    const auto inject_power_losses = [&] {
-      for (int count = 0; count < 12; ++count) {
-        get_simulator().run_for(random.generate_duration(0ms, count == 0 ? 2ms : 150ms));
-        TestServer& server = get_server(random.generate_between(0, 2));
-        cluster_->stop_server(server, CrashMode::kPowerLoss);
-        cluster_->start_server(server);
-      }
-    };
     inject_power_losses();
     EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
     open_new_volume(VolumeId{2});
