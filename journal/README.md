@@ -130,6 +130,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [clones-on-stripes](decisions/clones-on-stripes.md) | Images, clones and salvage as referenced snapshots |
 | [successor-tests-servers](decisions/successor-tests-servers.md) | The tests that replace those of the chunk backend |
 | [successor-tests-images](decisions/successor-tests-images.md) | The tests that replace those of the image copy |
+| [successor-tests-review](decisions/successor-tests-review.md) | Which successors are equal, weaker or missing |
 | [specification-check](decisions/specification-check.md) | The NBD and vhost-user servers compared with their specifications, and a second audit of changed tests |
 | [reported-faults](decisions/reported-faults.md) | Faults reported for other systems, as tests |
 | [protocol-fuzzing](decisions/protocol-fuzzing.md) | Fuzzing the protocols and the storage device |
