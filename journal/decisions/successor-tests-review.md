@@ -1,6 +1,6 @@
 # Review of the successor tests
 
-A model that wrote none of the changes compared the tests of c3570fb with those of 694013c9, by reading. It ran only
+A model that wrote none of the changes compared the tests of c3570fb with those of 1600d41e, by reading. It ran only
 `AbandonedDriveTest`. **No changed check was found to accept wrong data, but many successors are weaker in availability
 and rates.** Where the table says "product", the test follows a weaker behavior.
 
@@ -21,7 +21,7 @@ and rates.** Where the table says "product", the test follows a weaker behavior.
 |---|---|
 | `AcceptedLossTest`, `InterruptedResetTest` | They abandoned drives with old data, and their successors only empty ones. **Restored** by `AbandonmentOfRolledBackDrivesServesNoOldData` |
 | `AcceptedLossEndsWaitOfRecovery`, `test_destroyed_storage.py` | Product: without its root, a volume's acknowledged writes in an intact log are neither served nor salvaged. These tests assert that, and none is an expected failure |
-| `verify_abandonment` | Any failure of `volume check`, even a timeout, exempts a volume from the destage. No coverage probe requires that one is not exempt |
+| `verify_abandonment` | Product: a volume whose root or map is lost need not destage. No coverage probe requires that one is not exempt |
 | Four `ExchangedDriveTest`s, `UnreadableSectorOfTheOnlySource*`, `ReplicaThatLostPowerDuringRebuild*` | Product: they run `node abandon`, where chunks recovered without an operator |
 | `ExchangedDriveTest` | Most checks of an unreadable volume accept a timeout or any error, instead of `kRefused` |
 | `RandomServerFaultsTest` | 16 seeds instead of 40. The exchanges always change the mount point, which reveals them. No fault precedes the first healthy state, and no volume is a clone |
@@ -29,7 +29,7 @@ and rates.** Where the table says "product", the test follows a weaker behavior.
 | `DamagedCacheTest`, `RareStripeSeedTest`, `SeedsThatFoundBugsPass` | Deleted with their schedules |
 | `TheyCountOnceALostKeeperIsRemoved`, `DiscardedMapRestoreTest` | Each gained a wait of 20 s |
 | `LiftKeepsTheDataAndTheCommands*`, `HealthIsOkAfterRestarts*` | New exemptions: a creation may fail, and two problems are ignored |
-| `ImageFromARolledBackEtcd*`, `LiftServesNothingFromOutdatedDrives*` | Any error passes |
+| `ImageFromARolledBackEtcd*`, `LiftServesNothingFromOutdatedDrives*` | Product: the command times out instead of being refused |
 | `DrainWaitsWhileCommandsDependOnTheNode` | Product: the drain ends only after the silent nodes return |
 | `StorageNodeListsAndChangesOnlyItsOwnGroups*` | Product: a storage node may read every unit |
 | `I18CutIsExactWhile*`, `StorageRackLossStallsNoWrite`, `HostPauseBetween*` | Eight times the cache, 16 servers, and 2 s instead of 1 s |
