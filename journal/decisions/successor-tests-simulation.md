@@ -24,7 +24,7 @@ A test that changed only in those three ways keeps its name, assertions, limits 
 | `DetachReleasesLeaseOfStoppedHost` | `DetachAndDrainReleaseLeaseOfStoppedHost` | The lease stays for collection until a drain needs it |
 | `ReplicaThatLostPowerDuringRebuildHoldsAllDataOnceHealthy` | The same | `node abandon` precedes the reads from the last replica |
 | `ReadThatCannotReachBackendIsReportedAsProblem` | The same | It reads a destaged block, since an unwritten one needs no storage node |
-| `ReadmittedNodeThatIsStillSlowDoesNotStallWritesAgain` | The same | **Now an expected failure** on some schedules, in which the first suspension is late |
+| `ReadmittedNodeThatIsStillSlowDoesNotStallWritesAgain` | The same | It finds the suspension in the group table instead of by a probe |
 | `FirstWriteMovesVolumeInOneTransactionWhateverIsDirty` | The same | **Now an expected failure.** The pause is 10.5 ms against 10 ms, of which the root takes 4.5 ms |
 | `AccessControlTest` | The same | Seven unit and root methods replace three chunk methods |
 | `StorageNodeReadsOnlyItsOwnGroupsAndNoWriteLog` | `StorageNodeListsAndChangesOnlyItsOwnGroups*` | **Weaker, as the product is:** a storage node may read any unit, for the sweep |

@@ -21,6 +21,10 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 constexpr std::uint64_t kMinHighLatencyUs = 500'000;
 constexpr std::uint64_t kHighLatencyFactor = 4;
 constexpr std::uint64_t kMinRelapseLatencyUs = 20'000;
+// A latency is elevated if it exceeds this, and this many times the median.
+constexpr std::uint64_t kMinElevatedLatencyUs = 50'000;
+constexpr std::uint64_t kElevatedLatencyFactor = 8;
+constexpr int kMinElevatedSampleCount = 6;
 
 // Slowness of many nodes in several racks has a common cause, such as the reporter's own link.
 bool are_drives_outliers(const FleetView& view, DriveFilter is_slow) {
@@ -36,6 +40,15 @@ bool are_drives_outliers(const FleetView& view, DriveFilter is_slow) {
 }
 
 }  // namespace
+
+void SuspensionMonitor::LatencySeries::add_sample(std::uint64_t latency_us, TimePoint now) {
+  if (sample_count == 0) {
+    first_time = now;
+  }
+  if (std::exchange(last_latency_us, latency_us) != latency_us) {
+    sample_count = std::min(sample_count + 1, kMinElevatedSampleCount);
+  }
+}
 
 void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& reporter,
                                            TimePoint now) {
@@ -67,6 +80,9 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
   const bool is_high_latency_rare = are_drives_outliers(view, [&](const DriveView& drive) {
     return histories_[drive.get_id()].high_latency_time && !drive.record.is_suspended();
   });
+  const bool is_elevated_latency_rare = are_drives_outliers(view, [&](const DriveView& drive) {
+    return histories_[drive.get_id()].elevated_latencies.sample_count > 0;
+  });
   const bool are_relapses_rare = are_drives_outliers(
       view, [&](const DriveView& drive) { return histories_[drive.get_id()].has_relapsed; });
   for (DriveView& drive : view.get_drives()) {
@@ -78,10 +94,14 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     const bool is_latency_confirmed =
         history.high_latency_time && is_high_latency_rare &&
         (is_reported || now - *history.high_latency_time > 2 * options_.eviction_delay);
-    update_suspension(
-        drive, history,
-        is_report_confirmed || is_latency_confirmed || (history.has_relapsed && are_relapses_rare),
-        now);
+    const bool has_elevated_latency_lasted =
+        is_elevated_latency_rare &&
+        history.elevated_latencies.sample_count >= kMinElevatedSampleCount &&
+        now - history.elevated_latencies.first_time > 2 * options_.eviction_delay;
+    update_suspension(drive, history,
+                      is_report_confirmed || is_latency_confirmed || has_elevated_latency_lasted ||
+                          (history.has_relapsed && are_relapses_rare),
+                      now);
     history.first_poll_time = history.first_poll_time.value_or(now);
     if (drive.report != nullptr && !drive.has_needed_predecessor &&
         now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
@@ -126,18 +146,23 @@ void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
   }
   std::ranges::sort(latencies_us);
   for (const DriveView& drive : view.get_drives()) {
-    std::optional<TimePoint>& time = histories_[drive.get_id()].high_latency_time;
-    const bool is_high =
-        drive.report != nullptr &&
-        drive.report->status.operation_time_us() >
-            std::max(kMinHighLatencyUs, kHighLatencyFactor * latencies_us[latencies_us.size() / 2]);
+    History& history = histories_[drive.get_id()];
+    const auto exceeds_limit = [&](std::uint64_t min_latency_us, std::uint64_t median_factor) {
+      return drive.report != nullptr &&
+             drive.report->status.operation_time_us() >
+                 std::max(min_latency_us, median_factor * latencies_us[latencies_us.size() / 2]);
+    };
+    history.high_latency_time = exceeds_limit(kMinHighLatencyUs, kHighLatencyFactor)
+                                    ? std::optional(history.high_latency_time.value_or(now))
+                                    : std::nullopt;
     // Only load shows whether a device has recovered, so a readmitted drive has a lower limit.
-    histories_[drive.get_id()].has_relapsed =
-        drive.report != nullptr && drive.record.suspension_count() > 0 &&
-        drive.report->status.operation_time_us() >
-            std::max(kMinRelapseLatencyUs,
-                     kHighLatencyFactor * latencies_us[latencies_us.size() / 2]);
-    time = is_high ? std::optional(time.value_or(now)) : std::nullopt;
+    history.has_relapsed = drive.record.suspension_count() > 0 &&
+                           exceeds_limit(kMinRelapseLatencyUs, kHighLatencyFactor);
+    if (exceeds_limit(kMinElevatedLatencyUs, kElevatedLatencyFactor)) {
+      history.elevated_latencies.add_sample(drive.report->status.operation_time_us(), now);
+    } else {
+      history.elevated_latencies = {};
+    }
   }
 }
 

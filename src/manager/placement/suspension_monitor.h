@@ -17,7 +17,8 @@ namespace twinblk::stripe {
 // A server's own statement that a drive has failed or is missing suspends the drive at once. A
 // silent server's drives are suspended only if other servers cannot reach it either, so a manager
 // that is paused or partly cut off suspends nothing. A drive whose own latency is far above the
-// others' is suspended until that ends, and replaced like a lost one.
+// others' is suspended until that ends, and replaced like a lost one. A lower latency that
+// is still an outlier, called elevated, suspends the drive if it lasts, but never replaces it.
 class SuspensionMonitor {
  public:
   explicit SuspensionMonitor(const ControllerOptions& options) : options_(options) {}
@@ -36,6 +37,14 @@ class SuspensionMonitor {
     TimePoint last_time;
     bool is_confirmed = false;  // By a second reporter or by its duration.
   };
+  // Consecutive polls that showed an elevated latency.
+  struct LatencySeries {
+    TimePoint first_time;
+    std::uint64_t last_latency_us = 0;
+    int sample_count = 0;  // An idle drive repeats its last latency, which is no new sample.
+
+    void add_sample(std::uint64_t latency_us, TimePoint now);
+  };
   struct History {
     std::optional<TimePoint> first_poll_time;
     std::uint64_t session_id = 0;
@@ -43,6 +52,7 @@ class SuspensionMonitor {
     TimePoint first_failure_time;
     std::optional<ReportSeries> reports;
     std::optional<TimePoint> high_latency_time;  // Since when every poll has shown that.
+    LatencySeries elevated_latencies;
     bool has_relapsed = false;
     bool is_reported_slow = false;  // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.

@@ -124,6 +124,29 @@ TEST_F(SuspensionMonitorTest, HighLatencyAloneSuspendsTheDriveOnlyIfItLasts) {
   EXPECT_EQ(count_suspensions_after_poll(3s), 1);
 }
 
+TEST_F(SuspensionMonitorTest, ElevatedLatencySuspendsTheDriveAfter2Seconds) {
+  for (int index = 0; index < 10; ++index) {
+    set_first_latency(100ms + index * 1ms);
+    EXPECT_EQ(count_suspensions_after_poll(), index == 9 ? 1 : 0);
+  }
+}
+
+TEST_F(SuspensionMonitorTest, RepeatedLatencyOfAnIdleDriveSuspendsNothing) {
+  set_first_latency(100ms);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(count_suspensions_after_poll(), 0);
+  }
+}
+
+TEST_F(SuspensionMonitorTest, WidespreadElevatedLatencySuspendsNothing) {
+  for (std::uint64_t latency_us = 100'000; latency_us < 100'020; ++latency_us) {
+    for (std::size_t index = 0; index < 16; ++index) {
+      fleet_.get_servers()[index].drives[0].status.set_operation_time_us(latency_us);
+    }
+    EXPECT_EQ(count_suspensions_after_poll(), 0);
+  }
+}
+
 TEST(ComparisonTrackerTest, LastingDifferenceCountsUntilSlowMembersHaveComparedTwice) {
   TestFleet fleet(3, 3);
   fleet.commit_plan();

@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "proto/stripe_placement.pb.h"
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
@@ -179,13 +178,8 @@ TEST_F(SlowStorageTest, ReadmittedNodeThatIsStillSlowDoesNotStallWritesAgain) {
   start_load(8 * kMiB, {});
   get_slow_device().quota_count = 5;
   const Duration deadline = simulator->get_elapsed_time() + 3s;
-  while (!has_suspended_drive() && simulator->get_elapsed_time() < deadline) {
-    simulator->run_for(1ms);
-  }
-  expect_at_most("kept_slow_drive_count", has_suspended_drive() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
   while (!has_suspended_drive()) {
-    ASSERT_LT(simulator->get_elapsed_time(), deadline + 20s);
+    ASSERT_LT(simulator->get_elapsed_time(), deadline);
     simulator->run_for(1ms);
   }
   simulator->run_for(800ms);
