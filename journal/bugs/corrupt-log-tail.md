@@ -17,10 +17,30 @@ value of the sector is one that no power loss produces, because sectors are atom
 One rule was tried then: a record with a header and bad data on both copies fails its reads. Within 1,500 random seeds, a power loss of
 the whole cluster made a block unreadable that had no corruption, so it was not kept.
 
-[Format 2](../decisions/log-format-2.md) stores a fingerprint of each sector's earlier contents, which closes most of the case. Two parts remain. One is the lost write,
-a [joint rollback](joint-log-rollback.md). The other is a corrupt header after a batch that was never written, whose position replay does not know.
-That is not impossible to fix, and `CorruptHeaderAfterAnUnwrittenBatchIsReported` is an expected failure.
+[Format 2](../decisions/log-format-2.md) stores a fingerprint of each sector's earlier contents, which closes most of the case. The lost write remains,
+as a [joint rollback](joint-log-rollback.md).
+
+## A corrupt header after an unwritten batch
+
+Two batches are in flight, and the second could be acknowledged while the first had written nothing. Only the first one's header gives the position of the second,
+so replay did not notice if that was corrupt. No rule of replay alone can: the same pages could be the guest's data in one long batch without its header.
+
+A batch now completes only when every earlier header of its segment is durable. Only the last two options were built.
+
+| Option | Result |
+|---|---|
+| A segment for each batch in flight | Twice the open segments, which the smallest logs do not have |
+| Reserve each header's page two batches ahead | Header and data are no longer adjacent, so every batch is two writes |
+| Repeat the header after an overlapping batch | A page more for most batches under load, and one corrupt range covers both |
+| Complete batches in order | One hung write stops the stream |
+| Complete in order, and write the earlier headers again if their batch is late (chosen) | No change of format. A crash leaves a header without its data, which is an ordinary torn batch |
+
+The first version let the late batch complete during the second write of its header, against I4. It now waits for both.
+A batch that was written also fails if the device has failed meanwhile, because the failed write may be the one before it.
+If both writes of the header hang, the stream stops until the device counts as hung.
+The cost is that a batch which overtakes another waits for it, at most for its own latency or 1 ms, plus a write for each header. That was not measured on a real drive.
 
 ## Test
 
-`LogCorruptionTest.CorruptLastRecordFailsItsReadsUntilItIsOverwritten`, `CorruptRecordWithoutCommitMarkIsNotServedStale` and the two tests `*IsDetectedWithoutAWitness`.
+`LogCorruptionTest.CorruptLastRecordFailsItsReadsUntilItIsOverwritten`, `CorruptRecordWithoutCommitMarkIsNotServedStale`, the two tests `*IsDetectedWithoutAWitness`,
+`CorruptHeaderAfterAnUnwrittenBatchIsReported` and `ReorderedBatchTest`.

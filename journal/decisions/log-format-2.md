@@ -45,7 +45,7 @@ While tests saturated the same CPUs, one run at 70,000 records/s had a p50 of 30
 ## What failed
 
 - **Completing batches in order.** A torn batch would then end the acknowledged records, even if a later header is corrupt. But one hung write
-  stopped the whole stream, and three tests of sealed tails depend on the other slot. That case now relies on the witness and the commit marks.
+  stopped the whole stream, and three tests of sealed tails depend on the other slot. It works once [a late batch's headers are written again](../bugs/corrupt-log-tail.md#a-corrupt-header-after-an-unwritten-batch).
 - **Stamping before the log opens.** A host with a device of 16 MB/s started in 1.9 s instead of 0.1 s.
 - **Stamping unannounced.** On saturated devices a stream waited for its next segment, and 10 fragments were sealed. That wait now counts as a backlog.
 

@@ -10,6 +10,8 @@ namespace twinblk::log_internal {
 namespace {
 
 constexpr std::size_t kSummarySlicePages = 8;
+// The least time for which a batch waits for an earlier one before it rewrites that one's headers.
+constexpr Duration kMinHeaderRewriteDelay = std::chrono::milliseconds(1);
 
 struct CallbackEntry final : StreamEntry {
   CallbackEntry(const LogEntry& log_entry, BlockData&& block_data,
@@ -155,6 +157,7 @@ void CommitStream::append_group(Commit& commit, BufferList& pages, std::uint64_t
     commit.header_page = Buffer::allocate(kBlockSize);
   }
   pages.push_back(commit.header_page);
+  commit.pending_headers.push_back({header_page, commit.header_page});
   BatchHeaderWriter header(commit.header_page.get_mutable_bytes(),
                            state_.segments.get_fingerprints(header_page));
   do {
@@ -195,7 +198,8 @@ void CommitStream::commit_batch() {
       state_.has_atomic_sectors
           ? state_.device.write(first_page * kBlockSize, std::move(pages), Durability::kSynced)
           : write_with_commit_word(state_.device, first_page * kBlockSize, std::move(pages));
-  if (write.is_ready()) {
+  if (write.is_ready() && segment_->commit_count == 0) {
+    commit.pending_headers.clear();
     complete_batch(commit, write.get_value());
     return;
   }
@@ -212,17 +216,83 @@ void CommitStream::commit_batch() {
 }
 
 void CommitStream::Commit::resume() {
-  const std::shared_ptr<OpenSegment> written_segment = std::move(segment);
-  --stream->commit_count_;
-  --written_segment->commit_count;
-  const TimePoint now = stream->state_.loop.get_time();
-  stream->state_.write_load.write_latency = now - submit_time;
-  stream->state_.record_write_end(now);
-  stream->complete_batch(*this, write.get_value());
-  if (written_segment != stream->segment_ && written_segment->commit_count == 0) {
-    stream->tasks_.add_task(stream->seal_segment(written_segment));
+  LogState& state = stream->state_;
+  const TimePoint now = state.loop.get_time();
+  state.write_load.write_latency = now - submit_time;
+  state.record_write_end(now);
+  state.record_write_status(write.get_value());
+  pending_headers.clear();
+  stream->write_ended_.notify_all();
+  if (stream->is_blocked(*this)) {
+    stream->tasks_.add_task(stream->finish_blocked_commit(*this));
+  } else {
+    stream->finish_commit(*this);
   }
-  stream->schedule_batch();
+}
+
+CommitStream::Commit* CommitStream::find_pending_predecessor(const Commit& commit) {
+  const auto predecessor = std::ranges::find_if(commits_, [&](const Commit& other) {
+    return other.segment == commit.segment && other.mark < commit.mark &&
+           !other.pending_headers.empty();
+  });
+  return predecessor == commits_.end() ? nullptr : &*predecessor;
+}
+
+// I4: a batch's records become live only after the last write to its pages.
+bool CommitStream::is_blocked(const Commit& commit) {
+  return state_.device_status.is_ok() &&
+         (commit.is_rewriting_headers || find_pending_predecessor(commit) != nullptr);
+}
+
+Future<> CommitStream::finish_blocked_commit(Commit& commit) {
+  Future<> rewrite_timer = schedule_header_rewrite(commit);
+  while (is_blocked(commit)) {
+    co_await write_ended_.wait();
+  }
+  rewrite_timer = {};
+  finish_commit(commit);
+}
+
+// Keeps one hung write from stopping the stream.
+Future<> CommitStream::schedule_header_rewrite(const Commit& blocked_commit) {
+  const Duration delay = std::max(kMinHeaderRewriteDelay, state_.write_load.write_latency);
+  co_await state_.loop.sleep_for(delay);
+  Commit* predecessor = find_pending_predecessor(blocked_commit);
+  // Without atomic sectors, a header must not be stored before its data.
+  if (state_.has_atomic_sectors && predecessor != nullptr && !predecessor->is_rewriting_headers) {
+    tasks_.add_task(rewrite_headers(*predecessor));
+  }
+}
+
+// Both writes of a page have the same bytes, so their order does not matter.
+Future<> CommitStream::rewrite_headers(Commit& commit) {
+  commit.is_rewriting_headers = true;
+  while (state_.device_status.is_ok() && !commit.pending_headers.empty()) {
+    const HeaderPage& header = commit.pending_headers.back();
+    Future<Status> write =
+        state_.device.write(header.page * kBlockSize, {header.bytes}, Durability::kSynced);
+    state_.record_write_start(state_.loop.get_time());
+    const Status status = co_await write;
+    state_.record_write_end(state_.loop.get_time());
+    state_.record_write_status(status);
+    if (!commit.pending_headers.empty()) {
+      commit.pending_headers.pop_back();
+    }
+  }
+  commit.is_rewriting_headers = false;
+  write_ended_.notify_all();
+}
+
+void CommitStream::finish_commit(Commit& commit) {
+  const std::shared_ptr<OpenSegment> segment = std::move(commit.segment);
+  --commit_count_;
+  --segment->commit_count;
+  // After any failed write, an earlier header may be absent.
+  complete_batch(commit, state_.device_status);
+  if (segment != segment_ && segment->commit_count == 0) {
+    tasks_.add_task(seal_segment(segment));
+  }
+  schedule_batch();
 }
 
 void CommitStream::complete_batch(Commit& commit, const Status& status) {

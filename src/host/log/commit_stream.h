@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/memory_pool.h"
+#include "base/synchronization.h"
 #include "base/task_set.h"
 #include "host/log/format/summary_builder.h"
 #include "host/log/log_state.h"
@@ -32,6 +33,8 @@ struct StreamEntry : internal::ListHook, Pooled {
 };
 
 // Group commit into one open segment at a time. Each batch is one synced device write.
+// I9: replay finds a corrupt header only through the one before it, so a batch completes only when
+// every earlier header of its segment is durable.
 class CommitStream final : private Continuation {
  public:
   using CompletionHandler = std::function<void(const LogEntry&, const Status&)>;
@@ -79,17 +82,24 @@ class CommitStream final : private Continuation {
     SummaryBuilder summary;
   };
 
+  struct HeaderPage {
+    std::uint64_t page = 0;
+    Buffer bytes;
+  };
+
   // One of the batches that can be in flight.
   struct Commit final : Continuation {
     void resume() override;
 
     CommitStream* stream = nullptr;
-    std::shared_ptr<OpenSegment> segment;  // Null unless the write is in flight.
+    std::shared_ptr<OpenSegment> segment;  // Null unless the batch is incomplete.
     std::uint64_t mark = 0;
     TimePoint submit_time;
     EntryQueue entries;
     Future<Status> write;
-    Buffer header_page;  // Reused, so that it stays in the processor's cache.
+    Buffer header_page;                       // Reused, so that it stays in the processor's cache.
+    std::vector<HeaderPage> pending_headers;  // Empty once all of them are durable.
+    bool is_rewriting_headers = false;
   };
 
   bool can_submit() const {
@@ -101,6 +111,13 @@ class CommitStream final : private Continuation {
   bool ensure_segment();
   void append_group(Commit& commit, BufferList& pages, std::uint64_t batch_end_page);
   void commit_batch();
+  // Returns an earlier batch of the same segment that has pending headers, or null.
+  Commit* find_pending_predecessor(const Commit& commit);
+  bool is_blocked(const Commit& commit);
+  Future<> finish_blocked_commit(Commit& commit);
+  Future<> schedule_header_rewrite(const Commit& blocked_commit);
+  Future<> rewrite_headers(Commit& commit);
+  void finish_commit(Commit& commit);
   void complete_batch(Commit& commit, const Status& status);
   Future<> seal_segment(std::shared_ptr<OpenSegment> segment);
 
@@ -116,6 +133,7 @@ class CommitStream final : private Continuation {
   Wait wait_ = Wait::kNone;
   Future<> event_;  // Of `wait_`.
   std::vector<Commit> commits_;
+  Condition write_ended_;
   TaskSet tasks_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "host/log/testing/assertions.h"
 #include "host/log/testing/log_harness.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::log_internal {
 namespace {
@@ -166,8 +165,69 @@ TEST_F(StampingTest, CorruptHeaderAfterAnUnwrittenBatchIsReported) {
   append_behind_pending_batch();
   corrupt_page(find_data_page(make_key(2, 1)) - 1);
   ASSERT_TRUE(is_ok(restart()));
-  expect_at_most("unreported_header_count", log->list_incomplete_writers().empty() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_FALSE(log->list_incomplete_writers().empty());
+}
+
+class ReorderedBatchTest : public StampingTest {
+ protected:
+  // Submits one batch of `record_count` records that takes `latency`, and then one that is fast.
+  void submit_batches(Duration latency, std::uint64_t record_count = 1) {
+    device.get_options() = {.sync_latency = latency};
+    for (std::uint64_t sequence = 1; sequence <= record_count; ++sequence) {
+      slow_appends.push_back(log->append(make_record(make_key(1, sequence), 0)));
+    }
+    simulator.run_for(std::chrono::microseconds(100));
+    device.get_options().sync_latency = {};
+    fast_append = log->append(make_record(make_key(2, 1)));
+    simulator.run_for(std::chrono::microseconds(300));
+    interceptor.on_write = [&](std::uint64_t, const BufferList& data, Durability&) {
+      rewrite_count += has_frame_type(data.front(), FrameType::kBatchHeader) ? 1 : 0;
+    };
+  }
+
+  Status wait_for_fast_append() { return simulator.run_until_ready(std::move(fast_append)); }
+
+  std::vector<Future<Status>> slow_appends;
+  Future<Status> fast_append;
+  int rewrite_count = 0;
+};
+
+TEST_F(ReorderedBatchTest, ShortDelayCausesNoRewrite) {
+  submit_batches(std::chrono::microseconds(700));
+  ASSERT_TRUE(is_ok(wait_for_fast_append()));
+  EXPECT_TRUE(slow_appends.front().is_ready());
+  simulator.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(rewrite_count, 0);
+}
+
+TEST_F(ReorderedBatchTest, CorruptHeaderAfterSeveralUnwrittenGroupsIsReported) {
+  submit_batches(std::chrono::seconds(1), 200);
+  ASSERT_TRUE(is_ok(wait_for_fast_append()));
+  EXPECT_EQ(rewrite_count, 3);
+  corrupt_page(find_data_page(make_key(2, 1)) - 1);
+  ASSERT_TRUE(is_ok(restart()));
+  EXPECT_FALSE(log->list_incomplete_writers().empty());
+}
+
+TEST_F(ReorderedBatchTest, BatchCompletesAfterTheRewriteOfItsHeader) {
+  submit_batches(std::chrono::milliseconds(10));
+  device.get_options().sync_latency = std::chrono::milliseconds(100);
+  ASSERT_TRUE(is_ok(wait_for_fast_append()));
+  simulator.run_for(std::chrono::milliseconds(50));
+  ASSERT_FALSE(slow_appends.front().is_ready());
+  EXPECT_TRUE(is_ok(simulator.run_until_ready(std::move(slow_appends.front()))));
+}
+
+TEST_F(ReorderedBatchTest, FailureOfTheEarlierBatchFailsTheLaterOne) {
+  submit_batches(std::chrono::microseconds(700));
+  device.get_options().write_error_probability = 1;
+  EXPECT_EQ(wait_for_fast_append().get_code(), ErrorCode::kIoError);
+}
+
+TEST_F(ReorderedBatchTest, FailureOfTheRewriteFailsTheLaterBatch) {
+  submit_batches(std::chrono::seconds(1));
+  device.get_options().write_error_probability = 1;
+  EXPECT_EQ(wait_for_fast_append().get_code(), ErrorCode::kIoError);
 }
 
 }  // namespace
