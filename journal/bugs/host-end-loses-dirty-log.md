@@ -32,4 +32,12 @@ ours can act: `test_migration_does_not_complete_after_its_dirty_log_is_lost` is 
 
 The fix belongs in QEMU, which must read the log before it frees it. NBD is not affected.
 
+**No proof of impossibility.** A lost log and an intact one do leave different bytes: the mark in the used ring, by which the destination refuses the disk.
+What is missing is a way to act. The test asserts the source QEMU's status, and no process of ours has a connection to that QEMU. The destination's host sees the mark only after the status is `completed`.
+A third process on the source would pass the test, and move the bug to the end of all three.
+
+**Recommended, and not built.** Besides the change in QEMU, let the migration's driver ask. With `pause-before-switchover`, QEMU waits after it has stopped the rings, and the driver runs `volume migrate --commit` there.
+That command would fail unless the source's host confirms that the log was unbroken through each ring's stop, and the driver would cancel while the source is still valid.
+This needs the confirmation to pass through the holder, and an override for a host that stays down. It does not cover a migration without that pause, which the test runs.
+
 **Later.** The holder now [hands every connection to the next host](../decisions/connection-handover.md). That entry has what remains.

@@ -54,6 +54,29 @@ So a witness that starts more than 0.5 s after the recovery is not heard, a lost
 That is a choice of availability and no impossibility, so `WriteThatOnlyALateWitnessSawIsNotServedStale` is an expected failure.
 Its answer becomes a commit mark on the recovering host, so a refusal does not end when the witness goes down.
 
+## An absent or late witness
+
+No rule of recovery closes that case. `LostWitnessTest` builds two runs in which every machine loses power and the witness never returns.
+In one, a second write was acknowledged just before, and both copies are rolled back past it. Every device and journal of the other machines, and every value in etcd, has the same bytes in both.
+The run without the write must be served, because a volume depends on no third host. It is served after some finite time, and a witness that returns later than that is
+as silent until then as a lost one.
+
+This is no proof of impossibility: it holds only for the messages that are sent today. The owner had time to tell another machine. None of these options is built:
+
+| Option | Result |
+|---|---|
+| Wait for the witness | A power loss that one machine does not survive refuses volumes with two intact copies |
+| Wait only if both hosts have rebooted | Passes the test and `SilentWitnessStopsNeitherWritesNorRecovery`, which only kills processes. It has the same refusals, and misses a restore without a reboot |
+| Two witnesses, each with 0.5 s | Passes the test, which isolates one. After a power loss both can be late |
+| Two witnesses, and wait for either | Needs four hosts, and makes a volume depend on hosts without a copy |
+| Keep asking after the recovery | Reports stale reads after they were served |
+| The root's replicas are the witnesses (recommended) | See below |
+
+This recovery already waits for the root, so its replicas add no dependency, survive one loss and exist in a cluster of two hosts. The owner would send them the fragment's epoch
+and committed sequence without waiting, and their answer to the fence would return the highest. The witness host could then be deleted.
+The cost needs measuring first: at today's 10 ms, 70,000 busy volumes are 7 million marks a second for each replica, so a host must pack them into one message
+for each server, and a server into one synced write. The test would pass unchanged only if that write is durable, or its server still runs, when recovery asks.
+
 ## What remains
 
 Take two runs that are equal until images of both caches are taken. In the first, both hosts lose power at that moment. In the second, one more

@@ -353,5 +353,72 @@ TEST_F(JointRollbackTest, SilentWitnessStopsNeitherWritesNorRecovery) {
   EXPECT_EQ(read_block(*owner, 0), 10);
 }
 
+// Every machine loses power, and all but the witness return.
+class LostWitnessRun final : public JointRollbackTest {
+ public:
+  using StoredBytes = std::map<std::string, std::string>;  // By location.
+  struct Outcome {
+    StoredBytes survivor_bytes;
+    StoredBytes witness_bytes;
+    int read_value = 0;
+  };
+
+  Outcome execute_run(bool has_rolled_back_write) {
+    start_cluster();
+    witness = &cluster->get_node(get_witness_host(read_record().fragments(0)));
+    EXPECT_TRUE(write_block(*owner, 0, 1).is_ok());
+    simulator->run_for(20ms);
+    const Duration power_loss_time = simulator->get_elapsed_time() + 3ms;
+    if (has_rolled_back_write) {
+      for (SimulatedNode* host : {owner, mirror}) {
+        snapshots[host->name] = host->devices.front()->take_snapshot();
+      }
+      EXPECT_TRUE(write_block(*owner, 0, 2).is_ok());
+    }
+    simulator->run_for(power_loss_time - simulator->get_elapsed_time());
+    Outcome outcome;
+    for (const KeyValue& entry : cluster->get_metadata_server().read_prefix("").entries) {
+      outcome.survivor_bytes[entry.key] = entry.value.value_or("");
+    }
+    for (SimulatedNode* node : cluster->list_nodes()) {
+      cluster->crash_node(*node, CrashMode::kDiscardUnsyncedWrites);
+      if (snapshots.contains(node->name)) {
+        node->devices.front()->restore_snapshot(snapshots[node->name]);
+      }
+      copy_stored_bytes(*node, node == witness ? outcome.witness_bytes : outcome.survivor_bytes);
+      if (node != witness) {
+        cluster->start_node(*node);
+      }
+    }
+    outcome.read_value = read_block(*owner, 0);
+    return outcome;
+  }
+
+ private:
+  void TestBody() override {}
+
+  static void copy_stored_bytes(const SimulatedNode& node, StoredBytes& stored) {
+    for (std::size_t index = 0; index < node.journals.size(); ++index) {
+      stored[fmt::format("{}/journal{}", node.name, index)] = node.journals[index];
+    }
+    for (std::size_t index = 0; index < node.devices.size(); ++index) {
+      for (const auto& [block, bytes] : node.devices[index]->take_snapshot()) {
+        stored[fmt::format("{}/device{}/{}", node.name, index, block)].assign(
+            reinterpret_cast<const char*>(bytes.get_bytes().data()), bytes.get_size());
+      }
+    }
+  }
+};
+
+// The first run must serve the value 1, which is stale in the second. So no rule of recovery is
+// right in both, unless a commit reaches another machine; see journal/bugs/joint-log-rollback.md.
+TEST(LostWitnessTest, JointRollbackLeavesTheSurvivorsWithTheBytesOfAPowerLoss) {
+  const auto power_loss = LostWitnessRun().execute_run(/*has_rolled_back_write=*/false);
+  const auto rollback = LostWitnessRun().execute_run(/*has_rolled_back_write=*/true);
+  EXPECT_EQ(power_loss.read_value, 1);
+  EXPECT_TRUE(power_loss.survivor_bytes == rollback.survivor_bytes);
+  EXPECT_FALSE(power_loss.witness_bytes == rollback.witness_bytes);
+}
+
 }  // namespace
 }  // namespace twinblk
