@@ -39,6 +39,8 @@ The first version let the late batch complete during the second write of its hea
 A batch that was written also fails if the device has failed meanwhile, because the failed write may be the one before it.
 If both writes of the header hang, the stream stops until the device counts as hung.
 The cost is that a batch which overtakes another waits for it, at most for its own latency or 1 ms, plus a write for each header. That was not measured on a real drive.
+In simulation, the worst window of mixed guests at half capacity had a mean of 0.944 over 12 seeds, against 0.952 before; one seed missed 0.9 in each version.
+`LongPaidRateTest` passed before the change and got 0.85 with it, for a reason that was not traced.
 
 ## Test
 
