@@ -8,7 +8,6 @@ namespace twinblk {
 namespace {
 
 using std::chrono::seconds;
-using ::testing::HasSubstr;
 
 class VolumeRootsTest : public ManagerTest {
  protected:
