@@ -22,4 +22,7 @@ writes still waited after `node undrain`. A group now closes only if all data wo
 volume has a stripe in some closed group, and only storage servers may list a group.
 
 Removing three of six nodes under a detached volume of 24 MiB takes under 10 s, the cluster's start included. It was not
-measured at a larger size, and has no test under faults.
+measured at a larger size.
+
+The random server faults then showed drains that took five minutes: a drive that missed a deletion kept the unit, and so its group, until
+the volume's next periodic checkpoint. A checkpoint now follows the last relocation, and each change of the closed groups.

@@ -60,3 +60,9 @@ that host's old capability for all data of the volume and its ancestors, later w
 The bodies of the old capacity, full storage, discard, operations, partition, torn block, write path and recovery
 progress tests, and of the unit tests in `src/backend/chunk`. Salvage tests were compared by name only. Also not checked:
 the fuzz targets, the fleet's scenario code, and the new tests of snapshots, clones, root leases and the conversion.
+
+## Changes after this review
+
+The authors restored both seed counts, to 40 and 300. Seed 29 of the server faults then failed, and the [product was fixed](group-retirement.md).
+`RemirroringOf*` gained an expected failure for its bystanders' p99 (2.03 times, against 2). `LostWriteOfFirstReleaseIsDetected` was ported to the
+conversion. No second reader has checked these.

@@ -38,8 +38,11 @@ class FleetTest : public testing::Test {
   }
 
   void verify_rack_loss() {
-    EXPECT_THAT(run_scenario("rack-loss"), Each(testing::AnyOf(HasSubstr("sending_device_busy="),
-                                                               HasSubstr("extrapolated_s="))));
+    EXPECT_THAT(run_scenario("rack-loss"),
+                Each(testing::AnyOf(HasSubstr("sending_device_busy="), HasSubstr("extrapolated_s="),
+                                    HasSubstr("write_p99_ratio="))));
+    expect_at_most("write_p99_ratio", fleet->get_figures().at("rack-loss.write_p99_ratio"), 2,
+                   ExpectedFailure{.regression_limit = 2.2, .is_deterministic = false});
     const std::map<std::string, double>& figures = fleet->get_figures();
     expect_at_least("sending_device_busy", figures.at("rack-loss.sending_device_busy"), 0.7,
                     ExpectedFailure{.regression_limit = 0.15, .is_deterministic = false});

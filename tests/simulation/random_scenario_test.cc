@@ -123,7 +123,7 @@ TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomScenarioTest,
-                         testing::Range<std::uint64_t>(1, 200, kSeedsPerTest),
+                         testing::Range<std::uint64_t>(1, 300, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -28,8 +28,10 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
   const TimePoint now = context_.loop.get_time();
   std::vector<Ordinal> victims;
   std::uint64_t block_count = 0;
-  // The units of a failed write keep their group from being retired until a checkpoint.
-  bool needs_checkpoint = has_closed_record_stripe() || context_.has_uncovered_stripes;
+  // The units of a failed write, and those whose deletion a drive missed, keep their group from
+  // being retired until a checkpoint excludes them.
+  bool needs_checkpoint = has_closed_record_stripe() || context_.has_uncovered_stripes ||
+                          has_relocated_ || checkpoint_groups_ != context_.closed_groups;
   const auto add_stripe = [&](const LiveStripe& stripe) {
     if (block_count >= max_block_count || !is_closed(stripe.descriptor.stored)) {
       return;
@@ -44,6 +46,7 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
   co_await context_.stripes.visit_stripes(context_.loop, add_stripe);
   if (!victims.empty()) {
     COUNT_PROBE("stripe_volume.closed_group_evacuated");
+    has_relocated_ = true;
     co_await collect_stripes(context_, std::move(victims));
     co_return true;
   }
@@ -52,6 +55,7 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
        checkpoint_record_number_ == context_.get_record_number() && now < checkpoint_retry_time_)) {
     co_return false;
   }
+  has_relocated_ = false;
   checkpoint_groups_ = context_.closed_groups;
   checkpoint_record_number_ = context_.get_record_number();
   checkpoint_retry_time_ = now + context_.options.idle_interval;

@@ -22,6 +22,7 @@ class GroupEvacuator {
   bool has_closed_record_stripe() const;
 
   VolumeContext& context_;
+  bool has_relocated_ = false;  // Since its last checkpoint.
   // As of its last checkpoint. Another one would keep the same unreadable map pages.
   std::set<GroupId> checkpoint_groups_;
   std::uint64_t checkpoint_record_number_ = 0;

@@ -8,7 +8,6 @@
 
 #include "base/probe.h"
 #include "model_volume.h"
-#include "support/checkers/targets/target_check.h"
 #include "support/simulator/environment.h"
 
 namespace twinblk::stripe::testing {
@@ -467,7 +466,7 @@ class RandomServerFaultsTest : public ::testing::TestWithParam<bool> {};
 // TWINBLK_FIRST_SEED and TWINBLK_SEED_COUNT select other seeds; SPDLOG_LEVEL=info lists the faults.
 TEST_P(RandomServerFaultsTest, ResultsMatchTheModelAndRedundancyReturns) {
   const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 16);
+  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 40);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const Result<std::uint64_t> result = RandomFaultRun(seed, GetParam()).run_episodes();
     EXPECT_TRUE(result.is_ok()) << "seed=" << seed << ": " << result.get_status().get_message();
@@ -487,19 +486,12 @@ TEST_P(RandomServerFaultsTest, SeedReproducesItsRun) {
             *RandomFaultRun(7, GetParam()).run_episodes());
 }
 
-// A member of a closed group misses a deletion, and keeps the unit until the idle checkpoint.
+// In these seeds a member of a closed group misses a deletion.
 TEST(ClosedGroupTest, MissedDeletionDoesNotDelayADrain) {
-  int delayed_count = 0;
   for (const std::uint64_t seed : {72U, 312U}) {
     const Status status = RandomFaultRun(seed, false).run_episodes().get_status();
-    const std::string message(status.get_message());
-    const bool is_delayed =
-        message.starts_with("no recovery: is_destaged=true is_draining=true \n");
-    EXPECT_TRUE(status.is_ok() || is_delayed) << message;
-    delayed_count += is_delayed ? 1 : 0;
+    EXPECT_TRUE(status.is_ok()) << "seed=" << seed << ": " << status.get_message();
   }
-  expect_at_most("delayed_drain_count", delayed_count, 0,
-                 ExpectedFailure{.regression_limit = 2, .is_deterministic = false});
 }
 
 INSTANTIATE_TEST_SUITE_P(Unmounts, RandomServerFaultsTest, ::testing::Bool());
