@@ -4,8 +4,8 @@
 
 [The comparison](stripe-comparison.md) was mixed on a volume of 2 GiB: a thirtieth of the device operations, half the storage CPU time and
 half the space at rest, against half again the host's CPU time and a third to half less sequential throughput. That size favours chunks,
-whose block tables then fit in memory. Their costs at production sizes follow from overwriting in place, while the stripes' losses are in one
-thread of the host, which was not tuned yet. So the fallback design was not built.
+whose block tables then fit in memory. Their costs at production sizes follow from overwriting in place, while the stripes' losses seemed to be in one
+thread of the host, which was not tuned yet. So the fallback design was not built. **That is not settled:** afterwards [a full host fell behind](../bugs/full-host-falls-behind-on-stripes.md).
 
 | Deleted with it | Why it is no longer needed |
 |---|---|
