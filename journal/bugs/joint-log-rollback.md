@@ -51,7 +51,7 @@ the committed sequence without waiting, and it stores a commit mark in its own l
 | Recovery waits 0.5 s | It waits for the answer | The loss of a third machine must not stop a volume whose two copies are intact |
 
 So a witness that starts more than 0.5 s after the recovery is not heard, a lost one is replaced only with the next fragment, and two hosts have none.
-That is a choice of availability and no impossibility, so `WriteThatOnlyALateWitnessSawIsNotServedStale` is an expected failure.
+That is a choice of availability and no impossibility, so `WriteThatOnlyALateWitnessSawIsNotServedStale` was an expected failure.
 Its answer becomes a commit mark on the recovering host, so a refusal does not end when the witness goes down.
 
 ## An absent or late witness
@@ -61,7 +61,7 @@ In one, a second write was acknowledged just before, and both copies are rolled 
 The run without the write must be served, because a volume depends on no third host. It is served after some finite time, and a witness that returns later than that is
 as silent until then as a lost one.
 
-This is no proof of impossibility: it holds only for the messages that are sent today. The owner had time to tell another machine. None of these options is built:
+This is no proof of impossibility: it holds only for the messages that are sent today. The owner had time to tell another machine. These were the options:
 
 | Option | Result |
 |---|---|
@@ -70,12 +70,27 @@ This is no proof of impossibility: it holds only for the messages that are sent 
 | Two witnesses, each with 0.5 s | Passes the test, which isolates one. After a power loss both can be late |
 | Two witnesses, and wait for either | Needs four hosts, and makes a volume depend on hosts without a copy |
 | Keep asking after the recovery | Reports stale reads after they were served |
-| The root's replicas are the witnesses (recommended) | See below |
+| The root's replicas are the witnesses | See below |
 
 This recovery already waits for the root, so its replicas add no dependency, survive one loss and exist in a cluster of two hosts. The owner would send them the fragment's epoch
 and committed sequence without waiting, and their answer to the fence would return the highest. The witness host could then be deleted.
 The cost needs measuring first: at today's 10 ms, 70,000 busy volumes are 7 million marks a second for each replica, so a host must pack them into one message
 for each server, and a server into one synced write. The test would pass unchanged only if that write is durable, or its server still runs, when recovery asks.
+
+## Recovery waits for the witness
+
+The root's replicas were the first recommendation, and arithmetic refuted it. A host's 30 volumes have their 90 replicas on nearly 90 of 300 servers,
+so packing saves almost nothing: 9,000 messages a second from each host, and 72,000 to each server.
+
+So recovery now waits for the witness as it does for the root, if only restarted copies end the fragment. `volume show` names the witness.
+The wait ends when it answers, even with an empty device, or when it is removed; `node remove` needs `--accept-rollback-risk` while a volume waits.
+
+The earlier objection overrated the cost. A power loss that one host does not survive already needs that same command, for the volumes that had a copy there.
+The witness raises their number by half, and adds no step. One case is new: a witness that is down, or drained and switched off, while both copies crash.
+
+`SilentWitnessStopsNeitherWritesNorRecovery` asserted the unsafe behaviour for two crashes. It now has one crash, and
+`RecoveryFromTwoCrashesWaitsUntilALostWitnessIsRemoved` has two. In `LostWitnessTest` the witness now returns empty: three devices have lost the write,
+and every machine has the bytes of a power loss.
 
 ## What remains
 

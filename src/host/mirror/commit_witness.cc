@@ -12,7 +12,7 @@ constexpr Duration kSendInterval = std::chrono::milliseconds(10);
 constexpr int kBurstMessageCount = 4;
 constexpr CallOptions kSendOptions{.timeout = std::chrono::seconds(1)};
 constexpr Duration kResendDelay = std::chrono::seconds(1);
-constexpr Duration kQueryTimeout = std::chrono::milliseconds(500);
+constexpr Duration kQueryRetryInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -64,12 +64,21 @@ Future<Sequence> query_witness(const CopyClient& client, const proto::Fragment& 
     co_return Sequence{0};
   }
   const Epoch epoch{open.epoch()};
-  Future<CopyReports> probe =
-      client.probe_hosts({host}, [](const CopyReports&) { return true; }, kQueryTimeout);
-  const CopyReports reports = co_await probe;
-  if (reports.empty()) {
+  CopyReports reports;
+  while (true) {
+    Future<> retry_timer = client.get_loop().sleep_for(kQueryRetryInterval);
+    Future<CopyReports> probe =
+        client.probe_hosts({host}, [](const CopyReports&) { return false; }, {});
+    reports = co_await probe;
+    if (!reports.empty()) {
+      break;
+    }
     COUNT_PROBE("mirror.witness_silent");
-    co_return Sequence{0};
+    if (const proto::NodeRecord* node = client.get_directory().find_host(host);
+        node != nullptr && node->is_removed()) {
+      co_return Sequence{0};
+    }
+    co_await retry_timer;
   }
   const Sequence sequence = reports.at(host).get_committed_sequence(epoch);
   // A refusal then outlasts the witness.

@@ -1,7 +1,8 @@
 #pragma once
 
 // I9. A fragment's witness is a third host that stores how far the fragment is committed, so that a
-// rollback of both copies is detected. Neither a write nor a recovery depends on its answer.
+// rollback of both copies is detected. No write waits for it. A recovery does if both copies have
+// restarted.
 
 #include <string>
 
@@ -37,8 +38,8 @@ class WitnessSender {
 };
 
 // Returns the last record of `open` that its witness knows to be committed, and stores that as a
-// commit mark on this host. Returns zero if the witness is silent for a short time, or if an
-// operator has accepted the risk of a rollback.
+// commit mark on this host. Waits until the witness answers. Returns zero if an operator has
+// removed it or accepted the risk of a rollback.
 Future<Sequence> query_witness(const CopyClient& client, const proto::Fragment& open);
 
 }  // namespace twinblk

@@ -218,10 +218,15 @@ Future<bool> check_for_restarted_copy(LeaseScope& scope, const proto::Fragment& 
   });
 }
 
-Future<Sequence> read_root_evidence(LeaseScope& scope, Future<Result<RootState>>& root) {
-  scope.is_waiting_for_root = true;
+// The last record of `open` that its witness or the root knows to be committed.
+Future<Sequence> read_evidence(LeaseScope& scope, const proto::Fragment& open,
+                               Future<Result<RootState>>& root) {
+  scope.recovery_wait = RecoveryWait::kWitness;
+  const Sequence witnessed = co_await query_witness(scope.copies, open);
+  scope.recovery_wait = RecoveryWait::kRoot;
   co_await wait_for_any(root);
-  co_return root.get_value().is_ok() ? root.get_value()->acknowledged_sequence : Sequence{0};
+  co_return root.get_value().is_ok() ? std::max(witnessed, root.get_value()->acknowledged_sequence)
+                                     : witnessed;
 }
 
 // Returns the result of `evidence`, or nothing if a copy restarts during a long wait for it.
@@ -252,13 +257,13 @@ Future<> repair_log_until_root_answers(LeaseScope& scope, RefusalTracker& refusa
   if (root.is_pending()) {
     COUNT_PROBE("host.log_repaired_without_root");
     const FragmentRepairer repairer(scope, index, refusal_tracker, statistics);
-    scope.is_waiting_for_root = true;
+    scope.recovery_wait = RecoveryWait::kRoot;
     co_await wait_for_any(root);
-    scope.is_waiting_for_root = false;
+    scope.recovery_wait = RecoveryWait::kNone;
   }
 }
 
-// Returns nothing if the recovery must start again. That is also the case if the backend shows a
+// Returns nothing if the recovery must start again. That is also the case if other evidence shows a
 // record beyond the plan's end to be committed, which is then stored in `known_committed`.
 Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTracker& refusal_tracker,
                                                  VolumeStatistics& statistics,
@@ -273,12 +278,12 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
     drop_uncommitted_tail(scope.metadata, *open, plan);
   }
   Future<Result<DirtyIndex>> index_load = load_index(scope, plan);
-  // I7: a seal is final, so it waits for the backend too. An earlier release has no lease_epoch.
+  // I7: a seal is final, so it waits for all evidence. An earlier release has no lease_epoch.
   if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0) {
-    Future<Sequence> evidence = read_root_evidence(scope, root);
+    Future<Sequence> evidence = read_evidence(scope, *open, root);
     const std::optional<Sequence> committed =
         co_await wait_for_evidence(scope, *open, plan, reports, evidence);
-    scope.is_waiting_for_root = false;
+    scope.recovery_wait = RecoveryWait::kNone;
     if (!committed || (root.is_ready() && !root.get_value().is_ok())) {
       co_return std::nullopt;
     }
@@ -327,12 +332,7 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
-    Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
-    if (plan.is_ok() && plan->may_be_rolled_back) {
-      const Sequence witnessed = co_await query_witness(scope.copies, *find_open_fragment(record));
-      known_committed = std::max(known_committed, witnessed);
-      plan = plan_recovery(record, reports, known_committed);
-    }
+    const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
     acquisition.add_copy_anchors(reports);
     const Status availability = plan.is_ok() ? acquisition.get_refusal() : plan.get_status();
     co_await refusal_tracker.record_availability(availability, reports);

@@ -7,6 +7,9 @@
 
 namespace twinblk {
 
+// The machines other than the copies for which recover_log() waits.
+enum class RecoveryWait : std::uint8_t { kNone, kWitness, kRoot };
+
 // What the parts of one LeaseSession share. It lives as long as the lease.
 struct LeaseScope {
   LeaseScope(ShardContext& shard_context, VolumeMetadata& volume_metadata, Epoch lease_epoch)
@@ -35,7 +38,7 @@ struct LeaseScope {
   LogReader log_reader;
   PendingSnapshots pending_snapshots{metadata.get_record()};
   bool is_ended = false;
-  bool is_waiting_for_root = false;  // In recover_log().
+  RecoveryWait recovery_wait = RecoveryWait::kNone;
 };
 
 }  // namespace twinblk

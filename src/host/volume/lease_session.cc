@@ -11,6 +11,7 @@
 #include "host/recovery/tail_append.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/root_lease_transitions.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -300,7 +301,7 @@ bool LeaseSession::can_open_fragment() const {
   if (supervisor_) {
     return !supervisor_->is_log_closed();
   }
-  return commit_queue_ != nullptr && !scope_.is_waiting_for_root &&
+  return commit_queue_ != nullptr && scope_.recovery_wait == RecoveryWait::kNone &&
          refusal_tracker_.get_availability().is_ok();
 }
 
@@ -316,7 +317,15 @@ std::string LeaseSession::describe_problem() const {
   if (const Status& status = refusal_tracker_.get_availability(); !status.is_ok()) {
     return std::string(status.get_message());
   }
-  if (scope_.is_waiting_for_root) {
+  if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+      open != nullptr && scope_.recovery_wait == RecoveryWait::kWitness) {
+    return fmt::format(
+        "both hosts of the write log have crashed, so its recovery waits for its witness {0}; "
+        "start "
+        "{0}, or run `twinblk node remove {0} --accept-rollback-risk` if it is lost",
+        get_witness_host(*open));
+  }
+  if (scope_.recovery_wait == RecoveryWait::kRoot) {
     return "the recovery of the write log waits for the storage nodes";
   }
   if (!destager_) {

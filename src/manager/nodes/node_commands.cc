@@ -11,6 +11,7 @@
 #include "manager/nodes/drain_progress.h"
 #include "manager/nodes/storage_loss.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -134,7 +135,14 @@ bool has_volume_attached_elsewhere(const MetadataCache& cache, const std::string
 }
 
 Status check_no_dependent_volume(const MetadataCache& cache, const std::string& host) {
-  const std::set<std::uint64_t>& volume_ids = cache.get_host_volume_ids(host);
+  std::set<std::uint64_t> volume_ids = cache.get_host_volume_ids(host);
+  for (const auto& [volume_id, volume] : cache.get_volumes()) {
+    // A recovery stores the observed end while it waits for the witness or the root.
+    const proto::Fragment* open = find_open_fragment(volume);
+    if (open != nullptr && open->has_observed_last_sequence() && get_witness_host(*open) == host) {
+      volume_ids.insert(volume.id());
+    }
+  }
   if (volume_ids.empty()) {
     return {};
   }

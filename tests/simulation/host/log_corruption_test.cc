@@ -311,16 +311,17 @@ TEST_F(JointRollbackTest, WriteThatOnlyTheWitnessSawIsNotServedStale) {
   EXPECT_FALSE(value.is_ok() && *value != 2);
 }
 
-// Recovery cannot tell a late witness from a lost one, and waits for neither.
 TEST_F(JointRollbackTest, WriteThatOnlyALateWitnessSawIsNotServedStale) {
   should_lose_witness = false;
   start_and_overwrite_after_snapshots();
   simulator->run_for(1ms);
   cluster->get_fabric().set_isolated(witness->name, true);
   roll_back_both_hosts(/*should_restart_managers=*/true);
-  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-  expect_at_most("stale_read_count", value.is_ok() && *value != 2 ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  Future<Result<int>> read = get_guest(*owner).read_block(0);
+  simulator->run_for(20s);
+  ASSERT_FALSE(read.is_ready());
+  cluster->get_fabric().set_isolated(witness->name, false);
+  EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kRefused);
 }
 
 TEST_F(JointRollbackTest, WitnessKeepsCoalescedCommitsThroughItsPowerLoss) {
@@ -341,7 +342,7 @@ TEST_F(JointRollbackTest, WitnessKeepsCoalescedCommitsThroughItsPowerLoss) {
   EXPECT_THAT(read_record().refusal(), testing::HasSubstr("committed_sequence=102"));
 }
 
-TEST_F(JointRollbackTest, SilentWitnessStopsNeitherWritesNorRecovery) {
+TEST_F(JointRollbackTest, SilentWitnessStopsNeitherWritesNorTheRecoveryFromOneCrash) {
   start_cluster();
   cluster->get_fabric().set_isolated(get_witness_host(read_record().fragments(0)), true);
   const Duration start_time = simulator->get_elapsed_time();
@@ -349,11 +350,34 @@ TEST_F(JointRollbackTest, SilentWitnessStopsNeitherWritesNorRecovery) {
     ASSERT_OK(write_block(*owner, 0, count));
   }
   EXPECT_LT(simulator->get_elapsed_time() - start_time, 50ms);
-  restart_both_hosts();
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->start_node(*owner);
   EXPECT_EQ(read_block(*owner, 0), 10);
 }
 
-// Every machine loses power, and all but the witness return.
+TEST_F(JointRollbackTest, RecoveryFromTwoCrashesWaitsUntilALostWitnessIsRemoved) {
+  start_and_overwrite_after_snapshots();
+  cluster->crash_node(*witness, CrashMode::kPowerLoss);
+  restart_both_hosts();
+  Future<Result<int>> read = get_guest(*owner).read_block(0);
+  simulator->run_for(10s);
+  admin::v1::ShowVolumeRequest show;
+  show.set_name(kVolumeName);
+  const auto volume = run_operation(cluster->call_manager(&Manager::show_volume, show, 20s));
+  EXPECT_THAT(volume->problem(), testing::HasSubstr("waits for its witness " + witness->name));
+  admin::v1::RemoveNodeRequest removal;
+  removal.set_name(witness->name);
+  const auto refusal = run_operation(cluster->call_manager(&Manager::remove_node, removal, 5s));
+  EXPECT_EQ(refusal.get_status().get_code(), ErrorCode::kFailedPrecondition);
+  ASSERT_FALSE(read.is_ready());
+  removal.set_accept_rollback_risk(true);
+  ASSERT_TRUE(run_operation(cluster->call_manager(&Manager::remove_node, removal, 5s)).is_ok());
+  const Result<int> value = run_operation(std::move(read));
+  ASSERT_OK(value.get_status());
+  EXPECT_EQ(*value, 2);
+}
+
+// Every machine loses power, and the witness returns with an empty device.
 class LostWitnessRun final : public JointRollbackTest {
  public:
   using StoredBytes = std::map<std::string, std::string>;  // By location.
@@ -390,6 +414,8 @@ class LostWitnessRun final : public JointRollbackTest {
         cluster->start_node(*node);
       }
     }
+    cluster->wipe_node(*witness);
+    cluster->start_node(*witness);
     outcome.read_value = read_block(*owner, 0);
     return outcome;
   }
