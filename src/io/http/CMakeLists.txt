@@ -1,0 +1,1 @@
+add_component(http LIBRARIES twinblk_base PkgConfig::curl)

@@ -1,0 +1,117 @@
+#include "io/http/http_client.h"
+
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <array>
+
+namespace twinblk {
+namespace {
+
+struct ResponseSink {
+  std::string& body;
+  std::uint64_t max_bytes;
+};
+
+std::size_t append_response(char* data, std::size_t /*item_bytes*/, std::size_t size_bytes,
+                            void* argument) {
+  const auto& sink = *static_cast<ResponseSink*>(argument);
+  if (sink.body.size() + size_bytes > sink.max_bytes) {
+    return 0;
+  }
+  sink.body.append(data, size_bytes);
+  return size_bytes;
+}
+
+void set_request_options(CURL* handle, const HttpRequest& request) {
+  curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
+                   std::max<long>(1, request.timeout / std::chrono::milliseconds(1)));
+  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, static_cast<long>(kMiB / 2));
+  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, static_cast<long>(kMiB / 2));
+  if (request.method == "PUT" || request.method == "POST") {
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
+                     static_cast<curl_off_t>(request.body.size()));
+    // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the size is set above.
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
+  }
+  if (!request.ca_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, request.ca_file.c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  }
+  if (!request.signature_scope.empty()) {
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, request.signature_scope.c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, request.access_key_id.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, request.secret_access_key.c_str());
+  }
+}
+
+ErrorCode convert_error(CURLcode code) {
+  switch (code) {
+    case CURLE_OPERATION_TIMEDOUT:
+      return ErrorCode::kTimeout;
+    case CURLE_URL_MALFORMAT:
+    case CURLE_UNSUPPORTED_PROTOCOL:
+    case CURLE_SSL_CACERT_BADFILE:
+      return ErrorCode::kInvalidArgument;
+    case CURLE_PEER_FAILED_VERIFICATION:
+      return ErrorCode::kPermissionDenied;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+HttpClient::HttpClient() : handle_(curl_easy_init(), curl_easy_cleanup) {
+  CHECK(handle_ != nullptr);
+}
+
+Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) {
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(curl_slist_append(nullptr, "Expect:"),
+                                                             curl_slist_free_all);
+  for (const std::string& header : request.headers) {
+    if (header.find_first_of("\r\n") != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "the HTTP header {} contains a line break",
+                        header.substr(0, header.find(':')));
+    }
+    headers.reset(curl_slist_append(headers.release(), header.c_str()));
+  }
+  HttpResponse response;
+  ResponseSink sink{response.body, request.max_response_bytes};
+  std::array<char, CURL_ERROR_SIZE> message{};
+  CURL* handle = handle_.get();
+  set_request_options(handle, request);
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &sink);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, message.data());
+  const CURLcode code = curl_easy_perform(handle);
+  long status_code = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
+  curl_easy_reset(handle);
+  if (code == CURLE_WRITE_ERROR) {
+    return make_error(ErrorCode::kCorruption, "{} {}: the response exceeds max_response_bytes={}",
+                      request.method, request.url, request.max_response_bytes);
+  }
+  if (code != CURLE_OK) {
+    return make_error(convert_error(code), "{} {}: {}", request.method, request.url,
+                      message[0] != '\0' ? message.data() : curl_easy_strerror(code));
+  }
+  response.status_code = static_cast<int>(status_code);
+  return response;
+}
+
+std::string encode_url_component(std::string_view text) {
+  const std::unique_ptr<char, void (*)(void*)> encoded(
+      curl_easy_escape(nullptr, std::string(text).c_str(), static_cast<int>(text.size())),
+      curl_free);
+  CHECK(encoded != nullptr);
+  return encoded.get();
+}
+
+}  // namespace twinblk
