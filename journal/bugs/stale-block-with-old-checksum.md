@@ -1,21 +1,26 @@
-# A stale block of release 0.1.0 can pass verification (open)
+# A stale block of release 0.1.0 passed verification
 
 **Found by.** It was known from the project's documents and history.
 
-**Symptom.** A device loses a write of 0.1.0 to a block that [ends in its own CRC32C](../decisions/block-checksum.md).
-The replica then serves the previous contents.
+**Symptom.** A device lost a write of 0.1.0 to a block that [ends in its own CRC32C](../decisions/block-checksum.md).
+That replica then served the previous contents, and the conversion stored them under a strong checksum.
 
-**Why no fix restores the block.** Let A and B be two such contents. "A was written, then B, and the
-device lost B" and "A was written twice" leave the same bytes, version and checksum on the device. A read
-must fail in the first case and succeed in the second, so no check of that replica, and no conversion of
-its checksums, can be right in both. Other replicas cannot settle it either: a rebuild copies the stale
-block as valid, so it can be the majority or the only one.
+**Cause.** One frozen replica's answer sufficed. The stale replica has the same versions, checksums and digest as the others.
 
-**What is possible.** Comparing replicas would detect a difference while one exists, without showing
-which is right. It would have to precede every read of a block of 0.1.0, since any may be of this kind.
-It would not close the bug either: a group with one running replica must serve, and the two histories above
-then apply again. It was therefore not built. Each new write of the block ends the weakness.
+**Fix.** A block whose stored checksum is a CRC32C is read from every frozen replica. Any difference at its version makes it
+unreadable, since nothing shows which copy is right. It is served once two copies agree, or once no silent node could have a second one.
 
-The conversion to stripes does compare the replicas that answer, and a difference makes the block unreadable.
+| Rule | Result |
+|---|---|
+| Compare only blocks that end in their own CRC32C | Misses seeded CRCs, such as ext4's, and CRCs within sectors |
+| Stop at two equal copies, or let the majority win | A rebuild by a released version copied the stale block as valid, so one lost write can be the majority |
+| Wait for every replica | One stopped node would stall reads, which the guarantees exclude |
+| **Ask all, and require two** | Such blocks cost three reads instead of one until they are converted |
 
-**Test.** `FrozenChunksTest.LostWriteOfFirstReleaseIsDetected` asserts that, and is an expected failure for one running replica.
+**Wrong guess.** This was once called impossible to fix, because a group with one running replica must serve. It need not: it can wait.
+
+**What remains.** "A was written, then B, and the device lost B" and "A was written twice" leave the same bytes on that
+device, and on each one that was rebuilt from it. If only those remain, or two of them answer while the third node is down, the first
+history needs an error and the second an answer. The guarantees state that as an assumption.
+
+**Tests.** `FrozenChunksTest.LostWriteOfFirstReleaseIsDetected` and `WeakBlockTest`.

@@ -51,6 +51,7 @@ struct ChunkClient::Attempt {
   bool is_first = false;
   bool has_lost_blocks = false;    // The object is older than an accepted loss of the group.
   bool has_silent_source = false;  // That is not removed.
+  bool has_weak_checksum = false;  // In any answer. Every source is then asked.
   std::vector<ReplicaAnswer> answers;
 };
 
@@ -140,7 +141,7 @@ Future<Result<std::vector<BlockCopy>>> ChunkClient::read_group(Attempt& attempt)
                          key.group_index);
   }
   Result<std::vector<BlockCopy>> blocks = merge_replicas(attempt.answers, false);
-  if (blocks.get_status().get_code() != ErrorCode::kCorruption) {
+  if (blocks.get_status().get_code() != ErrorCode::kCorruption && !attempt.has_weak_checksum) {
     co_return std::move(blocks);
   }
   for (const Record::Variant& variant : group.variants()) {
@@ -148,7 +149,14 @@ Future<Result<std::vector<BlockCopy>>> ChunkClient::read_group(Attempt& attempt)
       co_await read_variant(attempt, variant);
     }
   }
-  co_return merge_replicas(attempt.answers, !group.is_unproven() && !attempt.has_silent_source);
+  blocks = merge_replicas(attempt.answers, !group.is_unproven() && !attempt.has_silent_source);
+  if (blocks.is_ok() && attempt.has_silent_source &&
+      !are_weak_blocks_confirmed(attempt.answers, *blocks)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "group_index={} has one reachable copy of a block with a CRC32C",
+                         key.group_index);
+  }
+  co_return std::move(blocks);
 }
 
 Future<> ChunkClient::read_variant(Attempt& attempt, const Record::Variant& variant) {
@@ -185,12 +193,14 @@ Future<> ChunkClient::read_variant(Attempt& attempt, const Record::Variant& vari
       continue;
     }
     for (BlockCopy& block : *blocks) {
+      attempt.has_weak_checksum |= block.has_weak_checksum;
       if (attempt.has_lost_blocks && block.is_unwritten()) {
         block.kind = proto::FrozenBlocks::BAD;
       }
     }
     attempt.answers.push_back({variant.is_complete(), *std::move(blocks)});
-    if (std::ranges::all_of(attempt.answers.back().blocks, &BlockCopy::is_valid)) {
+    if (!attempt.has_weak_checksum &&
+        std::ranges::all_of(attempt.answers.back().blocks, &BlockCopy::is_valid)) {
       break;
     }
   }

@@ -28,7 +28,7 @@ class ChunkClient {
   Future<> wait_for_record();
   Future<Status> fetch_record();
   Future<Result<std::vector<BlockCopy>>> read_group(Attempt& attempt);
-  // Asks the variant's sources in turn, until one has every block intact.
+  // Asks the variant's sources in turn, until one has every block intact under a strong checksum.
   Future<> read_variant(Attempt& attempt, const proto::FreezeRecord::Variant& variant);
 
   EventLoop& loop_;

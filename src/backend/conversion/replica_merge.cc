@@ -85,10 +85,14 @@ Result<std::vector<BlockCopy>> decode_frozen_blocks(const proto::ReadFrozenChunk
       return make_malformed_error();
     }
     for (std::uint32_t index = 0; index < run.block_count(); ++index) {
-      blocks.push_back(
-          {{run.epoch(), run.batch_number()},
-           run.kind(),
-           has_bytes ? data.bytes.get_slice(data_count++ * kBlockSize, kBlockSize) : Buffer()});
+      BlockCopy& block =
+          blocks.emplace_back(BlockCopy{{run.epoch(), run.batch_number()}, run.kind()});
+      if (has_bytes) {
+        block.bytes = data.bytes.get_slice(data_count * kBlockSize, kBlockSize);
+        block.has_weak_checksum =
+            compute_block_checksum(block.bytes.get_bytes()) != data.checksums[data_count];
+        ++data_count;
+      }
     }
   }
   if (blocks.size() != request.block_count() || data_count != data.checksums.size()) {
@@ -106,6 +110,20 @@ Result<std::vector<BlockCopy>> merge_replicas(std::span<const ReplicaAnswer> ans
     blocks[index] = **copy;
   }
   return blocks;
+}
+
+bool are_weak_blocks_confirmed(std::span<const ReplicaAnswer> answers,
+                               std::span<const BlockCopy> blocks) {
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const auto has_copy = [&](const ReplicaAnswer& answer) {
+      const BlockCopy& copy = answer.blocks[index];
+      return copy.is_valid() && get_rank(copy) == get_rank(blocks[index]);
+    };
+    if (blocks[index].has_weak_checksum && std::ranges::count_if(answers, has_copy) < 2) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace twinblk::conversion

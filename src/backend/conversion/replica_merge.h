@@ -15,6 +15,8 @@ struct BlockCopy {
   BlockVersion version;
   proto::FrozenBlocks::Kind kind = proto::FrozenBlocks::ZERO;
   Buffer bytes;  // Only for DATA, unless the request omitted it.
+  // The stored checksum is release 0.1.0's CRC32C, which the block's previous contents may share.
+  bool has_weak_checksum = false;
 
   bool is_zero() const { return kind == proto::FrozenBlocks::ZERO; }
   bool is_unwritten() const { return is_zero() && version == BlockVersion(); }
@@ -36,5 +38,9 @@ Result<std::vector<BlockCopy>> decode_frozen_blocks(const proto::ReadFrozenChunk
 // that has no valid copy, or two that differ.
 Result<std::vector<BlockCopy>> merge_replicas(std::span<const ReplicaAnswer> answers,
                                               bool accepts_lower_version);
+
+// True if each of the merged `blocks` that has a weak checksum is intact in at least two `answers`.
+bool are_weak_blocks_confirmed(std::span<const ReplicaAnswer> answers,
+                               std::span<const BlockCopy> blocks);
 
 }  // namespace twinblk::conversion

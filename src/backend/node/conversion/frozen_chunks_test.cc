@@ -9,7 +9,6 @@
 #include "backend/node/conversion/device_freeze.h"
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/store/device_store_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::conversion {
 namespace {
@@ -28,6 +27,15 @@ BlockData make_block(char value, BlockChecksumType type = BlockChecksumType::kXx
   Buffer bytes = Buffer::allocate(kBlockSize);
   std::ranges::fill(bytes.get_mutable_bytes(), static_cast<std::byte>(value));
   return BlockData::from_bytes(bytes, type);
+}
+
+// A block of release 0.1.0 that ends in its own CRC32C. Its checksum does not depend on `value`.
+BlockData make_weak_block(char value) {
+  Buffer block = make_block(value).bytes;
+  const std::span<std::byte> body = block.get_mutable_bytes().first(kBlockSize - 4);
+  const std::uint32_t checksum = compute_crc32c(body);
+  std::memcpy(body.data() + body.size(), &checksum, sizeof(checksum));
+  return BlockData::from_bytes(block, BlockChecksumType::kCrc32c);
 }
 
 // Three servers with one in-sync replica each, a manager that returns fixed records, and a host.
@@ -99,6 +107,15 @@ class FrozenChunksTest : public ::testing::Test {
       }
     }
   }
+  // Writes block 0, with one of `values` on each server, and freezes the servers.
+  void freeze_weak_block(std::string_view values) {
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      servers[index].builder.write_block(kObjectId, 0, {1, 2}, make_weak_block(values[index]));
+    }
+    write_checkpoints();
+    freeze_servers();
+    has_weak_blocks = true;
+  }
   void write_checkpoints() {
     for (Server& server : servers) {
       server.builder.write_checkpoint();
@@ -161,12 +178,14 @@ class FrozenChunksTest : public ::testing::Test {
           continue;
         }
         values += static_cast<char>(extent.data.bytes.get_bytes()[index * kBlockSize]);
-        EXPECT_EQ(extent.data.checksums[index], make_block(values.back()).checksums[0]);
+        const BlockData expected = has_weak_blocks ? make_weak_block(values.back()) : make_block(values.back());
+        EXPECT_EQ(extent.data.checksums[index], compute_block_checksum(expected.bytes.get_bytes()));
       }
     }
     return values;
   }
 
+  bool has_weak_blocks = false;
   Simulator simulator;
   SimulatedEventLoop loop{simulator};
   SimulatedFabric fabric{simulator};
@@ -236,27 +255,35 @@ TEST_F(FrozenChunksTest, HighestValidVersionCountsAndOnlyDifferentContentsAreUnr
 
 // journal/bugs/stale-block-with-old-checksum.md
 TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetected) {
-  // All blocks that end in their own CRC32C have one checksum. The first server lost the write.
-  for (Server& server : servers) {
-    Buffer block = make_block(&server == &servers[0] ? 'a' : 'b').bytes;
-    const std::span<std::byte> body = block.get_mutable_bytes().first(kBlockSize - 4);
-    const std::uint32_t checksum = compute_crc32c(body);
-    std::memcpy(body.data() + body.size(), &checksum, sizeof(checksum));
-    server.builder.write_block(kObjectId, 0, {1, 2},
-                               BlockData::from_bytes(block, BlockChecksumType::kCrc32c));
-  }
-  write_checkpoints();
-  freeze_servers();
-  const auto is_read_stale = [&] {
-    auto read = volume->read({0, 1});
-    return simulator.run_until([&read] { return read.is_ready(); }, 10s) &&
-           read.get_value().is_ok() &&
-           read.get_value()->front().data.bytes.get_bytes().front() == std::byte{'a'};
-  };
-  EXPECT_FALSE(is_read_stale());
+  freeze_weak_block("abb");  // The first server lost the write.
+  EXPECT_EQ(read_blocks({0, 1}), "unreadable");
   servers[1].stop_serving();
   servers[2].stop_serving();
-  expect_at_most("stale_read_count", is_read_stale(), 0, ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(read_blocks({0, 1}), "waiting");
+  restart_server(servers[2]);
+  EXPECT_EQ(read_blocks({0, 1}), "waiting");
+  record.mutable_sources(1)->set_is_removed(true);
+  EXPECT_EQ(read_blocks({0, 1}), "unreadable");
+}
+
+class WeakBlockTest : public FrozenChunksTest, public ::testing::WithParamInterface<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Servers, WeakBlockTest, ::testing::Values(0, 1, 2));
+
+TEST_P(WeakBlockTest, StaleMajorityIsDetected) {
+  std::string values = "aaa";
+  values[GetParam()] = 'b';
+  freeze_weak_block(values);
+  EXPECT_EQ(read_blocks({0, 1}), "unreadable");
+}
+
+TEST_P(WeakBlockTest, ReadNeedsASecondCopyWhileOneCanExist) {
+  freeze_weak_block("bbb");
+  servers[GetParam()].stop_serving();
+  EXPECT_EQ(read_blocks({0, 1}), "b");
+  corrupt_block(servers[(GetParam() + 1) % servers.size()], 0);
+  EXPECT_EQ(read_blocks({0, 1}), "waiting");
+  record.mutable_sources(static_cast<int>(GetParam()))->set_is_removed(true);
+  EXPECT_EQ(read_blocks({0, 1}), "b");
 }
 
 TEST_F(FrozenChunksTest, OneMatchingReplicaServesWhenOthersReturnEmptyOrOld) {
