@@ -255,7 +255,7 @@ It built and ran nothing, so every verdict is from reading.
 | Test | Verdict | Reason or repair |
 |---|---|---|
 | `test_resumed_guest_survives_later_restarts` | Weakened, repaired | The holder survived the last kill, so no test showed the hang. One more kill of both processes restores the expected failure |
-| `test_migration_does_not_complete_after_*` | Weakened, repaired | Its successor shows a refused disk, but the guest's memory can still be stale. The test and its known issue are back |
+| `test_migration_does_not_complete_after_*` | Weakened, repaired | Its successor shows a refused disk, but the guest's memory can still be stale. The test and its known issue came back until [the fix](../bugs/host-end-loses-dirty-log.md) |
 | `ReuseOfHungSector*` | Weakened, repaired | A full log still reuses the sector. The test is back and asserts the limit of 4. It no longer checks that only records on that sector fail |
 | `FencedHostAcknowledgesNoWriteWhileNoWitnessRuns` | Weakened, repaired | It did not show that the keepers must sync, and no longer attaches without a keeper. `ReplicasThatAnswerButCannotSync*` and `ForcedAttachWithoutAnyReplica*` add both |
 | `RestartCompletesAlthoughTheManagersAreOverloaded`, `AttachBurstSharesEtcdCalls` | **Weakened** | Both passed, and became expected failures with the quorum for fragments: 116 s against 60, and 427 reads against 400. They now fail above 140 s and 500 reads. The targets are right, and the regression is open |

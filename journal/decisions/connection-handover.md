@@ -36,7 +36,7 @@ If both processes end, QEMU discards the log and may still complete the migratio
 
 The mark is bit 15 of the used ring's flags. The event index's field was the first idea, but a driver without that feature need not allocate it.
 The virtio specification allows only 0 and 1 in the flags; Linux tests one bit, and other operating systems were not run. The volume now moves when a ring is enabled and not when
-it starts, so that a refusal of the last ring precedes the move. The guest's memory on the destination can still be stale; only QEMU could prevent that.
+it starts, so that a refusal of the last ring precedes the move. The belief that only QEMU could keep that guest from running [was wrong](../bugs/host-end-loses-dirty-log.md).
 
 ## A stopped source's write
 
@@ -58,5 +58,5 @@ vhost-user disk and 164 without a disk did not repeat it.
 ## Remaining
 
 If host and holder end together, no process has the socket. The hangs of QEMU before 9.1 and of a disk without `reconnect` remain expected failures for that case.
-So does a migration that completes without its dirty log. Its test was deleted at first, but the refusal of the disk does not repair the guest's memory.
+A migration that completes without its dirty log [was closed later](../bugs/host-end-loses-dirty-log.md). Its test was deleted at first, but the refusal of the disk does not repair the guest's memory.
 The paused VM's hang also lost its expected failure at first, because the holder survived that test's last kill. The test now ends by killing both processes.

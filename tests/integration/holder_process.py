@@ -1,4 +1,4 @@
-"""Finds and kills the twinblk-holder of host0, and observes the connections that it keeps."""
+"""Finds and kills the twinblk-holder of a host, and observes the connections that it keeps."""
 
 import os
 import re
@@ -11,8 +11,8 @@ from migrating_guest import MonitoredGuest
 from volume_state import pause_and_wait
 
 
-def find_holder_pid(cluster: LocalCluster) -> int | None:
-    pattern = re.compile(rf"\(twinblk-holder\) [^Z] {cluster.get_pids()['host0']} ")
+def find_holder_pid(cluster: LocalCluster, host: str = "host0") -> int | None:
+    pattern = re.compile(rf"\(twinblk-holder\) [^Z] {cluster.get_pids()[host]} ")
     for path in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             if pattern.search((path / "stat").read_text(errors="replace")):
@@ -20,21 +20,21 @@ def find_holder_pid(cluster: LocalCluster) -> int | None:
     return None
 
 
-def kill_holder(cluster: LocalCluster) -> None:
-    pid = find_holder_pid(cluster)
+def kill_holder(cluster: LocalCluster, host: str = "host0") -> None:
+    pid = find_holder_pid(cluster, host)
     assert pid is not None
     os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: find_holder_pid(cluster) != pid, "the holder exits")
+    wait_until(lambda: find_holder_pid(cluster, host) != pid, "the holder exits")
 
 
 def is_disconnected(guest: MonitoredGuest) -> bool:
     return "disconnected:" in str(guest.execute_qmp("query-chardev"))
 
 
-def kill_host_and_holder(cluster: LocalCluster) -> None:
-    pause_and_wait(cluster, ["host0"])  # It would replace the holder.
-    kill_holder(cluster)
-    cluster.kill_nodes(["host0"])
+def kill_host_and_holder(cluster: LocalCluster, host: str = "host0") -> None:
+    pause_and_wait(cluster, [host])  # It would replace the holder.
+    kill_holder(cluster, host)
+    cluster.kill_nodes([host])
 
 
 def kill_host(cluster: LocalCluster, guest: MonitoredGuest, should_kill_holder: bool) -> None:

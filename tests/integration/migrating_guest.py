@@ -48,9 +48,12 @@ class MonitoredGuest(Guest):
         if not self._is_incoming:
             super().wait_until_started()
 
-    def execute_qmp(self, command: str, arguments: dict[str, Any] | None = None) -> Any:
+    def send_qmp(self, command: str, arguments: dict[str, Any] | None = None) -> None:
         self._monitor.write(json.dumps({"execute": command, "arguments": arguments or {}}))
         self._monitor.flush()
+
+    def execute_qmp(self, command: str, arguments: dict[str, Any] | None = None) -> Any:
+        self.send_qmp(command, arguments)
         for line in self._monitor:
             reply = json.loads(line)
             assert "error" not in reply, f"{command}: {reply}"
@@ -65,6 +68,9 @@ class MonitoredGuest(Guest):
             return bool(report.get("status") == expected_status)
 
         wait_until(has_status, f"the migration is {expected_status}")
+
+    def get_pid(self) -> int:
+        return self._process.pid
 
     def quit_process(self) -> None:
         """QEMU flushes its disk when it exits, so this times out if the export has vanished."""
@@ -123,7 +129,10 @@ class MigratingGuest:
 
     def prepare_destination(self, host: str) -> None:
         self.destination_host = host
-        self._start_process("migrate", self.volume.name, "--to", host)
+        if host == self.host:
+            self._start_process("attach", self.volume.name, "--host", host)
+        else:
+            self._start_process("migrate", self.volume.name, "--to", host)
 
     def start_memory_copy(self, should_pause_before_switchover: bool) -> None:
         """The copy is too slow to finish before finish_memory_copy()."""

@@ -107,6 +107,7 @@ class BlockVolume {
   virtual Future<> refresh_size() { return Future<>::make_ready(); }
   // Records the size that the vhost-user guest was told; zero if that is unknown.
   virtual void set_guest_size_bytes(std::uint64_t /*size_bytes*/) {}
+  virtual bool is_migration_destination() const { return false; }
   // On the destination of an open migration, what the source has recorded; otherwise zero.
   virtual std::uint64_t get_incoming_guest_size_bytes() const { return 0; }
 };

@@ -90,10 +90,13 @@ void AttachedVolume::set_guest_size_bytes(std::uint64_t size_bytes) {
   }
 }
 
-std::uint64_t AttachedVolume::get_incoming_guest_size_bytes() const {
+bool AttachedVolume::is_migration_destination() const {
   const proto::Migration& migration = metadata_.get_record().migration();
-  const bool is_destination = is_migration_open(migration) && migration.id() == export_id_;
-  return is_destination ? metadata_.get_guest_size_bytes() : 0;
+  return is_migration_open(migration) && migration.id() == export_id_;
+}
+
+std::uint64_t AttachedVolume::get_incoming_guest_size_bytes() const {
+  return is_migration_destination() ? metadata_.get_guest_size_bytes() : 0;
 }
 
 void AttachedVolume::cancel_queries() {

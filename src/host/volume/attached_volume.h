@@ -47,6 +47,7 @@ class AttachedVolume final : public BlockVolume {
   Future<> wait_for_growth() override { return metadata_.wait_for_change(); }
   Future<> refresh_size() override { return metadata_.refresh_size(); }
   void set_guest_size_bytes(std::uint64_t size_bytes) override;
+  bool is_migration_destination() const override;
   std::uint64_t get_incoming_guest_size_bytes() const override;
   Future<Result<BufferList>> read(ByteRange range) override;
   Future<Status> write(std::uint64_t offset, Buffer data) override;

@@ -26,6 +26,7 @@ class VolumeAssessor {
 
   VolumeHealth assess_health() {
     find_holder_report();
+    add_destination_guest_problem();
     if (!volume_.refusal().empty()) {
       health_.is_refused = true;
       add_problem(RedundancyLevel::kCritical, volume_.refusal());
@@ -64,6 +65,17 @@ class VolumeAssessor {
       if (volume_report.volume_id() == volume_.id()) {
         health_.has_holder_report = true;
         health_.holder_report = volume_report;
+      }
+    }
+  }
+
+  // A refused guest does not move the volume, so its host is not the lease holder.
+  void add_destination_guest_problem() {
+    if (const proto::HostReport* report = find_report(volume_.migration().destination())) {
+      for (const proto::VolumeReport& volume_report : report->volumes()) {
+        if (volume_report.volume_id() == volume_.id() && !volume_report.guest_problem().empty()) {
+          health_.holder_report.set_guest_problem(volume_report.guest_problem());
+        }
       }
     }
   }

@@ -1,14 +1,16 @@
 """vhost-user guests that migrate after their host, and possibly its holder, has ended."""
 
+import os
 import signal
-from collections.abc import Iterator
+import zlib
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from holder_process import is_disconnected, kill_host
-from known_bugs import expect_known_bug
-from local_cluster import GIB, MIB, LocalCluster, wait_until
+from holder_process import is_disconnected, kill_host, kill_host_and_holder
+from local_cluster import MIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 from volume_state import pause_and_wait
 
@@ -49,42 +51,102 @@ def discard_dirty_log(guest: MigratingGuest) -> None:
     kill_host(guest.volume.cluster, guest.source, should_kill_holder=True)
 
 
-def test_migration_does_not_complete_after_its_dirty_log_is_lost(guest: MigratingGuest) -> None:
+def hash_guest_memory(process: MonitoredGuest) -> int:
+    path = next(path for path in Path(f"/proc/{process.get_pid()}/fd").iterdir()
+                if "memory-backend-memfd" in str(path.readlink()))
+    return zlib.crc32(path.read_bytes())
+
+
+def is_awaiting_reply(process: MonitoredGuest) -> bool:
+    """True while the main thread of QEMU is blocked in a read from a Unix socket."""
+    return "unix_stream" in Path(f"/proc/{process.get_pid()}/wchan").read_text()
+
+
+@contextmanager
+def expect_destination_never_runs(guest: MigratingGuest) -> Iterator[Callable[[], None]]:
+    """Completes a migration without its dirty log. After the body, the source resumes."""
+    guest.source.run_command(
+        "head -c 65536 /dev/urandom >/tmp/data && dd if=/tmp/data of=/dev/vda bs=4096 oflag=direct")
     discard_dirty_log(guest)
+    guest.finish_memory_copy("completed")
+    guest.destination.wait_for_migration_status("completed")
+    memory_hash = hash_guest_memory(guest.destination)
+    guest.destination.start_command("true")  # A guest that runs stores this input in its memory.
 
-    guest.source.execute_qmp(
-        "migrate-set-parameters", {"max-bandwidth": 10 * GIB, "downtime-limit": 2000})
+    def resume_destination() -> None:
+        guest.destination.send_qmp("cont")
+        wait_until(lambda: hash_guest_memory(guest.destination) != memory_hash
+                   or is_awaiting_reply(guest.destination), "QEMU starts the device")
+        assert hash_guest_memory(guest.destination) == memory_hash, "the guest has run"
 
-    def get_status() -> str:
-        return str(guest.source.execute_qmp("query-migrate")["status"])
+    yield resume_destination
 
-    wait_until(lambda: get_status() in ("completed", "failed"), "the migration ends")
-    with expect_known_bug("host_end_loses_dirty_log"):
-        assert get_status() == "failed"
+    assert hash_guest_memory(guest.destination) == memory_hash
+    assert is_awaiting_reply(guest.destination)
+    os.kill(guest.destination.get_pid(), signal.SIGKILL)
+    guest.source.execute_qmp("cont")
+    guest.source.run_command(
+        "dd if=/dev/vda bs=4096 count=16 iflag=direct status=none | cmp - /tmp/data && "
+        "echo data | dd of=/dev/vda conv=sync oflag=direct")
+
+
+def wait_for_refusal(guest: MigratingGuest) -> None:
+    wait_until(lambda: "is refused" in str(guest.volume.cluster.run_json("status")["warnings"]),
+               "status reports the refused guest")
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_guest_whose_dirty_log_is_lost_gets_no_disk_and_resumes_on_the_source(
+def test_guest_whose_dirty_log_is_lost_never_runs_and_resumes_on_the_source(
     guest: MigratingGuest, is_committed: bool
 ) -> None:
     cluster = guest.volume.cluster
-    discard_dirty_log(guest)
+    with expect_destination_never_runs(guest) as resume_destination:
+        resume_destination()
+        cluster.start_node("host0")
+        if is_committed:
+            guest.run_migrate_command("--commit")
+        wait_for_refusal(guest)
+        assert get_phase(guest) == ("moved" if is_committed else "prepared")
+        guest.run_migrate_command("--abort")
+        os.kill(guest.destination.get_pid(), signal.SIGTERM)
+        kill_host_and_holder(cluster, "host1")
+        cluster.start_node("host1")
 
-    switch_over(guest).run_command(START_WRITE)
 
-    cluster.start_node("host0")
-    if is_committed:
-        guest.run_migrate_command("--commit")
-        wait_until(lambda: "is refused" in str(guest.volume.get_report()["problem"]), "a problem")
-    log_path = Path(cluster.get_nodes()["host1"]["log_file"])
-    wait_until(lambda: "has not confirmed" in log_path.read_text()
-               or get_phase(guest) == "completed", "the destination decides")
-    guest.destination.run_command("[ ! -e /tmp/result ]")
-    assert get_phase(guest) == ("moved" if is_committed else "prepared")
-    guest.run_migrate_command("--abort")
-    guest.source.execute_qmp("cont")
-    guest.source.run_command("dd if=/dev/vda count=1 iflag=direct status=none | cmp -n 512 - "
-                             "/dev/zero && echo data | dd of=/dev/vda conv=sync oflag=direct")
+@pytest.mark.parametrize("fault", ["host_end", "host_and_holder_end", "abort"])
+def test_guest_whose_dirty_log_is_lost_never_runs_without_its_export(
+    guest: MigratingGuest, fault: str
+) -> None:
+    cluster = guest.volume.cluster
+    with expect_destination_never_runs(guest) as resume_destination:
+        cluster.start_node("host0")
+        if fault == "abort":
+            guest.run_migrate_command("--abort")
+            wait_until(lambda: not list((cluster.directory / "host1").rglob("*.vhu")),
+                       "the export ends")
+        elif fault == "host_end":
+            cluster.kill_nodes(["host1"])
+        else:
+            kill_host_and_holder(cluster, "host1")
+        resume_destination()
+        if fault != "abort":
+            cluster.start_node("host1")
+            guest.run_migrate_command("--abort")
+        cluster.wait_until_healthy()
+
+
+def test_guest_whose_dirty_log_is_lost_never_runs_on_the_same_host(
+    unstarted_cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    unstarted_cluster.start("--hosts", 2)
+    volume = unstarted_cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0", should_start_writers=False)
+        guest.prepare_destination("host0")
+        with expect_destination_never_runs(guest) as resume_destination:
+            resume_destination()
+            unstarted_cluster.start_node("host0")
+            wait_until(lambda: not is_disconnected(guest.source), "the source's QEMU reconnects")
 
 
 def test_write_of_the_stopped_source_does_not_take_the_volume_from_the_destination(

@@ -87,9 +87,9 @@ Status Client::connect_to_server(const std::string& socket_path) {
   }
   socket_ = *std::move(socket);
   RETURN_IF_ERROR(require_features(MessageType::kGetFeatures, options_.features));
-  RETURN_IF_ERROR(require_features(MessageType::kGetProtocolFeatures, kProtocolFeatures));
+  RETURN_IF_ERROR(require_features(MessageType::kGetProtocolFeatures, options_.protocol_features));
   RETURN_IF_ERROR(send_message(socket_.get(), MessageType::kSetProtocolFeatures, 0,
-                               encode_payload(kProtocolFeatures)));
+                               encode_payload(options_.protocol_features)));
   return send_command(MessageType::kSetOwner, {});
 }
 

@@ -121,8 +121,8 @@ std::string FrontendArbiter::describe_problem() const {
     if (frontend.refused_ring_count > 0) {
       return fmt::format(
           "the vhost-user guest with pid={} is refused, because it migrated while its disk was "
-          "disconnected and its memory may be stale; run `volume migrate --abort` and resume the "
-          "VM on the source, or restart the VM",
+          "disconnected and its memory may be stale; kill that QEMU, run `volume migrate --abort` "
+          "and resume the VM on the source",
           frontend.record.pid);
     }
     if (frontend.halted_ring_count > 0) {

@@ -46,6 +46,9 @@ class FrontendArbiter {
     return absent_ && absent_->has_same_process(frontend.record) ? &*absent_ : nullptr;
   }
 
+  // True if a frontend has been served and has not left, so that a new one may be its destination.
+  bool has_owner() const { return last_served_ != nullptr || absent_; }
+
   std::uint64_t get_earlier_guest_size_bytes() const {
     return absent_ ? absent_->guest_size_bytes : 0;
   }

@@ -1,9 +1,11 @@
 #include "host/frontend/vhost_user/frontend_connection.h"
 
 #include <fcntl.h>
+#include <sys/eventfd.h>
 
 #include "host/frontend/vhost_user/ring/block_request.h"
 #include "host/frontend/vhost_user/ring/inflight_tracker.h"
+#include "io/device/mapped_copy.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -136,15 +138,18 @@ Result<std::optional<Message>> FrontendConnection::peek_message() {
 Status FrontendConnection::finish_message(const MessageHeader& header, std::optional<Reply> reply,
                                           bool is_accepted) {
   ConnectionState& state = get_state();
-  if (!reply && (header.flags & kFlagNeedsReply) != 0 &&
-      (state.has_skipped_negotiation ||
-       (decode_setting<std::uint64_t>({kSetProtocolFeatures}) & kProtocolReplyAck) != 0)) {
+  if (!reply && (header.flags & kFlagNeedsReply) != 0 && has_protocol_feature(kProtocolReplyAck)) {
     reply = make_reply(is_accepted ? 0 : 1);
   }
   if (reply) {
-    const int descriptor = reply->descriptor.get();
-    RETURN_IF_ERROR(send_message(get_socket(), header.type, kFlagReply, reply->payload,
-                                 {&descriptor, descriptor < 0 ? 0U : 1U}, &state.reply));
+    const int descriptor =
+        !reply->descriptor.is_valid() && is_pinned() ? get_socket() : reply->descriptor.get();
+    const MessageHeader reply_header{header.type, kVersion | kFlagReply,
+                                     static_cast<std::uint32_t>(reply->payload.size())};
+    RETURN_IF_ERROR(send_bytes(
+        get_socket(),
+        encode_payload(reply_header) + (reply->is_payload_withheld ? "" : reply->payload),
+        {&descriptor, descriptor < 0 ? 0U : 1U}, &state.reply));
   } else {
     state.reply.msg_len = 1;
   }
@@ -159,6 +164,26 @@ const Setting* FrontendConnection::find_setting(SettingSlot slot) const {
 bool FrontendConnection::has_setting(MessageType type) const {
   const auto entry = settings_.lower_bound({type});
   return entry != settings_.end() && entry->first.type == type;
+}
+
+Result<std::shared_ptr<SharedMapping>> FrontendConnection::map_setting_file(
+    MessageType type) const {
+  const Setting* setting = find_setting({type});
+  if (setting == nullptr) {
+    return std::shared_ptr<SharedMapping>();
+  }
+  const Result<Message> message = make_message(type, *setting);
+  RETURN_IF_ERROR(message);
+  return map_message_file(*message, nullptr);
+}
+
+bool FrontendConnection::has_protocol_feature(std::uint64_t feature) const {
+  return get_state().has_skipped_negotiation ||
+         (decode_setting<std::uint64_t>({kSetProtocolFeatures}) & feature) != 0;
+}
+
+bool FrontendConnection::is_pinned() const {
+  return get_state().may_have_stale_memory && has_protocol_feature(kProtocolStatus);
 }
 
 void FrontendConnection::change_setting(SettingSlot slot, Setting setting) {
@@ -178,6 +203,14 @@ ReplyResult FrontendConnection::apply_message(const Message& message) {
       return answer_query(message, kMaxRegionCount);
     case kGetConfig:
       return read_config(message);
+    case kGetStatus:
+      return read_device_status(message);
+    case kSetStatus: {
+      const auto status = message.decode_payload<std::uint64_t>();
+      RETURN_IF_ERROR(status);
+      get_state().device_status = static_cast<std::uint8_t>(*status);
+      return std::optional<Reply>();
+    }
     case kSetConfig: {
       // No field is writable. A guest can cause this message, so the connection stays open.
       const auto header = message.decode_part<ConfigHeader>(0);
@@ -338,6 +371,64 @@ std::optional<SettingSlot> FrontendConnection::find_region_slot(
     }
   }
   return std::nullopt;
+}
+
+// QEMU resumes the guest after any reply, error or close. Only an incomplete reply prevents that.
+ReplyResult FrontendConnection::read_device_status(const Message& message) const {
+  RETURN_IF_ERROR(message.require_payload_bytes(0));
+  ConnectionState& state = get_state();
+  Reply reply{encode_payload(std::uint64_t{state.device_status})};
+  if (has_setting(kSetRingKick)) {
+    const Result<bool> is_unconfirmed = has_unconfirmed_ring();
+    RETURN_IF_ERROR(is_unconfirmed);
+    state.may_have_stale_memory = *is_unconfirmed;
+    reply.is_payload_withheld = *is_unconfirmed;
+    if (!*is_unconfirmed) {
+      // QEMU closes the descriptor that pins the socket when it receives another one.
+      reply.descriptor = FileDescriptor(eventfd(0, EFD_CLOEXEC));
+      if (!reply.descriptor.is_valid()) {
+        return make_system_error(ErrorCode::kInternal, "create", "an eventfd");
+      }
+    }
+  }
+  return std::optional(std::move(reply));
+}
+
+Result<bool> FrontendConnection::has_unconfirmed_ring() const {
+  const auto inflight_region = map_setting_file(kSetInflightRegion);
+  RETURN_IF_ERROR(inflight_region);
+  const MappedAccess access;
+  for (const auto& [slot, setting] : settings_) {
+    if (slot.type == kSetRingKick && InflightTracker(*inflight_region, slot.index).is_unused()) {
+      const Result<std::uint16_t> flags = read_used_flags(slot.index);
+      RETURN_IF_ERROR(flags);
+      if ((*flags & kUsedFlagServed) != 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Returns zero for a ring outside guest memory, which is never served.
+Result<std::uint16_t> FrontendConnection::read_used_flags(std::uint32_t index) const {
+  const auto addresses = decode_setting<RingAddresses>({kSetRingAddresses, index});
+  std::uint16_t flags = 0;
+  for (const auto& [slot, setting] : settings_) {
+    if (slot.type != kAddMemoryRegion || !setting.descriptor) {
+      continue;
+    }
+    const MemoryRegion region = decode_setting<SingleRegion>(slot).region;
+    const std::uint64_t offset =
+        addresses.used_address + kRingFlagsOffset - region.frontend_address;
+    if (offset < region.size_bytes - 1) {
+      const auto mapping = SharedMapping::map_file(setting.descriptor->get(),
+                                                   {sizeof(flags), region.file_offset + offset});
+      RETURN_IF_ERROR(mapping);
+      std::memcpy(&flags, (*mapping)->get_bytes().data(), sizeof(flags));
+    }
+  }
+  return flags;
 }
 
 ReplyResult FrontendConnection::read_config(const Message& message) const {

@@ -35,11 +35,15 @@ struct ConnectionState {
   // kernel stores it in the call that sends the reply.
   mmsghdr reply;
   std::array<char, 108> export_path;
+  std::atomic<std::uint8_t> device_status;
+  // The frontend may be a migration's destination, and no kGetStatus has found its rings confirmed.
+  std::atomic<bool> may_have_stale_memory;
 };
 
 struct Reply {
   std::string payload;
   FileDescriptor descriptor;
+  bool is_payload_withheld = false;  // The frontend gets only the header, and waits until it exits.
 };
 
 // The control protocol of one connection, which a host and a holder serve in turns. A message stays
@@ -64,6 +68,10 @@ class FrontendConnection {
   Status finish_message(const MessageHeader& header, std::optional<Reply> reply,
                         bool is_accepted = true);
 
+  // True while each reply carries this end of the socket. QEMU keeps that descriptor, so it sees no
+  // close when the servers end, and cannot resume its guest unchecked. Do not shut the socket down.
+  bool is_pinned() const;
+
   int get_socket() const { return find_setting({kSocketSetting})->descriptor->get(); }
   ConnectionState& get_state() const {
     return *reinterpret_cast<ConnectionState*>(state_memory_->get_bytes().data());
@@ -78,6 +86,8 @@ class FrontendConnection {
     return value.is_ok() ? *value : T();
   }
   bool has_setting(MessageType type) const;
+  // Returns null without a setting of `type`, which is kSetInflightRegion or kSetLogBase.
+  Result<std::shared_ptr<SharedMapping>> map_setting_file(MessageType type) const;
   // Returns the settings that have changed since the previous call.
   Settings take_changes() { return std::exchange(changes_, {}); }
 
@@ -94,6 +104,10 @@ class FrontendConnection {
   std::optional<SettingSlot> find_region_slot(std::optional<std::uint64_t> guest_address) const;
   void change_setting(SettingSlot slot, Setting setting);
   Result<std::optional<Reply>> read_config(const Message& message) const;
+  Result<std::optional<Reply>> read_device_status(const Message& message) const;
+  Result<bool> has_unconfirmed_ring() const;
+  Result<std::uint16_t> read_used_flags(std::uint32_t index) const;
+  bool has_protocol_feature(std::uint64_t feature) const;
   Status consume_message() const;
 
   Settings settings_;

@@ -43,6 +43,10 @@ class LostInflightRegionTest : public VhostUserTest {
     EXPECT_EQ(server.volume.get_guest_start_count(), start_count);
     EXPECT_THAT(server.get_export().describe_guest_problem(), testing::HasSubstr("is refused"));
   }
+
+  ErrorCode read_device_status() {
+    return client.call_server(MessageType::kGetStatus).get_status().get_code();
+  }
 };
 
 TEST_F(LostInflightRegionTest, EachRequestCompletesExactlyOnce) {
@@ -85,6 +89,17 @@ TEST_F(LostInflightRegionTest, RingsThatTheSourceHasStoppedAreServed) {
   stop_ring(1);
   start_as_destination();
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(LostInflightRegionTest, StatusIsWithheldOnlyWithoutAConfirmedStop) {
+  EXPECT_EQ(read_device_status(), ErrorCode::kOk);
+  stop_ring(0);
+  stop_ring(1);
+  start_as_destination();
+  EXPECT_EQ(read_device_status(), ErrorCode::kOk);
+  stop_ring(0);
+  start_as_destination();
+  EXPECT_EQ(read_device_status(), ErrorCode::kTimeout);
 }
 
 TEST_F(LostInflightRegionTest, RingsWithoutAStopAreRefusedAlsoInALaterMigration) {

@@ -137,10 +137,15 @@ Message MessageReader::take_message() {
 
 Status send_message(int socket, MessageType type, std::uint32_t flags, std::string_view payload,
                     std::span<const int> descriptors, mmsghdr* result) {
-  CHECK(descriptors.size() <= kMaxFileDescriptorCount);
   std::string bytes = encode_payload(
       MessageHeader{type, kVersion | flags, static_cast<std::uint32_t>(payload.size())});
   bytes += payload;
+  return send_bytes(socket, std::move(bytes), descriptors, result);
+}
+
+Status send_bytes(int socket, std::string bytes, std::span<const int> descriptors,
+                  mmsghdr* result) {
+  CHECK(descriptors.size() <= kMaxFileDescriptorCount);
   iovec vector{bytes.data(), bytes.size()};
   mmsghdr local_result{};
   mmsghdr& call = result != nullptr ? *result : local_result;

@@ -76,5 +76,7 @@ class MessageReader {
 // stores the number of sent bytes in `result`, even if this process is killed before the return.
 Status send_message(int socket, MessageType type, std::uint32_t flags, std::string_view payload,
                     std::span<const int> descriptors = {}, mmsghdr* result = nullptr);
+// The same for `bytes` that begin with their header, and may be an incomplete message.
+Status send_bytes(int socket, std::string bytes, std::span<const int> descriptors, mmsghdr* result);
 
 }  // namespace twinblk::vhost_user

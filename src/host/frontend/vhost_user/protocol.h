@@ -45,6 +45,8 @@ enum class MessageType : std::uint32_t {
   kGetMaxRegionCount = 36,
   kAddMemoryRegion = 37,
   kRemoveMemoryRegion = 38,
+  kSetStatus = 39,
+  kGetStatus = 40,
 };
 
 // The only message that the server sends on the backend channel.
@@ -78,9 +80,11 @@ inline constexpr std::uint64_t kProtocolBackendChannel = make_bit(5);
 inline constexpr std::uint64_t kProtocolConfig = make_bit(9);
 inline constexpr std::uint64_t kProtocolInflightRegion = make_bit(12);
 inline constexpr std::uint64_t kProtocolMemorySlots = make_bit(15);
+// With it, QEMU awaits the reply to kGetStatus after it starts the rings, before the guest resumes.
+inline constexpr std::uint64_t kProtocolStatus = make_bit(16);
 inline constexpr std::uint64_t kProtocolFeatures =
     kProtocolMultipleQueues | kProtocolSharedLog | kProtocolReplyAck | kProtocolBackendChannel |
-    kProtocolConfig | kProtocolInflightRegion | kProtocolMemorySlots;
+    kProtocolConfig | kProtocolInflightRegion | kProtocolMemorySlots | kProtocolStatus;
 
 // In the payload of kSetRingKick, kSetRingCall and kSetRingError.
 inline constexpr std::uint64_t kRingIndexMask = 0xff;

@@ -52,7 +52,7 @@ class Session {
   }
 
   ~Session() {
-    if (device_.shared.has_ended || !device_.failure.is_ok()) {
+    if ((device_.shared.has_ended && !connection_.is_pinned()) || !device_.failure.is_ok()) {
       held_->close_connection();
     }
   }
@@ -189,6 +189,9 @@ Status Session::restore_device() {
     update_offered_size();
     state_.had_earlier_connection =
         device_.shared.arbiter.find_earlier_record(device_.frontend) != nullptr;
+    state_.may_have_stale_memory =
+        !state_.had_earlier_connection &&
+        (device_.shared.volume.is_migration_destination() || device_.shared.arbiter.has_owner());
   }
   const Settings settings = connection_.get_settings();
   for (const auto& [slot, setting] : settings) {

@@ -184,7 +184,7 @@ HeldConnection::HeldConnection(EventLoop& loop, FrontendConnection connection)
 }
 
 HeldConnection::~HeldConnection() {
-  if (!get_supervisor().remove_connection(id_)) {
+  if (!get_supervisor().remove_connection(id_) && !connection_.is_pinned()) {
     close_connection();
   }
 }

@@ -23,7 +23,8 @@ class HeldConnection {
   HeldConnection(EventLoop& loop, FrontendConnection connection);
   HeldConnection(const HeldConnection&) = delete;
   HeldConnection& operator=(const HeldConnection&) = delete;
-  // Leaves the connection to the holder. It closes if no holder has its current settings.
+  // Leaves the connection to the holder. It closes if it is not pinned and no holder has its
+  // current settings.
   ~HeldConnection();
 
   FrontendConnection& get_connection() { return connection_; }

@@ -21,17 +21,6 @@ bool has_poll_event(int descriptor, short events) {
   return poll(&request, 1, 0) > 0;
 }
 
-Result<std::shared_ptr<SharedMapping>> map_setting_file(const FrontendConnection& connection,
-                                                        MessageType type) {
-  const Setting* setting = connection.find_setting({type});
-  if (setting == nullptr) {
-    return std::shared_ptr<SharedMapping>();
-  }
-  const Result<Message> message = make_message(type, *setting);
-  RETURN_IF_ERROR(message);
-  return map_message_file(*message, nullptr);
-}
-
 // Returns the base of the started ring `index`, and leaves guest memory as a host's stop does.
 Result<std::uint16_t> stop_started_ring(const FrontendConnection& connection, std::uint32_t index) {
   const auto memory = std::make_shared<GuestMemory>();
@@ -41,8 +30,8 @@ Result<std::uint16_t> stop_started_ring(const FrontendConnection& connection, st
                                          setting.descriptor->get()));
     }
   }
-  const auto inflight_region = map_setting_file(connection, kSetInflightRegion);
-  const auto log_memory = map_setting_file(connection, kSetLogBase);
+  const auto inflight_region = connection.map_setting_file(kSetInflightRegion);
+  const auto log_memory = connection.map_setting_file(kSetLogBase);
   RETURN_IF_ERROR(inflight_region);
   RETURN_IF_ERROR(log_memory);
   const RingOptions options{

@@ -113,7 +113,7 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
   RETURN_IF_ERROR(ring.set_addresses(options.addresses, std::move(memory)));
   ring.used_index_ = load_shared<std::uint16_t>(ring.used_ + kRingIndexOffset);
   const bool was_tracked = ring.tracker_.is_initialized();
-  if (ring.tracker_.is_recording() && !was_tracked &&
+  if (ring.tracker_.is_unused() &&
       (load_shared<std::uint16_t>(ring.used_ + kRingFlagsOffset) & kUsedFlagServed) != 0) {
     COUNT_PROBE("vhost_user.unconfirmed_ring_refused");
     return Status(ErrorCode::kRefused, "the migration's source has not confirmed the ring's stop");
