@@ -178,7 +178,8 @@ class FrozenChunksTest : public ::testing::Test {
           continue;
         }
         values += static_cast<char>(extent.data.bytes.get_bytes()[index * kBlockSize]);
-        const BlockData expected = has_weak_blocks ? make_weak_block(values.back()) : make_block(values.back());
+        const BlockData expected =
+            has_weak_blocks ? make_weak_block(values.back()) : make_block(values.back());
         EXPECT_EQ(extent.data.checksums[index], compute_block_checksum(expected.bytes.get_bytes()));
       }
     }
