@@ -37,8 +37,6 @@ struct VolumeRate {
   bool is_destage_urgent = false;
   // Destage's least share of the volume's rate while read misses also wait.
   double destage_share = 0;
-  // Only the age of their records prompts the writes, so nothing waits for their completion.
-  bool is_destage_periodic = false;
   // The paid I/Os that the guest has written so far while destage was urgent and throttled.
   std::uint64_t guest_write_count = 0;
   // The backend I/Os that partial blocks have recently added to each paid I/O of the guest.

@@ -4,43 +4,67 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "qos/admission/volume_admission.h"
+#include "base/paid_io.h"
+#include "base/probe.h"
+#include "host/destage/span_reader.h"
 
 namespace twinblk {
 namespace {
 
+// A commit spans up to a quarter of the budget that admission sees, and is credited before its
+// records are freed. That budget leaves room for it in the log.
+constexpr std::uint64_t kCreditDivisor = 5;
+// Bounds a commit's memory, and what a crash makes the next holder write again.
+constexpr std::uint64_t kMaxSpanCostBytes = kGiB;
+constexpr std::uint64_t kMaxSpanRecordCount = 1 << 17;
+// Keeps the commits of a small budget from becoming smaller than one record.
+constexpr std::uint64_t kMinSpanCostBytes = 256 * kKiB;
+constexpr std::uint64_t kMinRoundIoCount = 16;
+// Guest requests run between slices.
+constexpr std::uint64_t kRecordsPerSlice = 16;
 constexpr std::uint64_t kPrefetchDistance = 4;
-constexpr std::uint64_t kCommitsPerBudgetCheck = 32;
-// Bounds the messages to the backend's thread that report the guest's writes at its paid rate.
-constexpr std::uint64_t kWriteReportsPerSecond = 200;
-// Between these fractions of the dirty budget, destage's least share rises from nothing to all.
-constexpr double kMinBacklogFraction = 0.85;
-constexpr double kMaxBacklogFraction = 0.95;
+constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
-// Outlasts a stall of destage, during which the rate controller delays nothing.
-constexpr Duration kSaturationMemory = std::chrono::seconds(10);
-
-std::uint64_t get_burst_bytes(const DirtyUsage& usage, std::uint64_t paid_iops) {
-  return static_cast<std::uint64_t>(static_cast<double>(usage.budget_bytes) *
-                                    usage.get_burst_fraction(paid_iops));
-}
+// The free space never shrinks a budget below this, until it stops all writes.
+constexpr std::uint64_t kMinSpaceBudgetBytes = kMiB;
 
 }  // namespace
 
 Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
-                   Callbacks callbacks)
+                   Callbacks callbacks, CommittingVolume& volume, RootState root)
     : scope_(scope),
       loop_(scope.context.loop),
       contents_(contents),
       index_(contents.get_index()),
       statistics_(statistics),
       callbacks_(std::move(callbacks)),
-      throttling_updates_(follow_throttling()) {}
+      volume_(volume),
+      root_(std::move(root)),
+      pacer_(scope, contents,
+             {callbacks_.get_usage, callbacks_.get_overhead_ratio, [this] { update_credit(); },
+              [this] { handle_new_work(); }}),
+      root_updates_(follow_root()),
+      task_(destage_continuously()) {}
+
+void Destager::handle_commit() {
+  if (pacer_.is_rate_update_due()) {
+    handle_new_work();
+  }
+}
+
+void Destager::handle_new_work() {
+  became_dirty_.notify_all();
+  pacer_.update_rate();
+  if (pacer_.get_rate().is_destage_urgent) {
+    became_urgent_.notify_all();
+  }
+}
 
 Status Destager::get_status() const {
   const Duration write_duration =
-      write_start_times_.empty() ? Duration() : loop_.get_time() - *write_start_times_.begin();
+      write_start_time_ ? loop_.get_time() - *write_start_time_ : Duration();
   if (write_duration >= kStalledWriteDuration) {
     return make_error(ErrorCode::kTimeout, "a write has waited for the backend for duration_s={}",
                       write_duration / std::chrono::seconds(1));
@@ -48,104 +72,199 @@ Status Destager::get_status() const {
   return status_;
 }
 
-double Destager::get_fill_fraction() const {
-  const Sequence destaged = index_.get_destaged_sequence();
-  const Sequence committed = index_.get_committed_sequence();
-  DirtyUsage usage = callbacks_.get_usage();
-  usage.cost_bytes = std::min(usage.cost_bytes, index_.get_cost_bytes(destaged, committed));
-  usage.record_count = std::min(usage.record_count, committed - destaged);
-  return usage.budget_bytes == 0 ? 0 : usage.get_fill_fraction(rate_.paid_iops);
+void Destager::adjust_usage(DirtyUsage& usage) const {
+  const Sequence trimmed = index_.get_trim_sequence();
+  // A budget that is mostly a reserve for stalls has short spans.
+  const bool is_small = usage.get_burst_fraction(pacer_.get_rate().paid_iops) < 0.5;
+  const std::uint64_t max_credit_bytes = usage.budget_bytes / kCreditDivisor / (is_small ? 2 : 1);
+  usage.budget_bytes -= max_credit_bytes;
+  if (credited_sequence_ > trimmed) {
+    usage.credited_bytes =
+        std::min(index_.get_cost_bytes(trimmed, credited_sequence_), max_credit_bytes);
+    usage.cost_bytes -= usage.credited_bytes;
+    usage.record_count -= std::min(credited_sequence_ - trimmed, kMaxSpanRecordCount);
+  }
+
+  // B8: all budgets of the host together stay within its share of the free space.
+  const std::uint64_t host_limit_bytes =
+      scope_.context.dirty_limit_bytes * scope_.context.options.shard.shard_count;
+  if (root_.host_share_bytes < host_limit_bytes) {
+    const double fraction =
+        static_cast<double>(root_.host_share_bytes) / static_cast<double>(host_limit_bytes);
+    usage.budget_bytes =
+        std::clamp(static_cast<std::uint64_t>(fraction * static_cast<double>(usage.budget_bytes)),
+                   std::min(usage.budget_bytes, kMinSpaceBudgetBytes), usage.budget_bytes);
+  }
+  usage.admits_only_discards = is_backend_full();
 }
 
-bool Destager::is_under_pressure() const {
-  const Sequence destaged = index_.get_destaged_sequence();
-  const Sequence committed = index_.get_committed_sequence();
-  const DirtyUsage usage = callbacks_.get_usage();
-  return index_.get_cost_bytes(destaged, committed) >
-             get_burst_bytes(usage, rate_.paid_iops) / kPressureDivisor ||
-         committed - destaged >
-             compute_record_limit(usage.budget_bytes, rate_.paid_iops) / kPressureDivisor;
-}
-
-Future<> Destager::follow_throttling() {
+Future<> Destager::follow_root() {
   while (true) {
-    throttling_ = co_await contents_.get_backend().wait_for_throttling();
-    throttling_expiry_ = loop_.get_time() + kThrottlingReportPeriod;
-    if (!throttling_.is_host_saturated) {
-      saturation_timer_ = loop_.sleep_for(kSaturationMemory);
+    const Result<RootState> root = co_await volume_.wait_for_change(root_);
+    if (!root.is_ok()) {
+      handle_failure(root.get_status());
+      co_return;
     }
-    handle_throttling();
-    co_await loop_.sleep_for(kThrottledRoundDuration);
-    overhead_ratio_ = callbacks_.get_overhead_ratio();
-    // A guest whose writes wait for the budget has few new ones, whatever its demand.
-    backlog_share_ = std::clamp(
-        (get_fill_fraction() - kMinBacklogFraction) / (kMaxBacklogFraction - kMinBacklogFraction),
-        0.0, 1.0);
-    handle_new_work();
+    apply_root(*root);
   }
 }
 
-std::uint64_t Destager::count_guest_writes() {
-  const Sequence first = std::max(counted_sequence_, index_.get_trim_sequence());
-  const Sequence committed = index_.get_committed_sequence();
-  if (!rate_.is_destage_urgent || !get_throttling()) {
-    counted_sequence_ = committed;
-    return rate_.guest_write_count;
+void Destager::apply_root(const RootState& root) {
+  if (root.version >= root_.version) {
+    root_ = root;
   }
-  const std::uint64_t io_count =
-      std::max(committed - first, index_.get_data_bytes(first, committed) / kPaidIoBytes);
-  if (io_count < rate_.paid_iops / kWriteReportsPerSecond) {
-    return rate_.guest_write_count;
-  }
-  counted_sequence_ = committed;
-  return rate_.guest_write_count + io_count;
-}
-
-std::optional<BackendThrottling> Destager::get_throttling() const {
-  return loop_.get_time() < throttling_expiry_ ? std::optional(throttling_) : std::nullopt;
-}
-
-void Destager::detect_latency_bound(std::uint64_t io_count, Duration duration) {
-  const TimePoint throttling_time = throttling_expiry_ - kThrottlingReportPeriod;
-  if (static_cast<double>(io_count) <
-          static_cast<double>(rate_.paid_iops) * qos::to_seconds(duration) &&
-      loop_.get_time() - throttling_time > duration / 2 &&
-      get_fill_fraction() > kMinBacklogFraction) {
-    latency_bound_expiry_ = loop_.get_time() + duration + kThrottlingReportPeriod;
-  }
-}
-
-void Destager::handle_commit() {
-  const Sequence destaged = index_.get_destaged_sequence();
-  const Sequence committed = index_.get_committed_sequence();
-  if (committed == destaged + 1 || to_integer(committed) % kCommitsPerBudgetCheck == 0 ||
-      index_.get_cost_bytes(destaged, committed) >= min_pressure_cost_bytes_) {
-    handle_new_work();
-  }
-}
-
-void Destager::handle_new_work() {
-  became_dirty_.notify_all();
-  VolumeRate rate = scope_.metadata.get_rate();
-  rate.is_destage_urgent = is_under_pressure();
-  rate.overhead_ratio = overhead_ratio_;
-  rate.is_destage_periodic = is_periodic_;
-  rate.guest_write_count = count_guest_writes();
-  if (rate.is_destage_urgent) {
-    rate.destage_share = backlog_share_;
+  scope_.metadata.raise_root_anchor(root.version);
+  if (is_backend_full()) {
     became_urgent_.notify_all();
   }
-  if (std::exchange(rate_, rate) != rate) {
-    contents_.get_backend().set_rate(rate);
+  scope_.metadata.notify_changed();
+  callbacks_.on_usage_change();
+}
+
+bool Destager::is_commit_urgent() {
+  cuts_.erase(cuts_.begin(), cuts_.upper_bound(index_.get_destaged_sequence()));
+  // A discard in a full cluster should free its space at once.
+  return !cuts_.empty() || pacer_.is_under_pressure() || is_backend_full();
+}
+
+Future<> Destager::destage_continuously() {
+  // The callbacks require that the constructor has returned.
+  co_await loop_.yield_to_requests();
+  // A recovered record may have any age.
+  Sequence due_sequence = index_.get_committed_sequence();
+  TimePoint dirty_time = loop_.get_time();  // No record above due_sequence is older.
+  Sequence end{};                           // Of the latest span.
+  while (!scope_.is_ended) {
+    const Sequence destaged = index_.get_destaged_sequence();
+    const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;
+    if (destaged == index_.get_committed_sequence()) {
+      co_await became_dirty_.wait();
+      dirty_time = loop_.get_time();
+      continue;
+    }
+    const bool is_urgent = is_commit_urgent();
+    if (destaged >= due_sequence && !is_urgent && loop_.get_time() < due_time) {
+      co_await wait_at_most(loop_, due_time - loop_.get_time(), became_urgent_.wait());
+      continue;
+    }
+    if (destaged >= due_sequence) {
+      due_sequence = index_.get_committed_sequence();
+      dirty_time = loop_.get_time();
+    }
+    // A repeated span never shrinks, since its blocks may be written already. Only one that
+    // includes the overwrite gets past a record that is corrupt on every copy.
+    end = status_.get_code() == ErrorCode::kCorruption ? index_.get_committed_sequence()
+                                                       : std::max(end, find_span_end());
+    // B9. No snapshot is taken below the committed sequence, so this shrinks no repeated span.
+    end = std::min(end, scope_.pending_snapshots.find_next_cut(destaged).value_or(end));
+    status_ = co_await commit_span(end);
+    if (!status_.is_ok()) {
+      COUNT_PROBE("host.destage_round_failed");
+      co_await loop_.sleep_for(kRetryInterval);
+    }
   }
-  // A record costs at least two blocks.
-  const std::uint64_t budget_bytes = get_burst_bytes(callbacks_.get_usage(), rate.paid_iops);
-  min_pressure_cost_bytes_ =
-      rate.is_destage_urgent
-          ? 0
-          : std::min(budget_bytes,
-                     2 * kBlockSize * compute_record_limit(budget_bytes, rate.paid_iops)) /
-                kPressureDivisor;
+}
+
+Sequence Destager::find_span_end() const {
+  const Sequence destaged = index_.get_destaged_sequence();
+  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
+  const std::uint64_t max_cost_bytes =
+      budget_bytes == 0 ? kMaxSpanCostBytes
+                        : std::clamp(budget_bytes / DestagePacer::kPressureDivisor,
+                                     kMinSpanCostBytes, kMaxSpanCostBytes);
+  const auto counts = std::views::iota(
+      std::uint64_t{1}, std::min(index_.get_committed_sequence() - destaged, kMaxSpanRecordCount));
+  const auto count = std::ranges::partition_point(counts, [&](std::uint64_t record_count) {
+    return index_.get_cost_bytes(destaged, destaged + record_count) < max_cost_bytes;
+  });
+  return destaged + *count;
+}
+
+std::uint64_t Destager::get_max_round_io_count() const {
+  const std::optional<BackendThrottling> throttling = pacer_.get_throttling();
+  if (!throttling) {
+    return SpanReader::kMaxRoundBlockCount;
+  }
+  const double io_count = throttling->iops * qos::to_seconds(DestagePacer::kThrottledRoundDuration);
+  return std::max(kMinRoundIoCount, static_cast<std::uint64_t>(io_count));
+}
+
+// The backend buffers several stripes, so under throttling only the sent blocks show the rate.
+void Destager::update_credit() {
+  double fraction = progress_.staged_fraction;
+  if (const std::optional<BackendThrottling> throttling = pacer_.get_throttling()) {
+    const std::uint64_t sent_count =
+        throttling->commit_sequence == progress_.end ? throttling->sent_block_count : 0;
+    fraction = std::min(
+        fraction, static_cast<double>(sent_count) / static_cast<double>(progress_.block_count + 1));
+  }
+  const auto record_count = static_cast<double>(progress_.end - progress_.start);
+  credited_sequence_ = std::max(
+      credited_sequence_, progress_.start + static_cast<std::uint64_t>(fraction * record_count));
+  callbacks_.on_usage_change();
+}
+
+Future<Result<RootState>> Destager::commit_with_snapshots(Sequence end) {
+  PendingSnapshots& pending = scope_.pending_snapshots;
+  Semaphore::Permit permit;
+  if (pending.find_next_cut(end) == end) {
+    permit = co_await pending.lock_additions();
+  }
+  const std::vector<std::uint64_t> snapshot_ids = pending.list_snapshot_ids(end);
+  proto::RootChanges changes;
+  changes.mutable_added_snapshot_ids()->Add(snapshot_ids.begin(), snapshot_ids.end());
+  const Result<RootState> root =
+      co_await volume_.commit_writes(index_.get_committed_sequence(), std::move(changes));
+  CO_RETURN_IF_ERROR(root);
+  for (const std::uint64_t snapshot_id : snapshot_ids) {
+    pending.mark_finished(snapshot_id);
+  }
+  co_return root;
+}
+
+Future<Status> Destager::commit_span(Sequence end) {
+  const Sequence start = index_.get_destaged_sequence();
+  SpanReader span(scope_, contents_);
+  co_await span.index_records(start, end);
+  volume_.begin_commit(end);
+  const std::size_t extent_count = span.get_extent_count();
+  const TimePoint span_time = loop_.get_time();
+  progress_ = {start, end, span.get_block_count()};
+  // The next round is read from the log while the previous one is written.
+  Future<Status> write = Future<Status>::make_ready();
+  for (bool is_last = false; !is_last;) {
+    const std::size_t written_count = span.get_taken_count();
+    is_last = written_count == extent_count;
+    Future<Result<std::vector<Extent>>> read = span.read_round(get_max_round_io_count());
+    const Status status = co_await write;
+    CO_RETURN_IF_ERROR(status);
+    progress_.staged_fraction =
+        static_cast<double>(written_count) / static_cast<double>(extent_count + 1);
+    update_credit();
+    Result<std::vector<Extent>> extents = co_await read;
+    CO_RETURN_IF_ERROR(extents);
+    write = write_extents(*std::move(extents));
+  }
+  if (scope_.is_ended) {
+    co_return Status(ErrorCode::kUnavailable, "the lease has ended");
+  }
+  write_start_time_ = loop_.get_time();
+  const absl::Cleanup end_write = [this] { write_start_time_.reset(); };
+  const Result<RootState> root = co_await commit_with_snapshots(end);
+  if (!root.is_ok()) {
+    handle_failure(root.get_status());
+    co_return root.get_status();
+  }
+  COUNT_PROBE("host.span_committed");
+  pacer_.detect_latency_bound(
+      std::max(end - start, count_paid_ios(progress_.block_count * kBlockSize)),
+      loop_.get_time() - span_time);
+  credited_sequence_ = std::max(credited_sequence_, end);
+  // B5: the anchor precedes every trim point that depends on it.
+  apply_root(*root);
+  co_await mark_destaged(end);
+  scope_.metadata.notify_changed();
+  co_return Status();
 }
 
 void Destager::request_cut(Sequence cut) {
@@ -165,12 +284,11 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
   if (scope_.is_ended) {
     co_return Status(ErrorCode::kUnavailable, "the lease has ended");
   }
-  const auto start_time = write_start_times_.insert(loop_.get_time());
-  const absl::Cleanup erase_start_time = [&] { write_start_times_.erase(start_time); };
+  write_start_time_ = loop_.get_time();
+  const absl::Cleanup end_write = [this] { write_start_time_.reset(); };
   const std::uint64_t io_count = std::max(extents.size(), count_paid_ios(size_bytes));
   const Status status = co_await contents_.get_backend().write(std::move(extents));
-  write_duration_ = loop_.get_time() - *start_time;
-  detect_latency_bound(io_count, write_duration_);
+  pacer_.detect_latency_bound(io_count, loop_.get_time() - *write_start_time_);
   if (status.is_ok()) {
     statistics_.destaged_bytes += size_bytes;
   } else {

@@ -5,25 +5,28 @@
 #include <set>
 #include <vector>
 
+#include "backend/api/committing_volume.h"
 #include "base/synchronization.h"
-#include "host/volume/lease_scope.h"
-#include "host/volume/volume_contents.h"
-#include "qos/admission/admission.h"
+#include "host/destage/destage_pacer.h"
 
 namespace twinblk {
 
-// Writes a volume's committed records to the backend, and tells the rate controller how urgent that
-// is. A subclass decides what to write, and when.
+// Commits a volume's records to the backend. Each commit takes a span of the oldest records, and
+// writes the last version within that span of each of their blocks, in address order. So a root
+// describes the volume exactly as of its destaged sequence (B3).
+// journal/decisions/stripe-destage.md has the reasons.
 class Destager {
  public:
   struct Callbacks {
-    // The budget is zero while no fragment is open; destage then does not wait for more writes.
+    // These two are as in DestagePacer.
     std::function<DirtyUsage()> get_usage;
     std::function<double()> get_overhead_ratio;
     std::function<void()> on_usage_change;  // The result of adjust_usage() may admit more writes.
   };
 
-  virtual ~Destager() = default;
+  // `volume` is the lowest layer of the backend of `contents`, and has acquired `root`.
+  Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
+           Callbacks callbacks, CommittingVolume& volume, RootState root);
 
   // Call after a record was destaged, or the budget or the rate changed.
   void handle_new_work();
@@ -33,38 +36,33 @@ class Destager {
   void request_cut(Sequence cut);
 
   // Turns the usage of the log into the one that admits the guest's writes.
-  virtual void adjust_usage(DirtyUsage& /*usage*/) const {}
-  // Nothing unless the rate controller has recently delayed the volume.
-  std::optional<BackendThrottling> get_throttling() const;
-  // True for some seconds after saturated storage nodes have delayed the volume.
-  bool is_backend_saturated() const { return saturation_timer_.is_pending(); }
-  // True if the budget is nearly full because the backend's latency limits the rounds' rate.
-  bool is_latency_bound() const { return loop_.get_time() < latency_bound_expiry_; }
-  // An error if the last round failed, or if the present one has long waited for the backend.
+  void adjust_usage(DirtyUsage& usage) const;
+  const DestagePacer& get_pacer() const { return pacer_; }
+  // An error if the last commit failed, or if the present one has long waited for the backend.
   Status get_status() const;
-  bool is_backend_full() const { return is_backend_full_; }
+  bool is_backend_full() const { return root_.host_share_bytes == 0; }
 
- protected:
-  // A round frees its space only at its end, so admission is smooth only if rounds are short.
-  static constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
-  static constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
-  // Destage is urgent above this part of the budget.
-  static constexpr std::uint64_t kPressureDivisor = 4;
-  // Guest requests run between slices.
-  static constexpr std::uint64_t kRecordsPerSlice = 16;
+ private:
+  // Of the commit in progress.
+  struct Progress {
+    Sequence start{};
+    Sequence end{};
+    std::uint64_t block_count = 0;
+    double staged_fraction = 0;
+  };
 
-  Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
-           Callbacks callbacks);
-
-  bool is_under_pressure() const;
-  // Ends the session after any error.
+  void update_credit();
+  Future<> destage_continuously();
+  Future<> follow_root();
+  void apply_root(const RootState& root);
+  bool is_commit_urgent();
+  Sequence find_span_end() const;
+  std::uint64_t get_max_round_io_count() const;
+  Future<Status> commit_span(Sequence end);
   Future<Status> write_extents(std::vector<Extent> extents);
+  Future<Result<RootState>> commit_with_snapshots(Sequence end);
   // Ends the session, since no write may follow a failed one under the same lease.
   void handle_failure(const Status& status);
-  // Destage has just freed `io_count` paid I/Os, which took `duration`.
-  void detect_latency_bound(std::uint64_t io_count, Duration duration);
-  // Called with each new result of get_throttling().
-  virtual void handle_throttling() {}
   Future<> mark_destaged(Sequence sequence);
 
   LeaseScope& scope_;
@@ -73,33 +71,19 @@ class Destager {
   const DirtyIndex& index_;
   VolumeStatistics& statistics_;
   Callbacks callbacks_;
-  std::set<Sequence> cuts_;    // Those that are not destaged yet.
-  Duration write_duration_{};  // Of the latest round.
+  CommittingVolume& volume_;
+  RootState root_;
+  std::set<Sequence> cuts_;  // Those that are not destaged yet.
   Status status_;
-  bool is_backend_full_ = false;
-  bool is_periodic_ = false;  // Of the latest round; see VolumeRate.
-  std::multiset<TimePoint> write_start_times_;
+  std::optional<TimePoint> write_start_time_;  // Of the backend's write or commit in progress.
+  // Admission counts the records through this one as freed. It advances with a commit's stripes.
+  Sequence credited_sequence_{};
+  Progress progress_;
   Condition became_dirty_;
   Condition became_urgent_;
-  VolumeRate rate_;  // As last given to the backend.
-
- private:
-  // Of the dirty budget or of the record limit, whichever is fuller.
-  double get_fill_fraction() const;
-  Future<> follow_throttling();
-  // Returns the value for VolumeRate::guest_write_count.
-  std::uint64_t count_guest_writes();
-
-  // Below this dirty cost, the last known budget rules out pressure.
-  std::uint64_t min_pressure_cost_bytes_ = 0;
-  Sequence counted_sequence_{};  // count_guest_writes() has passed this record.
-  double backlog_share_ = 0;     // For VolumeRate::destage_share.
-  double overhead_ratio_ = 0;
-  BackendThrottling throttling_;
-  TimePoint throttling_expiry_;
-  TimePoint latency_bound_expiry_;
-  Future<> saturation_timer_;
-  Future<> throttling_updates_;
+  DestagePacer pacer_;
+  Future<> root_updates_;
+  Future<> task_;
 };
 
 }  // namespace twinblk

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "host/destage/commit_destager.h"
 #include "host/mirror/recovery_plan.h"
 #include "host/recovery/log_recovery.h"
 #include "host/recovery/tail_append.h"
@@ -58,7 +57,7 @@ std::optional<DirtyUsage> LeaseSession::get_usage() const {
   const Sequence committed = index.get_committed_sequence();
   DirtyUsage usage{writer->get_budget_bytes(), index.get_cost_bytes(trimmed, committed),
                    committed - trimmed, destager_ && destager_->is_backend_full()};
-  usage.is_backend_saturated = destager_ && destager_->is_backend_saturated();
+  usage.is_backend_saturated = destager_ && destager_->get_pacer().is_backend_saturated();
   if (destager_) {
     destager_->adjust_usage(usage);
   }
@@ -180,8 +179,8 @@ void LeaseSession::start_background_work(const RootState& root) {
                                             : 0;
           },
       .on_usage_change = [this] { notify_progress(); }};
-  destager_ = std::make_unique<CommitDestager>(scope_, *contents_, statistics_,
-                                               std::move(callbacks), *stripe_volume_, root);
+  destager_ = std::make_unique<Destager>(scope_, *contents_, statistics_, std::move(callbacks),
+                                         *stripe_volume_, root);
   root_session_->start_with_log(root);
   scope_.metadata.notify_changed();
 }
@@ -357,10 +356,10 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   if (destager_ && destager_->is_backend_full()) {
     report.add_throttle_reasons("backend_full");
   }
-  if (destager_ && destager_->is_latency_bound()) {
+  if (destager_ && destager_->get_pacer().is_latency_bound()) {
     report.add_throttle_reasons("backend_latency");
   }
-  if (const auto throttling = destager_ ? destager_->get_throttling() : std::nullopt) {
+  if (const auto throttling = destager_ ? destager_->get_pacer().get_throttling() : std::nullopt) {
     const char* saturation = throttling->is_host_saturated ? "host_saturated" : "backend_saturated";
     report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
                                                               : saturation);

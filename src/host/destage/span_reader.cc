@@ -1,0 +1,156 @@
+#include "host/destage/span_reader.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "base/paid_io.h"
+#include "metadata/lease/lease_transitions.h"
+
+namespace twinblk {
+namespace {
+
+// Guest requests run between slices, which take about 10 microseconds.
+constexpr std::size_t kExtentsPerSlice = 32;
+constexpr std::size_t kListedExtentsPerSlice = 256;
+// One slice verifies a batch. The limits also bound the reads that a log write can queue behind.
+constexpr std::size_t kMaxBatchExtents = 16;
+constexpr std::uint64_t kMaxBatchBytes = 128 * kKiB;
+constexpr std::size_t kMaxBatchesInFlight = 8;
+
+struct SpanEntry {
+  std::uint32_t first_block = 0;
+  Sequence sequence{};
+};
+
+}  // namespace
+
+Future<> SpanReader::index_records(Sequence start, Sequence end) {
+  IntervalMap<SpanEntry> entries;
+  for (Sequence sequence = start; sequence < end;) {
+    ++sequence;
+    assign_range(entries, contents_.get_index().get_header(sequence).range,
+                 SpanEntry{.sequence = sequence});
+    if (to_integer(sequence) % kExtentsPerSlice == 0) {
+      co_await scope_.context.loop.yield_to_requests();
+    }
+  }
+  extents_.reserve(entries.size());
+  for (const auto& [last_block, entry] : entries) {
+    extents_.push_back(
+        {{entry.first_block, last_block - entry.first_block + 1ULL}, entry.sequence});
+    block_count_ += count_data_blocks(extents_.back());
+    if (extents_.size() % kListedExtentsPerSlice == 0) {
+      co_await scope_.context.loop.yield_to_requests();
+    }
+  }
+}
+
+std::uint64_t SpanReader::count_data_blocks(const DirtyExtent& extent) const {
+  return extent.range.count == 1 || contents_.get_index().get_header(extent.sequence).is_zero
+             ? 1
+             : extent.range.count;
+}
+
+Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_count) {
+  const std::size_t first_index = taken_count_;
+  for (std::uint64_t block_count = 0, io_count = 0; taken_count_ < extents_.size() &&
+                                                    block_count < kMaxRoundBlockCount &&
+                                                    io_count < max_io_count;) {
+    const std::uint64_t count = count_data_blocks(extents_[taken_count_++]);
+    block_count += count;
+    io_count += count_paid_ios(count * kBlockSize);
+  }
+  std::vector<Extent> round(taken_count_ - first_index);
+  std::vector<LogSource> log_sources;
+  for (std::size_t index = 0; index < round.size(); ++index) {
+    if (index % kExtentsPerSlice == 0) {
+      co_await scope_.context.loop.yield_to_requests();
+    }
+    const DirtyExtent& extent = extents_[first_index + index];
+    if (contents_.is_in_memory(extent.sequence)) {
+      round[index] = contents_.get_recent_extent(extent);
+    } else {
+      round[index].range = extent.range;
+      log_sources.push_back({extent, &round[index]});
+    }
+  }
+  const Status status = co_await read_log_sources(std::move(log_sources));
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(round);
+}
+
+Future<Status> SpanReader::read_log_sources(std::vector<LogSource> sources) {
+  // Neighbouring records then share a read of the log.
+  std::ranges::sort(sources, {}, [](const LogSource& source) { return source.extent.sequence; });
+  std::deque<Future<Status>> batches;
+  for (std::span<const LogSource> rest = sources; !rest.empty() || !batches.empty();) {
+    if (rest.empty() || batches.size() == kMaxBatchesInFlight) {
+      const Status status = co_await batches.front();
+      CO_RETURN_IF_ERROR(status);
+      batches.pop_front();
+      continue;
+    }
+    co_await scope_.context.loop.yield_to_requests();
+    std::size_t count = 0;
+    for (std::uint64_t size_bytes = 0;
+         count < std::min(rest.size(), kMaxBatchExtents) && size_bytes < kMaxBatchBytes; ++count) {
+      size_bytes += rest[count].extent.range.get_size_bytes();
+    }
+    batches.push_back(read_batch(rest.first(count)));
+    rest = rest.subspan(count);
+  }
+  co_return Status();
+}
+
+Future<Status> SpanReader::read_batch(std::span<const LogSource> batch) {
+  // A failover makes many volumes of a host destage a sealed fragment at once.
+  const proto::Fragment* fragment =
+      find_fragment(scope_.metadata.get_record(), batch.front().extent.sequence);
+  const bool is_backlog = fragment != nullptr && fragment->is_sealed();
+  if (!is_backlog) {
+    co_await read_local_records(batch);
+  }
+  std::vector<std::pair<Extent*, Future<Result<Extent>>>> reads;
+  for (const LogSource& source : batch) {
+    if (source.output->data.bytes.is_empty()) {
+      reads.emplace_back(source.output, is_backlog ? read_backlog_extent(source.extent)
+                                                   : contents_.read_dirty_extent(source.extent));
+    }
+  }
+  for (auto& [output, read] : reads) {
+    Result<Extent> extent = co_await read;
+    CO_RETURN_IF_ERROR(extent);
+    *output = std::move(*extent);
+  }
+  co_return Status();
+}
+
+Future<Result<Extent>> SpanReader::read_backlog_extent(DirtyExtent extent) {
+  Result<BlockData> data =
+      co_await scope_.log_reader.read_blocks_in_background(extent.sequence, extent.range);
+  CO_RETURN_IF_ERROR(data);
+  co_return Extent{extent.range, std::move(*data)};
+}
+
+// Fills the sources that are whole records, as far as the local copy delivers them in time.
+Future<> SpanReader::read_local_records(std::span<const LogSource> batch) {
+  std::vector<RecordKey> keys;
+  std::vector<Extent*> outputs;
+  std::uint64_t paid_io_count = 0;
+  for (const auto& [extent, output] : batch) {
+    const std::optional<RecordKey> key = scope_.log_reader.find_local_key(extent.sequence);
+    if (key && contents_.get_index().get_header(extent.sequence).range == extent.range) {
+      keys.push_back(*key);
+      outputs.push_back(output);
+      paid_io_count += count_paid_ios(extent.range.get_size_bytes());
+    }
+  }
+  std::vector<BlockData> records =
+      co_await scope_.log_reader.read_local_records(std::move(keys), paid_io_count);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    outputs[index]->data = std::move(records[index]);
+  }
+}
+
+}  // namespace twinblk
