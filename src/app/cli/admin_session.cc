@@ -8,11 +8,13 @@
 
 namespace twinblk {
 
+std::string get_client_config_path(const Invocation& invocation) {
+  const char* variable = std::getenv("TWINBLK_CONFIG");
+  return invocation.config_path.empty() && variable != nullptr ? variable : invocation.config_path;
+}
+
 Result<AdminClient> connect_to_cluster(const Invocation& invocation) {
-  std::filesystem::path path = invocation.config_path;
-  if (const char* variable = std::getenv("TWINBLK_CONFIG"); path.empty() && variable != nullptr) {
-    path = variable;
-  }
+  const std::filesystem::path path = get_client_config_path(invocation);
   if (path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "no cluster is selected; pass --config FILE or set TWINBLK_CONFIG to the "

@@ -10,6 +10,9 @@
 
 namespace twinblk {
 
+// Empty if no cluster is selected.
+std::string get_client_config_path(const Invocation& invocation);
+
 // Finds the cluster through --config or TWINBLK_CONFIG, which name client.toml or its directory.
 Result<AdminClient> connect_to_cluster(const Invocation& invocation);
 

@@ -328,6 +328,7 @@ void add_volume_commands(Command root) {
                            std::bind_front(&AttachVolumeRequest::set_force, attach_request, true));
 
   add_migrate_command(group);
+  add_mapping_commands(group);
   add_request_command(group, {"detach", "Stop exporting a volume", "volume detach vm1"},
                       detach_volume);
   add_request_command(group, {"show", "Print a volume's state and counters", "volume show vm1"},

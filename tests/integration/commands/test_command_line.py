@@ -10,7 +10,7 @@ from local_cluster import run_twinblk
 
 pytestmark = pytest.mark.sanitize
 
-DAEMONS = {"host", "storage", "manager", "etcd"}
+DAEMONS = {"host", "storage", "manager", "etcd", "serve-file"}
 
 
 def test_every_command_has_help_with_an_example() -> None:

@@ -1,0 +1,140 @@
+#include "app/cli/admin_session.h"
+#include "app/cli/commands.h"
+#include "app/mapping/export_file.h"
+#include "app/mapping/volume_mapping.h"
+#include "io/machine.h"
+
+namespace twinblk {
+namespace {
+
+using namespace admin::v1;
+
+constexpr Duration kQueryTimeout = std::chrono::seconds(5);
+
+struct MappingOptions {
+  std::string name;
+  std::string host;
+  std::string nbd_uri;
+  std::string state_directory = "/run/twinblk-mappings";
+  std::string file_path;
+};
+
+Result<Volume> fetch_volume(AdminClient& client, const std::string& name, Duration timeout) {
+  ShowVolumeRequest request;
+  request.set_name(name);
+  return client.call<Volume>(request, timeout);
+}
+
+Result<std::string> find_nbd_uri(AdminClient& client, const MappingOptions& options,
+                                 Duration timeout) {
+  if (!options.nbd_uri.empty()) {
+    return options.nbd_uri;
+  }
+  if (!options.host.empty()) {
+    AttachVolumeRequest request;
+    request.set_name(options.name);
+    request.set_host(options.host);
+    const auto response = client.call<AttachVolumeResponse>(request, timeout);
+    RETURN_IF_ERROR(response);
+    return response->nbd_uri();
+  }
+  const Result<Volume> volume = fetch_volume(client, options.name, timeout);
+  RETURN_IF_ERROR(volume);
+  if (volume->nbd_uri().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no host serves volume {}; pass --host with this machine's host",
+                      options.name);
+  }
+  return volume->nbd_uri();
+}
+
+Result<VolumeMapping> lock_mapping(const Invocation& invocation, const MappingOptions& options) {
+  if (::geteuid() != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "only root can map and unmap volumes");
+  }
+  return VolumeMapping::acquire_lock(options.state_directory, options.name,
+                                     get_current_time() + invocation.timeout);
+}
+
+Status map_volume(const Invocation& invocation, const MappingOptions& options) {
+  if (!options.host.empty() && !options.nbd_uri.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--host and --nbd-uri exclude each other");
+  }
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  const Result<VolumeMapping> mapping = lock_mapping(invocation, options);
+  RETURN_IF_ERROR(mapping);
+  const Result<std::string> nbd_uri = find_nbd_uri(*client, options, invocation.timeout);
+  RETURN_IF_ERROR(nbd_uri);
+  const Result<std::string> device_path = mapping->map_export(
+      *nbd_uri, {"volume", "serve-file", options.name, *nbd_uri, mapping->get_file_path(),
+                 "--config", std::filesystem::absolute(get_client_config_path(invocation))});
+  RETURN_IF_ERROR(device_path);
+  return print_result(invocation,
+                      {{"name", options.name}, {"device", *device_path}, {"nbd_uri", *nbd_uri}},
+                      *device_path + "\n");
+}
+
+Status unmap_volume(const Invocation& invocation, const MappingOptions& options) {
+  const Result<VolumeMapping> mapping = lock_mapping(invocation, options);
+  RETURN_IF_ERROR(mapping);
+  const Result<bool> was_mapped = mapping->unmap_export();
+  RETURN_IF_ERROR(was_mapped);
+  return print_result(invocation, {{"name", options.name}, {"was_present", *was_mapped}},
+                      *was_mapped
+                          ? fmt::format("Unmapped {}. Its attachment is unchanged.\n", options.name)
+                          : fmt::format("{} is not mapped.\n", options.name));
+}
+
+Status serve_file(const Invocation& invocation, const MappingOptions& options) {
+  ExportClient export_client(options.nbd_uri, [&] {
+    // A mapping outlives certificates, so each query loads them again.
+    Result<AdminClient> client = connect_to_cluster(invocation);
+    if (!client.is_ok()) {
+      return false;
+    }
+    const Result<Volume> volume = fetch_volume(*client, options.name, kQueryTimeout);
+    if (!volume.is_ok()) {
+      return volume.get_status().get_code() == ErrorCode::kNotFound;
+    }
+    return volume->attached_host().empty() ||
+           (!volume->nbd_uri().empty() && volume->nbd_uri() != options.nbd_uri);
+  });
+  return serve_export_file(export_client, options.file_path);
+}
+
+}  // namespace
+
+void add_mapping_commands(Command volume_group) {
+  const auto options = std::make_shared<MappingOptions>();
+  const auto add_command = [&](const CommandSpecification& specification, auto* run) {
+    const Command command = volume_group.add_command(
+        specification, [=](const Invocation& invocation) { return run(invocation, *options); });
+    command.add_value({"NAME", "", "The name of the volume"}, parse_api_name, options->name)
+        .set_required();
+    return command;
+  };
+  const Command map = add_command(
+      {"map", "Give this machine a block device for a volume, or adopt the volume's new size",
+       "volume map vm1 --host host0"},
+      map_volume);
+  map.add_value({"--host", "HOST", "First attach it to this host, which runs on this machine"},
+                parse_api_name, options->host);
+  map.add_text({"--nbd-uri", "URI", "Map only this export (default: the current one)"},
+               options->nbd_uri);
+  const Command unmap =
+      add_command({"unmap", "Remove a volume's block device", "volume unmap vm1"}, unmap_volume);
+  for (const Command& command : {map, unmap}) {
+    command.add_text(
+        {"--state-directory", "DIR", "The mappings' files (default: /run/twinblk-mappings)"},
+        options->state_directory);
+  }
+  const Command serve =
+      add_command({"serve-file", "Mount an export over a file; `volume map` starts this daemon",
+                   "volume serve-file vm1 \"$NBD_URI\" disk.raw", Duration::zero()},
+                  serve_file);
+  serve.add_text({"URI", "", "The export's NBD URI"}, options->nbd_uri).set_required();
+  serve.add_text({"FILE", "", "An existing regular file"}, options->file_path).set_required();
+}
+
+}  // namespace twinblk

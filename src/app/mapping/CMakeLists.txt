@@ -1,0 +1,1 @@
+add_component(mapping LIBRARIES twinblk_cluster PkgConfig::fuse PkgConfig::nbd)

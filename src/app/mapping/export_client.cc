@@ -1,0 +1,70 @@
+#include "app/mapping/export_client.h"
+
+#include <cerrno>
+#include <chrono>
+#include <thread>
+
+namespace twinblk {
+
+Result<NbdHandle> connect_to_export(const std::string& nbd_uri) {
+  NbdHandle handle(nbd_create(), nbd_close);
+  if (handle == nullptr ||
+      nbd_set_uri_allow_transports(handle.get(), LIBNBD_ALLOW_TRANSPORT_UNIX) != 0 ||
+      nbd_connect_uri(handle.get(), nbd_uri.c_str()) != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot connect to {} ({}); the volume must be attached to a running host on "
+                      "this machine",
+                      nbd_uri, nbd_get_error());
+  }
+  return handle;
+}
+
+Status ExportClient::refresh_size() {
+  // NBD reports the size only in the handshake.
+  const Result<NbdHandle> connection = connect_to_export(nbd_uri_);
+  RETURN_IF_ERROR(connection);
+  size_bytes_ = nbd_get_size(connection->get());
+  return {};
+}
+
+int ExportClient::execute_request(std::int64_t end_offset,
+                                  const std::function<int(nbd_handle*)>& request) {
+  while (!has_ended_) {
+    Result<NbdHandle> connection = acquire_connection(end_offset);
+    if (!connection.is_ok()) {
+      wait_before_reconnecting();
+      continue;
+    }
+    const bool is_successful = request(connection->get()) == 0;
+    if (is_successful ||
+        (nbd_get_errno() != ESHUTDOWN && nbd_aio_is_ready(connection->get()) != 0)) {
+      const std::scoped_lock lock(connections_mutex_);
+      idle_connections_.push_back(*std::move(connection));
+      return is_successful ? 0 : EIO;
+    }
+  }
+  return EIO;
+}
+
+Result<NbdHandle> ExportClient::acquire_connection(std::int64_t end_offset) {
+  {
+    const std::scoped_lock lock(connections_mutex_);
+    while (!idle_connections_.empty()) {
+      NbdHandle connection = std::move(idle_connections_.back());
+      idle_connections_.pop_back();
+      if (nbd_get_size(connection.get()) >= end_offset) {
+        return connection;
+      }
+    }
+  }
+  return connect_to_export(nbd_uri_);
+}
+
+void ExportClient::wait_before_reconnecting() {
+  if (const std::unique_lock lock(query_mutex_, std::try_to_lock); lock && has_export_ended_()) {
+    has_ended_ = true;
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+}
+
+}  // namespace twinblk

@@ -1,0 +1,90 @@
+#include "app/mapping/export_file.h"
+
+#define FUSE_USE_VERSION 31
+#include <fcntl.h>
+#include <fuse.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <array>
+
+namespace twinblk {
+namespace {
+
+constexpr off_t kMaxZeroBytes = off_t{1} << 30;
+
+ExportClient& get_client() { return *static_cast<ExportClient*>(fuse_get_context()->private_data); }
+
+void* initialize_file_system(fuse_conn_info* /*connection*/, fuse_config* config) {
+  // A cached page would outlive a fence, and a cached size would hide growth.
+  config->direct_io = 1;
+  config->attr_timeout = 0;
+  return &get_client();
+}
+
+// It must not wait for the host, because programs such as findmnt examine every mount point.
+int get_attributes(const char* /*path*/, struct stat* attributes, fuse_file_info* /*file*/) {
+  attributes->st_mode = S_IFREG | 0600;
+  attributes->st_nlink = 1;
+  attributes->st_size = get_client().get_size_bytes();
+  return 0;
+}
+
+int open_export(const char* /*path*/, fuse_file_info* /*file*/) {
+  return get_client().refresh_size().is_ok() ? 0 : -EIO;
+}
+
+template <auto kTransfer, typename Byte>
+int transfer_data(const char* /*path*/, Byte* data, std::size_t size_bytes, off_t offset,
+                  fuse_file_info* /*file*/) {
+  const int error_number = get_client().execute_request(
+      offset + static_cast<off_t>(size_bytes), [&](nbd_handle* handle) {
+        return kTransfer(handle, data, size_bytes, static_cast<std::uint64_t>(offset), 0);
+      });
+  return error_number == 0 ? static_cast<int>(size_bytes) : -error_number;
+}
+
+int flush_writes(const char* /*path*/, int /*is_data_only*/, fuse_file_info* /*file*/) {
+  return -get_client().execute_request(0, [](nbd_handle* handle) { return nbd_flush(handle, 0); });
+}
+
+int zero_range(const char* /*path*/, int mode, off_t offset, off_t size_bytes,
+               fuse_file_info* /*file*/) {
+  if ((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) == 0) {
+    return -EOPNOTSUPP;
+  }
+  const off_t end_offset = offset + size_bytes;
+  int error_number = 0;
+  for (; offset < end_offset && error_number == 0; offset += kMaxZeroBytes) {
+    const auto part_bytes =
+        static_cast<std::uint64_t>(std::min(kMaxZeroBytes, end_offset - offset));
+    error_number = get_client().execute_request(end_offset, [&](nbd_handle* handle) {
+      return nbd_zero(handle, part_bytes, static_cast<std::uint64_t>(offset), 0);
+    });
+  }
+  return -error_number;
+}
+
+}  // namespace
+
+Status serve_export_file(ExportClient& client, const std::filesystem::path& path) {
+  // Keeps this process's allocations from waiting for the writeback that it serves. Without
+  // CAP_SYS_RESOURCE the call fails, which matters only when memory is exhausted.
+  ::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
+  RETURN_IF_ERROR(client.refresh_size());
+  const fuse_operations operations{.getattr = get_attributes,
+                                   .open = open_export,
+                                   .read = transfer_data<nbd_pread, char>,
+                                   .write = transfer_data<nbd_pwrite, const char>,
+                                   .fsync = flush_writes,
+                                   .init = initialize_file_system,
+                                   .fallocate = zero_range};
+  std::array arguments{"twinblk", "-f", path.c_str()};
+  if (fuse_main(static_cast<int>(arguments.size()), const_cast<char**>(arguments.data()),
+                &operations, &client) != 0) {
+    return make_error(ErrorCode::kIoError, "the FUSE file system at {} has failed", path.string());
+  }
+  return {};
+}
+
+}  // namespace twinblk

@@ -1,0 +1,70 @@
+"""`twinblk volume map` and `unmap`. test_csi.py covers growth, host restarts and fencing."""
+
+import fcntl
+import os
+import signal
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MIB, LocalCluster, Volume, run_program
+from namespaces import enter_namespace
+from nbd_client import verify_bytes
+
+
+class Mapping:
+    def __init__(self, volume: Volume, state_directory: Path) -> None:
+        self.volume = volume
+        self.directory = state_directory / volume.name
+
+    def run_command(self, command: str, *options: str, expected_exit_code: int = 0) -> str:
+        result = self.volume.cluster.run(
+            "volume", command, self.volume.name, *options, "--state-directory",
+            self.directory.parent, expected_exit_code=expected_exit_code)
+        return (result.stdout + result.stderr).strip()
+
+
+@pytest.fixture
+def mapping(shared_cluster: LocalCluster, tmp_path: Path) -> Iterator[Mapping]:
+    with enter_namespace("mnt"):
+        unmapped = Mapping(shared_cluster.create_volume(16 * MIB), tmp_path)
+        yield unmapped
+        unmapped.run_command("unmap")
+        assert not unmapped.directory.exists()
+
+
+@pytest.mark.sanitize
+def test_device_writes_and_discards_and_is_kept_while_open(mapping: Mapping) -> None:
+    assert "pass --host" in mapping.run_command("map", expected_exit_code=1)
+    device = mapping.run_command("map", "--host", "host0")
+    assert mapping.run_command("map") == device
+    assert "attached to host0" in mapping.run_command("map", "--host=host1", expected_exit_code=1)
+    data = os.urandom(2 * MIB)
+    with open(device, "wb") as file:
+        file.write(data)
+        assert "is in use" in mapping.run_command("unmap", expected_exit_code=1)
+    run_program("blkdiscard", "--force", "--offset", MIB, "--length", MIB, device)
+    assert "Unmapped" in mapping.run_command("unmap")
+    assert "is not mapped" in mapping.run_command("unmap")
+    verify_bytes(mapping.volume.get_report()["nbd_uri"], data[:MIB] + bytes(MIB))
+
+
+@pytest.mark.parametrize("event", ["detach", "server_crash"])
+def test_broken_mapping_fails_requests_and_is_replaced(mapping: Mapping, event: str) -> None:
+    device = Path(mapping.run_command("map", "--host", "host0"))
+    data = os.urandom(MIB)
+    with device.open("wb", buffering=0) as file:
+        file.write(data)
+        os.fsync(file.fileno())
+    if event == "detach":
+        mapping.volume.detach()
+    else:
+        with (mapping.directory / "server.lock").open() as lock_file:
+            query = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+            pid = struct.unpack("hhqqi4x", fcntl.fcntl(lock_file, fcntl.F_GETLK, query))[-1]
+        assert pid > 0
+        os.kill(pid, signal.SIGKILL)
+    run_program("dd", f"if={device}", "iflag=direct", "count=1", expected_exit_code=1)
+    assert Path(mapping.run_command("map", "--host", "host0")).read_bytes()[:MIB] == data
