@@ -8,6 +8,7 @@
 #include "host/device/cache_device.h"
 #include "host/mirror/log_scrubber.h"
 #include "host/snapshot/snapshot_exporter.h"
+#include "host/transfer/transfer_service.h"
 #include "host/volume/volume_registry.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/shard_registration.h"
@@ -126,6 +127,7 @@ class RunningHostShard final : public HostShard {
     snapshot_exporter_.reset();
     registry_.reset();
     context_.reset();
+    transfer_service_.reset();
     image_cache_.reset();
     copy_service_.reset();
   }
@@ -215,7 +217,7 @@ class RunningHostShard final : public HostShard {
         .backend = backend_,
         .read_cache = device_->get_read_cache(),
         .image_cache = *image_cache_,
-        .export_factory = export_factory,
+        .export_factory = transfer_service_.emplace(export_factory, *server_),
         .monitor = monitor_,
         .machine_generation = registration_.get_machine_generation(),
         .dirty_limit_bytes = static_cast<std::uint64_t>(size_bytes * options_.dirty_fraction)});
@@ -239,6 +241,7 @@ class RunningHostShard final : public HostShard {
   HostDirectory directory_;
   std::optional<CopyService> copy_service_;
   std::optional<ImageCache> image_cache_;
+  std::optional<TransferService> transfer_service_;
   std::optional<ShardContext> context_;
   std::optional<VolumeRegistry> registry_;
   std::optional<SnapshotExporter> snapshot_exporter_;

@@ -21,9 +21,11 @@
 #include "manager/restore/metadata_restorer.h"
 #include "manager/snapshots/snapshot_collector.h"
 #include "manager/snapshots/snapshot_commands.h"
+#include "manager/snapshots/snapshot_schedules.h"
 #include "manager/status/busiest_volumes.h"
 #include "manager/status/cluster_status.h"
 #include "manager/status/manager_visibility.h"
+#include "manager/transfers/transfer_commands.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/migration.h"
 #include "manager/volumes/root_commands.h"
@@ -77,6 +79,7 @@ class ActiveManager final : public Manager {
     registration_ = register_in_each_generation(options);
     connection_keeper_ = keep_host_connections(context_);
     snapshot_collection_ = collect_snapshots_continuously(services_);
+    snapshot_schedules_ = run_snapshot_schedules(services_);
     keeper_changes_ = context_.replicas.change_keepers_continuously();
   }
 
@@ -183,6 +186,26 @@ class ActiveManager final : public Manager {
                                                           Duration timeout) override {
     return run_operation(services_, try_diff_snapshot, std::move(request), timeout);
   }
+  Future<Result<api::OpenTransferResponse>> open_transfer(api::OpenTransferRequest request,
+                                                          Duration timeout) override {
+    return run_operation(services_, try_open_transfer, std::move(request), timeout);
+  }
+  Future<Result<api::CloseTransferResponse>> close_transfer(api::CloseTransferRequest request,
+                                                            Duration timeout) override {
+    return run_operation(services_, try_close_transfer, std::move(request), timeout);
+  }
+  Future<Result<api::SnapshotSchedule>> set_snapshot_schedule(
+      api::SetSnapshotScheduleRequest request, Duration timeout) override {
+    return run_operation(services_, try_set_snapshot_schedule, std::move(request), timeout);
+  }
+  Future<Result<api::DeleteSnapshotScheduleResponse>> delete_snapshot_schedule(
+      api::DeleteSnapshotScheduleRequest request, Duration timeout) override {
+    return run_operation(services_, try_delete_snapshot_schedule, std::move(request), timeout);
+  }
+  Future<Result<api::ListSnapshotSchedulesResponse>> list_snapshot_schedules(
+      api::ListSnapshotSchedulesRequest request, Duration timeout) override {
+    return run_operation(services_, try_list_snapshot_schedules, std::move(request), timeout);
+  }
   Future<Result<api::Image>> create_image(api::CreateImageRequest request,
                                           Duration timeout) override {
     return run_operation(services_, try_create_image, std::move(request), timeout);
@@ -287,6 +310,7 @@ class ActiveManager final : public Manager {
   Future<> registration_;
   Future<> connection_keeper_;
   Future<> snapshot_collection_;
+  Future<> snapshot_schedules_;
   Future<> keeper_changes_;
 };
 

@@ -87,6 +87,16 @@ class Manager {
       admin::v1::DetachSnapshotRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::DiffSnapshotResponse>> diff_snapshot(
       admin::v1::DiffSnapshotRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::OpenTransferResponse>> open_transfer(
+      admin::v1::OpenTransferRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::CloseTransferResponse>> close_transfer(
+      admin::v1::CloseTransferRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::SnapshotSchedule>> set_snapshot_schedule(
+      admin::v1::SetSnapshotScheduleRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::DeleteSnapshotScheduleResponse>> delete_snapshot_schedule(
+      admin::v1::DeleteSnapshotScheduleRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListSnapshotSchedulesResponse>> list_snapshot_schedules(
+      admin::v1::ListSnapshotSchedulesRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Image>> create_image(admin::v1::CreateImageRequest request,
                                                         Duration timeout) = 0;
   virtual Future<Result<admin::v1::ListImagesResponse>> list_images(

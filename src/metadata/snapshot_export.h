@@ -9,8 +9,11 @@
 
 namespace twinblk {
 
-// VOLUME@SNAPSHOT, as of the export's creation.
+// VOLUME@SNAPSHOT, as of the export's creation. A transfer has @SNAPSHOT_ID.
 inline std::string get_export_name(const proto::SnapshotExportRecord& record) {
+  if (record.is_transfer()) {
+    return "@" + std::to_string(record.snapshot().id());
+  }
   return record.volume_name() + "@" + record.snapshot().name();
 }
 

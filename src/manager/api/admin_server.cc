@@ -258,6 +258,13 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(AttachSnapshot, AttachSnapshotResponse, attach_snapshot)
   TWINBLK_ADMIN_METHOD(DetachSnapshot, DetachSnapshotResponse, detach_snapshot)
   TWINBLK_ADMIN_METHOD(DiffSnapshot, DiffSnapshotResponse, diff_snapshot)
+  TWINBLK_ADMIN_METHOD(OpenTransfer, OpenTransferResponse, open_transfer)
+  TWINBLK_ADMIN_METHOD(CloseTransfer, CloseTransferResponse, close_transfer)
+  TWINBLK_ADMIN_METHOD(SetSnapshotSchedule, SnapshotSchedule, set_snapshot_schedule)
+  TWINBLK_ADMIN_METHOD(DeleteSnapshotSchedule, DeleteSnapshotScheduleResponse,
+                       delete_snapshot_schedule)
+  TWINBLK_ADMIN_METHOD(ListSnapshotSchedules, ListSnapshotSchedulesResponse,
+                       list_snapshot_schedules)
   TWINBLK_ADMIN_METHOD(CreateImage, Image, create_image)
   TWINBLK_ADMIN_METHOD(ListImages, ListImagesResponse, list_images)
   TWINBLK_ADMIN_METHOD(DeleteImage, DeleteImageResponse, delete_image)

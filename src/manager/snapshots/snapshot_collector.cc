@@ -206,12 +206,6 @@ class SnapshotCollector {
     }
   }
 
-  bool is_volume_deleted(std::uint64_t volume_id) const {
-    const proto::VolumeRecord* volume = context_.cache.find_volume(volume_id);
-    return volume != nullptr ? volume->deletion_phase() != proto::VolumeRecord::NOT_DELETED
-                             : context_.cache.is_volume_deleted(volume_id);
-  }
-
   // The deletion of a volume removes its snapshots from the root, but leaves their records.
   Future<> erase_orphaned_records() {
     const MetadataReplica& replica = context_.store.get_replica();
@@ -227,7 +221,7 @@ class SnapshotCollector {
         continue;
       }
       const std::string prefix = make_snapshot_key(snapshot->volume_id(), "");
-      if (is_volume_deleted(snapshot->volume_id())) {
+      if (is_volume_deleted_or_hidden(context_.cache, snapshot->volume_id())) {
         Transaction erasure{.mutations = {{after_key, std::nullopt}}};
         for (KeyValue& entry :
              replica.list_entries(prefix, after_key, kMaxTransactionKeyCount - 1)) {
@@ -258,7 +252,7 @@ class SnapshotCollector {
          list_cached_records<proto::SnapshotExportRecord>(context_, kSnapshotExportKeyPrefix)) {
       const proto::NodeRecord* host = context_.cache.find_node(record.host());
       if ((host != nullptr && host->is_removed()) ||
-          (record.state() == proto::SnapshotExportRecord::STARTING &&
+          ((record.state() == proto::SnapshotExportRecord::STARTING || record.is_transfer()) &&
            is_snapshot_deleted(record.snapshot()))) {
         Transaction transaction;
         add_export_end(record, transaction);

@@ -7,7 +7,9 @@ namespace twinblk {
 SnapshotDescriber::SnapshotDescriber(const ManagerContext& context) {
   for (const proto::SnapshotExportRecord& record :
        list_cached_records<proto::SnapshotExportRecord>(context, kSnapshotExportKeyPrefix)) {
-    attached_hosts_.emplace(record.snapshot().id(), record.host());
+    if (!record.is_transfer()) {
+      attached_hosts_.emplace(record.snapshot().id(), record.host());
+    }
   }
 }
 

@@ -143,6 +143,10 @@ Future<Result<api::DiffSnapshotResponse>> try_diff_snapshot(
   status = co_await builder.add_extents_from(first_block);
   CO_RETURN_IF_ERROR(status);
   api::DiffSnapshotResponse& page = builder.get_page();
+  page.set_snapshot_id(fmt::format("{:016x}", snapshot->id()));
+  if (base->id() != 0) {
+    page.set_since_id(fmt::format("{:016x}", base->id()));
+  }
   if (builder.is_full()) {
     const api::SnapshotExtent& last = *page.extents().rbegin();
     page.set_next_page_token(

@@ -18,12 +18,7 @@ constexpr Duration kStopTimeout = std::chrono::seconds(3);
 Future<Result<proto::SyncSnapshotExportsResponse>> sync_host(ManagerContext& context,
                                                              const ExportRecord& record,
                                                              std::uint64_t started_id) {
-  Endpoint endpoint{.name = record.host()};
-  if (const proto::NodeRecord* host = context.cache.find_node(record.host())) {
-    const auto shard_count = static_cast<std::uint32_t>(host->shards_size());
-    endpoint.address =
-        host->shards(static_cast<int>(get_export_shard_index(record, shard_count))).address();
-  }
+  const Endpoint endpoint = get_export_endpoint(context, record);
   proto::SyncSnapshotExportsRequest request;
   request.set_export_id(started_id);
   return context.call_shard<proto::SyncSnapshotExportsResponse>(
@@ -36,31 +31,6 @@ Future<Result<ExportRecord>> read_export(Operation& operation, std::string host,
   auto record = co_await operation.context.records.read_record<ExportRecord>(
       make_snapshot_export_key(host, name));
   CO_RETURN_IF_ERROR(operation.check_binding());
-  co_return std::move(record);
-}
-
-// Returns the record that `request` asks for, without an id.
-Future<Result<ExportRecord>> resolve_request(ManagerContext& context,
-                                             const api::AttachSnapshotRequest& request) {
-  const auto host =
-      co_await context.records.read_record<proto::NodeRecord>(make_node_key(request.host()));
-  CO_RETURN_IF_ERROR(host);
-  if (host->role() != proto::NODE_ROLE_HOST || host->is_removed()) {
-    co_return make_error(ErrorCode::kNotFound, "no host is named {}; see `twinblk status`",
-                         request.host());
-  }
-  ExportRecord record;
-  record.set_host(request.host());
-  auto snapshot = co_await find_snapshot(context, request.name());
-  CO_RETURN_IF_ERROR(snapshot);
-  *record.mutable_snapshot() = *snapshot;
-  record.set_volume_name(parse_snapshot_name(request.name())->volume);
-  if (!request.since().empty()) {
-    snapshot = co_await find_base_snapshot(context, record.volume_name(), record.snapshot(),
-                                           request.since());
-    CO_RETURN_IF_ERROR(snapshot);
-    *record.mutable_base() = *snapshot;
-  }
   co_return std::move(record);
 }
 
@@ -101,6 +71,74 @@ Future<Result<ExportRecord>> activate_export(Operation& operation, ExportRecord 
 
 }  // namespace
 
+Endpoint get_export_endpoint(const ManagerContext& context, const ExportRecord& record) {
+  Endpoint endpoint{.name = record.host()};
+  if (const proto::NodeRecord* host = context.cache.find_node(record.host())) {
+    const auto shard_count = static_cast<std::uint32_t>(host->shards_size());
+    endpoint.address =
+        host->shards(static_cast<int>(get_export_shard_index(record, shard_count))).address();
+  }
+  return endpoint;
+}
+
+Future<Result<ExportRecord>> resolve_export_request(ManagerContext& context,
+                                                    const api::AttachSnapshotRequest& request) {
+  const auto host =
+      co_await context.records.read_record<proto::NodeRecord>(make_node_key(request.host()));
+  CO_RETURN_IF_ERROR(host);
+  if (host->role() != proto::NODE_ROLE_HOST || host->is_removed()) {
+    co_return make_error(ErrorCode::kNotFound, "no host is named {}; see `twinblk status`",
+                         request.host());
+  }
+  ExportRecord record;
+  record.set_host(request.host());
+  auto snapshot = co_await find_snapshot(context, request.name());
+  CO_RETURN_IF_ERROR(snapshot);
+  *record.mutable_snapshot() = *snapshot;
+  record.set_volume_name(parse_snapshot_name(request.name())->volume);
+  if (!request.since().empty()) {
+    snapshot = co_await find_base_snapshot(context, record.volume_name(), record.snapshot(),
+                                           request.since());
+    CO_RETURN_IF_ERROR(snapshot);
+    *record.mutable_base() = *snapshot;
+  }
+  co_return std::move(record);
+}
+
+Future<Result<proto::SyncSnapshotExportsResponse>> start_snapshot_export(Operation& operation,
+                                                                         ExportRecord& requested) {
+  const std::string name = get_export_name(requested);
+  auto record = co_await operation.context.records.read_record<ExportRecord>(
+      make_snapshot_export_key(requested.host(), name));
+  CO_RETURN_IF_ERROR(operation.check_binding());
+  CO_RETURN_IF_ERROR(record);
+  if (record->revision() == 0) {
+    record = co_await insert_export(operation, requested);
+    CO_RETURN_IF_ERROR(record);
+  }
+  const bool has_same_snapshot = record->snapshot().id() == requested.snapshot().id();
+  if (!has_same_snapshot || record->base().id() != requested.base().id()) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "{0} is attached to {1} {2}; run `twinblk snapshot detach {0} --host {1}` first", name,
+        requested.host(),
+        has_same_snapshot ? "with another --since" : "as a deleted snapshot of that name");
+  }
+  if (record->state() == ExportRecord::STARTING) {
+    record = co_await activate_export(operation, *record);
+    CO_RETURN_IF_ERROR(record);
+  }
+  operation.pending_step =
+      fmt::format("{} is attached to {}, which does not serve it yet", name, requested.host());
+  auto started = co_await sync_host(operation.context, *record, record->id());
+  if (!started.is_ok()) {
+    co_return make_error(ErrorCode::kTimeout, "{} ({})", operation.pending_step,
+                         started.get_status());
+  }
+  requested = *record;
+  co_return std::move(started);
+}
+
 std::vector<ExportRecord> list_active_exports(const ManagerContext& context,
                                               const std::string& host) {
   auto records = list_cached_records<ExportRecord>(context, make_snapshot_export_key(host, ""));
@@ -138,33 +176,12 @@ void add_export_references(
 
 Future<Result<api::AttachSnapshotResponse>> try_attach_snapshot(
     Operation& operation, const api::AttachSnapshotRequest& request) {
-  Result<ExportRecord> record = co_await read_export(operation, request.host(), request.name());
+  CO_RETURN_IF_ERROR(parse_snapshot_name(request.name()));
+  CO_RETURN_IF_ERROR(validate_name("host", request.host()));
+  Result<ExportRecord> record = co_await resolve_export_request(operation.context, request);
   CO_RETURN_IF_ERROR(record);
-  const Result<ExportRecord> requested = co_await resolve_request(operation.context, request);
-  CO_RETURN_IF_ERROR(requested);
-  if (record->revision() == 0) {
-    record = co_await insert_export(operation, *requested);
-    CO_RETURN_IF_ERROR(record);
-  }
-  const bool has_same_snapshot = record->snapshot().id() == requested->snapshot().id();
-  if (!has_same_snapshot || record->base().id() != requested->base().id()) {
-    co_return make_error(
-        ErrorCode::kAlreadyExists,
-        "{0} is attached to {1} {2}; run `twinblk snapshot detach {0} --host {1}` first",
-        request.name(), request.host(),
-        has_same_snapshot ? "with another --since" : "as a deleted snapshot of that name");
-  }
-  if (record->state() == ExportRecord::STARTING) {
-    record = co_await activate_export(operation, *record);
-    CO_RETURN_IF_ERROR(record);
-  }
-  operation.pending_step = fmt::format("{} is attached to {}, which does not serve it yet",
-                                       request.name(), request.host());
-  const auto started = co_await sync_host(operation.context, *record, record->id());
-  if (!started.is_ok()) {
-    co_return make_error(ErrorCode::kTimeout, "{} ({})", operation.pending_step,
-                         started.get_status());
-  }
+  const auto started = co_await start_snapshot_export(operation, *record);
+  CO_RETURN_IF_ERROR(started);
   api::AttachSnapshotResponse response;
   response.set_nbd_uri(make_nbd_uri(request.name(), started->nbd_socket_path()));
   if (record->has_base()) {

@@ -24,4 +24,13 @@ void add_export_references(
     const proto::SnapshotExportRecord& record,
     google::protobuf::RepeatedPtrField<proto::SnapshotReference>& references);
 
+// Returns the record that `request` asks for, without an id.
+Future<Result<proto::SnapshotExportRecord>> resolve_export_request(
+    ManagerContext& context, const admin::v1::AttachSnapshotRequest& request);
+// Returns once the host serves that export, and replaces `requested` with the stored record.
+Future<Result<proto::SyncSnapshotExportsResponse>> start_snapshot_export(
+    Operation& operation, proto::SnapshotExportRecord& requested);
+Endpoint get_export_endpoint(const ManagerContext& context,
+                             const proto::SnapshotExportRecord& record);
+
 }  // namespace twinblk

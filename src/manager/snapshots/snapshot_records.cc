@@ -75,6 +75,12 @@ Status make_unknown_volume_error(std::string_view volume_name) {
                     volume_name);
 }
 
+bool is_volume_deleted_or_hidden(const MetadataCache& cache, std::uint64_t volume_id) {
+  const proto::VolumeRecord* volume = cache.find_volume(volume_id);
+  return volume != nullptr ? volume->deletion_phase() != proto::VolumeRecord::NOT_DELETED
+                           : cache.is_volume_deleted(volume_id);
+}
+
 void add_conditional_deletion(Transaction& transaction, const std::string& key, Revision revision) {
   transaction.comparisons.push_back({key, revision});
   transaction.mutations.push_back({key, std::nullopt});

@@ -54,6 +54,7 @@ Future<Result<proto::SnapshotRecord>> find_base_snapshot(ManagerContext& context
                                                          proto::SnapshotRecord snapshot,
                                                          std::string since);
 Status make_unknown_volume_error(std::string_view volume_name);
+bool is_volume_deleted_or_hidden(const MetadataCache& cache, std::uint64_t volume_id);
 
 // Deletes `key` on the condition that it still has `revision`.
 void add_conditional_deletion(Transaction& transaction, const std::string& key, Revision revision);

@@ -11,6 +11,7 @@
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -253,6 +254,17 @@ Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRe
 }
 
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
+    Operation& operation, const admin::v1::AttachVolumeRequest& request) {
+  if (is_staging_name(request.name())) {
+    return Future<Result<admin::v1::AttachVolumeResponse>>::make_ready(make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume {} belongs to an unfinished restore or import; repeat that command, or delete it",
+        request.name()));
+  }
+  return try_attach_any_volume(operation, request);
+}
+
+Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
     Operation& operation, const admin::v1::AttachVolumeRequest& request) {
   CO_RETURN_IF_ERROR(validate_name("host", request.host()));
   Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());

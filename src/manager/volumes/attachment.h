@@ -35,6 +35,9 @@ Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRe
 
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
     Operation& operation, const admin::v1::AttachVolumeRequest& request);
+// The same, but it also accepts a staging volume.
+Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
+    Operation& operation, const admin::v1::AttachVolumeRequest& request);
 Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
                                                     const admin::v1::DetachVolumeRequest& request);
 Future<Result<admin::v1::Volume>> try_destage_volume(

@@ -1,0 +1,278 @@
+#include "manager/snapshots/snapshot_schedules.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "manager/snapshots/snapshot_commands.h"
+#include "manager/snapshots/snapshot_records.h"
+#include "manager/volumes/volume_catalog.h"
+#include "proto/snapshot_schedule.pb.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using Schedule = proto::SnapshotScheduleRecord;
+
+constexpr std::string_view kScheduleKeyPrefix = "snapshot_schedules/";
+constexpr std::string_view kTimePattern = "-00000000T000000Z";
+constexpr std::size_t kMaxNameLength = 64 - kTimePattern.size();
+constexpr std::uint64_t kMaxIntervalSeconds = 366ULL * 24 * 3600;
+constexpr std::uint32_t kMaxKeepCount = 1000;
+constexpr std::size_t kPageSize = 1000;
+constexpr std::size_t kMaxConcurrentRunCount = 32;
+constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kSliceInterval = std::chrono::milliseconds(20);
+constexpr Duration kRunTimeout = std::chrono::seconds(15);
+constexpr std::time_t kRetryDelaySeconds = 30;
+
+std::string make_schedule_key(std::uint64_t volume_id, std::string_view name) {
+  return fmt::format("{}{:016x}/{}", kScheduleKeyPrefix, volume_id, name);
+}
+
+// Returns a record with revision zero if the volume has no such schedule.
+Future<Result<Schedule>> read_schedule(Operation& operation, std::string full_name) {
+  const Result<SnapshotName> name = parse_snapshot_name(full_name);
+  CO_RETURN_IF_ERROR(name);
+  const Result<NamedVolume> volume = co_await read_named_volume(operation, name->volume);
+  CO_RETURN_IF_ERROR(volume);
+  const std::uint64_t volume_id = volume->get_record().id();
+  auto schedule = co_await operation.context.records.read_record<Schedule>(
+      make_schedule_key(volume_id, name->snapshot));
+  CO_RETURN_IF_ERROR(schedule);
+  schedule->set_volume_id(volume_id);
+  schedule->set_name(name->snapshot);
+  co_return std::move(schedule);
+}
+
+// Oldest first.
+std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
+                                                  const Schedule& schedule) {
+  const std::string prefix = make_snapshot_key(schedule.volume_id(), schedule.name());
+  const auto matches_pattern = [](char character, char pattern) {
+    return pattern == '0' ? absl::ascii_isdigit(static_cast<unsigned char>(character))
+                          : character == pattern;
+  };
+  std::vector<std::string> names;
+  for (const KeyValue& entry : context.store.get_replica().list_entries(prefix)) {
+    const std::string suffix = entry.key.substr(prefix.size());
+    if (std::ranges::equal(suffix, kTimePattern, matches_pattern)) {
+      names.push_back(schedule.name() + suffix);
+    }
+  }
+  return names;
+}
+
+// Creates or deletes one snapshot. Returns false if neither is due.
+Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
+                              const std::string& due_name) {
+  ManagerContext& context = operation.context;
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  const proto::VolumeRecord* volume = context.cache.find_volume(schedule.volume_id());
+  const std::string key = make_schedule_key(schedule.volume_id(), schedule.name());
+  if (volume == nullptr || context.cache.get_entry_revision(key) != schedule.revision()) {
+    co_return false;
+  }
+  // The binding keeps the step from acting on another volume that has taken the name.
+  api::CommandBinding binding;
+  binding.set_command_id(operation.id);
+  binding.set_fence_revision(
+      context.cache.get_entry_revision(make_command_fence_key(operation.id)));
+  binding.set_metadata_generation(context.store.get_history().generation.generation());
+  binding.set_volume_id(volume->id());
+  binding.set_next_volume_id(volume->id() + 1);
+  const std::vector<std::string> names = list_scheduled_snapshots(context, schedule);
+  // A manager whose clock is behind must not recreate a snapshot that the retention has deleted.
+  if (names.empty() || names.back() < due_name) {
+    api::CreateSnapshotsRequest request;
+    request.add_names(volume->name() + "@" + due_name);
+    *request.mutable_binding() = binding;
+    const auto created =
+        co_await run_operation(operation.services, try_create_snapshots, request, kRunTimeout);
+    CO_RETURN_IF_ERROR(created);
+    co_return true;
+  }
+  if (names.size() <= schedule.keep_count()) {
+    co_return false;
+  }
+  api::DeleteSnapshotRequest request;
+  request.set_name(volume->name() + "@" + names.front());
+  bind_snapshot(context.cache, make_binding_request(request), binding);
+  *request.mutable_binding() = binding;
+  const auto deleted =
+      co_await run_operation(operation.services, try_delete_snapshot, request, kRunTimeout);
+  CO_RETURN_IF_ERROR(deleted);
+  co_return true;
+}
+
+class Scheduler {
+ public:
+  explicit Scheduler(AdminServices& services) : services_(services), context_(services.context) {}
+
+  Future<> start_due_runs() {
+    std::erase_if(states_, [&](const auto& entry) {
+      return entry.second.run.is_ready() && context_.cache.get_entry_revision(entry.first) == 0;
+    });
+    const MetadataReplica& replica = context_.store.get_replica();
+    std::vector<KeyValue> page = replica.list_entries(kScheduleKeyPrefix, "", kPageSize);
+    while (!page.empty()) {
+      for (const KeyValue& entry : page) {
+        while (run_count_ >= kMaxConcurrentRunCount) {
+          co_await context_.loop.sleep_for(kSliceInterval);
+        }
+        start_run_if_due(entry);
+      }
+      co_await context_.loop.sleep_for(kSliceInterval);
+      page = replica.list_entries(kScheduleKeyPrefix, page.back().key, kPageSize);
+    }
+  }
+
+ private:
+  struct State {
+    Revision revision = 0;
+    std::time_t next_time = 0;
+    Future<> run = Future<>::make_ready();
+  };
+
+  void start_run_if_due(const KeyValue& entry) {
+    const std::time_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+    State& state = states_[entry.key];
+    if (!state.run.is_ready() || (state.revision == entry.revision && now < state.next_time)) {
+      return;
+    }
+    const Result<Schedule> schedule = parse_record<Schedule>(entry);
+    if (schedule.is_ok() && schedule->interval_seconds() != 0 && schedule->keep_count() != 0) {
+      state.revision = entry.revision;
+      state.run = run_schedule(*schedule, now, state);
+    }
+  }
+
+  Future<> run_schedule(Schedule schedule, std::time_t now, State& state) {
+    const auto interval = static_cast<std::time_t>(schedule.interval_seconds());
+    const std::time_t start_time = now - now % interval;
+    const std::string due_name =
+        fmt::format("{}-{:%Y%m%dT%H%M%S}Z", schedule.name(), fmt::gmtime(start_time));
+    state.next_time = start_time + interval;
+    ++run_count_;
+    Result<bool> has_changed = co_await erase_orphaned_schedule(schedule);
+    if (has_changed.is_ok() && !*has_changed) {
+      do {
+        Operation operation(services_);
+        has_changed = co_await run_step(operation, schedule, due_name);
+      } while (has_changed.is_ok() && *has_changed);
+    }
+    --run_count_;
+    if (!has_changed.is_ok()) {
+      spdlog::warn("schedule={} of volume_id={} failed: {}", schedule.name(), schedule.volume_id(),
+                   has_changed.get_status());
+      state.next_time = std::min(state.next_time, now + kRetryDelaySeconds);
+    }
+  }
+
+  Future<Result<bool>> erase_orphaned_schedule(const Schedule& schedule) {
+    if (!is_volume_deleted_or_hidden(context_.cache, schedule.volume_id())) {
+      co_return false;
+    }
+    Transaction transaction;
+    add_conditional_deletion(transaction, make_schedule_key(schedule.volume_id(), schedule.name()),
+                             schedule.revision());
+    const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));
+    if (revision.get_status().get_code() != ErrorCode::kConflict) {
+      CO_RETURN_IF_ERROR(revision);
+    }
+    co_return true;
+  }
+
+  AdminServices& services_;
+  ManagerContext& context_;
+  std::size_t run_count_ = 0;
+  std::map<std::string, State> states_;  // By key.
+};
+
+}  // namespace
+
+Future<Result<api::SnapshotSchedule>> try_set_snapshot_schedule(
+    Operation& operation, const api::SetSnapshotScheduleRequest& request) {
+  const api::SnapshotSchedule& requested = request.schedule();
+  Result<Schedule> schedule = co_await read_schedule(operation, requested.name());
+  CO_RETURN_IF_ERROR(schedule);
+  if (requested.interval_seconds() == 0 || requested.interval_seconds() > kMaxIntervalSeconds ||
+      requested.keep_count() == 0 || requested.keep_count() > kMaxKeepCount ||
+      schedule->name().size() > kMaxNameLength) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "interval_seconds={} must be from 1 to {}, keep_count={} from 1 to {}, "
+                         "and the name {} at most {} characters",
+                         requested.interval_seconds(), kMaxIntervalSeconds, requested.keep_count(),
+                         kMaxKeepCount, schedule->name(), kMaxNameLength);
+  }
+  schedule->set_interval_seconds(requested.interval_seconds());
+  schedule->set_keep_count(requested.keep_count());
+  const std::string key = make_schedule_key(schedule->volume_id(), schedule->name());
+  schedule = co_await operation.context.records.write_record(key, *schedule);
+  CO_RETURN_IF_ERROR(schedule);
+  co_return requested;
+}
+
+Future<Result<api::DeleteSnapshotScheduleResponse>> try_delete_snapshot_schedule(
+    Operation& operation, const api::DeleteSnapshotScheduleRequest& request) {
+  const Result<Schedule> schedule = co_await read_schedule(operation, request.name());
+  CO_RETURN_IF_ERROR(schedule);
+  api::DeleteSnapshotScheduleResponse response;
+  if (schedule->revision() != 0) {
+    Transaction transaction;
+    add_conditional_deletion(transaction,
+                             make_schedule_key(schedule->volume_id(), schedule->name()),
+                             schedule->revision());
+    const auto revision = co_await operation.context.records.commit(std::move(transaction));
+    CO_RETURN_IF_ERROR(revision);
+    response.set_was_present(true);
+  }
+  co_return std::move(response);
+}
+
+Future<Result<api::ListSnapshotSchedulesResponse>> try_list_snapshot_schedules(
+    Operation& operation, const api::ListSnapshotSchedulesRequest& request) {
+  ManagerContext& context = operation.context;
+  std::string prefix(kScheduleKeyPrefix);
+  if (!request.volume_name().empty()) {
+    const Result<NamedVolume> volume = co_await read_named_volume(operation, request.volume_name());
+    CO_RETURN_IF_ERROR(volume);
+    prefix = make_schedule_key(volume->get_record().id(), "");
+  }
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  const std::vector<KeyValue> page =
+      context.store.get_replica().list_entries(prefix, request.page_token(), kPageSize);
+  api::ListSnapshotSchedulesResponse response;
+  for (const KeyValue& entry : page) {
+    const Result<Schedule> record = parse_record<Schedule>(entry);
+    CO_RETURN_IF_ERROR(record);
+    const proto::VolumeRecord* volume = context.cache.find_volume(record->volume_id());
+    if (volume != nullptr && volume->deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
+      api::SnapshotSchedule& schedule = *response.add_schedules();
+      schedule.set_name(volume->name() + "@" + record->name());
+      schedule.set_interval_seconds(record->interval_seconds());
+      schedule.set_keep_count(record->keep_count());
+    }
+  }
+  if (page.size() == kPageSize) {
+    response.set_next_page_token(page.back().key);
+  }
+  co_return std::move(response);
+}
+
+Future<> run_snapshot_schedules(AdminServices& services) {
+  Scheduler scheduler(services);
+  while (true) {
+    co_await services.context.loop.sleep_for(kPollInterval);
+    if (services.context.store.check_state().is_ok()) {
+      co_await scheduler.start_due_runs();
+    }
+  }
+}
+
+}  // namespace twinblk

@@ -1,0 +1,190 @@
+#include "manager/transfers/transfer_commands.h"
+
+#include "manager/command_binding.h"
+#include "manager/snapshots/snapshot_exports.h"
+#include "manager/volumes/attachment.h"
+#include "manager/volumes/volume_catalog.h"
+#include "metadata/snapshot_export.h"
+#include "metadata/transfer.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using ExportRecord = proto::SnapshotExportRecord;
+
+constexpr Duration kPingTimeout = std::chrono::seconds(2);
+
+std::vector<ExportRecord> list_transfer_exports(const ManagerContext& context,
+                                                std::uint64_t snapshot_id) {
+  auto records = list_cached_records<ExportRecord>(context, kSnapshotExportKeyPrefix);
+  std::erase_if(records, [&](const ExportRecord& record) {
+    return !record.is_transfer() || record.snapshot().id() != snapshot_id;
+  });
+  return records;
+}
+
+bool is_usable_host(const proto::NodeRecord* node) {
+  return node != nullptr && node->role() == proto::NODE_ROLE_HOST && !node->is_removed() &&
+         !node->is_draining();
+}
+
+// Returns `requested_host` unless it is empty. Otherwise it prefers `candidates` to a random host.
+Future<Result<std::string>> choose_host(ManagerContext& context, std::string requested_host,
+                                        std::vector<std::string> candidates) {
+  if (!requested_host.empty()) {
+    CO_RETURN_IF_ERROR(validate_name("host", requested_host));
+    co_return requested_host;
+  }
+  std::vector<std::string> hosts;
+  for (const auto& [name, node] : context.cache.get_nodes()) {
+    if (is_usable_host(&node)) {
+      hosts.push_back(name);
+    }
+  }
+  if (!hosts.empty()) {
+    candidates.push_back(hosts[context.loop.generate_random() % hosts.size()]);
+  }
+  for (const std::string& name : candidates) {
+    if (const proto::NodeRecord* node = context.cache.find_node(name); is_usable_host(node)) {
+      const Endpoint endpoint{name, node->shards(0).address()};
+      const auto ping = co_await context.ping_shard(endpoint, kPingTimeout);
+      if (ping.is_ok()) {
+        co_return name;
+      }
+    }
+  }
+  co_return Status(ErrorCode::kTimeout, "no host that accepts a transfer has answered");
+}
+
+Status make_replacement_error(const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "{} was replaced during the transfer", name);
+}
+
+Future<Result<api::OpenTransferResponse>> open_snapshot_transfer(
+    Operation& operation, const api::OpenTransferRequest& request) {
+  ManagerContext& context = operation.context;
+  std::vector<std::string> candidates;
+  for (const ExportRecord& record : list_transfer_exports(context, request.id())) {
+    candidates.push_back(record.host());
+  }
+  const auto host = co_await choose_host(context, request.host(), candidates);
+  CO_RETURN_IF_ERROR(host);
+  api::AttachSnapshotRequest attachment;
+  attachment.set_name(request.name());
+  attachment.set_host(*host);
+  Result<ExportRecord> record = co_await resolve_export_request(context, attachment);
+  CO_RETURN_IF_ERROR(record);
+  if (record->snapshot().id() != request.id()) {
+    co_return make_replacement_error(request.name());
+  }
+  record->set_is_transfer(true);
+  const auto started = co_await start_snapshot_export(operation, *record);
+  CO_RETURN_IF_ERROR(started);
+  api::OpenTransferResponse response;
+  response.set_host(*host);
+  response.set_address(get_export_endpoint(context, *record).address);
+  response.set_export_instance(fmt::format("{:x}", record->id()));
+  co_return std::move(response);
+}
+
+Future<Result<api::OpenTransferResponse>> open_staging_transfer(
+    Operation& operation, const api::OpenTransferRequest& request) {
+  ManagerContext& context = operation.context;
+  operation.volume_id = request.id();
+  operation.replaceable_generation.reset();
+  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  if (request.cursor() > volume->name.transfer_cursor()) {
+    volume->name.set_transfer_cursor(request.cursor());
+    const auto name =
+        co_await context.records.write_record(make_name_key(request.name()), volume->name);
+    CO_RETURN_IF_ERROR(name);
+  }
+  const std::vector<std::string> candidates{volume->get_record().attachment().host()};
+  const auto host = co_await choose_host(context, request.host(), candidates);
+  CO_RETURN_IF_ERROR(host);
+  api::AttachVolumeRequest attachment;
+  attachment.set_name(request.name());
+  attachment.set_host(*host);
+  attachment.set_force(true);
+  const auto attached = co_await try_attach_any_volume(operation, attachment);
+  CO_RETURN_IF_ERROR(attached);
+  // The first attachment has chosen the shard key.
+  volume = co_await read_named_volume(operation, request.name());
+  CO_RETURN_IF_ERROR(volume);
+  const proto::NodeRecord* node = find_view_node(volume->view, *host);
+  if (node == nullptr) {
+    co_return make_error(ErrorCode::kConflict, "{} has moved to another host", request.name());
+  }
+  api::OpenTransferResponse response;
+  response.set_host(*host);
+  response.set_address(get_volume_endpoint(*node, volume->get_record()).address);
+  response.set_export_instance(fmt::format("{:x}", request.id()));
+  response.set_cursor(volume->name.transfer_cursor());
+  co_return std::move(response);
+}
+
+Future<Status> end_snapshot_transfers(ManagerContext& context, std::uint64_t snapshot_id) {
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  for (const ExportRecord& record : list_transfer_exports(context, snapshot_id)) {
+    Transaction transaction;
+    add_export_end(record, transaction);
+    const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+    CO_RETURN_IF_ERROR(revision);
+  }
+  co_return Status();
+}
+
+Future<Status> publish_staging_volume(Operation& operation,
+                                      const api::CloseTransferRequest& request) {
+  RecordStore& records = operation.context.records;
+  const std::string& name = request.volume_name();
+  CO_RETURN_IF_ERROR(validate_name("volume", name));
+  Result<proto::VolumeRecord> volume = co_await records.read_volume(request.id());
+  CO_RETURN_IF_ERROR(volume);
+  if (volume->name() == name) {
+    co_return Status();
+  }
+  if (!is_staging_name(volume->name()) || is_unproven(*volume) ||
+      volume->deletion_phase() != proto::VolumeRecord::NOT_DELETED) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "{} is not a usable staging volume",
+                         volume->name());
+  }
+  CO_RETURN_IF_ERROR(require_detached(*volume, "publish"));
+  auto name_record = co_await records.read_record<proto::NameRecord>(make_name_key(name));
+  CO_RETURN_IF_ERROR(name_record);
+  if (name_record->revision() != 0 && name_record->volume_id() != volume->id()) {
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", name);
+  }
+  const std::string staging_key = make_name_key(volume->name());
+  name_record->set_volume_id(volume->id());
+  volume->set_name(name);
+  Transaction transaction{.mutations = {{staging_key, std::nullopt}}};
+  add_conditional_write(transaction, make_name_key(name), *name_record);
+  add_conditional_write(transaction, make_volume_key(volume->id()), *volume);
+  const Result<Revision> revision = co_await commit_deletion(operation.context, staging_key,
+                                                             volume->id(), std::move(transaction));
+  co_return revision.get_status();
+}
+
+}  // namespace
+
+Future<Result<api::OpenTransferResponse>> try_open_transfer(
+    Operation& operation, const api::OpenTransferRequest& request) {
+  return is_staging_name(request.name()) ? open_staging_transfer(operation, request)
+                                         : open_snapshot_transfer(operation, request);
+}
+
+Future<Result<api::CloseTransferResponse>> try_close_transfer(
+    Operation& operation, const api::CloseTransferRequest& request) {
+  Future<Status> closure = request.volume_name().empty()
+                               ? end_snapshot_transfers(operation.context, request.id())
+                               : publish_staging_volume(operation, request);
+  const Status status = co_await closure;
+  CO_RETURN_IF_ERROR(status);
+  co_return api::CloseTransferResponse();
+}
+
+}  // namespace twinblk

@@ -1,0 +1,14 @@
+#pragma once
+
+// The attempts of the commands that let a client copy data through a host; see operation.h.
+
+#include "manager/operation.h"
+
+namespace twinblk {
+
+Future<Result<admin::v1::OpenTransferResponse>> try_open_transfer(
+    Operation& operation, const admin::v1::OpenTransferRequest& request);
+Future<Result<admin::v1::CloseTransferResponse>> try_close_transfer(
+    Operation& operation, const admin::v1::CloseTransferRequest& request);
+
+}  // namespace twinblk
