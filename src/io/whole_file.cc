@@ -18,6 +18,9 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
     return make_file_error("open", path.native());
   }
   std::string contents;
+  if (struct stat attributes{}; ::fstat(file.get(), &attributes) == 0) {
+    contents.reserve(static_cast<std::size_t>(attributes.st_size));
+  }
   std::array<char, 16 * kKiB> buffer{};
   while (true) {
     const ssize_t read_bytes = ::read(file.get(), buffer.data(), buffer.size());

@@ -18,6 +18,7 @@ admin::v1::Snapshot SnapshotDescriber::describe_snapshot(
   admin::v1::Snapshot snapshot;
   snapshot.set_name(fmt::format("{}@{}", volume_name, record.name()));
   snapshot.set_volume(volume_name);
+  snapshot.set_volume_id(record.volume_id());
   snapshot.set_snapshot(record.name());
   snapshot.set_id(fmt::format("{:016x}", record.id()));
   snapshot.set_size_bytes(record.size_bytes());

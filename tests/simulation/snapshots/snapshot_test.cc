@@ -346,8 +346,11 @@ TEST_F(SnapshotTest, DiffAcrossARevertHasExactlyTheRevertedBlock) {
   api::DiffSnapshotRequest request;
   request.set_name("own@s3");
   request.set_since("s2");
-  EXPECT_EQ(call_once(&Manager::diff_snapshot, request)->ShortDebugString(),
-            "extents { size_bytes: 4096 }");
+  Result<api::DiffSnapshotResponse> diff = call_once(&Manager::diff_snapshot, request);
+  EXPECT_NE(diff->snapshot_id(), diff->since_id());
+  diff->clear_snapshot_id();
+  diff->clear_since_id();
+  EXPECT_EQ(diff->ShortDebugString(), "extents { size_bytes: 4096 }");
   request.set_since("s1");
   EXPECT_EQ(call_once(&Manager::diff_snapshot, request)->extents_size(), 0);
 }
