@@ -23,6 +23,8 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [metadata-restore](decisions/metadata-restore.md) | Detecting a rollback of etcd, and rebuilding it from the nodes |
 | [lift-by-merging](decisions/lift-by-merging.md) | Lifting a restore's refusals by merging two histories |
 | [capabilities](decisions/capabilities.md) | Limiting a host to its own volumes, and rotating certificates |
+| [revocation](decisions/revocation.md) | Locking out a certificate, on open connections too |
+| [volume-attributes](decisions/volume-attributes.md) | Usage counters that survive moves, and what a rename does to a restore |
 | [operations](decisions/operations.md) | Drains, planned stops, a full backend and the log scrub |
 | [fleet-scale](decisions/fleet-scale.md) | What broke first in a simulated fleet |
 | [partner-selection](decisions/partner-selection.md) | Choosing the hosts to mirror to |

@@ -30,6 +30,7 @@ admin::v1::BindCommandRequest make_binding_request(const Request& request) {
                        std::is_same_v<Request, admin::v1::RemoveNodeRequest>) {
     names.set_node_name(request.name());
   } else if constexpr (!std::is_same_v<Request, admin::v1::AbandonStorageRequest> &&
+                       !std::is_same_v<Request, admin::v1::UpdateRevocationRequest> &&
                        !std::is_same_v<Request, admin::v1::CreateSnapshotsRequest>) {
     names.set_volume_name(request.name());
   }

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "manager/snapshots/snapshot_records.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -61,6 +62,7 @@ Future<Result<admin::v1::CommandBinding>> try_bind_command(
   if (const proto::NodeRecord* node = cache.find_node(request.node_name())) {
     binding.set_node_command_id(node->command_id());
   }
+  binding.set_revocation_revision(cache.get_entry_revision(kRevocationsKey));
   bind_snapshot(cache, request, binding);
   co_return binding;
 }

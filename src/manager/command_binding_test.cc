@@ -72,14 +72,26 @@ class CommandBindingTest : public ManagerTest {
     return random.choose_element(calls);
   }
 
-  std::map<std::string, Revision> list_record_revisions() {
-    std::map<std::string, Revision> revisions;
-    for (const char* prefix : {"volumes/", "images/", "nodes/"}) {
+  // Omits what the grant of a root lease changes, which the managers do in the background.
+  std::map<std::string, std::string> list_record_states() {
+    std::map<std::string, std::string> states;
+    for (const char* prefix : {"images/", "nodes/"}) {
       for (const KeyValue& entry : server.read_prefix(prefix).entries) {
-        revisions[entry.key] = entry.revision;
+        states[entry.key] = std::to_string(entry.revision);
       }
     }
-    return revisions;
+    for (const KeyValue& entry : server.read_prefix("volumes/").entries) {
+      proto::VolumeRecord record = *parse_record<proto::VolumeRecord>(entry);
+      if (record.attachment().host().empty()) {
+        record.clear_lease();
+        record.clear_epoch();
+        record.clear_needs_root_lease();
+        record.clear_shard_key();
+        record.clear_revision();
+      }
+      states[entry.key] = record.SerializeAsString();
+    }
+    return states;
   }
 
   // An image needs a real snapshot.
@@ -133,9 +145,9 @@ class CommandBindingTest : public ManagerTest {
       finish_root_leases();
       for (const Call& call : completed_calls) {
         if (simulator.get_random().generate_bool(0.2)) {
-          const auto revisions = list_record_revisions();
+          const auto states = list_record_states();
           call.run();
-          if (list_record_revisions() != revisions) {
+          if (list_record_states() != states) {
             method_names.insert(call.method_name);
           }
         }
@@ -184,9 +196,9 @@ TEST_F(CommandBindingTest, LateCallsOfEndedCommandsChangeNothing) {
     api::BindCommandRequest request;
     request.set_ended_command_id(late_call.command_id);
     ASSERT_TRUE(wait_for(get_manager().bind_command(request, kTestTimeout)).is_ok());
-    const auto revisions = list_record_revisions();
+    const auto states = list_record_states();
     late_call.run();
-    ASSERT_EQ(list_record_revisions(), revisions) << late_call.method_name;
+    ASSERT_EQ(list_record_states(), states) << late_call.method_name;
     choose_call().run();
   }
 }

@@ -16,6 +16,7 @@
 #include "manager/nodes/connection_keeper.h"
 #include "manager/nodes/drive_commands.h"
 #include "manager/nodes/node_commands.h"
+#include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
 #include "manager/placement/group_controller.h"
 #include "manager/restore/metadata_restorer.h"
@@ -33,6 +34,7 @@
 #include "manager/volumes/salvage.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_check.h"
+#include "manager/volumes/volume_rename.h"
 #include "manager/volumes/volume_roots.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
@@ -66,7 +68,8 @@ class ActiveManager final : public Manager {
         placement_(stripe::start_group_controller(
             context_.loop, context_.store, context_.rpc_client, *rpc_server_,
             [this] { return make_inventory(context_.cache); }, options.placement)),
-        services_{context_, *placement_} {
+        services_{context_, *placement_, options.get_unix_time_ms} {
+    context_.cache.set_revocation_observer(options.on_revocations);
     volume_roots_.emplace(context_, *placement_, own_client_);
     reference_maintenance_ = maintain_references(services_);
     root_maintenance_.emplace(services_, volume_roots_->get_groups());
@@ -141,6 +144,10 @@ class ActiveManager final : public Manager {
   Future<Result<api::Volume>> update_volume(api::UpdateVolumeRequest request,
                                             Duration timeout) override {
     return run_operation(services_, try_update_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> rename_volume(api::RenameVolumeRequest request,
+                                            Duration timeout) override {
+    return run_operation(services_, try_rename_volume, std::move(request), timeout);
   }
   Future<Result<api::Volume>> revert_volume(api::RevertVolumeRequest request,
                                             Duration timeout) override {
@@ -239,6 +246,14 @@ class ActiveManager final : public Manager {
   Future<Result<api::Drive>> update_drive(api::UpdateDriveRequest request,
                                           Duration timeout) override {
     return run_operation(services_, try_update_drive, std::move(request), timeout);
+  }
+  Future<Result<api::Revocations>> update_revocation(api::UpdateRevocationRequest request,
+                                                     Duration timeout) override {
+    return run_operation(services_, try_update_revocation, std::move(request), timeout);
+  }
+  Future<Result<api::Revocations>> list_revocations(api::ListRevocationsRequest request,
+                                                    Duration timeout) override {
+    return run_operation(services_, try_list_revocations, std::move(request), timeout);
   }
   Future<Result<api::ClusterStatus>> get_status(api::GetStatusRequest /*request*/,
                                                 Duration timeout) override {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/future.h"
@@ -26,6 +28,10 @@ struct ManagerOptions {
   stripe::ControllerOptions placement;
   // False only in tests of the manager alone, in which no node has a journal.
   bool has_metadata_replicas = true;
+  // The wall clock, for times that are displayed. The default keeps simulations deterministic.
+  std::function<std::int64_t()> get_unix_time_ms = [] { return 1; };
+  // Called with the revoked names whenever their record is loaded.
+  std::function<void(std::set<std::string>)> on_revocations = [](const std::set<std::string>&) {};
 };
 
 // A stateless manager: it answers the nodes' control messages and performs the operator's commands.
@@ -64,6 +70,8 @@ class Manager {
   virtual Future<Result<admin::v1::VolumeCheck>> check_volume(admin::v1::CheckVolumeRequest request,
                                                               Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> update_volume(admin::v1::UpdateVolumeRequest request,
+                                                          Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> rename_volume(admin::v1::RenameVolumeRequest request,
                                                           Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> revert_volume(admin::v1::RevertVolumeRequest request,
                                                           Duration timeout) = 0;
@@ -120,6 +128,10 @@ class Manager {
   virtual Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
       admin::v1::RestoreMetadataRequest request, Duration timeout) = 0;
   // Takes at most a few seconds, and also answers while the metadata store is unavailable.
+  virtual Future<Result<admin::v1::Revocations>> update_revocation(
+      admin::v1::UpdateRevocationRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Revocations>> list_revocations(
+      admin::v1::ListRevocationsRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::ClusterStatus>> get_status(admin::v1::GetStatusRequest request,
                                                               Duration timeout) = 0;
 };

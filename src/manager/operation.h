@@ -5,6 +5,7 @@
 // manager take the same path.
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -26,6 +27,7 @@ namespace twinblk {
 struct AdminServices {
   ManagerContext& context;
   stripe::GroupController& placement;
+  std::function<std::int64_t()> get_unix_time_ms;
   VolumeIdAllocator id_allocator{context.loop, context.records};
   PagedSurvey list_survey;
   TaskSet notifications;
@@ -98,6 +100,7 @@ inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandR
                                  std::is_same_v<Request, admin::v1::ShowSnapshotRequest> ||
                                  std::is_same_v<Request, admin::v1::DiffSnapshotRequest> ||
                                  std::is_same_v<Request, admin::v1::ListSnapshotSchedulesRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListRevocationsRequest> ||
                                  std::is_same_v<Request, admin::v1::ListImagesRequest>;
 
 template <typename Request, typename Response>

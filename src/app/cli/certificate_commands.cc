@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
 #include "app/cli/output.h"
 #include "app/daemon/config/config.h"
@@ -62,12 +63,44 @@ Status issue_node_certificate(const Invocation& invocation, const CertificateArg
   return print_paths(invocation, paths);
 }
 
+Status update_revocation(const Invocation& invocation,
+                         const admin::v1::UpdateRevocationRequest& request) {
+  RETURN_IF_ERROR(
+      call_cluster<admin::v1::Revocations>(invocation, request, "updating the revocations"));
+  return print_result(invocation, {{"name", request.name()}, {"is_revoked", request.is_revoked()}},
+                      fmt::format("{} every certificate of {}.\n",
+                                  request.is_revoked() ? "Revoked" : "Reinstated", request.name()));
+}
+
+Status print_revocations(const Invocation& invocation) {
+  const auto revocations = call_cluster<admin::v1::Revocations>(
+      invocation, admin::v1::ListRevocationsRequest(), "listing the revocations");
+  RETURN_IF_ERROR(revocations);
+  Json values = Json::array();
+  for (const std::string& name : revocations->names()) {
+    values.push_back({{"name", name}});
+  }
+  return print_result(invocation, values, format_table(values, {"name"}));
+}
+
+void add_revocation_commands(Command group) {
+  add_request_command(
+      group, {"revoke", "Lock out every certificate with this name", "certificate revoke host7"},
+      update_revocation)
+      .second->set_is_revoked(true);
+  add_request_command(
+      group,
+      {"reinstate", "Accept every certificate with this name again", "certificate reinstate host7"},
+      update_revocation);
+  group.add_command({"list-revoked", "List the revoked names", "certificate list-revoked"},
+                    print_revocations);
+}
+
 }  // namespace
 
 void add_certificate_commands(Command root) {
-  const Command group =
-      root.add_group({"certificate", "Create certificates for a cluster on separate machines",
-                      "certificate create-ca --directory pki"});
+  const Command group = root.add_group(
+      {"certificate", "Create and revoke certificates", "certificate create-ca --directory pki"});
   const auto arguments = std::make_shared<CertificateArguments>();
   const auto add_command = [&](const CommandSpecification& specification, auto run) {
     const Command command = group.add_command(
@@ -88,12 +121,15 @@ void add_certificate_commands(Command root) {
   issue.add_value({"NAME", "", "The name of the node or operator"}, parse_name, arguments->name)
       .set_required();
   issue
-      .add_value({"--role", "ROLE", "One of host, storage, manager, etcd and admin"},
-                 make_choice_parser({"host", "storage", "manager", "etcd", "admin"}),
+      .add_value({"--role", "ROLE",
+                  "One of host, storage, manager, etcd, admin, volume-operator and read-only"},
+                 make_choice_parser({"host", "storage", "manager", "etcd", "admin",
+                                     "volume-operator", "read-only"}),
                  arguments->role)
       .set_required();
   issue.add_text_list({"--address", "HOST", "An IP address or host name of an etcd member"},
                       arguments->hosts);
+  add_revocation_commands(group);
 }
 
 }  // namespace twinblk

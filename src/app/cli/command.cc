@@ -41,6 +41,14 @@ std::string describe_usage_error(const CLI::App& root, std::string cause) {
   return fmt::format("{}\nRun `{} --help` for usage.", cause, command);
 }
 
+auto make_option_callback(std::string name, std::function<Status(const std::string&)> parse) {
+  return [name = std::move(name), parse = std::move(parse)](const std::string& text) {
+    if (const Status status = parse(text); !status.is_ok()) {
+      throw CLI::ValidationError(name, std::string(status.get_message()));
+    }
+  };
+}
+
 }  // namespace
 
 void Option::set_required() const { option_->required(); }
@@ -109,16 +117,20 @@ Option Command::add_text_list(const OptionSpecification& specification,
                     ->type_name(specification.value_name));
 }
 
+Option Command::add_repeated_option(const OptionSpecification& specification,
+                                    std::function<Status(const std::string&)> parse) const {
+  return Option(app_->add_option(specification.name, specification.description)
+                    ->type_name(specification.value_name)
+                    ->take_all()
+                    ->each(make_option_callback(specification.name, std::move(parse))));
+}
+
 Option Command::add_option(const OptionSpecification& specification,
                            std::function<Status(const std::string&)> parse) const {
-  const auto callback = [name = specification.name,
-                         parse = std::move(parse)](const std::string& text) {
-    if (const Status status = parse(text); !status.is_ok()) {
-      throw CLI::ValidationError(name, std::string(status.get_message()));
-    }
-  };
-  return Option(app_->add_option_function<std::string>(specification.name, callback,
-                                                       specification.description)
+  return Option(app_->add_option_function<std::string>(
+                        specification.name,
+                        make_option_callback(specification.name, std::move(parse)),
+                        specification.description)
                     ->type_name(specification.value_name));
 }
 

@@ -72,6 +72,9 @@ class Command {
   Option add_text(const OptionSpecification& specification, std::string& value) const;
   Option add_text_list(const OptionSpecification& specification,
                        std::vector<std::string>& values) const;
+  // Calls `parse` for each occurrence of the option, which takes one value.
+  Option add_repeated_option(const OptionSpecification& specification,
+                             std::function<Status(const std::string&)> parse) const;
 
   // Calls `store` with the result of `parser` if the option is present.
   template <typename ValueParser, typename Store>

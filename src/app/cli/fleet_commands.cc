@@ -58,6 +58,10 @@ Status print_status(const Invocation& invocation) {
        {"volume_count", status->volume_count()},
        {"attached_volume_count", status->attached_volume_count()},
        {"attached_paid_iops", status->attached_paid_iops()},
+       {"provisioned_bytes", status->provisioned_bytes()},
+       {"used_bytes", status->used_bytes()},
+       {"storage_size_bytes", status->storage_size_bytes()},
+       {"storage_allocated_bytes", status->storage_allocated_bytes()},
        {"backend_capacity_iops", status->backend_capacity_iops()},
        {"backend_io_count", status->backend_io_count()},
        {"saturated_shard_count", status->saturated_shard_count()},
@@ -65,10 +69,14 @@ Status print_status(const Invocation& invocation) {
        {"dirty_bytes", status->dirty_bytes()},
        {"single_copy_bytes", status->single_copy_bytes()}},
       fmt::format("{}Volumes: {}, of which {} attached with {} paid IOPS\n{}"
+                  "Space: {} provisioned, {} used; {} of {} raw allocated\n"
                   "Dirty data: {}, of which {} with a single copy\n\n{}",
                   format_health(*status), status->volume_count(), status->attached_volume_count(),
                   status->attached_paid_iops(), format_backend_load(*status),
-                  format_size(status->dirty_bytes()), format_size(status->single_copy_bytes()),
+                  format_size(status->provisioned_bytes()), format_size(status->used_bytes()),
+                  format_size(status->storage_allocated_bytes()),
+                  format_size(status->storage_size_bytes()), format_size(status->dirty_bytes()),
+                  format_size(status->single_copy_bytes()),
                   format_table(nodes, {"name", "role", "rack", "state", "attached_paid_iops",
                                        "max_paid_iops", "allocated_bytes", "size_bytes"})));
 }

@@ -50,6 +50,13 @@ Json convert_to_json(const Volume& volume) {
               {"weight", volume.weight()},
               {"limit_iops", volume.limit_iops() != 0 ? Json(volume.limit_iops()) : Json()},
               {"state", volume.state()},
+              {"labels",
+               std::map<std::string, std::string>(volume.labels().begin(), volume.labels().end())},
+              {"is_protected", volume.is_protected()},
+              {"creation_time", make_nullable(volume.creation_time())},
+              {"used_bytes", volume.used_bytes()},
+              {"total_read_bytes", volume.total_read_bytes()},
+              {"total_write_bytes", volume.total_write_bytes()},
               {"attached_host", make_nullable(volume.attached_host())},
               {"lease_holder", make_nullable(volume.lease_holder())},
               {"mirror_host", make_nullable(volume.mirror_host())},
@@ -190,12 +197,19 @@ Status destage_volume(const Invocation& invocation, const DestageVolumeRequest& 
 
 Status update_volume(const Invocation& invocation, const UpdateVolumeRequest& request) {
   if (!request.has_paid_iops() && !request.has_weight() && !request.has_limit_iops() &&
-      !request.has_size_bytes()) {
+      !request.has_size_bytes() && !request.has_is_protected() && request.labels().empty() &&
+      request.removed_label_keys().empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "nothing to update; pass --iops, --weight, --limit-iops or --size");
+                      "nothing to update; pass --iops, --weight, --limit-iops, --size, --label, "
+                      "--remove-label, --protect or --unprotect");
   }
   return change_volume(invocation, request, "updating " + request.name(),
                        fmt::format("Updated {}.", request.name()));
+}
+
+Status rename_volume(const Invocation& invocation, const RenameVolumeRequest& request) {
+  return change_volume(invocation, request, "renaming " + request.name(),
+                       fmt::format("Renamed {} to {}.", request.name(), request.new_name()));
 }
 
 Status revert_volume(const Invocation& invocation, const RevertVolumeRequest& request) {
@@ -266,11 +280,11 @@ Status show_volume(const Invocation& invocation, const ShowVolumeRequest& reques
   return print_result(invocation, value, format_fields(fields) + format_unreadable_ranges(*volume));
 }
 
-Status print_volume_list(const Invocation& invocation) {
+Status print_volume_list(const Invocation& invocation, const ListVolumesRequest& request) {
   Result<AdminClient> client = connect_to_cluster(invocation);
   RETURN_IF_ERROR(client);
   std::optional<ProgressLine> progress("listing volumes");
-  const Result<std::vector<Volume>> volumes = list_volumes(*client, invocation.timeout);
+  const Result<std::vector<Volume>> volumes = list_volumes(*client, invocation.timeout, request);
   progress.reset();
   RETURN_IF_ERROR(volumes);
   Json values = Json::array();
@@ -280,6 +294,35 @@ Status print_volume_list(const Invocation& invocation) {
   return print_result(invocation, values,
                       format_table(values, {"name", "size_bytes", "paid_iops", "state",
                                             "attached_host", "mirror_host", "dirty_bytes"}));
+}
+
+void add_label_option(Command command, std::string description,
+                      google::protobuf::Map<std::string, std::string>& labels) {
+  command.add_repeated_option(
+      {"--label", "KEY=VALUE", std::move(description)},
+      [&labels](const std::string& text) -> Status {
+        const bool is_utf8 =
+            Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::ignore)) == text;
+        const std::size_t separator = text.find('=');
+        if (separator == std::string::npos || !is_utf8) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "expected KEY=VALUE in UTF-8, but got '{}'", text);
+        }
+        labels[text.substr(0, separator)] = text.substr(separator + 1);
+        return {};
+      });
+}
+
+void add_list_command(Command group) {
+  const auto request = std::make_shared<ListVolumesRequest>();
+  const Command list = group.add_command(
+      {"list", "List volumes", "volume list --label tenant=42 --json"},
+      [request](const Invocation& invocation) { return print_volume_list(invocation, *request); });
+  add_label_option(list, "Only volumes with this label; repeatable", *request->mutable_labels());
+  list.add_value({"--prefix", "TEXT", "Only volumes whose name starts with this"}, parse_api_name,
+                 *request->mutable_name_prefix());
+  list.add_value({"--host", "HOST", "Only volumes that are attached to this host"}, parse_api_name,
+                 *request->mutable_attached_host());
 }
 
 template <typename Request>
@@ -296,9 +339,34 @@ void add_volume_parameters(Command command, Request* request, bool is_rate_requi
   command.add_callback({"--limit-iops", "N", "The highest rate (default: 0, which is unlimited)"},
                        make_integer_parser(0, kMaxIops),
                        std::bind_front(&Request::set_limit_iops, request));
+  add_label_option(command, "Set a label; repeatable", *request->mutable_labels());
+  command.add_flag_callback("--protect", "Refuse to delete or revert it",
+                            std::bind_front(&Request::set_is_protected, request, true));
   if (is_rate_required) {
     iops.set_required();
   }
+}
+
+void add_update_commands(Command group) {
+  const auto [update, update_request] = add_request_command(
+      group, {"update", "Change a volume's rates, or grow it", "volume update vm1 --iops 5000"},
+      update_volume);
+  add_volume_parameters(update, update_request, false);
+  update.add_repeated_option({"--remove-label", "KEY", "Remove a label; repeatable"},
+                             [request = update_request](const std::string& key) {
+                               request->add_removed_label_keys(key);
+                               return parse_api_name(key).get_status();
+                             });
+  update.add_flag_callback(
+      "--unprotect", "Allow its deletion again",
+      std::bind_front(&UpdateVolumeRequest::set_is_protected, update_request, false));
+
+  const auto [rename, rename_request] = add_request_command(
+      group, {"rename", "Rename a detached volume", "volume rename vm1 db1"}, rename_volume);
+  rename
+      .add_value({"NEW_NAME", "", "Its new name"}, parse_api_name,
+                 *rename_request->mutable_new_name())
+      .set_required();
 }
 
 }  // namespace
@@ -333,17 +401,14 @@ void add_volume_commands(Command root) {
                       detach_volume);
   add_request_command(group, {"show", "Print a volume's state and counters", "volume show vm1"},
                       show_volume);
-  group.add_command({"list", "List all volumes", "volume list --json"}, print_volume_list);
+  add_list_command(group);
   add_request_command(group,
                       {"destage", "Wait until the writes so far are on the backend",
                        "volume destage vm1", kCopyTimeout},
                       destage_volume);
   add_volume_check_command(group);
 
-  const auto [update, update_request] = add_request_command(
-      group, {"update", "Change a volume's rates, or grow it", "volume update vm1 --iops 5000"},
-      update_volume);
-  add_volume_parameters(update, update_request, false);
+  add_update_commands(group);
 
   const auto [revert, revert_request] =
       add_request_command(group,

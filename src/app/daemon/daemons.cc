@@ -13,6 +13,7 @@
 #include "app/daemon/machine_identity.h"
 #include "app/daemon/node_device.h"
 #include "app/daemon/process_restart.h"
+#include "app/daemon/revocation_follower.h"
 #include "app/daemon/socket_export_factory.h"
 #include "app/daemon/storage_drives.h"
 #include "app/daemon/threads/back_thread.h"
@@ -27,6 +28,7 @@
 #include "host/frontend/vhost_user/holder/holder_supervisor.h"
 #include "io/file_descriptor.h"
 #include "io/machine.h"
+#include "io/tls/peer_revocations.h"
 #include "manager/api/admin_server.h"
 #include "manager/etcd/etcd_store.h"
 #include "manager/manager.h"
@@ -124,6 +126,13 @@ class ShardedNode {
         loop, config_.state_directory / fmt::format("metadata-{}.journal", shard_index));
   }
 
+  Future<> start_revocation_follower(UringEventLoop& loop, Network& network,
+                                     std::uint32_t shard_index) const {
+    return shard_index == 0 ? follow_revocations(loop, network, config_.managers,
+                                                 config_.state_directory, revocation_revision_)
+                            : Future<>();
+  }
+
   ShardOptions make_shard_options(std::uint32_t shard_index, JournalFile& journal_file) const {
     return {.node_name = config_.name,
             .rack = config_.rack,
@@ -154,6 +163,7 @@ class ShardedNode {
   std::vector<NodeDevice> devices_;
   FileDescriptor state_lock_;
   std::uint64_t incarnation_ = 0;
+  std::int64_t revocation_revision_ = load_revocations(config_.state_directory);
 };
 
 // Never completes, so that the calling coroutine keeps its objects alive until it is destroyed.
@@ -202,6 +212,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   reserve_thread_heap(compute_shard_reserve_bytes(device->get_size_bytes()));
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
+  const Future<> revocations = node.start_revocation_follower(loop, **network, shard_index);
   if (config.throttle.is_limited()) {
     device = std::make_unique<ThrottledDevice>(loop, std::move(device),
                                                node.divide_limits(config.throttle));
@@ -282,6 +293,7 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
                                    std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
+  const Future<> revocations = node.start_revocation_follower(loop, **network, shard_index);
   std::vector<std::unique_ptr<Device>> owned_devices;
   std::vector<Device*> devices;
   std::vector<std::string> mount_points;
@@ -335,7 +347,13 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
                                .listen_address = node.listen_address.format_address(),
                                .advertised_address = node.advertised_address.format_address(),
                                .metrics_url = node.format_metrics_url(),
-                               .placement = config.placement};
+                               .placement = config.placement,
+                               .get_unix_time_ms =
+                                   [] {
+                                     return std::chrono::system_clock::now().time_since_epoch() /
+                                            std::chrono::milliseconds(1);
+                                   },
+                               .on_revocations = set_revoked_names};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(

@@ -23,6 +23,7 @@ struct RootState {
   std::uint64_t host_share_bytes = 0;
   std::optional<proto::LegacyLayer> legacy_layer;
   std::optional<proto::ParentSnapshot> parent;
+  std::optional<std::uint64_t> live_bytes;  // See VolumeUsage. Absent until the map is loaded.
 };
 
 struct ChangedRoot {

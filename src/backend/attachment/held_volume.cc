@@ -163,6 +163,9 @@ class HeldVolume final : public CommittingVolume {
     const CommitState commit = volume_->get_commit_state();
     RootState state{commit.version, commit.destaged_sequence, commit.acknowledged_sequence,
                     clients_.groups.get_space().host_share_bytes};
+    if (const VolumeUsage usage = volume_->get_usage(); usage.is_known) {
+      state.live_bytes = usage.live_bytes;
+    }
     const proto::Root& root = volume_->get_root();
     if (root.has_legacy_layer()) {
       state.legacy_layer = root.legacy_layer();

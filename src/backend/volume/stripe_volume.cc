@@ -138,10 +138,12 @@ class OpenStripeVolume final : public StripeVolume {
 
   VolumeUsage get_usage() const override {
     const StripeTable::Totals& totals = context_.stripes.get_totals();
-    VolumeUsage usage{totals.live_page_count * kBlockSize, totals.page_count * kBlockSize,
+    VolumeUsage usage{totals.live_page_count * kBlockSize,
+                      totals.page_count * kBlockSize,
                       totals.data_raw_bytes + totals.map_raw_bytes,
                       context_.stripes.get_stripe_count(),
-                      context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0};
+                      context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0,
+                      context_.tree != nullptr};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);

@@ -51,6 +51,7 @@ struct VolumeUsage {
   std::uint64_t stripe_count = 0;
   // The part of live_bytes that only snapshots see, as of the last checkpoint.
   std::uint64_t snapshot_bytes = 0;
+  bool is_known = false;  // False until the map is loaded.
 };
 
 // A lease holder's access to a volume on the stripe backend, used by one thread. It checkpoints

@@ -81,6 +81,10 @@ void RootSession::adopt_root(const RootState& root) {
 
 Future<> RootSession::follow_root() {
   while (true) {
+    if (root_->live_bytes) {
+      scope_.metadata.get_usage().set_used_bytes(*root_->live_bytes,
+                                                 scope_.copies.get_lease_epoch());
+    }
     const Result<RootState> root = co_await volume_.wait_for_change(*root_);
     if (!root.is_ok()) {
       spdlog::warn("volume={}: its commits have ended: {}", scope_.metadata.get_record().name(),

@@ -112,7 +112,7 @@ class TransferService::TransferExport final : public Export {
 
 TransferService::TransferService(ExportFactory& guest_factory, RpcServer& server)
     : guest_factory_(guest_factory) {
-  const std::vector<std::string> roles{"admin"};
+  const std::vector<std::string> roles{"admin", "volume-operator"};
   server.register_method<proto::ReadTransferRequest, proto::TransferResponse>(
       roles, [this](const PeerIdentity& /*peer*/, const auto& request) {
         return handle_request(request.body.selection(), /*is_write=*/false, Buffer());

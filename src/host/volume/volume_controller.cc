@@ -40,10 +40,11 @@ Future<> destroy_session_later(EventLoop& loop, std::unique_ptr<LeaseSession> se
 }  // namespace
 
 VolumeController::VolumeController(ShardContext& context, proto::VolumeRecord record)
-    : context_(context), metadata_(context, std::move(record)) {
+    : context_(context), metadata_(context, std::move(record), statistics_) {
   migration_.emplace(context, *this, statistics_.reads);
   tasks_.add_task(follow_record());
   tasks_.add_task(acquire_lease_when_due());
+  tasks_.add_task(store_usage_continuously(context.loop, metadata_));
 }
 
 VolumeController::~VolumeController() {
@@ -57,7 +58,8 @@ VolumeController::~VolumeController() {
 bool VolumeController::is_unused() const {
   return !is_active() && waiting_request_count_ == 0 &&
          (metadata_.is_deleted() ||
-          !list_volume_hosts(metadata_.get_record()).contains(context_.identity.host()));
+          (!list_volume_hosts(metadata_.get_record()).contains(context_.identity.host()) &&
+           !metadata_.get_usage().has_unstored_counts()));
 }
 
 AttachedVolume* VolumeController::find_current_export() const {
@@ -375,6 +377,7 @@ proto::VolumeReport VolumeController::create_report() const {
   report.set_write_bytes(statistics_.write_bytes);
   report.set_destaged_bytes(statistics_.destaged_bytes);
   report.set_remirrored_bytes(statistics_.remirrored_bytes);
+  *report.mutable_usage() = metadata_.get_usage().compute_totals();
   if (attached_) {
     attached_->fill_report(report);
   }

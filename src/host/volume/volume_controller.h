@@ -78,8 +78,8 @@ class VolumeController {
   Future<Status> acquire_lease();
 
   ShardContext& context_;
-  VolumeMetadata metadata_;
   VolumeStatistics statistics_;
+  VolumeMetadata metadata_;
   // When the present holder was first seen, and when its fragment was first seen to be outdated.
   std::uint64_t observed_lease_epoch_ = 0;
   TimePoint lease_observation_time_;

@@ -65,6 +65,7 @@ Future<Result<proto::VolumeRecord>> VolumeMetadata::update_lease(
   request.set_volume_id(record_.id());
   *request.mutable_caller() = context_.identity;
   encode_root_anchor(get_root_anchor(), request);
+  usage_.fill_request(request);
   const auto view = co_await context_.manager.call<proto::VolumeView>(request, kUpdateTimeout);
   if (!view.is_ok()) {
     spdlog::debug("volume={}: lease update failed: {}", record_.name(), view.get_status());

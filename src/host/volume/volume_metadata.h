@@ -3,6 +3,7 @@
 #include "base/root_version.h"
 #include "base/synchronization.h"
 #include "host/volume/shard_context.h"
+#include "host/volume/usage_counter.h"
 #include "proto/control.pb.h"
 
 namespace twinblk {
@@ -10,8 +11,11 @@ namespace twinblk {
 // A shard's latest known record of one volume, and the calls that change it.
 class VolumeMetadata {
  public:
-  VolumeMetadata(ShardContext& context, proto::VolumeRecord record)
-      : context_(context), record_(std::move(record)) {}
+  VolumeMetadata(ShardContext& context, proto::VolumeRecord record,
+                 const VolumeStatistics& statistics)
+      : context_(context),
+        record_(std::move(record)),
+        usage_(context.identity, record_, statistics) {}
 
   VolumeId get_id() const { return VolumeId{record_.id()}; }
   // The object stays valid, but its fields are replaced at any suspension.
@@ -24,6 +28,8 @@ class VolumeMetadata {
   // Identifies the export that this host must have; zero if it must have none.
   std::uint64_t get_local_export_id() const;
   VolumeRate get_rate() const;
+  UsageCounter& get_usage() { return usage_; }
+  const UsageCounter& get_usage() const { return usage_; }
 
   // These ignore a record that is older than the known one.
   void apply_record(const proto::VolumeRecord& record);
@@ -68,6 +74,7 @@ class VolumeMetadata {
  private:
   ShardContext& context_;
   proto::VolumeRecord record_;
+  UsageCounter usage_;
   bool is_deleted_ = false;
   bool has_linearizable_read_ = false;
   CommittedEnd committed_end_;

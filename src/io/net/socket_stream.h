@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "io/net/network.h"
 #include "io/net/socket.h"
+#include "io/tls/peer_revocations.h"
 #include "io/tls/tls_session.h"
 
 namespace twinblk {
@@ -90,6 +92,7 @@ class SocketStream final : public Stream {
 
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<TlsSession> tls_;
+  std::optional<RevocationWatch> revocation_watch_;  // Ends before the socket is closed.
   bool has_mixed_traffic_ = false;
 
   bool is_readable_ = true;

@@ -74,6 +74,7 @@ Future<Result<std::unique_ptr<Stream>>> establish_tls_stream(std::shared_ptr<Tls
   }
   co_await stream->wait_until_sent(0);
   stream->start_tls(std::move(state->session), std::as_bytes(std::span(state->input)));
+  CO_RETURN_IF_ERROR(check_revocation(stream->get_peer()));
   co_return std::unique_ptr<Stream>(std::move(stream));
 }
 

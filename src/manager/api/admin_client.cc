@@ -249,10 +249,10 @@ Status AdminClient::call_available_manager(const Message& request, Message& resp
   }
 }
 
-Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout) {
+Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout,
+                                                    admin::v1::ListVolumesRequest request) {
   const Clock::time_point deadline = Clock::now() + timeout;
   std::vector<admin::v1::Volume> volumes;
-  admin::v1::ListVolumesRequest request;
   request.set_include_statistics(true);
   do {
     const auto page = client.call<admin::v1::ListVolumesResponse>(request, deadline - Clock::now());

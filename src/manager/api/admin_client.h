@@ -56,6 +56,7 @@ class AdminClient {
 };
 
 // Returns every page, with statistics.
-Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout);
+Result<std::vector<admin::v1::Volume>> list_volumes(AdminClient& client, Duration timeout,
+                                                    admin::v1::ListVolumesRequest request = {});
 
 }  // namespace twinblk

@@ -8,8 +8,11 @@
 #include <map>
 #include <mutex>
 
+#include "base/synchronization.h"
+#include "io/tls/peer_revocations.h"
 #include "manager/api/audit_log.h"
 #include "manager/api/error_codes.h"
+#include "manager/api/operator_roles.h"
 #include "proto/admin.grpc.pb.h"
 #include "rpc/grpc/grpc_listener.h"
 #include "rpc/grpc/grpc_support.h"
@@ -28,6 +31,7 @@ constexpr int kMaxRequestBytes = 128 * kMiB;
 constexpr int kMinClientPingIntervalMs = 200;
 // Pings end the calls of a client that was cut off.
 constexpr int kPingIntervalMs = 10'000;
+constexpr Duration kRevocationCheckInterval = std::chrono::seconds(1);
 constexpr Duration kMaxTimeout = std::chrono::hours(7 * 24);
 // The manager's error, which says what it waits for, should arrive before the client's deadline.
 constexpr Duration kMaxResponseMargin = std::chrono::milliseconds(250);
@@ -134,10 +138,18 @@ class CallTable : public std::enable_shared_from_this<CallTable> {
 
 template <typename Response>
 Future<Status> store_response(Future<Result<Response>> operation, Response* response,
-                              AuditRecord audit) {
+                              AuditRecord audit, EventLoop& loop, PeerIdentity caller) {
   Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
   const absl::Cleanup log_result = [&] { audit.log_result(status); };
-  Result<Response> result = co_await operation;
+  do {
+    Future<> timer = loop.sleep_for(kRevocationCheckInterval);
+    co_await wait_for_any(operation, timer);
+    if (const Status revocation = check_revocation(caller); !revocation.is_ok()) {
+      status = revocation;
+      co_return status;
+    }
+  } while (!operation.is_ready());
+  Result<Response> result = operation.take_value();
   status = result.get_status();
   CO_RETURN_IF_ERROR(result);
   *response = *std::move(result);
@@ -152,7 +164,8 @@ Future<Result<api::GetLivenessResponse>> answer_liveness_probe(
 class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackService {
  public:
   GrpcAdminServer(UringEventLoop& loop, Manager& manager, LogFlush flush_log)
-      : manager_(manager),
+      : loop_(loop),
+        manager_(manager),
         flush_log_(std::move(flush_log)),
         calls_(std::make_shared<CallTable>(loop)) {}
 
@@ -207,26 +220,26 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
                               Response* response) {
     const PeerIdentity peer = get_grpc_peer(*context);
     AuditRecord audit(peer, context->peer(), *request);
-    if (peer.role != "admin") {
+    if (const Status permission = authorize_call(peer, get_method_name(*request));
+        !permission.is_ok()) {
       Status denial = check_log();
       if (denial.is_ok()) {
-        denial = make_error(ErrorCode::kPermissionDenied,
-                            "the certificate of {} has role={}; the operator API needs role=admin",
-                            peer.name, peer.role);
+        denial = permission;
         audit.log_result(denial);
       }
       UnaryReactor* reactor = context->DefaultReactor();
       reactor->Finish(encode_admin_status(denial));
       return reactor;
     }
-    return calls_->start_call([this, method, context, request, response, audit = std::move(audit)] {
-      if (Status status = write_start_line(audit); !status.is_ok()) {
-        return Future<Status>::make_ready(std::move(status));
-      }
-      return store_response(
-          std::invoke(method, manager_, *request, get_operation_timeout(*context)), response,
-          audit);
-    });
+    return calls_->start_call(
+        [this, method, context, request, response, peer, audit = std::move(audit)] {
+          if (Status status = write_start_line(audit); !status.is_ok()) {
+            return Future<Status>::make_ready(std::move(status));
+          }
+          return store_response(
+              std::invoke(method, manager_, *request, get_operation_timeout(*context)), response,
+              audit, loop_, peer);
+        });
   }
 
 #define TWINBLK_ADMIN_METHOD(Name, Response, method)                                               \
@@ -274,6 +287,9 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(AbandonStorage, AbandonStorageResponse, abandon_storage)
   TWINBLK_ADMIN_METHOD(ListDrives, ListDrivesResponse, list_drives)
   TWINBLK_ADMIN_METHOD(UpdateDrive, Drive, update_drive)
+  TWINBLK_ADMIN_METHOD(RenameVolume, Volume, rename_volume)
+  TWINBLK_ADMIN_METHOD(UpdateRevocation, Revocations, update_revocation)
+  TWINBLK_ADMIN_METHOD(ListRevocations, Revocations, list_revocations)
   TWINBLK_ADMIN_METHOD(BackupMetadata, BackupMetadataResponse, back_up_metadata)
   TWINBLK_ADMIN_METHOD(RestoreMetadata, RestoreMetadataResponse, restore_metadata)
   TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)
@@ -284,6 +300,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     return dispatch_call(answer_liveness_probe, context, request, response);
   }
 
+  EventLoop& loop_;
   Manager& manager_;
   LogFlush flush_log_;
   std::shared_ptr<CallTable> calls_;

@@ -28,6 +28,11 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::Volume>>, commit_migration,
               (api::CommitMigrationRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, abort_migration, (api::AbortMigrationRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Volume>>, rename_volume, (api::RenameVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Revocations>>, update_revocation,
+              (api::UpdateRevocationRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Revocations>>, list_revocations,
+              (api::ListRevocationsRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, revert_volume, (api::RevertVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, flatten_volume, (api::FlattenVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::CreateSnapshotsResponse>>, create_snapshots,

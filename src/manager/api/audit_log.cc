@@ -7,6 +7,8 @@
 #include <atomic>
 #include <memory>
 
+#include "manager/api/operator_roles.h"
+
 namespace twinblk {
 namespace {
 
@@ -33,10 +35,8 @@ std::string format_request(const google::protobuf::Message& request) {
 AuditRecord::AuditRecord(const PeerIdentity& caller, const std::string& address,
                          const google::protobuf::Message& request) {
   static std::atomic<std::uint64_t> last_call_number;
-  std::string_view method = request.GetDescriptor()->name();
-  method.remove_suffix(std::string_view("Request").size());
-  is_query_ = method.starts_with("Get") || method.starts_with("List") ||
-              method.starts_with("Show") || method.starts_with("Diff");
+  const std::string_view method = get_method_name(request);
+  is_query_ = is_query_method(method);
   description_ =
       fmt::format(R"(call={} caller="{}" role="{}" address={} method={} request={{ {}}})",
                   ++last_call_number, absl::CEscape(caller.name), absl::CEscape(caller.role),

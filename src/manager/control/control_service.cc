@@ -11,6 +11,7 @@
 #include "manager/nodes/stop_registration.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -107,6 +108,21 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
   return response;
 }
 
+// It carries no position: a node accepts only a higher revision, which a restore gives to every
+// key.
+Future<Result<Message<proto::RevocationRecord>>> get_revocations(
+    const MetadataCache* cache, const PeerIdentity& /*peer*/,
+    Message<proto::GetRevocationsRequest> request) {
+  CO_RETURN_IF_ERROR(cache->check_freshness());
+  Message<proto::RevocationRecord> response;
+  if (cache->get_entry_revision(kRevocationsKey) > request.body.known_revision()) {
+    auto record = parse_record<proto::RevocationRecord>(cache->get_entry(kRevocationsKey));
+    CO_RETURN_IF_ERROR(record);
+    response.body = *std::move(record);
+  }
+  co_return std::move(response);
+}
+
 }  // namespace
 
 void ControlService::register_methods(RpcServer& server) {
@@ -127,6 +143,8 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host"}, &ControlService::get_capability);
   add_method({"host"}, &ControlService::list_snapshot_exports);
   add_method({"storage"}, &ControlService::list_access_versions);
+  server.register_method<proto::GetRevocationsRequest, proto::RevocationRecord>(
+      {"host", "storage"}, std::bind_front(get_revocations, &context_.cache));
   registry_.get_process_detector().register_method(server);
 }
 

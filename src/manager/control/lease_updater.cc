@@ -11,6 +11,7 @@
 #include "manager/conversion/legacy_volumes.h"
 #include "metadata/incarnation.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/usage_accounting.h"
 
 namespace twinblk {
 namespace {
@@ -104,7 +105,24 @@ Status validate_processes(const proto::VolumeView& view, const proto::UpdateLeas
   return {};
 }
 
+void apply_usage(proto::VolumeRecord& record, const proto::UpdateLeaseRequest& request) {
+  if (request.usage().host() == request.caller().host()) {
+    add_usage_report(*record.mutable_usage(), request.usage(), request.previous_usage());
+  }
+  if (request.has_used_bytes() && decode_root_anchor(request) >= decode_root_anchor(record)) {
+    record.mutable_usage()->set_used_bytes(request.used_bytes());
+  }
+}
+
 Status apply_request(proto::VolumeView& view, proto::UpdateLeaseRequest request) {
+  if (request.has_report_usage()) {
+    if (find_usage_report(view.volume().usage(), request.usage()) == nullptr) {
+      return make_error(ErrorCode::kFenced, "volume={}: later hosts have reported their usage",
+                        view.volume().name());
+    }
+    apply_usage(*view.mutable_volume(), request);
+    return {};
+  }
   if (remove_outdated_copies(request, view)) {
     COUNT_PROBE("manager.outdated_copy_refused");
   }
@@ -117,6 +135,9 @@ Status apply_request(proto::VolumeView& view, proto::UpdateLeaseRequest request)
     return node->rack();
   };
   RETURN_IF_ERROR(apply_lease_update(*view.mutable_volume(), request, find_rack));
+  if (!request.has_report_copy_end()) {
+    apply_usage(*view.mutable_volume(), request);
+  }
   if (!request.has_acquire()) {
     release_idle_lease(*view.mutable_volume());
   }

@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "manager/nodes/drain_progress.h"
+#include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
@@ -225,7 +226,9 @@ Future<Result<admin::v1::Node>> try_undrain_node(Operation& operation,
   if (node->undrain_term_id() == operation.context.store.get_position().term_id()) {
     operation.undrained_node = node->name();
   }
-  const Status status = co_await write_node_flags(operation, *node, false, false);
+  Status status = co_await write_node_flags(operation, *node, false, false);
+  CO_RETURN_IF_ERROR(status);
+  status = co_await update_node_revocation(operation, *node);
   CO_RETURN_IF_ERROR(status);
   co_return describe_node(*node);
 }
@@ -271,6 +274,8 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
     co_return make_error(ErrorCode::kTimeout, "{} is marked as removed, but {}", node->name(),
                          kKeeperWaitReason);
   }
+  status = co_await update_node_revocation(operation, *node);
+  CO_RETURN_IF_ERROR(status);
   co_return describe_node(*node);
 }
 

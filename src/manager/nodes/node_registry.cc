@@ -56,7 +56,8 @@ Status apply_layout(proto::NodeRecord& node, const Request& request) {
        (node.role() == proto::NODE_ROLE_HOST && node.shards_size() != shard_count))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node {0} is registered with rack={1} and shard_count={2}, not {3} and {4}; "
-                      "restore its configuration, or run `twinblk node remove {0}`, start it and "
+                      "restore its configuration, or run `twinblk node remove {0}` and `twinblk "
+                      "certificate reinstate {0}`, start it and "
                       "run `twinblk node undrain {0}` once its log asks for that",
                       node.name(), node.rack(), node.shards_size(), request.rack(), shard_count);
   }

@@ -14,6 +14,7 @@
 #include "manager/restore/node_merger.h"
 #include "manager/snapshots/snapshot_merger.h"
 #include "manager/volumes/volume_deletion.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -85,6 +86,12 @@ void merge_updates(const proto::VolumeRecord& other, const PlanValues& other_val
   if (is_later("limit_iops")) {
     volume.set_limit_iops(other.limit_iops());
   }
+  if (is_later("is_protected")) {
+    volume.set_is_protected(other.is_protected());
+  }
+  if (is_later("labels")) {
+    *volume.mutable_labels() = other.labels();
+  }
   if (volume.limit_iops() != 0) {
     volume.set_limit_iops(std::max(volume.limit_iops(), volume.paid_iops()));
   }
@@ -119,6 +126,7 @@ class HistoryMerger {
       }
     }
     nodes_.merge_nodes();
+    merge_revocations();
     erase_outdated_update_keys();
     const auto former_keys = list_object_keys(input_.former);
     for (const auto& [id, key] : keys_) {
@@ -146,6 +154,17 @@ class HistoryMerger {
   }
 
  private:
+  void merge_revocations() {
+    if (const auto former = find_record<proto::RevocationRecord>(input_.former, kRevocationsKey)) {
+      auto merged =
+          find_record<proto::RevocationRecord>(values_, kRevocationsKey).value_or(*former);
+      for (const proto::RevocationRecord::Entry& entry : former->entries()) {
+        add_revocation(merged, entry.name(), entry.is_only_removed());
+      }
+      store_record(values_, kRevocationsKey, std::move(merged));
+    }
+  }
+
   // The refusal's source can have those of an earlier refusal. A proven generation has no keys that
   // would show its updates to be later.
   void erase_outdated_update_keys() {
@@ -191,7 +210,7 @@ class HistoryMerger {
              read_update_revision(values_, make_deleted_name_key(key)) > find_former_end_revision();
     };
     for (; is_unavailable(make_key(name)); ++id) {
-      name = fmt::format("{:.44}-{}", name, id);
+      name = make_substitute_name(name, id);
     }
     return name;
   }

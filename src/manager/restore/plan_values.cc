@@ -64,6 +64,10 @@ PlanValues take_nested_values(PlanValues& values, std::string_view prefix) {
   return nested;
 }
 
+std::string make_substitute_name(std::string_view name, std::uint64_t suffix) {
+  return fmt::format("{:.44}-{}", name, suffix);
+}
+
 void end_exports(proto::VolumeRecord& volume) {
   const std::uint64_t generation = volume.attachment().generation();
   volume.clear_attachment();

@@ -66,4 +66,7 @@ void end_exports(proto::VolumeRecord& volume);
 // proof, since it has no log and its root lists its references.
 void refuse_volume(proto::VolumeRecord& volume, std::string_view cause);
 
+// For an object whose name another one has taken.
+std::string make_substitute_name(std::string_view name, std::uint64_t suffix);
+
 }  // namespace twinblk

@@ -260,19 +260,24 @@ class RestorePlanner {
       if (!volume) {
         return cluster && is_volume_id_allocated(*cluster, later.id());
       }
-      return volume->name() != later.name() || volume->epoch() > later.epoch() ||
+      const bool was_renamed = later.rename_count() > volume->rename_count() &&
+                               later.creation_time_ms() == volume->creation_time_ms();
+      return (volume->name() != later.name() && !was_renamed) || volume->epoch() > later.epoch() ||
              volume->size_bytes() > later.size_bytes();
     });
   }
 
-  // Returns false unless only `volume update` has changed the record, which a host alone may
-  // confirm.
+  // Returns false unless only `volume update` or a usage report has changed the record, which a
+  // host alone may confirm.
   bool merge_parameters(const proto::MetadataEntry& entry) {
     const auto encode_state = [](proto::VolumeRecord record) {
       record.clear_size_bytes();
       record.clear_paid_iops();
       record.clear_weight();
       record.clear_limit_iops();
+      record.clear_labels();
+      record.clear_is_protected();
+      record.clear_usage();
       record.clear_update_command_id();
       record.clear_revision();
       record.clear_last_fragment_revision();
@@ -400,14 +405,30 @@ class RestorePlanner {
       if (volume.deletion_phase() != proto::VolumeRecord::NOT_DELETED) {
         erase_object(plan_.values, entry.key());
       } else if (name.volume_id() != volume.id()) {
-        // A name is free only after its volume was deleted.
-        delete_object(make_volume_key(name.volume_id()));
+        erase_object(plan_.values, entry.key());
+        release_name(name);
         name.Clear();
         name.set_volume_id(volume.id());
         store_record(plan_.values, name_key, name);
       }
       store_record(plan_.values, make_volume_key(volume.id()), volume);
     }
+  }
+
+  // The name's volume was deleted or renamed, and no node shows which. So its data is kept.
+  void release_name(const proto::NameRecord& name) {
+    const std::string key = make_volume_key(name.volume_id());
+    std::optional<proto::VolumeRecord> volume = find_record<proto::VolumeRecord>(plan_.values, key);
+    if (!volume) {
+      return;
+    }
+    for (std::uint64_t suffix = volume->id(); plan_.values.contains(make_name_key(volume->name()));
+         ++suffix) {
+      volume->set_name(make_substitute_name(volume->name(), suffix));
+    }
+    end_exports(*volume);
+    store_record(plan_.values, make_name_key(volume->name()), name);
+    store_record(plan_.values, key, *std::move(volume));
   }
 
   void delete_object(const std::string& volume_key) {

@@ -273,8 +273,7 @@ class CreationAttempt {
   }
 
   Future<Status> commit_snapshots() {
-    // The time is only displayed, so it does not affect a simulation.
-    const auto time = std::chrono::system_clock::now().time_since_epoch();
+    const std::int64_t time_ms = operation_.services.get_unix_time_ms();
     std::vector<Future<Result<proto::VolumeRecord>>> reads;
     reads.reserve(members_.size());
     for (const Member& member : members_) {
@@ -285,7 +284,7 @@ class CreationAttempt {
     Transaction transaction;
     operation_.add_fence_comparison(transaction);
     for (std::size_t index = 0; index < members_.size(); ++index) {
-      members_[index].snapshot.set_creation_time_ms(time / std::chrono::milliseconds(1));
+      members_[index].snapshot.set_creation_time_ms(time_ms);
       CO_RETURN_IF_ERROR(add_member(members_[index], std::move((*volumes)[index]), transaction));
     }
     const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));

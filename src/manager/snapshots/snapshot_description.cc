@@ -1,6 +1,6 @@
 #include "manager/snapshots/snapshot_description.h"
 
-#include <fmt/chrono.h>
+#include "manager/time_format.h"
 
 namespace twinblk {
 
@@ -22,9 +22,7 @@ admin::v1::Snapshot SnapshotDescriber::describe_snapshot(
   snapshot.set_snapshot(record.name());
   snapshot.set_id(fmt::format("{:016x}", record.id()));
   snapshot.set_size_bytes(record.size_bytes());
-  snapshot.set_creation_time(fmt::format("{:%FT%T}.{:03}Z",
-                                         fmt::gmtime(std::time_t{record.creation_time_ms() / 1000}),
-                                         record.creation_time_ms() % 1000));
+  snapshot.set_creation_time(format_unix_time(record.creation_time_ms()));
   snapshot.set_group_id(fmt::format("{:016x}", record.group_id()));
   snapshot.set_group_size(record.group_size());
   for (auto [host, end] = attached_hosts_.equal_range(record.id()); host != end; ++host) {

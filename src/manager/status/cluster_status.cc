@@ -143,6 +143,12 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
       status.set_attached_paid_iops(status.attached_paid_iops() + volume.paid_iops());
     }
     const VolumeHealth health = assess_volume(cache, survey, volume, visibility);
+    if (volume.deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
+      status.set_provisioned_bytes(status.provisioned_bytes() + volume.size_bytes());
+    }
+    const proto::UsageRecord& usage =
+        health.holder_report.has_usage() ? health.holder_report.usage() : volume.usage();
+    status.set_used_bytes(status.used_bytes() + usage.used_bytes());
     status.set_dirty_bytes(status.dirty_bytes() + health.holder_report.dirty_bytes());
     status.set_single_copy_bytes(status.single_copy_bytes() +
                                  health.holder_report.single_copy_bytes());
@@ -192,6 +198,8 @@ void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status
         usage != load.usage_by_node.end()) {
       node.set_size_bytes(usage->second.size_bytes);
       node.set_allocated_bytes(usage->second.allocated_bytes);
+      status.set_storage_size_bytes(status.storage_size_bytes() + node.size_bytes());
+      status.set_storage_allocated_bytes(status.storage_allocated_bytes() + node.allocated_bytes());
       node.set_read_bytes(usage->second.read_bytes);
       node.set_copied_bytes(usage->second.copied_bytes);
     } else if (node.role() == "storage" && node.state() == "up") {

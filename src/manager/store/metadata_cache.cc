@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -142,6 +143,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
     const Result<proto::ClusterRecord> cluster = parse_record<proto::ClusterRecord>(entry);
     records_.cluster = cluster.is_ok() ? *cluster : proto::ClusterRecord();
     status = cluster.get_status();
+  } else if (entry.key == kRevocationsKey) {
+    status = apply_revocations(entry);
   } else if (entry.key == kKeepersKey) {
     records_.replica_keepers.reset();
   }
@@ -150,6 +153,16 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
   } else if (records_.unreadable_keys.insert_or_assign(entry.key, status).second) {
     spdlog::error("{}", status);
   }
+}
+
+Status MetadataCache::apply_revocations(const KeyValue& entry) {
+  const auto record = parse_record<proto::RevocationRecord>(entry);
+  RETURN_IF_ERROR(record);
+  if (revocation_observer_ && record->revision() > revocation_revision_) {
+    revocation_revision_ = record->revision();
+    revocation_observer_(list_revoked_names(*record));
+  }
+  return {};
 }
 
 Status MetadataCache::apply_volume(const KeyValue& entry) {

@@ -71,6 +71,10 @@ class MetadataCache {
   bool is_volume_deleted(std::uint64_t volume_id) const;
   // The latest such ids, of those whose deletion this cache has watched.
   std::vector<std::uint64_t> list_recently_deleted_ids() const;
+  // `observer` gets the revoked names whenever their record is loaded.
+  void set_revocation_observer(std::function<void(std::set<std::string>)> observer) {
+    revocation_observer_ = std::move(observer);
+  }
 
  private:
   struct Records {
@@ -96,6 +100,7 @@ class MetadataCache {
   Status apply_volume(const KeyValue& entry);
   Status apply_image(const KeyValue& entry);
   void record_removal(std::uint64_t id);
+  Status apply_revocations(const KeyValue& entry);
   Status apply_node(const KeyValue& entry);
 
   EventLoop& loop_;
@@ -106,6 +111,8 @@ class MetadataCache {
   Status watch_error_;
   std::optional<TimePoint> first_failure_time_;
   Condition progress_;
+  std::function<void(std::set<std::string>)> revocation_observer_;
+  Revision revocation_revision_ = 0;  // A rolled-back etcd reinstates no name.
   CoalescedRead synchronization_{[this] { return wait_for_store_revision(); }};
   Future<> follow_task_;
 };

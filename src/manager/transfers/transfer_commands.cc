@@ -4,6 +4,7 @@
 #include "manager/snapshots/snapshot_exports.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
+#include "manager/volumes/volume_rename.h"
 #include "metadata/snapshot_export.h"
 #include "metadata/transfer.h"
 
@@ -158,15 +159,8 @@ Future<Status> publish_staging_volume(Operation& operation,
   if (name_record->revision() != 0 && name_record->volume_id() != volume->id()) {
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", name);
   }
-  const std::string staging_key = make_name_key(volume->name());
   name_record->set_volume_id(volume->id());
-  volume->set_name(name);
-  Transaction transaction{.mutations = {{staging_key, std::nullopt}}};
-  add_conditional_write(transaction, make_name_key(name), *name_record);
-  add_conditional_write(transaction, make_volume_key(volume->id()), *volume);
-  const Result<Revision> revision = co_await commit_deletion(operation.context, staging_key,
-                                                             volume->id(), std::move(transaction));
-  co_return revision.get_status();
+  co_return co_await commit_rename(operation, *volume, *name_record, name);
 }
 
 }  // namespace

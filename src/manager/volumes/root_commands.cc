@@ -39,6 +39,7 @@ bool has_new_pending_snapshot(const proto::VolumeRecord& earlier,
 Future<Status> store_revert(Operation& operation, const proto::VolumeRecord& record,
                             const std::string& snapshot_name) {
   CO_RETURN_IF_ERROR(require_detached(record, "revert"));
+  CO_RETURN_IF_ERROR(require_unprotected(record, "revert"));
   CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
   const std::string name = fmt::format("{}@{}", record.name(), snapshot_name);
   const Result<proto::SnapshotRecord> snapshot = co_await find_snapshot(operation.context, name);

@@ -12,9 +12,11 @@
 #include "manager/images/clone_creation.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/status/manager_visibility.h"
+#include "manager/time_format.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_deletion.h"
+#include "manager/volumes/volume_labels.h"
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/migration_transitions.h"
@@ -55,7 +57,8 @@ Status validate_parameters(const proto::VolumeRecord& volume) {
 bool has_same_parameters(const proto::VolumeRecord& left, const proto::VolumeRecord& right) {
   return left.size_bytes() == right.size_bytes() && left.paid_iops() == right.paid_iops() &&
          left.weight() == right.weight() && left.limit_iops() == right.limit_iops() &&
-         left.parent().snapshot_id() == right.parent().snapshot_id();
+         left.parent().snapshot_id() == right.parent().snapshot_id() &&
+         left.is_protected() == right.is_protected() && has_same_labels(left, right);
 }
 
 Status apply_update(proto::VolumeRecord& volume, const admin::v1::UpdateVolumeRequest& request) {
@@ -78,7 +81,23 @@ Status apply_update(proto::VolumeRecord& volume, const admin::v1::UpdateVolumeRe
     }
     volume.set_size_bytes(request.size_bytes());
   }
+  if (request.has_is_protected()) {
+    volume.set_is_protected(request.is_protected());
+  }
+  RETURN_IF_ERROR(update_labels(volume, request.labels(), request.removed_label_keys()));
   return validate_parameters(volume);
+}
+
+void describe_usage(const proto::UsageRecord& usage, admin::v1::Volume& volume) {
+  volume.set_used_bytes(usage.used_bytes());
+  volume.set_total_read_bytes(std::max(volume.total_read_bytes(), usage.read_bytes()));
+  volume.set_total_write_bytes(std::max(volume.total_write_bytes(), usage.write_bytes()));
+}
+
+bool matches_filter(const proto::VolumeRecord& volume,
+                    const admin::v1::ListVolumesRequest& request) {
+  return volume.name().starts_with(request.name_prefix()) && has_labels(volume, request.labels()) &&
+         (request.attached_host().empty() || volume.attachment().host() == request.attached_host());
 }
 
 // The attached host is last, so that its guest is the last to learn of a new size.
@@ -132,6 +151,8 @@ void mark_changed_rates(const admin::v1::UpdateVolumeRequest& request,
   mark_field("weight", request.has_weight());
   mark_field("default_weight", request.has_weight() && request.weight() == 0);
   mark_field("limit_iops", request.has_limit_iops());
+  mark_field("is_protected", request.has_is_protected());
+  mark_field("labels", !request.labels().empty() || !request.removed_label_keys().empty());
 }
 
 }  // namespace
@@ -142,6 +163,16 @@ Status require_detached(const proto::VolumeRecord& volume, std::string_view acti
                       "cannot {0} volume {1} while it is attached to {2}; run `twinblk volume "
                       "detach {1}` first",
                       action, volume.name(), volume.attachment().host());
+  }
+  return {};
+}
+
+Status require_unprotected(const proto::VolumeRecord& volume, std::string_view action) {
+  if (volume.is_protected()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot {0} volume {1} while it is protected; run `twinblk volume update {1} "
+                      "--unprotect` first",
+                      action, volume.name());
   }
   return {};
 }
@@ -214,6 +245,14 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_paid_iops(record.paid_iops());
   volume.set_weight(record.weight());
   volume.set_limit_iops(record.limit_iops());
+  for (const proto::Label& label : record.labels()) {
+    (*volume.mutable_labels())[label.key()] = label.value();
+  }
+  if (record.creation_time_ms() != 0) {
+    volume.set_creation_time(format_unix_time(record.creation_time_ms()));
+  }
+  volume.set_is_protected(record.is_protected());
+  describe_usage(record.usage(), volume);
   volume.set_attached_host(record.attachment().host());
   volume.set_lease_holder(record.lease().host());
   volume.set_epoch(record.epoch());
@@ -265,6 +304,9 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   volume.set_has_statistics(health.has_holder_report ||
                             (record.fragments().empty() && !is_unproven(record)));
   volume.set_flatten_remaining_bytes(report.flatten_remaining_bytes());
+  if (report.has_usage()) {
+    describe_usage(report.usage(), volume);
+  }
   volume.set_dirty_bytes(report.dirty_bytes());
   volume.set_single_copy_bytes(report.single_copy_bytes());
   volume.set_read_hit_bytes(report.read_hit_bytes());
@@ -292,6 +334,9 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   record.set_paid_iops(request.paid_iops());
   record.set_weight(request.weight() != 0 ? request.weight() : request.paid_iops());
   record.set_limit_iops(request.limit_iops());
+  record.set_is_protected(request.is_protected());
+  record.set_creation_time_ms(operation.services.get_unix_time_ms());
+  CO_RETURN_IF_ERROR(update_labels(record, request.labels()));
   const Result<Transaction> conditions =
       co_await set_clone_parent(operation.context, request, record);
   CO_RETURN_IF_ERROR(conditions);
@@ -309,14 +354,16 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& stored = volume->get_record();
   if (!has_same_parameters(stored, record) || volume->name.has_salvage()) {
-    co_return make_error(
-        ErrorCode::kAlreadyExists,
-        "volume {} already exists{} with size_bytes={} paid_iops={} weight={} "
-        "limit_iops={}{}{}{}{}; choose another name or use `twinblk volume update`",
-        stored.name(), volume->name.has_salvage() ? " as a salvaged copy" : "", stored.size_bytes(),
-        stored.paid_iops(), stored.weight(), stored.limit_iops(),
-        stored.has_image() ? " image=" : "", stored.image().name(),
-        stored.parent_name().empty() ? "" : " snapshot=", stored.parent_name());
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "volume {} already exists{} with size_bytes={} paid_iops={} weight={} "
+                         "limit_iops={} is_protected={}{}{}{}{}{}; choose another name or use "
+                         "`twinblk volume update`",
+                         stored.name(), volume->name.has_salvage() ? " as a salvaged copy" : "",
+                         stored.size_bytes(), stored.paid_iops(), stored.weight(),
+                         stored.limit_iops(), stored.is_protected(),
+                         stored.has_image() ? " image=" : "", stored.image().name(),
+                         stored.parent_name().empty() ? "" : " snapshot=", stored.parent_name(),
+                         has_same_labels(stored, record) ? "" : " and other labels");
   }
   const Status status = co_await complete_root_creation(operation, volume->view);
   CO_RETURN_IF_ERROR(status);
@@ -351,7 +398,8 @@ Future<Result<admin::v1::ListVolumesResponse>> try_list_volumes(
       response.set_next_page_token(page.back().second.name());
       break;
     }
-    if (const proto::VolumeRecord* record = cache.find_volume(entry->second.volume_id())) {
+    if (const proto::VolumeRecord* record = cache.find_volume(entry->second.volume_id());
+        record != nullptr && matches_filter(*record, request)) {
       page.emplace_back(entry->second, *record);
       if (request.include_statistics()) {
         shards.merge(list_volume_shards(cache, *record));
@@ -463,6 +511,7 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
   if (volume.get_status().get_code() != ErrorCode::kNotFound) {
     CO_RETURN_IF_ERROR(volume);
     const proto::VolumeRecord& record = volume->get_record();
+    CO_RETURN_IF_ERROR(require_unprotected(record, "delete"));
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
     CO_RETURN_IF_ERROR(require_converted_root(operation.context, record));
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));

@@ -39,6 +39,7 @@ Future<Status> delete_volume_record(Operation& operation, const proto::VolumeRec
 bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRecord& record);
 // `action` is the command's verb, for the error.
 Status require_detached(const proto::VolumeRecord& volume, std::string_view action);
+Status require_unprotected(const proto::VolumeRecord& volume, std::string_view action);
 std::string make_nbd_uri(std::string_view volume_name, std::string_view socket_path);
 
 // Describes the records alone, or together with what the hosts report.

@@ -193,6 +193,33 @@ TEST_F(RestoreTest, MoveThatNoReplicaHasSeenIsRebuiltFromTheHosts) {
   ASSERT_OK(verify_data());
 }
 
+TEST_F(RestoreTest, RenameThatNoReplicaHasSeenDeletesNoVolume) {
+  const std::uint64_t renamed_id = create_spare_volume("reused");
+  const std::uint64_t successor_id = create_spare_volume("successor");
+  simulator.run_for(2s);
+  crash_nodes(NodeType::kStorage);
+  run_with_temporary_replicas([&] {
+    api::RenameVolumeRequest rename;
+    for (const auto& [name, new_name] : {std::pair("reused", "old"), {"successor", "reused"}}) {
+      rename.set_name(name);
+      rename.set_new_name(new_name);
+      auto call = cluster.call_manager(&Manager::rename_volume, rename, 30s);
+      ASSERT_OK(get_status(simulator.run_until_ready(call)));
+    }
+    api::AttachVolumeRequest attach;
+    attach.set_name("reused");
+    attach.set_host("host2");
+    auto call = cluster.call_manager(&Manager::attach_volume, attach, 30s);
+    ASSERT_OK(get_status(simulator.run_until_ready(call)));
+  });
+  replace_etcd(make_empty_etcd(), kAllTypes);
+
+  EXPECT_THAT(restore_backup()->refused_volumes(), IsEmpty());
+  EXPECT_EQ(show_volume("reused")->id(), successor_id);
+  EXPECT_EQ(show_volume("successor").get_status().get_code(), ErrorCode::kNotFound);
+  ASSERT_OK(get_status(show_volume(fmt::format("reused-{}", renamed_id))));
+}
+
 TEST_F(RestoreTest, VolumeWithWritesBeyondItsNewestRecordIsRefusedAndCanBeSalvaged) {
   // These requests do not wait for the paused storage nodes.
   WorkloadOptions& workload = get_volumes()[0]->get_options();

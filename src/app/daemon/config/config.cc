@@ -47,6 +47,12 @@ std::filesystem::path read_input_path(const ConfigTable& table, std::string_view
   return path;
 }
 
+// The managers decide what the restricted roles of a client may do.
+bool has_role(const PeerIdentity& identity, const std::string& role) {
+  return identity.role == role ||
+         (role == "admin" && (identity.role == "volume-operator" || identity.role == "read-only"));
+}
+
 // An empty `expected.name` accepts any name.
 TlsOptions read_tls(const ConfigTable& root, const PeerIdentity& expected) {
   const ConfigTable table = root.read_table("tls");
@@ -60,7 +66,7 @@ TlsOptions read_tls(const ConfigTable& root, const PeerIdentity& expected) {
   if (!identity.is_ok()) {
     table.add_error("certificate", identity.get_status().get_message());
   } else if (const std::string name = expected.name.empty() ? identity->name : expected.name;
-             identity->name != name || identity->role != expected.role) {
+             identity->name != name || !has_role(*identity, expected.role)) {
     table.add_error("certificate",
                     fmt::format("it has name={} and role={}; create one with `twinblk certificate "
                                 "issue {} --role {}`",

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "host/volume/shard_context.h"
+#include "proto/control.pb.h"
+
+namespace twinblk {
+
+class VolumeMetadata;
+
+// This host's part of a volume's usage; see metadata/lease/usage_accounting.h.
+class UsageCounter {
+ public:
+  // `statistics` starts at zero. Both arguments outlive this object.
+  UsageCounter(const proto::Copy& process, const proto::VolumeRecord& record,
+               const VolumeStatistics& statistics);
+
+  // Of the latest root, which this host has read or committed under `lease_epoch`.
+  void set_used_bytes(std::uint64_t used_bytes, Epoch lease_epoch);
+  void fill_request(proto::UpdateLeaseRequest& request);
+  proto::UsageRecord compute_totals() const;
+  // True if a ReportUsage request would change the record's counters.
+  bool has_unstored_counts() const;
+
+ private:
+  proto::UsageReport make_report() const;
+  std::optional<std::uint64_t> find_used_bytes() const;
+
+  const proto::VolumeRecord& record_;
+  const VolumeStatistics& statistics_;
+  proto::UsageReport sent_report_;
+  std::uint64_t used_bytes_ = 0;
+  Epoch used_bytes_epoch_{};
+};
+
+// Every lease update carries the usage. This adds one periodically, and one after the export ends.
+Future<> store_usage_continuously(EventLoop& loop, VolumeMetadata& metadata);
+
+}  // namespace twinblk

@@ -1,0 +1,88 @@
+#include "manager/nodes/revocation_commands.h"
+
+#include "metadata/revocations.h"
+
+namespace twinblk {
+namespace {
+
+// The record then has at most 700 kB, and etcd accepts 1.5 MB.
+constexpr int kMaxRevocationCount = 10'000;
+
+Future<Result<proto::RevocationRecord>> read_revocations(Operation& operation) {
+  return operation.context.records.read_record<proto::RevocationRecord>(kRevocationsKey);
+}
+
+Future<Status> commit_revocations(Operation& operation, const proto::RevocationRecord& record,
+                                  Transaction transaction) {
+  if (record.entries_size() > kMaxRevocationCount) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} names are revoked, which is the limit; run `twinblk certificate "
+                         "reinstate` for those whose certificates have expired",
+                         kMaxRevocationCount);
+  }
+  operation.add_fence_comparison(transaction);
+  add_conditional_write(transaction, kRevocationsKey, record);
+  const Result<Revision> revision =
+      co_await operation.context.records.commit(std::move(transaction));
+  co_return revision.get_status();
+}
+
+admin::v1::Revocations describe_revocations(const proto::RevocationRecord& record) {
+  admin::v1::Revocations revocations;
+  for (const std::string& name : list_revoked_names(record)) {
+    revocations.add_names(name);
+  }
+  return revocations;
+}
+
+}  // namespace
+
+Future<Status> update_node_revocation(Operation& operation, const proto::NodeRecord& node) {
+  if (node.role() == proto::NODE_ROLE_MANAGER) {
+    co_return Status();
+  }
+  // The command has synchronized the cache, and a later change makes the transaction conflict.
+  auto record =
+      parse_record<proto::RevocationRecord>(operation.context.cache.get_entry(kRevocationsKey));
+  CO_RETURN_IF_ERROR(record);
+  const auto update = node.is_removed() ? add_revocation : erase_revocation;
+  if (!update(*record, node.name(), /*is_only_removed=*/true)) {
+    co_return Status();
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({make_node_key(node.name()), node.revision()});
+  co_return co_await commit_revocations(operation, *record, std::move(transaction));
+}
+
+Future<Result<admin::v1::Revocations>> try_update_revocation(
+    Operation& operation, const admin::v1::UpdateRevocationRequest& request) {
+  CO_RETURN_IF_ERROR(validate_name("certificate", request.name()));
+  Result<proto::RevocationRecord> record = co_await read_revocations(operation);
+  CO_RETURN_IF_ERROR(record);
+  if (const proto::NodeRecord* node = operation.context.cache.find_node(request.name());
+      request.is_revoked() && node != nullptr && node->role() == proto::NODE_ROLE_MANAGER) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} is a manager, whose certificate etcd accepts too; replace the "
+                         "certificate authority to lock it out",
+                         request.name());
+  }
+  const auto update = request.is_revoked() ? add_revocation : erase_revocation;
+  if (update(*record, request.name(), /*is_only_removed=*/false)) {
+    if (operation.binding && operation.binding->revocation_revision() != record->revision()) {
+      co_return operation.make_superseded_error("changed the revocations; repeat the command");
+    }
+    Transaction transaction;
+    const Status status = co_await commit_revocations(operation, *record, std::move(transaction));
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return describe_revocations(*record);
+}
+
+Future<Result<admin::v1::Revocations>> try_list_revocations(
+    Operation& operation, const admin::v1::ListRevocationsRequest& /*request*/) {
+  const Result<proto::RevocationRecord> record = co_await read_revocations(operation);
+  CO_RETURN_IF_ERROR(record);
+  co_return describe_revocations(*record);
+}
+
+}  // namespace twinblk

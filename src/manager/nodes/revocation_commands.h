@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "manager/operation.h"
+#include "proto/admin.pb.h"
+
+namespace twinblk {
+
+// Revokes the certificates of a removed node, or ends that for one that is used again.
+Future<Status> update_node_revocation(Operation& operation, const proto::NodeRecord& node);
+
+Future<Result<admin::v1::Revocations>> try_update_revocation(
+    Operation& operation, const admin::v1::UpdateRevocationRequest& request);
+Future<Result<admin::v1::Revocations>> try_list_revocations(
+    Operation& operation, const admin::v1::ListRevocationsRequest& request);
+
+}  // namespace twinblk

@@ -1,0 +1,43 @@
+#include "metadata/revocations.h"
+
+#include <algorithm>
+
+namespace twinblk {
+namespace {
+
+using Entry = proto::RevocationRecord::Entry;
+
+}  // namespace
+
+std::set<std::string> list_revoked_names(const proto::RevocationRecord& record) {
+  std::set<std::string> names;
+  for (const Entry& entry : record.entries()) {
+    names.insert(entry.name());
+  }
+  return names;
+}
+
+bool add_revocation(proto::RevocationRecord& record, const std::string& name,
+                    bool is_only_removed) {
+  auto& entries = *record.mutable_entries();
+  const auto existing = std::ranges::find(entries, name, &Entry::name);
+  if (existing != entries.end() && (is_only_removed || !existing->is_only_removed())) {
+    return false;
+  }
+  Entry& entry = existing != entries.end() ? *existing : *entries.Add();
+  entry.set_name(name);
+  entry.set_is_only_removed(is_only_removed);
+  return true;
+}
+
+bool erase_revocation(proto::RevocationRecord& record, const std::string& name,
+                      bool is_only_removed) {
+  const auto entry = std::ranges::find(record.entries(), name, &Entry::name);
+  if (entry == record.entries().end() || (is_only_removed && !entry->is_only_removed())) {
+    return false;
+  }
+  record.mutable_entries()->erase(entry);
+  return true;
+}
+
+}  // namespace twinblk
