@@ -282,6 +282,8 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
   }
   assessor.describe_problems(report);
   add_load(view, report);
+  const ErasureCode code = table.get_usual_code();
+  report.load.data_fraction = static_cast<double>(code.data_count) / code.get_unit_count();
   report.warnings.resize(std::min(report.warnings.size(), 2 * kMaxListedCount));
   return report;
 }

@@ -24,6 +24,7 @@ struct StorageUsage {
 
 struct BackendLoad {
   std::map<std::string, StorageUsage> usage_by_node;
+  double data_fraction = 0;  // Of the usual erasure code.
   std::uint64_t capacity_iops = 0;
   std::uint64_t completed_io_count = 0;
   std::uint64_t saturated_shard_count = 0;

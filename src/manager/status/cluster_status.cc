@@ -193,6 +193,7 @@ void add_backend_problems(const MetadataCache& cache, const FleetSurvey& survey,
 
 void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status,
                        std::vector<Problem>& problems) {
+  status.set_storage_data_fraction(load.data_fraction);
   for (admin::v1::Node& node : *status.mutable_nodes()) {
     if (const auto usage = load.usage_by_node.find(node.name());
         usage != load.usage_by_node.end()) {
