@@ -29,6 +29,8 @@ FuzzTarget create_frozen_store_target();
 FuzzTarget create_conversion_message_target();
 FuzzTarget create_stripe_format_target();
 FuzzTarget create_stripe_replay_target();
+FuzzTarget create_backup_repository_target();
+FuzzTarget create_backup_config_target();
 
 inline std::vector<FuzzTarget> create_fuzz_targets() {
   return {create_nbd_server_target(),
@@ -41,6 +43,8 @@ inline std::vector<FuzzTarget> create_fuzz_targets() {
           create_conversion_message_target(),
           create_stripe_format_target(),
           create_stripe_replay_target(),
+          create_backup_repository_target(),
+          create_backup_config_target(),
           create_vhost_user_ring_target(),
           create_vhost_user_message_target(),
           create_vhost_user_handover_target()};

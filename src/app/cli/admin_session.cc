@@ -13,15 +13,18 @@ std::string get_client_config_path(const Invocation& invocation) {
   return invocation.config_path.empty() && variable != nullptr ? variable : invocation.config_path;
 }
 
-Result<AdminClient> connect_to_cluster(const Invocation& invocation) {
+Result<ClientConfig> load_selected_config(const Invocation& invocation) {
   const std::filesystem::path path = get_client_config_path(invocation);
   if (path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "no cluster is selected; pass --config FILE or set TWINBLK_CONFIG to the "
                       "client.toml that `twinblk cluster up DIR` writes");
   }
-  const Result<ClientConfig> config =
-      load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path);
+  return load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path);
+}
+
+Result<AdminClient> connect_to_cluster(const Invocation& invocation) {
+  const Result<ClientConfig> config = load_selected_config(invocation);
   RETURN_IF_ERROR(config);
   return AdminClient::create(config->managers, config->tls);
 }

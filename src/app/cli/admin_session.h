@@ -10,10 +10,13 @@
 
 namespace twinblk {
 
+struct ClientConfig;
+
 // Empty if no cluster is selected.
 std::string get_client_config_path(const Invocation& invocation);
 
 // Finds the cluster through --config or TWINBLK_CONFIG, which name client.toml or its directory.
+Result<ClientConfig> load_selected_config(const Invocation& invocation);
 Result<AdminClient> connect_to_cluster(const Invocation& invocation);
 
 // Makes one call while showing `activity` as progress.
@@ -24,6 +27,22 @@ Result<Response> call_cluster(const Invocation& invocation, const Request& reque
   RETURN_IF_ERROR(client);
   const ProgressLine progress(activity);
   return client->call<Response>(request, invocation.timeout);
+}
+
+// Passes each page of a listing to `add_page`.
+template <typename Response, typename Request>
+Status read_pages(const Invocation& invocation, Request request, const std::string& activity,
+                  const std::function<void(const Response&)>& add_page) {
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  const ProgressLine progress(activity);
+  do {
+    const Result<Response> page = client->call<Response>(request, invocation.timeout);
+    RETURN_IF_ERROR(page);
+    add_page(*page);
+    request.set_page_token(page->next_page_token());
+  } while (!request.page_token().empty());
+  return {};
 }
 
 // Deletes the volume or image that `request` names, and prints whether it existed.

@@ -19,22 +19,6 @@ Json convert_to_json(const Snapshot& snapshot) {
           {"attached_hosts", std::vector<std::string>(hosts.begin(), hosts.end())}};
 }
 
-// Passes each page of a listing to `add_page`.
-template <typename Response, typename Request>
-Status read_pages(const Invocation& invocation, Request request, const std::string& activity,
-                  const std::function<void(const Response&)>& add_page) {
-  Result<AdminClient> client = connect_to_cluster(invocation);
-  RETURN_IF_ERROR(client);
-  const ProgressLine progress(activity);
-  do {
-    const Result<Response> page = client->call<Response>(request, invocation.timeout);
-    RETURN_IF_ERROR(page);
-    add_page(*page);
-    request.set_page_token(page->next_page_token());
-  } while (!request.page_token().empty());
-  return {};
-}
-
 Status create_snapshots(const Invocation& invocation, const std::vector<std::string>& names) {
   CreateSnapshotsRequest request;
   for (const std::string& name : names) {

@@ -25,6 +25,8 @@ int main(int argument_count, char** arguments) {
   twinblk::add_cluster_commands(root);
   twinblk::add_volume_commands(root);
   twinblk::add_snapshot_commands(root);
+  twinblk::add_schedule_commands(root);
+  twinblk::add_backup_commands(root);
   twinblk::add_image_commands(root);
   twinblk::add_fleet_commands(root);
   twinblk::add_drive_commands(root);

@@ -407,6 +407,7 @@ void add_volume_commands(Command root) {
                        "volume destage vm1", kCopyTimeout},
                       destage_volume);
   add_volume_check_command(group);
+  add_volume_transfer_commands(group);
 
   add_update_commands(group);
 

@@ -1,0 +1,217 @@
+#include "app/cli/commands.h"
+#include "app/cli/transfer_commands.h"
+#include "app/transfer/cluster_snapshot.h"
+#include "app/transfer/volume_copy.h"
+#include "backup/backup_deletion.h"
+#include "io/whole_file.h"
+
+namespace twinblk {
+namespace {
+
+using backup::Repository;
+
+struct BackupArguments {
+  std::string name;
+  std::string repository_url;
+  std::string password_path;
+  bool may_create_repository = false;
+  bool is_full = false;
+  StagingOptions target;  // A creation uses only the host.
+};
+
+using BackupAction = Status (*)(const Invocation&, const Repository&, BackupArguments&);
+
+Result<std::string> parse_backup_name(std::string_view text) {
+  if (std::ranges::count(text, '@') != 1 || text.starts_with('@') || text.ends_with('@')) {
+    return make_error(ErrorCode::kInvalidArgument, "expected VOLUME@SNAPSHOT");
+  }
+  return parse_api_name(text);
+}
+
+// Returns the contents without a byte-order mark and final line endings.
+Result<std::string> read_password(const std::string& path) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  const Result<std::string> contents = read_whole_file(path);
+  RETURN_IF_ERROR(contents);
+  std::string_view password = *contents;
+  password.remove_prefix(password.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  password = password.substr(0, password.find_last_not_of("\r\n") + 1);
+  if (password.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--password-file {} is empty", path);
+  }
+  return std::string(password);
+}
+
+Json convert_to_json(const proto::BackupManifest& manifest) {
+  return {{"name", manifest.name()},
+          {"snapshot_id", make_nullable(manifest.snapshot_id())},
+          {"snapshot_time", make_nullable(manifest.snapshot_time())},
+          {"size_bytes", manifest.size_bytes()},
+          {"data_bytes", manifest.data_bytes()}};
+}
+
+Status run_creation(const Invocation& invocation, const Repository& repository,
+                    BackupArguments& arguments) {
+  const auto session = open_transfer_session(invocation);
+  RETURN_IF_ERROR(session);
+  const auto snapshot = open_cluster_snapshot(**session, arguments.name, arguments.target.host);
+  RETURN_IF_ERROR(snapshot);
+  const auto report = create_backup(repository, **snapshot, arguments.is_full,
+                                    show_progress("backing up " + arguments.name));
+  RETURN_IF_ERROR(report);
+  if (!report->collection_error.is_ok()) {
+    fmt::print(stderr, "twinblk: warning: deleted backups keep their space: {}\n",
+               report->collection_error);
+  }
+  Json value = convert_to_json(report->manifest);
+  value.update(Json{{"was_present", report->was_present},
+                    {"parent", make_nullable(report->parent_name)},
+                    {"read_bytes", report->read_bytes},
+                    {"stored_bytes", report->stored_bytes}});
+  return print_result(invocation, value, format_fields(value));
+}
+
+Status print_backup_list(const Invocation& invocation, const Repository& repository,
+                         BackupArguments& arguments) {
+  const auto listings = list_backups(repository, arguments.name);
+  RETURN_IF_ERROR(listings);
+  Json values = Json::array();
+  for (const backup::BackupListing& listing : *listings) {
+    values.push_back(convert_to_json(listing.manifest));
+    values.back()["state"] = listing.state;
+  }
+  return print_result(
+      invocation, values,
+      format_table(values, {"name", "state", "snapshot_time", "size_bytes", "data_bytes"}));
+}
+
+Status run_verification(const Invocation& invocation, const Repository& repository,
+                        BackupArguments& arguments) {
+  const auto report = verify_backups(repository, arguments.name, show_progress("verifying"));
+  RETURN_IF_ERROR(report);
+  if (!report->problems.empty()) {
+    return make_error(
+        ErrorCode::kCorruption,
+        "{}\nRecover these objects, or delete these backups and make the next with --full",
+        fmt::join(report->problems, "\n"));
+  }
+  const Json value{{"backup_count", report->backup_count},
+                   {"verified_bytes", report->verified_bytes}};
+  return print_result(invocation, value, format_fields(value));
+}
+
+Status run_backup_deletion(const Invocation& invocation, const Repository& repository,
+                           BackupArguments& arguments) {
+  std::optional<ProgressLine> progress("deleting " + arguments.name);
+  const auto report = delete_backup(repository, arguments.name);
+  progress.reset();
+  RETURN_IF_ERROR(report);
+  return print_result(
+      invocation,
+      {{"name", arguments.name},
+       {"was_present", report->was_present},
+       {"is_space_freed", report->is_space_freed}},
+      fmt::format("{} {}.{}\n", report->was_present ? "Deleted" : "No backup is named",
+                  arguments.name,
+                  report->is_space_freed ? ""
+                                         : " Its space is freed when the volume's incomplete "
+                                           "backups are finished or deleted."));
+}
+
+Status run_restore(const Invocation& invocation, const Repository& repository,
+                   BackupArguments& arguments) {
+  const auto session = open_transfer_session(invocation);
+  RETURN_IF_ERROR(session);
+  const auto copied_bytes = restore_backup(**session, repository, arguments.name, arguments.target,
+                                           show_progress("restoring " + arguments.name));
+  RETURN_IF_ERROR(copied_bytes);
+  const admin::v1::CreateVolumeRequest& volume = arguments.target.volume;
+  return print_result(invocation,
+                      {{"name", volume.name()},
+                       {"size_bytes", volume.size_bytes()},
+                       {"copied_bytes", *copied_bytes}},
+                      fmt::format("Restored {} as {} ({}).\n", arguments.name, volume.name(),
+                                  format_size(volume.size_bytes())));
+}
+
+Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArguments>& arguments,
+                           const Invocation& invocation) {
+  const Result<std::string> password = read_password(arguments->password_path);
+  RETURN_IF_ERROR(password);
+  const auto store = backup::open_object_store(
+      arguments->repository_url, std::chrono::steady_clock::now() + invocation.timeout);
+  RETURN_IF_ERROR(store);
+  const auto repository =
+      Repository::open_repository(**store, *password, arguments->may_create_repository);
+  RETURN_IF_ERROR(repository);
+  return action(invocation, *repository, *arguments);
+}
+
+struct BackupCommand {
+  Command command;
+  Option name;
+  BackupArguments& arguments;
+};
+
+BackupCommand add_backup_command(Command group, CommandSpecification specification,
+                                 BackupAction action,
+                                 const Parser<std::string>& name_parser = parse_backup_name) {
+  const auto arguments = std::make_shared<BackupArguments>();
+  specification.example += " --repository s3://backups/site1 --password-file backup.key";
+  specification.default_timeout = kTransferTimeout;
+  const Command command =
+      group.add_command(specification, std::bind_front(run_with_repository, action, arguments));
+  command
+      .add_text({"--repository", "URL", "file:///PATH or s3://BUCKET[/PREFIX]"},
+                arguments->repository_url)
+      .set_required();
+  command
+      .add_text({"--password-file", "FILE", "The file with the repository's password"},
+                arguments->password_path)
+      .set_required();
+  return {command, command.add_value({"NAME", "", "VOLUME@SNAPSHOT"}, name_parser, arguments->name),
+          *arguments};
+}
+
+}  // namespace
+
+void add_backup_commands(Command root) {
+  const Command group = root.add_group(
+      {"backup", "Keep snapshots in a directory or an S3 bucket",
+       "backup create vm1@monday --repository file:///mnt/backups --password-file backup.key"});
+  const BackupCommand create = add_backup_command(
+      group,
+      {"create", "Store what a snapshot has changed since the volume's nearest backup",
+       "backup create vm1@monday"},
+      run_creation);
+  create.name.set_required();
+  create.arguments.may_create_repository = true;
+  create.command.add_flag("--full", "Store all data, and share none with earlier backups",
+                          create.arguments.is_full);
+  add_host_option(create.command, create.arguments.target.host);
+
+  add_backup_command(
+      group, {"list", "List all backups, or those of one volume or snapshot", "backup list"},
+      print_backup_list, parse_api_name);
+  add_backup_command(group,
+                     {"verify", "Read and authenticate all backups, or one", "backup verify"},
+                     run_verification);
+  add_backup_command(
+      group, {"delete", "Delete a backup; all others stay complete", "backup delete vm1@monday"},
+      run_backup_deletion)
+      .name.set_required();
+
+  const BackupCommand restore =
+      add_backup_command(group,
+                         {"restore", "Create a volume from a backup, in any cluster",
+                          "backup restore vm1@monday --to vm2 --iops 3000"},
+                         run_restore);
+  restore.name.set_required();
+  restore.command
+      .add_value({"--to", "NAME", "The new volume"}, parse_api_name,
+                 *restore.arguments.target.volume.mutable_name())
+      .set_required();
+  add_staging_options(restore.command, restore.arguments.target);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,1 @@
+add_component(transfer LIBRARIES twinblk_backup twinblk_daemon PkgConfig::nbd)

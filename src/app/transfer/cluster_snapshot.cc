@@ -1,0 +1,104 @@
+#include "app/transfer/cluster_snapshot.h"
+
+#include <tuple>
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using Manifest = proto::BackupManifest;
+
+Manifest describe_snapshot(const api::Snapshot& snapshot) {
+  Manifest manifest;
+  manifest.set_name(snapshot.name());
+  manifest.set_volume_id(snapshot.volume_id());
+  manifest.set_snapshot_id(snapshot.id());
+  manifest.set_snapshot_time(snapshot.creation_time());
+  manifest.set_size_bytes(snapshot.size_bytes());
+  return manifest;
+}
+
+class ClusterSnapshot final : public backup::SnapshotSource {
+ public:
+  ClusterSnapshot(TransferSession& session, const api::Snapshot& snapshot,
+                  const api::OpenTransferRequest& request)
+      : session_(session),
+        id_(request.id()),
+        volume_name_(snapshot.volume()),
+        description_(describe_snapshot(snapshot)),
+        client_(session, request) {}
+
+  // After a failure here, the transfer ends with the snapshot.
+  ~ClusterSnapshot() override {
+    api::CloseTransferRequest request;
+    request.set_id(id_);
+    std::ignore = session_.call_manager<api::CloseTransferResponse>(request);
+  }
+
+  const Manifest& get_description() const override { return description_; }
+
+  Result<std::vector<Manifest>> list_volume_snapshots() override {
+    api::ListSnapshotsRequest request;
+    request.set_volume_name(volume_name_);
+    std::vector<Manifest> snapshots;
+    do {
+      const auto page = session_.call_manager<api::ListSnapshotsResponse>(request);
+      RETURN_IF_ERROR(page);
+      std::ranges::transform(page->snapshots(), std::back_inserter(snapshots), describe_snapshot);
+      request.set_page_token(page->next_page_token());
+    } while (!request.page_token().empty());
+    return snapshots;
+  }
+
+  Result<std::vector<backup::VolumeExtent>> list_changes(const Manifest* base) override {
+    const Manifest& since = base != nullptr ? *base : Manifest::default_instance();
+    api::DiffSnapshotRequest request;
+    request.set_name(description_.name());
+    request.set_since(since.name());
+    std::vector<backup::VolumeExtent> changes;
+    do {
+      const auto page = session_.call_manager<api::DiffSnapshotResponse>(request);
+      RETURN_IF_ERROR(page);
+      if (page->snapshot_id() != description_.snapshot_id() ||
+          page->since_id() != since.snapshot_id()) {
+        return make_error(ErrorCode::kConflict,
+                          "a snapshot of volume {} was replaced meanwhile; repeat the command",
+                          volume_name_);
+      }
+      for (const api::SnapshotExtent& extent : page->extents()) {
+        changes.push_back({extent.offset_bytes(), extent.size_bytes(), extent.is_zero()});
+      }
+      request.set_page_token(page->next_page_token());
+    } while (!request.page_token().empty());
+    return changes;
+  }
+
+  Result<Buffer> read_extents(const std::vector<backup::VolumeExtent>& extents) override {
+    return client_.read_extents(extents);
+  }
+
+ private:
+  TransferSession& session_;
+  std::uint64_t id_;
+  std::string volume_name_;
+  Manifest description_;
+  TransferClient client_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<backup::SnapshotSource>> open_cluster_snapshot(TransferSession& session,
+                                                                      const std::string& name,
+                                                                      const std::string& host) {
+  api::ShowSnapshotRequest query;
+  query.set_name(name);
+  const auto snapshot = session.call_manager<api::Snapshot>(query);
+  RETURN_IF_ERROR(snapshot);
+  api::OpenTransferRequest request;
+  request.set_name(name);
+  request.set_id(std::stoull(snapshot->id(), nullptr, /*base=*/16));
+  request.set_host(host);
+  return std::make_unique<ClusterSnapshot>(session, *snapshot, request);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,105 @@
+#include "app/transfer/staging_volume.h"
+
+#include <random>
+#include <tuple>
+
+#include "metadata/transfer.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+
+std::string compute_name_part(std::string_view text) {
+  return backup::RepositoryKey("staging volume")
+      .compute_id(text)
+      .substr(0, kStagingNameDigitCount / 2);
+}
+
+Status detach_volume(TransferSession& session, const std::string& name) {
+  api::DetachVolumeRequest request;
+  request.set_name(name);
+  return session.call_manager<api::Volume>(request).get_status();
+}
+
+Status delete_volume(TransferSession& session, const std::string& name) {
+  if (const Status status = detach_volume(session, name);
+      status.get_code() != ErrorCode::kNotFound) {
+    RETURN_IF_ERROR(status);
+  }
+  api::DeleteVolumeRequest request;
+  request.set_name(name);
+  return session.call_manager<api::DeleteVolumeResponse>(request).get_status();
+}
+
+Status delete_other_attempts(TransferSession& session, const std::string& prefix,
+                             const std::string& own_name) {
+  constexpr std::uint32_t kMaxAttemptCount = 16;
+  api::ListVolumesRequest request;
+  request.set_page_token(prefix);
+  request.set_page_size(kMaxAttemptCount);
+  const auto page = session.call_manager<api::ListVolumesResponse>(request);
+  RETURN_IF_ERROR(page);
+  for (const api::Volume& volume : page->volumes()) {
+    if (volume.name().starts_with(prefix) && is_staging_name(volume.name()) &&
+        volume.name() != own_name) {
+      RETURN_IF_ERROR(delete_volume(session, volume.name()));
+    }
+  }
+  return {};
+}
+
+Status require_unused_name(TransferSession& session, const std::string& name) {
+  api::ShowVolumeRequest request;
+  request.set_name(name);
+  const Status status = session.call_manager<api::Volume>(request).get_status();
+  if (status.is_ok()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume {} already exists; choose another name, or delete it first", name);
+  }
+  return status.get_code() == ErrorCode::kNotFound ? Status() : status;
+}
+
+Status fill_and_publish(TransferSession& session, const StagingOptions& options,
+                        const api::Volume& staging,
+                        const std::function<Status(TransferClient&)>& write_contents) {
+  api::OpenTransferRequest request;
+  request.set_name(staging.name());
+  request.set_id(staging.id());
+  request.set_host(options.host);
+  TransferClient client(session, request);
+  RETURN_IF_ERROR(write_contents(client));
+  RETURN_IF_ERROR(detach_volume(session, staging.name()));
+  api::CloseTransferRequest closure;
+  closure.set_id(staging.id());
+  closure.set_volume_name(options.volume.name());
+  return session.call_manager<api::CloseTransferResponse>(closure).get_status();
+}
+
+}  // namespace
+
+Status create_filled_volume(TransferSession& session, const StagingOptions& options,
+                            const std::function<Status(TransferClient&)>& write_contents) {
+  RETURN_IF_ERROR(require_unused_name(session, options.volume.name()));
+  std::random_device random;
+  const std::string prefix =
+      std::string(kStagingNamePrefix) + compute_name_part(options.volume.name());
+  api::CreateVolumeRequest creation = options.volume;
+  creation.set_name(
+      prefix + compute_name_part(fmt::format(
+                   "{} {}", options.resume_key.value_or(fmt::format("{} {}", random(), random())),
+                   creation.paid_iops())));
+  RETURN_IF_ERROR(delete_other_attempts(session, prefix, creation.name()));
+  const auto staging = session.call_manager<api::Volume>(creation);
+  RETURN_IF_ERROR(staging);
+  Status status = fill_and_publish(session, options, *staging, write_contents);
+  if (status.is_ok() || (!options.resume_key && delete_volume(session, staging->name()).is_ok())) {
+    return status;
+  }
+  std::ignore = detach_volume(session, staging->name());
+  return make_error(status.get_code(),
+                    "{}\nRepeat the command to continue, or run `twinblk volume delete {}`", status,
+                    staging->name());
+}
+
+}  // namespace twinblk

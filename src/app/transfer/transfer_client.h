@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "app/daemon/config/config.h"
+#include "backup/backup_reading.h"
+#include "manager/api/admin_client.h"
+
+namespace twinblk {
+
+// The cluster as one long command uses it. Thread-safe.
+class TransferSession {
+ public:
+  TransferSession(AdminClient client, TlsOptions tls, Duration timeout)
+      : client_(std::move(client)),
+        tls_(std::move(tls)),
+        deadline_(std::chrono::steady_clock::now() + timeout) {}
+
+  template <typename Response, typename Request>
+  Result<Response> call_manager(const Request& request) {
+    // The minimum lets a command that has timed out release what it holds.
+    constexpr Duration kMinTimeout = std::chrono::seconds(2);
+    const std::lock_guard lock(mutex_);
+    return client_.call<Response>(request, std::max(get_remaining_time(), kMinTimeout));
+  }
+  Duration get_remaining_time() const { return deadline_ - std::chrono::steady_clock::now(); }
+  const TlsOptions& get_tls() const { return tls_; }
+
+ private:
+  std::mutex mutex_;
+  AdminClient client_;
+  TlsOptions tls_;
+  TimePoint deadline_;
+};
+
+// Reads a snapshot or writes a staging volume through a host, and moves to another if that one
+// fails. Its calls block, and may come from several threads. Each copies at most
+// backup::kMaxPackBytes.
+class TransferClient {
+ public:
+  TransferClient(TransferSession& session, admin::v1::OpenTransferRequest request);
+  ~TransferClient();
+
+  // Stores `cursor` unless it is lower, and returns the stored value. Other calls open on demand.
+  Result<std::uint64_t> open_transfer(std::uint64_t cursor = 0);
+  Result<Buffer> read_extents(const std::vector<backup::VolumeExtent>& extents);
+  // It omits blocks of zeroes, so those must not have been written with other data.
+  Status write_extents(const std::vector<backup::DataExtent>& extents);
+
+ private:
+  class NetworkThread;
+  using Route = std::shared_ptr<const admin::v1::OpenTransferResponse>;
+
+  Status update_route();
+  Result<Route> get_route(const Route& failed_route);
+  template <typename Request>
+  Result<Buffer> call_host(Request request, const Buffer& payload);
+
+  TransferSession& session_;
+  std::mutex mutex_;  // Guards the next three. The threads are constant once there is a route.
+  admin::v1::OpenTransferRequest request_;
+  Route route_;
+  std::vector<std::unique_ptr<NetworkThread>> threads_;
+  std::atomic<std::size_t> call_count_ = 0;
+};
+
+// Splits `extent` at the blocks that are wholly zeroes, and drops those.
+std::vector<backup::DataExtent> find_nonzero_extents(backup::DataExtent extent);
+
+}  // namespace twinblk

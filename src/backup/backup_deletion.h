@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "backup/repository.h"
+
+namespace twinblk::backup {
+
+// The data objects of one group, by id.
+struct GroupInventory {
+  std::set<std::string> reserved_ids;  // A deletion may remove these, now or later.
+  std::set<std::string> stored_ids;
+
+  bool is_usable(const std::string& id) const {
+    return stored_ids.contains(id) && !reserved_ids.contains(id);
+  }
+};
+
+// The usable objects remain while an incomplete entry of the group that precedes the call exists.
+Result<GroupInventory> read_inventory(const Repository& repository, const BackupEntry& entry);
+
+// Removes the objects that only deleted backups of the entry's group used. Returns false, and
+// removes none, while the group has an incomplete backup.
+Result<bool> collect_garbage(const Repository& repository, const BackupEntry& entry);
+
+struct DeletionReport {
+  bool was_present = false;
+  bool is_space_freed = true;
+};
+
+// Deletes the backup named VOLUME@SNAPSHOT, even if it is incomplete or damaged.
+Result<DeletionReport> delete_backup(const Repository& repository, const std::string& name);
+
+}  // namespace twinblk::backup

@@ -1,0 +1,192 @@
+#include "backup/backup_reading.h"
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+
+#include "backup/task_pool.h"
+
+namespace twinblk::backup {
+namespace {
+
+using Manifest = proto::BackupManifest;
+using Pack = proto::BackupIndex::Pack;
+
+Status visit_packs(const Repository& repository, const Manifest& manifest,
+                   const std::function<Status(std::uint64_t region_start, const Pack&)>& visit) {
+  const BackupEntry entry = repository.make_entry(manifest);
+  for (const Manifest::Region& region : manifest.regions()) {
+    const std::string key = entry.make_data_key(region.object_id());
+    const auto index = repository.read_message<proto::BackupIndex>(key);
+    RETURN_IF_ERROR(index);
+    const std::uint64_t start = region.index() * kRegionBytes;
+    for (const Pack& pack : index->packs()) {
+      for (const proto::BackupIndex::Extent& extent : pack.extents()) {
+        if (start + extent.region_offset() + extent.size_bytes() > manifest.size_bytes()) {
+          return make_damage_error(key, "has an extent beyond the volume's end");
+        }
+      }
+      RETURN_IF_ERROR(visit(start, pack));
+    }
+  }
+  return {};
+}
+
+Result<std::string> read_pack(const Repository& repository, const BackupEntry& entry,
+                              const Pack& pack) {
+  const std::string key = entry.make_data_key(pack.object_id());
+  Result<std::string> data = repository.read_contents(key);
+  if (data.is_ok() && data->size() != pack.size_bytes()) {
+    return make_damage_error(key, fmt::format("lacks size_bytes={}", pack.size_bytes()));
+  }
+  return data;
+}
+
+bool is_damage(const Status& status) {
+  return status.get_code() == ErrorCode::kCorruption || status.get_code() == ErrorCode::kNotFound;
+}
+
+// Reads a pack that several backups of one group share only once.
+class Verifier {
+ public:
+  Verifier(const Repository& repository, const ProgressCallback& report_progress)
+      : repository_(repository), report_progress_(report_progress) {}
+
+  Status verify_backup(const BackupEntry& entry, VerificationReport& report) {
+    if (std::exchange(group_, entry.group) != entry.group) {
+      pack_results_.clear();
+    }
+    ++report.backup_count;
+    const auto manifest = repository_.read_message<Manifest>(entry.make_key(kCompleteDirectory));
+    Status status = manifest.get_status();
+    std::vector<const Status*> results{&status};
+    if (status.is_ok()) {
+      status = visit_packs(repository_, *manifest, [&](std::uint64_t, const Pack& pack) {
+        const auto [result, is_new] = pack_results_.try_emplace(pack.object_id());
+        results.push_back(&result->second);
+        return is_new ? start_pack(entry, pack, result->second) : Status();
+      });
+      RETURN_IF_ERROR(pool_.wait_for_tasks());
+    }
+    for (const Status* result : results) {
+      if (is_damage(*result)) {
+        report.problems.push_back(
+            fmt::format("{}: {}", manifest.is_ok() ? manifest->name() : "a manifest", *result));
+      } else {
+        RETURN_IF_ERROR(*result);
+      }
+    }
+    report.verified_bytes = verified_bytes_;
+    return {};
+  }
+
+ private:
+  Status start_pack(const BackupEntry& entry, const Pack& pack, Status& result) {
+    return pool_.submit_task([this, entry, pack, &result] {
+      result = read_pack(repository_, entry, pack).get_status();
+      report_progress_(verified_bytes_ += pack.size_bytes(), 0);
+      return is_damage(result) ? Status() : result;
+    });
+  }
+
+  const Repository& repository_;
+  const ProgressCallback& report_progress_;
+  std::string group_;
+  std::map<std::string, Status> pack_results_;  // By id.
+  std::atomic<std::uint64_t> verified_bytes_ = 0;
+  TaskPool pool_;
+};
+
+}  // namespace
+
+Status read_backup(const Repository& repository, const Manifest& manifest,
+                   const ReadOptions& options) {
+  const BackupEntry entry = repository.make_entry(manifest);
+  std::atomic<std::uint64_t> done_bytes = 0;
+  const auto copy_pack = [&](std::uint64_t region_start, const Pack& pack) -> Status {
+    const Result<std::string> data = read_pack(repository, entry, pack);
+    RETURN_IF_ERROR(data);
+    std::vector<DataExtent> extents;
+    for (const proto::BackupIndex::Extent& extent : pack.extents()) {
+      extents.push_back(
+          {region_start + extent.region_offset(),
+           std::string_view(*data).substr(extent.pack_offset(), extent.size_bytes())});
+    }
+    RETURN_IF_ERROR(options.write_extents(extents));
+    options.report_progress(done_bytes += get_live_bytes(pack), manifest.data_bytes());
+    return {};
+  };
+  std::uint64_t pack_count = 0;
+  TaskPool pool;
+  const auto start_pack = [&](std::uint64_t start, const Pack& pack) -> Status {
+    if (pack_count++ < options.cursor) {
+      done_bytes += get_live_bytes(pack);
+      return {};
+    }
+    RETURN_IF_ERROR(pool.submit_task(std::bind_front(copy_pack, start, pack)));
+    return options.save_cursor(options.cursor + pool.get_completed_prefix_count());
+  };
+  RETURN_IF_ERROR(visit_packs(repository, manifest, start_pack));
+  return pool.wait_for_tasks();
+}
+
+Result<std::vector<BackupListing>> list_backups(const Repository& repository,
+                                                const std::string& name) {
+  const bool is_volume_name = name.find('@') == std::string::npos;
+  std::mutex mutex;
+  // A complete backup replaces its incomplete entry, which a killed command may have left.
+  std::map<std::string, BackupListing> listings;
+  const auto add_listing = [&](const BackupEntry& entry, const char* directory,
+                               const char* state) -> Status {
+    const std::string key = entry.make_key(directory);
+    const Result<Manifest> manifest = repository.read_message<Manifest>(key);
+    BackupListing listing{"damaged"};
+    listing.manifest.set_name(key);
+    if (manifest.is_ok()) {
+      if (is_volume_name && !name.empty() && !manifest->name().starts_with(name + "@")) {
+        return {};
+      }
+      listing = {state, *manifest};
+      listing.manifest.clear_regions();
+    } else if (manifest.get_status().get_code() != ErrorCode::kCorruption) {
+      return is_damage(manifest.get_status()) ? Status() : manifest.get_status();
+    }
+    const std::lock_guard lock(mutex);
+    listings[listing.manifest.snapshot_time() + entry.make_key("")] = listing;
+    return {};
+  };
+  TaskPool pool;
+  for (const auto& [directory, state] :
+       {std::pair(kIncompleteDirectory, "incomplete"), std::pair(kCompleteDirectory, "complete")}) {
+    const auto entries = repository.list_entries(directory, is_volume_name ? "" : name);
+    RETURN_IF_ERROR(entries);
+    for (const BackupEntry& entry : *entries) {
+      RETURN_IF_ERROR(pool.submit_task(std::bind_front(add_listing, entry, directory, state)));
+    }
+    RETURN_IF_ERROR(pool.wait_for_tasks());
+  }
+  std::vector<BackupListing> result;
+  result.reserve(listings.size());
+  for (auto& [sort_key, listing] : listings) {
+    result.push_back(std::move(listing));
+  }
+  return result;
+}
+
+Result<VerificationReport> verify_backups(const Repository& repository, const std::string& name,
+                                          const ProgressCallback& report_progress) {
+  if (!name.empty()) {
+    RETURN_IF_ERROR(repository.find_backup(name));
+  }
+  auto entries = repository.list_entries(kCompleteDirectory, name);
+  RETURN_IF_ERROR(entries);
+  std::ranges::sort(*entries, {}, &BackupEntry::group);
+  VerificationReport report;
+  Verifier verifier(repository, report_progress);
+  for (const BackupEntry& entry : *entries) {
+    RETURN_IF_ERROR(verifier.verify_backup(entry, report));
+  }
+  return report;
+}
+
+}  // namespace twinblk::backup

@@ -1,0 +1,193 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <random>
+
+#include "backup/backup_deletion.h"
+#include "backup/memory_fixture.h"
+
+namespace twinblk::backup {
+namespace {
+
+using testing::HasSubstr;
+
+class RepositoryTest : public testing::Test {
+ protected:
+  void add_snapshot() {
+    BlockValues values = history_.empty() ? BlockValues() : history_.back();
+    for (int count = 0; count < 12; ++count) {
+      const std::uint64_t offset = kRegionBytes - 8 * kBlockSize + random_() % 16 * kBlockSize;
+      values[offset] = static_cast<char>(1 + random_() % 100);
+      if (random_() % 4 == 0) {
+        values.erase(offset);
+      }
+    }
+    history_.push_back(values);
+  }
+
+  Result<CreationReport> create_numbered_backup(std::size_t index) {
+    MemorySnapshot snapshot(history_, index);
+    return create_backup(repository_, snapshot, /*is_full=*/false, ignore_progress);
+  }
+
+  Status delete_numbered_backup(std::size_t index) {
+    return delete_backup(repository_, fmt::format("vm@{}", index)).get_status();
+  }
+
+  // Returns the names of the complete backups.
+  std::set<std::string> check_complete_backups() {
+    std::set<std::string> names;
+    const auto listings = list_backups(repository_, "");
+    for (const auto& [state, manifest] : *listings) {
+      if (state == "complete") {
+        const Result<BlockValues> values = read_block_values(repository_, manifest.name());
+        EXPECT_TRUE(values.is_ok() && *values == history_[std::stoul(manifest.snapshot_id())])
+            << manifest.name() << ": " << values.get_status().get_message();
+        names.insert(manifest.name());
+      }
+    }
+    return names;
+  }
+
+  // Calls `interrupt` before the request with `request_index`. Returns false if there was none.
+  bool run_interrupted(int request_index, const std::function<void()>& run_command,
+                       const std::function<Status()>& interrupt) {
+    std::atomic<int> request_count = 0;
+    store_.before_request = [&] {
+      return request_count++ == request_index ? interrupt() : Status();
+    };
+    run_command();
+    store_.before_request = [] { return Status(); };
+    return request_count > request_index;
+  }
+
+  // Leaves two snapshots, and a backup of the first.
+  void reset_repository() {
+    while (history_.size() < 2) {
+      add_snapshot();
+    }
+    store_.objects.clear();
+    ASSERT_TRUE(create_numbered_backup(0).is_ok());
+  }
+
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<BlockValues> history_;
+  MemoryStore store_;
+  Repository repository_{store_, RepositoryKey("secret")};
+};
+
+TEST_F(RepositoryTest, RandomCreationsAndDeletionsKeepOtherBackupsAndLeaveNoObject) {
+  std::set<std::string> expected_names;
+  for (int step = 0; step < 40; ++step) {
+    add_snapshot();
+    const std::size_t created_index =
+        step % 3 == 0 ? random_() % history_.size() : history_.size() - 1;
+    ASSERT_TRUE(create_numbered_backup(created_index).is_ok());
+    expected_names.insert(fmt::format("vm@{}", created_index));
+    const std::size_t deleted_index = random_() % history_.size();
+    ASSERT_TRUE(delete_numbered_backup(deleted_index).is_ok());
+    expected_names.erase(fmt::format("vm@{}", deleted_index));
+    ASSERT_EQ(check_complete_backups(), expected_names);
+  }
+  for (const std::string& name : expected_names) {
+    ASSERT_TRUE(delete_backup(repository_, name)->is_space_freed);
+  }
+  EXPECT_THAT(store_.objects, testing::IsEmpty());
+}
+
+TEST_F(RepositoryTest, CommandThatFailsAtAnyRequestCompletesWhenRepeated) {
+  const auto fail_request = [] { return Status(ErrorCode::kIoError, "injected"); };
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    reset_repository();
+    was_interrupted =
+        run_interrupted(index, [&] { std::ignore = create_numbered_backup(1); }, fail_request);
+    check_complete_backups();
+    ASSERT_TRUE(create_numbered_backup(1).is_ok());
+    was_interrupted |=
+        run_interrupted(index, [&] { std::ignore = delete_numbered_backup(0); }, fail_request);
+    ASSERT_TRUE(delete_numbered_backup(0).is_ok());
+    EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@1"));
+  }
+}
+
+TEST_F(RepositoryTest, DeletionWhileCreationIsPausedAtAnyRequestDamagesNoBackup) {
+  int failure_count = 0;
+  for (const bool deletes_incomplete_backup : {false, true}) {
+    bool was_interrupted = true;
+    for (int index = 0; was_interrupted; ++index) {
+      reset_repository();
+      Status status;
+      was_interrupted = run_interrupted(
+          index, [&] { status = create_numbered_backup(1).get_status(); },
+          [&] {
+            RETURN_IF_ERROR(delete_numbered_backup(0));
+            return deletes_incomplete_backup ? delete_numbered_backup(1) : Status();
+          });
+      const bool is_complete = check_complete_backups().contains("vm@1");
+      EXPECT_TRUE(deletes_incomplete_backup || (status.is_ok() && is_complete)) << index;
+      failure_count += status.is_ok() ? 0 : 1;
+    }
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
+TEST_F(RepositoryTest, CreationWhileDeletionIsPausedAtAnyRequestKeepsItsObjects) {
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    reset_repository();
+    was_interrupted = run_interrupted(
+        index, [&] { EXPECT_TRUE(delete_numbered_backup(0).is_ok()); },
+        [&] {
+          RETURN_IF_ERROR(create_numbered_backup(0));
+          return create_numbered_backup(1).get_status();
+        });
+    EXPECT_EQ(check_complete_backups().contains("vm@1"), was_interrupted) << index;
+  }
+}
+
+TEST_F(RepositoryTest, VerificationNamesEachChangedTruncatedOrExchangedObject) {
+  reset_repository();
+  const auto originals = store_.objects;
+  std::string other_object = originals.rbegin()->second;
+  for (const auto& [key, original] : originals) {
+    std::string changed = original;
+    ++changed[changed.size() / 2];
+    for (const std::string& damaged : {changed, original.substr(0, 10), other_object}) {
+      store_.objects[key] = damaged;
+      EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems,
+                  testing::ElementsAre(HasSubstr(key)));
+      EXPECT_THAT(read_block_values(repository_, "vm@0").get_status().get_message(),
+                  HasSubstr(key));
+    }
+    store_.objects[key] = other_object = original;
+  }
+  EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems, testing::IsEmpty());
+}
+
+TEST_F(RepositoryTest, NameOfAnotherSnapshotsBackupIsRefused) {
+  reset_repository();
+  proto::BackupManifest other = MemorySnapshot(history_, 1).get_description();
+  other.set_snapshot_id("other");
+  ASSERT_TRUE(
+      repository_.write_message(repository_.make_entry(other).make_key(kCompleteDirectory), other)
+          .is_ok());
+  EXPECT_EQ(create_numbered_backup(1).get_status().get_code(), ErrorCode::kAlreadyExists);
+}
+
+TEST(RegionIndexTest, PackIsKeptUnlessItIsMissingOrUnderAQuarterLive) {
+  const auto accept_pack = [](const std::string&) { return true; };
+  proto::BackupIndex parent = apply_changes({}, {{0, kMaxPackBytes}}, accept_pack);
+  parent.mutable_packs(0)->set_object_id("pack");
+  const proto::BackupIndex kept =
+      apply_changes(parent, {{kBlockSize, 3 * kMiB, true}}, accept_pack);
+  EXPECT_EQ(kept.packs(0).object_id(), "pack");
+  EXPECT_EQ(kept.packs(0).extents(1).pack_offset(), 3 * kMiB + kBlockSize);
+  EXPECT_EQ(
+      apply_changes(parent, {{0, 3 * kMiB + kBlockSize, true}}, accept_pack).packs(0).size_bytes(),
+      kMiB - kBlockSize);
+  EXPECT_EQ(apply_changes(parent, {}, std::not_fn(accept_pack)).packs(0).object_id(), "");
+}
+
+}  // namespace
+}  // namespace twinblk::backup

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "io/atomic_file.h"
+
+namespace twinblk::backup {
+
+inline constexpr std::uint64_t kMaxObjectBytes = 64 * kMiB;
+
+// Named byte strings. Calls block, and may come from several threads. Each is atomic and durable,
+// and every later call observes it. Errors name the object.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Fails with kNotFound if it does not exist.
+  virtual Result<std::string> read_object(const std::string& key) = 0;
+  // Fails with kAlreadyExists if it exists and is to be kept.
+  virtual Status write_object(const std::string& key, std::string_view contents,
+                              ExistingFile existing_object) = 0;
+  // Succeeds if it does not exist.
+  virtual Status delete_object(const std::string& key) = 0;
+  // `directory` ends with a slash, and has no subdirectories. The results omit it.
+  virtual Result<std::vector<std::string>> list_objects(const std::string& directory) = 0;
+};
+
+// `url` is file:///PATH or s3://BUCKET[/PREFIX]. Calls after `deadline` fail with kTimeout.
+Result<std::unique_ptr<ObjectStore>> open_object_store(std::string_view url, TimePoint deadline);
+
+// `location` is BUCKET[/PREFIX]. The AWS_ environment variables give the server and credentials.
+Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline);
+
+}  // namespace twinblk::backup

@@ -1,0 +1,63 @@
+"""`volume import` and `volume export`, checked with qemu-img."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from local_cluster import GIB, MIB, LocalCluster, Volume, run_program
+
+
+@pytest.mark.parametrize("image_format", ["raw", "qcow2"])
+def test_sparse_image_survives_import_and_export(
+    shared_cluster: LocalCluster, scratch_directory: Path, image_format: str
+) -> None:
+    original = scratch_directory / "original"
+    with original.open("wb") as file:
+        for offset, size_bytes in [(5, 5 * MIB), (3 * GIB - 100, MIB), (50 * GIB, 512)]:
+            file.seek(offset)
+            file.write(random.randbytes(size_bytes))
+    source = scratch_directory / f"in, put.{image_format}"
+    run_program("qemu-img", "convert", "-f", "raw", "-O", image_format, original, source)
+
+    result = shared_cluster.run_json("volume", "import", image_format, source, "--iops", 1000)
+    assert result["size_bytes"] == 50 * GIB + 512
+    volume = Volume(shared_cluster, image_format).attach()
+    run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", original, volume.nbd_uri)
+
+    shared_cluster.run("snapshot", "create", f"{volume.name}@a")
+    for name in [volume.name, f"{volume.name}@a"]:
+        output = scratch_directory / name
+        shared_cluster.run("volume", "export", name, output, "--format", image_format)
+        run_program("qemu-img", "compare", "-f", "raw", "-F", image_format, original, output)
+        assert output.stat().st_blocks * 512 < 16 * MIB
+        assert "exists" in shared_cluster.run(
+            "volume", "export", name, output, expected_exit_code=1).stderr
+    assert len(shared_cluster.run_json("snapshot", "list", volume.name)) == 1
+
+
+@pytest.mark.parametrize("option", ["backing_fmt=raw,backing_file", "data_file"])
+def test_image_that_names_another_file_is_refused(
+    shared_cluster: LocalCluster, scratch_directory: Path, option: str
+) -> None:
+    other = scratch_directory / "other"
+    other.write_bytes(bytes(MIB))
+    image = scratch_directory / "image"
+    run_program("qemu-img", "create", "-f", "qcow2", "-o", f"{option}={other}", image, MIB)
+    command = ["volume", "import", "refused", image, "--iops", 1000]
+
+    assert "--format" in shared_cluster.run(*command, expected_exit_code=2).stderr
+    result = shared_cluster.run(*command, "--format", "qcow2", expected_exit_code=1)
+    assert "refers to a backing file" in result.stderr
+
+
+def test_failed_import_leaves_no_volume(
+    shared_cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    image = scratch_directory / "image"
+    image.write_bytes(b"data")
+    volume_count = len(shared_cluster.run_json("volume", "list"))
+    result = shared_cluster.run("volume", "import", "failed", image, "--iops", 1000,
+                                "--host", "missing", expected_exit_code=1)
+    assert "no host named missing" in result.stderr
+    assert len(shared_cluster.run_json("volume", "list")) == volume_count
