@@ -2,13 +2,8 @@
 
 namespace twinblk::backup {
 
-TaskPool::TaskPool() {
-  // With packs of 4 MiB, this reaches 1 GB/s while a pack takes up to 67 ms.
-  constexpr int kThreadCount = 16;
-  for (int index = 0; index < kThreadCount; ++index) {
-    threads_.emplace_back(std::bind_front(&TaskPool::run_tasks, this));
-  }
-}
+// With packs of 4 MiB, this reaches 1 GB/s while a pack takes up to 67 ms.
+constexpr std::size_t kMaxThreadCount = 16;
 
 Status TaskPool::submit_task(std::function<Status()> task) {
   std::unique_lock lock(mutex_);
@@ -16,6 +11,9 @@ Status TaskPool::submit_task(std::function<Status()> task) {
   RETURN_IF_ERROR(error_);
   next_task_ = std::move(task);
   incomplete_indexes_.insert(submitted_count_++);
+  if (threads_.size() < std::min(incomplete_indexes_.size(), kMaxThreadCount)) {
+    threads_.emplace_back(std::bind_front(&TaskPool::run_tasks, this));
+  }
   submission_.notify_one();
   return {};
 }

@@ -12,12 +12,10 @@
 
 namespace twinblk::backup {
 
-// Runs blocking tasks on a fixed number of threads. One thread submits them. Destruction waits for
+// Runs blocking tasks on a bounded number of threads. One thread submits them. Destruction waits for
 // the running ones, so declare it after what they use.
 class TaskPool {
  public:
-  TaskPool();
-
   // Waits for a free thread. After a task has failed, it returns that error instead.
   Status submit_task(std::function<Status()> task);
   Status wait_for_tasks();
