@@ -12,8 +12,8 @@
 
 namespace twinblk::backup {
 
-// Runs blocking tasks on a bounded number of threads. One thread submits them. Destruction waits for
-// the running ones, so declare it after what they use.
+// Runs blocking tasks on a bounded number of threads. One thread submits them. Destruction waits
+// for the running ones, so declare it after what they use.
 class TaskPool {
  public:
   // Waits for a free thread. After a task has failed, it returns that error instead.

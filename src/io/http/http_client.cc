@@ -31,6 +31,8 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
                    std::max<long>(1, request.timeout / std::chrono::milliseconds(1)));
+  // An empty Expect header would also avoid this wait, but libcurl 7.88 signs it and omits it.
+  curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, static_cast<long>(kMiB / 2));
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, static_cast<long>(kMiB / 2));
   if (request.method == "PUT" || request.method == "POST") {
@@ -72,8 +74,7 @@ HttpClient::HttpClient() : handle_(curl_easy_init(), curl_easy_cleanup) {
 }
 
 Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) {
-  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(curl_slist_append(nullptr, "Expect:"),
-                                                             curl_slist_free_all);
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(nullptr, curl_slist_free_all);
   for (const std::string& header : request.headers) {
     if (header.find_first_of("\r\n") != std::string::npos) {
       return make_error(ErrorCode::kInvalidArgument, "the HTTP header {} contains a line break",
