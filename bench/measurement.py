@@ -27,7 +27,13 @@ Figures = dict[str, Any]
 
 WARM_UP_SECONDS = 5
 CPUS = sorted(os.sched_getaffinity(0))
-CONTROL_CPUS, CLIENT_CPUS, NODE_CPUS = CPUS[:2], CPUS[2:len(CPUS) // 4], CPUS[len(CPUS) // 4:]
+MIN_PINNED_CPU_COUNT = 16
+HOST_SHARD_COUNT = 3  # With the back thread, a host has four cores.
+# Then the storage nodes and the control plane share the CPUs that hosts and drives leave.
+ARE_CPUS_SHARED = len(CPUS) < 24
+CONTROL_CPUS, CLIENT_CPUS, NODE_CPUS = (
+    (CPUS[:1], CPUS[1:3], CPUS[3:]) if ARE_CPUS_SHARED
+    else (CPUS[:2], CPUS[2:len(CPUS) // 4], CPUS[len(CPUS) // 4:]))
 
 
 @dataclass(frozen=True)
@@ -61,6 +67,17 @@ def merge_options(options: tuple[object, ...], overrides: list[str]) -> list[obj
     return kept + list(overrides)
 
 
+def get_option_value(options: list[object], name: str, default: int) -> int:
+    return int(str(options[options.index(name) + 1])) if name in options else default
+
+
+def pin_nodes(cluster: LocalCluster, role: str, cpus: list[int]) -> None:
+    for node in cluster.get_nodes(role):
+        for task in Path(f"/proc/{cluster.get_pids()[node]}/task").iterdir():
+            with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
+                os.sched_setaffinity(int(task.name), cpus)
+
+
 @contextlib.contextmanager
 def start_cluster(
     settings: Settings, *options: object, configure: Callable[[LocalCluster], None] | None = None,
@@ -80,7 +97,13 @@ def start_cluster(
         # The shards of one storage node would share the inode lock of its file.
         if "--storage-nodes" not in options:
             options += ("--storage-nodes", 6, "--storage-shards", 1)
-        options += settings.get_cpu_options(NODE_CPUS)
+        if settings.is_pinned and "--host-shards" not in options:
+            options += ("--host-shards", HOST_SHARD_COUNT)
+        merged = merge_options(options, settings.cluster_options)
+        host_count = get_option_value(merged, "--hosts", 3)
+        host_cpus = NODE_CPUS[:host_count * (get_option_value(merged, "--host-shards", 1) + 1)]
+        drive_cpus = NODE_CPUS[-host_count:] if settings.medium == "emulated" else []
+        options += settings.get_cpu_options(host_cpus if ARE_CPUS_SHARED else NODE_CPUS)
         cluster.start("--storage-directory", storage_directory,
                       *merge_options(options, settings.cluster_options))
         if configure:
@@ -92,14 +115,14 @@ def start_cluster(
             cluster.start()
         if settings.medium == "emulated":
             cluster.stop()
-            # The nodes take their CPUs from the start of that list.
-            drive_cpus = NODE_CPUS[-len(cluster.get_nodes("host")):]
             configure_emulated_drives(cluster, drive_cpus if settings.is_pinned else CPUS)
             cluster.start()
         if settings.is_pinned:
-            for node in [*cluster.get_nodes("manager"), *cluster.get_nodes("etcd")]:
-                run_program("taskset", "--all-tasks", "--cpu-list", "--pid",
-                            ",".join(map(str, CONTROL_CPUS)), cluster.get_pids()[node])
+            pin_nodes(cluster, "manager", CONTROL_CPUS)
+            pin_nodes(cluster, "etcd", CONTROL_CPUS)
+            if ARE_CPUS_SHARED:
+                pin_nodes(cluster, "storage", sorted(
+                    set(CONTROL_CPUS + NODE_CPUS) - set(host_cpus + drive_cpus)))
             os.sched_setaffinity(0, CONTROL_CPUS)
         try:
             yield cluster
@@ -108,8 +131,10 @@ def start_cluster(
 
 
 def add_pin_option(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--pin", action=argparse.BooleanOptionalAction, default=len(CPUS) >= 24,
-                        help="pin the threads to CPUs, by default if there are at least 24")
+    parser.add_argument("--pin", action=argparse.BooleanOptionalAction,
+                        default=len(CPUS) >= MIN_PINNED_CPU_COUNT,
+                        help="pin the threads to CPUs, by default if there are at least "
+                             f"{MIN_PINNED_CPU_COUNT}")
 
 
 def read_cpu_seconds(pid: int) -> float:

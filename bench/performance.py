@@ -19,8 +19,8 @@ from pathlib import Path
 
 from cache_devices import measure_reference_writes
 from failure_scenarios import measure_failure
-from measurement import (WARM_UP_SECONDS, CpuSampler, Figures, Settings, measure_floor, run_bench,
-                         run_fio, run_fio_job, start_cluster, sum_cores)
+from measurement import (WARM_UP_SECONDS, CpuSampler, Figures, Settings, add_pin_option,
+                         measure_floor, run_bench, run_fio, run_fio_job, start_cluster, sum_cores)
 from width_scenarios import measure_partners, measure_storage_width
 
 FIO_JOBS = {
@@ -36,7 +36,7 @@ def measure_full_host(settings: Settings) -> Figures:
     options = ["--single-host"] if settings.medium.endswith("disk") else []
     # With two hosts, each mirrors all of the other's writes.
     with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB",
-                       "--storage-nodes", 11, "--racks", 6) as cluster:
+                       "--storage-nodes", 11, "--storage-shards", 1, "--racks", 6) as cluster:
         return run_bench(cluster, settings, "--working-set", "6GiB", "--warm-up", WARM_UP_SECONDS,
                          *options)
 
@@ -151,9 +151,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="of `twinblk bench`; fio always uses NBD")
     parser.add_argument("--io-uring", action="store_true",
                         help="access tmpfs caches through io_uring, as on NVMe, not a mapping")
-    parser.add_argument("--pin", action=argparse.BooleanOptionalAction,
-                        default=len(os.sched_getaffinity(0)) >= 24,
-                        help="pin the threads to CPUs, by default if there are at least 24")
+    add_pin_option(parser)
     parser.add_argument("--peer", type=shlex.split, metavar="FIO_ARGUMENTS",
                         help="run the fio scenarios on this 2 GiB target instead, OVERWRITING it")
     return parser.parse_args()

@@ -7,12 +7,11 @@ import json
 import re
 from pathlib import Path
 
-from measurement import (NODE_CPUS, WARM_UP_SECONDS, Figures, Settings, measure_bench, run_bench,
-                         start_cluster, sum_cores)
+from measurement import (HOST_SHARD_COUNT, NODE_CPUS, WARM_UP_SECONDS, Figures, Settings,
+                         measure_bench, run_bench, start_cluster, sum_cores)
 from local_cluster import LocalCluster
 
 PARTNER_COUNT = 8
-HOST_SHARD_COUNT = 3
 STORAGE_NODE_COUNTS = (4, 64)
 
 
