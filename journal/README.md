@@ -30,6 +30,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [partner-selection](decisions/partner-selection.md) | Choosing the hosts to mirror to |
 | [upgrade](decisions/upgrade.md) | The order of restarts across a protocol change, and the fixture of released data |
 | [local-cluster](decisions/local-cluster.md) | Process liveness, ports and readiness of a local cluster |
+| [platform-drivers](decisions/platform-drivers.md) | When a driver may fence, Nova without a patch, and a block device without a kernel module |
 
 ## Host
 

@@ -12,7 +12,7 @@ from xdist.scheduler import LoadScheduling
 QUEUE_LENGTH = 2
 # The tests that request one of these run first, in this order, since they take the longest.
 SLOW_FIXTURES = (
-    "seed", "isolated_scenario", "scenario", "isolated_cluster", "unstarted_cluster",
+    "seed", "isolated_scenario", "scenario", "cinder", "isolated_cluster", "unstarted_cluster",
     "shared_cluster",
 )
 

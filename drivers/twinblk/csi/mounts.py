@@ -1,0 +1,96 @@
+"""Devices, file systems and mounts of this machine."""
+
+import json
+import os
+import stat
+import subprocess
+from pathlib import Path
+
+from grpc import StatusCode
+
+from twinblk.client import ApiError
+
+BLKID_NOTHING_FOUND = 2
+
+
+def run_program(*arguments: object, accepted_exit_code: int = 0,
+                error_code: StatusCode = StatusCode.INTERNAL) -> str:
+    """An error omits the arguments, because mount flags may be secret."""
+    result = subprocess.run(list(map(str, arguments)), stdin=subprocess.DEVNULL,
+                            capture_output=True, text=True, errors="replace")
+    if result.returncode not in (0, accepted_exit_code):
+        raise ApiError(error_code, f"{arguments[0]} failed with exit_code={result.returncode}: "
+                                   f"{result.stderr.strip()}")
+    return result.stdout.strip()
+
+
+def find_mount(path: Path) -> dict[str, str] | None:
+    """Reads only the mount table, so it also works for a file system that has failed."""
+    output = run_program("findmnt", "--json", "--output", "MAJ:MIN,FSTYPE,VFS-OPTIONS",
+                         "--mountpoint", path, accepted_exit_code=1)
+    return json.loads(output)["filesystems"][-1] if output else None
+
+
+def is_mounted_read_only(path: Path) -> bool:
+    mount = find_mount(path)
+    return mount is not None and "ro" in mount["vfs-options"].split(",")
+
+
+def find_mounted_device(path: Path) -> Path | None:
+    """Returns the device whose file system or device node is mounted at `path`."""
+    mount = find_mount(path)
+    if mount is None:
+        return None
+    number, attributes = mount["maj:min"], path.stat()
+    if stat.S_ISBLK(attributes.st_mode):
+        number = f"{os.major(attributes.st_rdev)}:{os.minor(attributes.st_rdev)}"
+    return Path("/dev", Path("/sys/dev/block", number.strip()).resolve().name)
+
+
+def read_backing_path(device: Path) -> Path | None:
+    try:
+        return Path(Path("/sys/block", device.name, "loop/backing_file").read_text().rstrip("\n"))
+    except OSError:
+        return None
+
+
+def find_loop_device(backing_path: Path) -> Path | None:
+    devices = (Path("/dev", name) for name in os.listdir("/sys/block"))
+    return next((device for device in devices if read_backing_path(device) == backing_path), None)
+
+
+def read_device_size(device: Path) -> int:
+    return int(Path("/sys/block", device.name, "size").read_text()) * 512
+
+
+def unmount_path(path: Path) -> None:
+    if find_mount(path):
+        run_program("umount", path)
+
+
+def ensure_file_system(device: Path, file_system_type: str, may_format: bool) -> None:
+    """Formats only a device that has no signature and starts with zeroes."""
+    output = run_program("blkid", "--probe", "--output", "export", device,
+                         accepted_exit_code=BLKID_NOTHING_FOUND)
+    if f"TYPE={file_system_type}" in output.splitlines():
+        return
+    # blkid also finds nothing after a read error, or in a damaged superblock.
+    with device.open("rb") as file:
+        has_data = any(file.read(4096))
+    if output or has_data or not may_format:
+        raise ApiError(StatusCode.FAILED_PRECONDITION,
+                       f"the volume has no {file_system_type} file system, and is not formatted "
+                       f"because it has other data or is read-only; blkid found {output.split()}")
+    run_program(f"mkfs.{file_system_type}", "-q", device)
+
+
+def grow_file_system(device: Path) -> None:
+    """Does nothing unless the device has a writable mount."""
+    output = run_program("findmnt", "--json", "--list", "--output", "TARGET,FSTYPE", "--options",
+                         "rw", "--source", device, accepted_exit_code=1)
+    if output:
+        mount = json.loads(output)["filesystems"][0]
+        if mount["fstype"] == "xfs":
+            run_program("xfs_growfs", mount["target"])
+        else:
+            run_program("resize2fs", device)

@@ -1,0 +1,168 @@
+"""The Node service. Its only state is the kernel's: loop devices and mounts."""
+
+import json
+import os
+from pathlib import Path
+from typing import Any
+
+from grpc import StatusCode
+
+from twinblk.client import ApiError, Client, ignore_not_found
+from twinblk.csi import mounts
+from twinblk.csi.validation import (
+    FILE_SYSTEM_TYPES, PendingOperations, check_capabilities, is_reader_only, parse_volume_id,
+    require_fields)
+from twinblk.protocol import Message
+
+CAPABILITIES = ("STAGE_UNSTAGE_VOLUME", "GET_VOLUME_STATS", "EXPAND_VOLUME")
+
+
+def parse_path(text: str) -> Path:
+    if not text.startswith("/") or "\0" in text:
+        raise ApiError(StatusCode.INVALID_ARGUMENT, f"path={text!r} is not an absolute path")
+    return Path(text)
+
+
+class Node:
+    def __init__(self, client: Client, host: str, state_directory: Path) -> None:
+        self._client = client
+        self._host = host
+        self._state_directory = state_directory.resolve()
+        self._pending = PendingOperations()
+
+    def _run_volume_command(self, command: str, name: str, *options: str) -> Any:
+        return json.loads(mounts.run_program(
+            "twinblk", "volume", command, name, *options, "--json", "--config",
+            self._client.config_path, "--state-directory", self._state_directory,
+            error_code=StatusCode.FAILED_PRECONDITION))
+
+    def _find_device(self, volume_id: str) -> Path | None:
+        return mounts.find_loop_device(self._state_directory / parse_volume_id(volume_id) / "disk")
+
+    def _get_device_at_path(self, request: Message) -> Path:
+        require_fields(request, "volume_id", "volume_path")
+        device = self._find_device(request.volume_id)
+        mounted = mounts.find_mounted_device(Path(request.volume_path)) if device else None
+        if not device or not mounted or device not in (mounted, mounts.read_backing_path(mounted)):
+            raise ApiError(StatusCode.NOT_FOUND,
+                           f"volume {request.volume_id} is not at {request.volume_path}")
+        return device
+
+    def get_capabilities(self, request: Message) -> dict[str, Any]:
+        return {"capabilities": [{"rpc": {"type": name}} for name in CAPABILITIES]}
+
+    def get_info(self, request: Message) -> dict[str, Any]:
+        return {"node_id": self._host}
+
+    def stage_volume(self, request: Message) -> None:
+        require_fields(request, "volume_id", "staging_target_path", "volume_capability")
+        name, path = parse_volume_id(request.volume_id), parse_path(request.staging_target_path)
+        capability = request.volume_capability
+        check_capabilities([capability], StatusCode.FAILED_PRECONDITION)
+        file_system_type = capability.mount.fs_type or FILE_SYSTEM_TYPES[0]
+        with self._pending.reserve_names(name):
+            mount = mounts.find_mount(path)
+            if mount and (capability.HasField("block") or mount["fstype"] != file_system_type
+                          or mounts.find_mounted_device(path) != self._find_device(name)):
+                raise ApiError(StatusCode.ALREADY_EXISTS,
+                               f"{path} has another volume or another access type")
+            try:
+                # A node never attaches, and the URI ends with its attachment. So a node that was
+                # fenced cannot regain the volume.
+                device = Path(self._run_volume_command(
+                    "map", name, f"--nbd-uri={request.publish_context['nbd_uri']}")["device"])
+            except ApiError:
+                self._client.call_method("ShowVolume", name=name)  # Raises NOT_FOUND.
+                require_fields(request, "publish_context")
+                raise
+            if capability.HasField("block"):
+                return
+            if not mount:
+                is_read_only = is_reader_only(capability)
+                mounts.ensure_file_system(device, file_system_type, may_format=not is_read_only)
+                # A clone has its source's UUID.
+                flags = ["nouuid" if file_system_type == "xfs" else "defaults",
+                         *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
+                mounts.run_program(
+                    "mount", "-t", file_system_type, "-o", ",".join(flags), device, path)
+            mounts.grow_file_system(device)  # A clone may be larger than its source.
+
+    def unstage_volume(self, request: Message) -> None:
+        require_fields(request, "volume_id", "staging_target_path")
+        path = parse_path(request.staging_target_path)
+        with ignore_not_found(), self._pending.reserve_names(request.volume_id):
+            if device := self._find_device(request.volume_id):
+                mounts.unmount_path(path)
+                if read_only_device := mounts.find_loop_device(device):
+                    mounts.run_program("losetup", "--detach", read_only_device)
+            self._run_volume_command("unmap", request.volume_id)
+
+    def publish_volume(self, request: Message) -> None:
+        require_fields(request, "volume_id", "target_path", "volume_capability")
+        capability, target = request.volume_capability, parse_path(request.target_path)
+        check_capabilities([capability], StatusCode.FAILED_PRECONDITION)
+        is_read_only = request.readonly or is_reader_only(capability)
+        is_block, source = capability.HasField("block"), Path(request.staging_target_path)
+        with self._pending.reserve_names(request.volume_id):
+            device = self._find_device(request.volume_id)
+            if (not device or not source.is_absolute()
+                    or mounts.find_mounted_device(source) != (None if is_block else device)):
+                self._client.call_method("ShowVolume", name=request.volume_id)  # Raises NOT_FOUND.
+                raise ApiError(StatusCode.FAILED_PRECONDITION,
+                               f"volume {request.volume_id} is not staged with this access type "
+                               f"at staging_target_path={request.staging_target_path!r}")
+            is_read_only |= mounts.is_mounted_read_only(source)
+            if is_block and is_read_only:
+                # A read-only mount of a device node would still allow writes to the device.
+                device = mounts.find_loop_device(device) or Path(mounts.run_program(
+                    "losetup", "--find", "--show", "--read-only", "--direct-io=on", device))
+            if mounted_device := mounts.find_mounted_device(target):
+                if (mounted_device, mounts.is_mounted_read_only(target)) != (device, is_read_only):
+                    raise ApiError(StatusCode.ALREADY_EXISTS,
+                                   f"{target} has another volume or another value of readonly")
+                return
+            if is_block:
+                target.touch()
+            else:
+                target.mkdir(exist_ok=True)
+            mounts.run_program("mount", "-o", "bind,ro" if is_read_only else "bind",
+                               device if is_block else source, target)
+
+    def unpublish_volume(self, request: Message) -> None:
+        require_fields(request, "volume_id", "target_path")
+        target = parse_path(request.target_path)
+        with self._pending.reserve_names(request.volume_id):
+            mounts.unmount_path(target)
+            if target.is_dir():
+                target.rmdir()
+            else:
+                target.unlink(missing_ok=True)
+
+    def get_volume_stats(self, request: Message) -> dict[str, Any]:
+        device = self._get_device_at_path(request)
+        if Path(request.volume_path).is_block_device():
+            return {"usage": [{"unit": "BYTES", "total": mounts.read_device_size(device)}]}
+        usage = os.statvfs(request.volume_path)
+        return {"usage": [
+            {"unit": "BYTES", "total": usage.f_blocks * usage.f_frsize,
+             "available": usage.f_bavail * usage.f_frsize,
+             "used": (usage.f_blocks - usage.f_bfree) * usage.f_frsize},
+            {"unit": "INODES", "total": usage.f_files, "available": usage.f_favail,
+             "used": usage.f_files - usage.f_ffree}]}
+
+    def expand_volume(self, request: Message) -> dict[str, Any]:
+        name = request.volume_id
+        with self._pending.reserve_names(name):
+            device = self._get_device_at_path(request)
+            nbd_uri = (self._state_directory / name / "nbd_uri").read_text()
+            self._run_volume_command("map", name, f"--nbd-uri={nbd_uri}")
+            size_bytes = mounts.read_device_size(device)
+            if size_bytes < request.capacity_range.required_bytes:
+                raise ApiError(StatusCode.OUT_OF_RANGE,
+                               f"volume {name} has size_bytes={size_bytes}; "
+                               "ControllerExpandVolume must grow it first")
+            if read_only_device := mounts.find_loop_device(device):
+                mounts.run_program("losetup", "--set-capacity", read_only_device)
+            if Path(request.volume_path).is_dir():
+                mounts.grow_file_system(device)
+        return {"capacity_bytes": size_bytes}

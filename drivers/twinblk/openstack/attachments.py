@@ -1,0 +1,43 @@
+"""Maps Cinder's connections to attachments and migrations.
+
+Only the removal of a host's own connection fences that host. Nova's evacuation removes it, and a
+live migration adds the destination's connection first.
+"""
+
+from collections.abc import Collection
+
+from twinblk.client import Client, Command, ignore_not_found
+from twinblk.protocol import Message
+
+OPEN_PHASES = ("prepared", "moved", "returning")
+
+
+def connect_host(client: Client, name: str, host: str, source_hosts: Collection[str]) -> Message:
+    """Returns the export. Fails if the volume is on another host that is not in source_hosts."""
+    def choose_command(volume: Message) -> Command:
+        is_migration = volume.attached_host != host and volume.attached_host in source_hosts
+        return "MigrateVolume" if is_migration else "AttachVolume", {"host": host}
+
+    return client.change_volume(name, choose_command)
+
+
+def disconnect_host(client: Client, name: str, host: str) -> None:
+    """Ends the export on `host`, and leaves the volume with the other host of a migration."""
+    def choose_command(volume: Message) -> Command | None:
+        if volume.migration_phase in OPEN_PHASES and host == volume.migration_destination:
+            return "AbortMigration", {}
+        if volume.migration_phase in OPEN_PHASES and host == volume.migration_source:
+            return "CommitMigration", {}
+        # An interrupted detach has cleared attached_host, but may not have fenced it yet.
+        return ("DetachVolume", {}) if volume.attached_host in (host, "") else None
+
+    def choose_migration_end(volume: Message) -> Command | None:
+        # Until the destination writes, the source could take the volume back.
+        if volume.migration_phase == "moved" and host == volume.migration_source:
+            return "AttachVolume", {"host": volume.attached_host, "force": True}
+        return None
+
+    with ignore_not_found():
+        volume = client.change_volume(name, choose_command)
+        if volume and choose_migration_end(volume):
+            client.change_volume(name, choose_migration_end)
