@@ -65,7 +65,9 @@ Future<Status> store_revert(Operation& operation, const proto::VolumeRecord& rec
   proto::VolumeRecord& current = *view->mutable_volume();
   CO_RETURN_IF_ERROR(check_attachment_generation(operation, current));
   CO_RETURN_IF_ERROR(check_bound_update(operation, current));
-  if (!is_without_hosts(current) || has_new_pending_snapshot(record, current)) {
+  // The record has room for one revert, so a concurrent one must reach the root first.
+  if (!is_without_hosts(current) || has_new_pending_snapshot(record, current) ||
+      current.revert().sequence() != record.revert().sequence()) {
     co_return make_error(ErrorCode::kConflict, "volume {} has changed", record.name());
   }
   start_revert(current, snapshot->id());

@@ -84,6 +84,19 @@ TEST_F(RevertTest, I20ReadCacheThatWasSavedBeforeTheRevertIsDropped) {
   EXPECT_EQ(read_blocks("source", {0, 4}), 1);
 }
 
+TEST_F(RevertTest, ConcurrentCallsWithoutBindingsTakeEffectInTurn) {
+  detach_and_release("source");
+  for (int delay_us = 0; delay_us <= 2000; delay_us += 100) {
+    const auto request = make_revert_request("source", "first");
+    auto earlier = cluster->call_manager(&Manager::revert_volume, request, 20s);
+    simulator.run_for(std::chrono::microseconds(delay_us));
+    auto later = cluster->call_manager(&Manager::revert_volume, request, 20s);
+    ASSERT_TRUE(simulator.run_until_ready(earlier).is_ok()) << delay_us;
+    ASSERT_TRUE(simulator.run_until_ready(later).is_ok()) << delay_us;
+  }
+  EXPECT_EQ(read_after_attach(), 1);
+}
+
 TEST_F(RevertTest, AttachCompletesAnInterruptedRevert) {
   interrupt_revert();
   attach_volume("source", "host1");
