@@ -106,13 +106,14 @@ class WritePath {
       copy.set_host(host);
       copy.set_incarnation(1);
     }
-    writer_.emplace(client_, fragment,
-                    FragmentWriterOptions{
-                        .get_stall_timeout = [] { return Duration(std::chrono::seconds(1)); },
-                        .describe_demand = [](proto::RenewLeaseRequest&) {},
-                        .on_window = [](bool, std::uint64_t) {},
-                        .on_commit = [this] { queue_.pop_record().completion.set_value(Status()); },
-                        .on_change = [] {}});
+    writer_.emplace(
+        client_, fragment,
+        FragmentWriterOptions{
+            .get_stall_timeout = [] { return Duration(std::chrono::seconds(1)); },
+            .describe_demand = [](proto::RenewLeaseRequest&) {},
+            .on_window = [](bool, std::uint64_t) {},
+            .on_commit = [this] { queue_.pop_record(pause_).completion.set_value(Status()); },
+            .on_change = [] {}});
     queue_.set_writer(*writer_, loop_.get_time());
     // The network accepts one connection at a time.
     run_ready_coroutines();
@@ -153,6 +154,7 @@ class WritePath {
   RequestTracker tracker_{monitor_, "volume", reads_,
                           [](const auto&) { return RequestStage::kLimit; }};
   CommitQueue queue_{admission_};
+  WritePause pause_{loop_};
   std::optional<FragmentWriter> writer_;
   WriteScheduler scheduler_{
       loop_, queue_, tracker_, {.get_usage = [] { return DirtyUsage{.budget_bytes = kGiB}; }}};

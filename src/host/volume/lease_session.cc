@@ -206,7 +206,7 @@ Future<> LeaseSession::release_when_empty() {
 
 void LeaseSession::handle_commit() {
   const bool was_resending = commit_queue_->is_resending();
-  CommitQueue::Entry entry = commit_queue_->pop_record();
+  CommitQueue::Entry entry = commit_queue_->pop_record(write_pause_);
   statistics_.write_bytes += entry.is_tail_copy ? 0 : entry.data.bytes.get_size();
   contents_->add_record(entry.header, std::move(entry.data));
   dirty_age_.record_commit(contents_->get_index(), scope_.context.monitor.get_sample_count());

@@ -16,7 +16,7 @@ void CommitQueue::push_record(Entry entry, const StageTicket& ticket, TimePoint 
   }
 }
 
-CommitQueue::Entry CommitQueue::pop_record() {
+CommitQueue::Entry CommitQueue::pop_record(WritePause& pause) {
   entries_.front().timer.finish_request();
   Entry entry = std::move(entries_.front());
   entries_.pop_front();
@@ -27,7 +27,7 @@ CommitQueue::Entry CommitQueue::pop_record() {
   if (resent_count_ == 0 && !superseded_.empty()) {
     for (Entry& superseded : std::exchange(superseded_, {})) {
       superseded.timer.finish_request();
-      superseded.completion.set_value(Status());
+      pause.complete_write(superseded.completion);
     }
   }
   notify_progress();

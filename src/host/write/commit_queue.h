@@ -9,6 +9,7 @@
 #include "host/log/format/record.h"
 #include "host/mirror/fragment_writer.h"
 #include "host/monitoring/request_monitor.h"
+#include "host/snapshot/write_pause.h"
 #include "qos/admission/volume_admission.h"
 
 namespace twinblk {
@@ -38,7 +39,8 @@ class CommitQueue {
     return writer_ != nullptr ? writer_->stage_data(data) : Future<StageTicket>::make_ready();
   }
   // Removes the oldest record, which the writer has committed.
-  Entry pop_record();
+  // The writes that it has superseded complete through `pause`.
+  Entry pop_record(WritePause& pause);
   void set_writer(FragmentWriter& writer, TimePoint now);
   void remove_writer();
   const FragmentWriter* get_writer() const { return writer_; }

@@ -21,6 +21,24 @@ TEST(CommitQueueTest, OnlyGuestRecordsRemainForTheNextWriter) {
   EXPECT_EQ(queue.get_data_bytes(), kBlockSize);
 }
 
+TEST(CommitQueueTest, B9SupersededWriteIsNotAcknowledgedDuringAGroupSnapshot) {
+  Simulator simulator;
+  SimulatedEventLoop loop{simulator};
+  VolumeAdmission admission{loop};
+  CommitQueue queue{admission};
+  CommitQueue::Entry earlier{.header = {{0, 1}, true}};
+  const Future<Status> completion = earlier.completion.get_future();
+  queue.push_record(std::move(earlier), {}, loop.get_time());
+  queue.push_record({.header = {{0, 1}, true}}, {}, loop.get_time());
+  queue.remove_superseded_blocks();
+  WritePause pause(loop);
+  ASSERT_TRUE(pause.begin_pause(1).is_ok());
+  queue.pop_record(pause);
+  EXPECT_FALSE(completion.is_ready());
+  ASSERT_TRUE(pause.end_pause(1).is_ok());
+  EXPECT_TRUE(completion.is_ready());
+}
+
 TEST(CommitQueueTest, SplitForAResendLeavesRoomForBlockedPieces) {
   constexpr std::size_t kBlockedCount = 100;
   Simulator simulator;

@@ -51,6 +51,7 @@ class WriteSchedulerTest : public testing::Test {
   SimulatedEventLoop loop{simulator};
   VolumeAdmission admission{loop};
   CommitQueue commit_queue{admission};
+  WritePause pause{loop};
   RequestMonitor monitor{loop, std::chrono::seconds(1)};
   ReadStatistics reads;
   RequestTracker tracker{monitor, "volume0", reads,
@@ -168,7 +169,7 @@ TEST_F(WriteSchedulerTest, OverlappingModificationsKeepTheirOrderUnderRandomLimi
       ASSERT_EQ(get_byte(offset), value);
     }
     while (commit_queue.get_record_count() > 0) {
-      commit_queue.pop_record().completion.set_value(Status());
+      commit_queue.pop_record(pause).completion.set_value(Status());
     }
   }
 }
@@ -257,7 +258,7 @@ TEST_F(WriteSchedulerTest, EdgeOfEarlyDiscardWaitsAtLimitOfUncommittedBytes) {
   run_ready_coroutines();
   ASSERT_TRUE(edge_reads.empty());
   usage.cost_bytes = 2 * kGiB;
-  commit_queue.pop_record();
+  commit_queue.pop_record(pause);
   run_ready_coroutines();
   EXPECT_EQ(edge_reads.size(), 1U);
 }
