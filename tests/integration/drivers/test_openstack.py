@@ -197,6 +197,8 @@ def test_guest_from_nova_xml_grows_migrates_and_is_evacuated(cinder: CinderServi
             volume_id, nova.call_driver("host1", "get_connector"))
         guest.run_command(write_command.format("prepared"))
         nova.call_driver("host0", "migrate_guest", "host1", destination)
+        expected_socket = destination["connection_info"]["vhost_user_socket"]
+        assert expected_socket in nova.call_driver("host1", "get_guest_xml")
         cinder.delete_attachment(source)
         guest = nova.open_console("host1")
         assert "prepared" in guest.run_command(read_command)
