@@ -2,7 +2,7 @@
 """Times import, backup, restore and export of incompressible data on a local cluster on tmpfs.
 
 It prints one JSON line per round, and compares the exported image with the imported one. Times
-include the start of the process and the key derivation. Example: bench/backups.py --size-mib 1024
+include the start of the process and the key derivation. Example: bench/backups.py --rounds 1
 """
 
 import argparse
@@ -61,13 +61,13 @@ def measure_round(cluster: LocalCluster, directory: Path, size_mib: int) -> Figu
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--size-mib", type=int, default=1024)
+    parser.add_argument("--size-mib", type=int, default=320)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
     arguments = parser.parse_args()
     settings = Settings("tmpfs", arguments.directory, arguments.directory, 0, [], [])
     for _ in range(arguments.rounds):
-        with (start_cluster(settings, "--cache-size", "512MiB") as cluster,
+        with (start_cluster(settings, "--cache-size", "256MiB") as cluster,
               tempfile.TemporaryDirectory(dir=arguments.directory) as directory):
             figures = measure_round(cluster, Path(directory), arguments.size_mib)
         print(json.dumps(figures), flush=True)

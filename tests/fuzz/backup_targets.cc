@@ -29,6 +29,7 @@ const std::map<std::string, std::string>& get_seed_objects() {
 
 // Each edit has an object's index, an offset in its plaintext and a byte that is added there.
 bool run_repository(std::string_view input) {
+  const google::protobuf::LogSilencer silencer;
   MemoryStore store;
   store.objects = get_seed_objects();
   for (; input.size() >= 3; input.remove_prefix(3)) {
