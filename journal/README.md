@@ -131,6 +131,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [protocol-review](decisions/protocol-review.md) | Bugs found by reading the lease protocol, and an audit of changed tests |
 | [node-identity](decisions/node-identity.md) | Duplicate processes, and cache devices that disappear and return |
 | [clones-on-stripes](decisions/clones-on-stripes.md) | Images, clones and salvage as referenced snapshots |
+| [volume-backups](decisions/volume-backups.md) | The data path and the repository of backups, and snapshot schedules |
 | [successor-tests-servers](decisions/successor-tests-servers.md) | The tests that replace those of the chunk backend |
 | [successor-tests-images](decisions/successor-tests-images.md) | The tests that replace those of the image copy |
 | [successor-tests-review](decisions/successor-tests-review.md) | Which successors are equal, weaker or missing |
