@@ -19,9 +19,11 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/integration"))
 from local_cluster import LocalCluster, run_program, run_twinblk  # noqa: E402
+from metrics_client import get_metrics_urls  # noqa: E402
 
 from cache_devices import (attach_loop_device, configure_emulated_drives,  # noqa: E402
                            find_device_counters, get_cache_paths, read_device_counters)
+from host_counters import Counters, read_host_counters, summarize_host_rates  # noqa: E402
 
 Figures = dict[str, Any]
 
@@ -153,14 +155,26 @@ def read_thread_cpu_seconds(pid: int) -> dict[str, float]:
     return seconds
 
 
+def compute_rates(all_samples: list[tuple[float, Counters]], start_time: float,
+                  end_time: float) -> Counters:
+    """Per second, or nothing with fewer than two samples in the interval."""
+    samples = [sample for sample in all_samples if start_time <= sample[0] <= end_time]
+    if len(samples) < 2:
+        return {}
+    (first_time, first), (last_time, last) = samples[0], samples[-1]
+    return {name: (last[name] - first[name]) / (last_time - first_time) for name in last}
+
+
 class CpuSampler:
-    """A context manager that samples the CPU time of every node, and host0's block device."""
+    """A context manager that samples the CPU time of every node, and host0's counters."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._pids = {name: pid for name, pid in cluster.get_pids().items() if pid}
         self._samples: list[tuple[float, dict[str, dict[str, float]]]] = []
         self._counters_path = find_device_counters(get_cache_paths(cluster)[0])
         self._device_samples: list[tuple[float, dict[str, float]]] = []
+        self._metrics_url = get_metrics_urls(cluster)["host0"]
+        self._host_samples: list[tuple[float, Counters]] = []
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._sample_continuously)
 
@@ -182,14 +196,17 @@ class CpuSampler:
             if self._counters_path:
                 self._device_samples.append(
                     (time.time(), read_device_counters(self._counters_path)))
+            with contextlib.suppress(OSError):
+                if counters := read_host_counters(self._metrics_url):
+                    self._host_samples.append((time.time(), counters))
 
     def compute_device_rates(self, start_time: float, end_time: float) -> dict[str, int]:
         """Per second, or nothing if the cache is not on a block device."""
-        samples = [sample for sample in self._device_samples if start_time <= sample[0] <= end_time]
-        if not samples:
-            return {}
-        (first_time, first), (last_time, last) = samples[0], samples[-1]
-        return {name: round((last[name] - first[name]) / (last_time - first_time)) for name in last}
+        rates = compute_rates(self._device_samples, start_time, end_time)
+        return {name: round(rate) for name, rate in rates.items()}
+
+    def compute_host_rates(self, start_time: float, end_time: float) -> Counters:
+        return compute_rates(self._host_samples, start_time, end_time)
 
     def compute_thread_cores(self, start_time: float,
                              end_time: float) -> dict[str, dict[str, float]]:
@@ -227,6 +244,7 @@ class BenchRun:
     report: Figures
     thread_cores: dict[str, dict[str, float]]  # By node and thread name.
     device_rates: dict[str, int]
+    host_rates: Counters
 
     def get_node_cores(self) -> dict[str, float]:
         return {node: sum(threads.values()) for node, threads in self.thread_cores.items()}
@@ -258,7 +276,7 @@ class BenchRun:
             "host_cores": sum_cores(cores, "host"),
             "storage_cores": sum_cores(cores, "storage"),
             "device_per_second": self.device_rates,
-        }
+        } | summarize_host_rates(self.host_rates)
 
 
 def measure_bench(cluster: LocalCluster, settings: Settings, *options: object) -> BenchRun:
@@ -270,7 +288,7 @@ def measure_bench(cluster: LocalCluster, settings: Settings, *options: object) -
                            settings.bench_options))
     interval = report["interval_unix_seconds"]
     return BenchRun(report, sampler.compute_thread_cores(*interval),
-                    sampler.compute_device_rates(*interval))
+                    sampler.compute_device_rates(*interval), sampler.compute_host_rates(*interval))
 
 
 def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Figures:

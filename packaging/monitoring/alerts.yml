@@ -55,6 +55,12 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The write log or a dirty budget will limit writes within 30 minutes."}
+      - alert: TwinblkCacheWearHigh
+        expr: >-
+          increase(twinblk_host_cache_written_bytes_total[1d]) * 3 * 365
+          > twinblk_host_cache_endurance_bytes
+        labels: {severity: warning}
+        annotations: {summary: "At the last day's write rate, the cache device wears out in under three years."}
       - alert: TwinblkSlowHandoff
         expr: increase(twinblk_host_lease_recovery_seconds_sum[15m])
           / increase(twinblk_host_lease_recovery_seconds_count[15m]) > 5

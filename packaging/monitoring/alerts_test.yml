@@ -210,3 +210,15 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations: {summary: "A certificate expires within 30 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'twinblk_host_cache_written_bytes_total{instance="bad"}', values: 0+11x1500}
+      - {series: 'twinblk_host_cache_written_bytes_total{instance="good"}', values: 0+9x1500}
+      - {series: 'twinblk_host_cache_endurance_bytes{instance="bad"}', values: 15768000x1500}
+      - {series: 'twinblk_host_cache_endurance_bytes{instance="good"}', values: 15768000x1500}
+    alert_rule_test:
+      - alertname: TwinblkCacheWearHigh
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "At the last day's write rate, the cache device wears out in under three years."}

@@ -15,7 +15,7 @@ constexpr std::uint64_t kFirstBucketLimitUs = 16;
 prometheus::ClientMetric& MetricSet::find_series(const Family& family, MetricType type,
                                                  std::string_view label_value) {
   const std::string name = "twinblk_" + std::string(family.name);
-  Entry& entry = entries_[name];
+  Entry& entry = entries_[std::string(family.name)];
   if (entry.series.empty()) {
     entry.header = {.name = name, .help = std::string(family.help), .type = type};
   }
@@ -32,6 +32,15 @@ void MetricSet::add_number(const Family& family, double value, std::string_view 
   } else {
     find_series(family, MetricType::Gauge, label_value).gauge.value += value;
   }
+}
+
+void MetricSet::add_ratio(const Family& family, double numerator, double denominator) {
+  Entry& entry = entries_[std::string(family.name)];
+  entry.numerator_sum += numerator;
+  entry.denominator_sum += denominator;
+  find_series(family, MetricType::Gauge, {}).gauge.value =
+      entry.denominator_sum > 0 ? entry.numerator_sum / entry.denominator_sum
+                                : std::numeric_limits<double>::infinity();
 }
 
 void MetricSet::add_histogram(const Family& family,

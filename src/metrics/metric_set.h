@@ -27,6 +27,8 @@ class MetricSet {
   void add_value(const Family& family, Number value, std::string_view label_value = {}) {
     add_number(family, static_cast<double>(value), label_value);
   }
+  // A gauge without a label: the sum of the numerators over the sum of the denominators.
+  void add_ratio(const Family& family, double numerator, double denominator);
   // Exports one bucket for each power of two from 16 us.
   void add_histogram(const Family& family, const LatencyHistogram<std::uint64_t>& histogram,
                      std::string_view label_value = {});
@@ -37,6 +39,8 @@ class MetricSet {
   struct Entry {
     prometheus::MetricFamily header;
     std::map<std::string, prometheus::ClientMetric> series;  // By label value.
+    double numerator_sum = 0;
+    double denominator_sum = 0;
   };
 
   void add_number(const Family& family, double value, std::string_view label_value);

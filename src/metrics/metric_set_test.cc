@@ -18,6 +18,14 @@ TEST(MetricSetTest, LabelValueStaysText) {
   EXPECT_THAT(serialize_metrics(metrics), HasSubstr(R"(twinblk_x{volume="a\"} 2\nb\\"} 1)"));
 }
 
+TEST(MetricSetTest, RatioDividesTheSumsOfAllShards) {
+  MetricSet metrics;
+  metrics.add_ratio({"life_seconds", "Help."}, 10, 0);
+  EXPECT_THAT(serialize_metrics(metrics), HasSubstr("twinblk_life_seconds +Inf\n"));
+  metrics.add_ratio({"life_seconds", "Help."}, 10, 4);
+  EXPECT_THAT(serialize_metrics(metrics), HasSubstr("twinblk_life_seconds 5\n"));
+}
+
 TEST(MetricSetTest, ShardsAreSummed) {
   MetricSet metrics;
   for (const int duration_ms : {1, 100'000}) {

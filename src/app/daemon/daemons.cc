@@ -27,6 +27,7 @@
 #include "host/frontend/export_socket.h"
 #include "host/frontend/vhost_user/holder/holder_supervisor.h"
 #include "io/file_descriptor.h"
+#include "io/loop/reactor.h"
 #include "io/machine.h"
 #include "io/tls/peer_revocations.h"
 #include "manager/api/admin_server.h"
@@ -34,6 +35,7 @@
 #include "manager/manager.h"
 #include "metadata/incarnation.h"
 #include "metrics/metrics_server.h"
+#include "metrics/resource_metrics.h"
 
 namespace twinblk {
 namespace {
@@ -41,6 +43,8 @@ namespace {
 constexpr Duration kShardScrapeTimeout = std::chrono::seconds(2);
 // Below the default timeout of Prometheus, and above that of a survey with silent nodes.
 constexpr Duration kManagerScrapeTimeout = std::chrono::seconds(8);
+// One drive write a day for five years.
+constexpr std::uint64_t kDefaultDriveWriteCount = 1825;
 
 void prepare_process(const std::string& node_name, const std::string& log_level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
@@ -217,6 +221,10 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
     device = std::make_unique<ThrottledDevice>(loop, std::move(device),
                                                node.divide_limits(config.throttle));
   }
+  WearCountingDevice counting_device(loop, *device,
+                                     config.endurance_bytes != 0
+                                         ? node.divide_among_shards(config.endurance_bytes)
+                                         : kDefaultDriveWriteCount * device->get_size_bytes());
   SocketExportFactory export_factory(loop, config.socket_directory, config.socket_group);
   HostOptions options = config.options;
   options.on_device_recovery = restart_for_recovered_device;
@@ -238,12 +246,14 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   const auto streaming_network = co_await streaming_network_creation;
   CO_RETURN_IF_ERROR(streaming_network);
   options.streaming_network = streaming_network->get();
-  const auto shard =
-      co_await start_host_shard(loop, **network, *device, *backend, export_factory, options);
+  const auto shard = co_await start_host_shard(loop, **network, counting_device, *backend,
+                                               export_factory, options);
   CO_RETURN_IF_ERROR(shard);
   running_shards[shard_index] = shard->get();
   const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
-    return MetricsServer::make_snapshot((*shard)->collect_metrics());
+    return MetricsServer::make_snapshot(
+        HostResourceMetrics{(*shard)->collect_metrics(), counting_device.get_wear(),
+                            loop.get_reactor()->get_statistics(), shard_index});
   });
   Future<Status> service =
       serve_until_rejected(options.shard.listen_address, (*shard)->wait_for_rejection());

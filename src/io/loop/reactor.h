@@ -11,6 +11,7 @@
 #include "base/future.h"
 #include "base/types.h"
 #include "io/file_descriptor.h"
+#include "io/loop/loop_statistics.h"
 #include "io/loop/poller.h"
 
 namespace twinblk {
@@ -97,6 +98,7 @@ class Reactor {
   bool poll(Duration timeout);
 
   PollerSet& get_pollers() { return pollers_; }
+  LoopStatistics& get_statistics() { return statistics_; }
 
   // Shared by all sockets. A socket that keeps a reference must replace it.
   Buffer& get_receive_buffer() { return receive_buffer_; }
@@ -124,6 +126,7 @@ class Reactor {
   internal::IntrusiveList<Task> blocking_tasks_;
   internal::IntrusiveList<Task> background_tasks_;
   PollerSet pollers_;
+  LoopStatistics statistics_;
 };
 
 }  // namespace twinblk

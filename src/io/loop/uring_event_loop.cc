@@ -208,14 +208,19 @@ void UringEventLoop::post(std::function<void()> function) {
 template <typename Predicate>
 void UringEventLoop::run_until(Predicate is_finished) {
   State& state = *state_;
+  TimePoint poll_time = read_boot_clock();
   while (true) {
     bool is_busy = state.scheduler.run_iteration();
     state.policy.record_batch(state.scheduler.get_last_write_count());
     if (is_finished()) {
       return;
     }
-    is_busy |= reactor_->poll(is_busy ? Duration::zero() : state.choose_sleep_duration());
-    const TimePoint poll_time = read_boot_clock();
+    const Duration sleep_duration = is_busy ? Duration::zero() : state.choose_sleep_duration();
+    is_busy |= reactor_->poll(sleep_duration);
+    const TimePoint start_time = std::exchange(poll_time, read_boot_clock());
+    if (is_busy && sleep_duration == Duration::zero()) {
+      reactor_->get_statistics().busy_duration += poll_time - start_time;
+    }
     is_busy |= state.expire_timers(poll_time);
     state.scheduler.record_poll(poll_time);
     if (is_busy) {

@@ -307,6 +307,7 @@ std::size_t SocketStream::send_vectors(std::span<iovec> vectors) {
           ? ::send(socket_->get_descriptor(), vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL)
           : sendmsg(socket_->get_descriptor(), &message, MSG_NOSIGNAL);
   if (result >= 0) {
+    ++socket_->get_reactor().get_statistics().send_count;
     return static_cast<std::size_t>(result);
   }
   if (errno == EAGAIN) {

@@ -9,6 +9,7 @@ import signal
 import struct
 import subprocess
 import termios
+import time
 from pathlib import Path
 
 from local_cluster import BINARY, MIB, REPOSITORY, LocalCluster, Volume, run_program, wait_until
@@ -84,6 +85,30 @@ def test_dirty_fill_ratio_refers_to_the_budget_of_the_volume(cluster: LocalClust
         return 4 * MIB <= ratio * budget_bytes < 4.5 * MIB
 
     wait_until(has_expected_ratio, "the ratio is that of 4 MiB")
+
+
+def test_wear_counts_both_copies_and_projects_the_life(cluster: LocalCluster) -> None:
+    cluster.stop()
+    config = cluster.directory / "host0/node.toml"
+    config.write_text(config.read_text().replace("[device]", "[device]\nendurance = '3.6PB'"))
+    start_time = time.monotonic()
+    cluster.start()
+    volume = cluster.create_volume(16 * MIB).attach("host0")
+    urls = get_metrics_urls(cluster)
+    names = ["host0", volume.get_report()["mirror_host"]]
+    series = "host_cache_written_bytes_total"
+    initial_bytes = {name: get_value(scrape_node(urls[name]), series) for name in names}
+    run_program("qemu-io", "-f", "raw", volume.nbd_uri, "-c", "write 0 4M")
+    for name in names:
+        assert get_value(scrape_node(urls[name]), series) > initial_bytes[name] + 4 * MIB
+
+    text = scrape_node(urls["host0"])
+    assert abs(get_value(text, "host_cache_endurance_bytes") - 3.6e15) < MIB
+    used_fraction = get_value(text, series) / 3.6e15
+    uptime_seconds = used_fraction * get_value(text, "host_cache_projected_life_seconds")
+    busy_seconds = get_value(text, 'host_busy_seconds_total{shard="0"}')
+    assert 0 < uptime_seconds < time.monotonic() - start_time
+    assert 0 < busy_seconds < time.monotonic() - start_time
 
 
 def test_occupied_metrics_address_is_named(cluster: LocalCluster) -> None:

@@ -199,6 +199,7 @@ HostConfig read_host(const ConfigTable& root) {
   config.node.device.should_map_tmpfs = true;
   read_override(root.read_table("device"), "emulated_drive_cpus",
                 config.node.device.emulated_drive_cpus, parse_cpu_list);
+  read_override(root.read_table("device"), "endurance", config.endurance_bytes, parse_size);
   read_override(root, "socket_directory", config.socket_directory, root.make_path_parser());
   if (config.socket_directory.native().size() > kMaxSocketDirectoryBytes) {
     root.add_error("socket_directory",

@@ -65,6 +65,7 @@ struct HostConfig {
   ThrottleLimits throttle;
   HostOptions options;
   std::uint64_t max_paid_iops = 200'000;
+  std::uint64_t endurance_bytes = 0;  // Of the cache device. Zero derives it from the size.
 };
 
 struct StorageConfig {

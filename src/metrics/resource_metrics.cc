@@ -1,0 +1,28 @@
+#include "metrics/resource_metrics.h"
+
+#include "metrics/node_metrics.h"
+
+namespace twinblk {
+
+void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
+  using Seconds = std::chrono::duration<double>;
+  add_metrics(metrics, resources.shard);
+  const DeviceWear& wear = resources.wear;
+  metrics.add_value({"host_cache_written_bytes_total", "Data written to the cache device."},
+                    wear.written_bytes);
+  metrics.add_value({"host_cache_writes_total", "Write operations of the cache device."},
+                    wear.write_count);
+  metrics.add_value({"host_cache_endurance_bytes", "What the cache device may be written in all."},
+                    wear.endurance_bytes);
+  metrics.add_ratio({"host_cache_projected_life_seconds",
+                     "The life of a new cache device at the mean write rate since the start."},
+                    static_cast<double>(wear.endurance_bytes),
+                    static_cast<double>(wear.written_bytes) / Seconds(wear.duration).count());
+  metrics.add_value({"host_busy_seconds_total", "Time of work, without idle polling.", "shard"},
+                    Seconds(resources.loop.busy_duration).count(),
+                    std::to_string(resources.shard_index));
+  metrics.add_value({"host_sends_total", "System calls with which the shards sent data."},
+                    resources.loop.send_count);
+}
+
+}  // namespace twinblk

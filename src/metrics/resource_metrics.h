@@ -1,0 +1,20 @@
+#pragma once
+
+#include "host/monitoring/host_metrics.h"
+#include "io/device/wear_counting_device.h"
+#include "io/loop/loop_statistics.h"
+#include "metrics/metric_set.h"
+
+namespace twinblk {
+
+// A host shard's metrics, with its use of the cache device and of its thread.
+struct HostResourceMetrics {
+  HostMetrics shard;
+  DeviceWear wear;
+  LoopStatistics loop;
+  std::uint32_t shard_index = 0;
+};
+
+void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources);
+
+}  // namespace twinblk
