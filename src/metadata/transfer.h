@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "base/status.h"
 #include "base/types.h"
 
 namespace twinblk {
@@ -19,6 +20,16 @@ inline bool is_staging_name(std::string_view volume_name) {
          volume_name.size() == kStagingNamePrefix.size() + kStagingNameDigitCount &&
          volume_name.find_first_not_of("0123456789abcdef", kStagingNamePrefix.size()) ==
              std::string_view::npos;
+}
+
+inline Status refuse_staging_name(std::string_view volume_name) {
+  if (is_staging_name(volume_name)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name {} denotes an unfinished restore or import; repeat that command, "
+                      "or delete the volume",
+                      volume_name);
+  }
+  return {};
 }
 
 }  // namespace twinblk

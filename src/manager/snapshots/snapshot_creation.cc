@@ -10,6 +10,7 @@
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/snapshots/snapshot_description.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -107,6 +108,7 @@ Status validate_volume(const ManagerContext& context, const proto::VolumeRecord&
     return make_error(ErrorCode::kRefused, "volume {} is refused: {}", volume.name(),
                       volume.refusal());
   }
+  RETURN_IF_ERROR(refuse_staging_name(volume.name()));
   if (volume.root_commit_number() == 0) {
     return make_error(ErrorCode::kTimeout, "volume {} has no root yet", volume.name());
   }

@@ -3,6 +3,7 @@
 #include "manager/command_binding.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -47,6 +48,8 @@ Future<Status> commit_rename(Operation& operation, proto::VolumeRecord& record,
 
 Future<Result<admin::v1::Volume>> try_rename_volume(Operation& operation,
                                                     const admin::v1::RenameVolumeRequest& request) {
+  CO_RETURN_IF_ERROR(refuse_staging_name(request.name()));
+  CO_RETURN_IF_ERROR(refuse_staging_name(request.new_name()));
   Operation target_lookup(operation.services);
   const Result<NamedVolume> target = co_await read_named_volume(target_lookup, request.new_name());
   Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());

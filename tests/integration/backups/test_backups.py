@@ -159,7 +159,8 @@ def test_incremental_backups_restore_alone_in_another_cluster(
     cluster.run("snapshot", "delete", "confidential@b")
     cluster.run("snapshot", "create", "confidential@b")
     assert "another snapshot" in repository.get_error("create", "confidential@b")
-    assert repository.create_backup("confidential@c")["parent"] == "confidential@a"
+    cluster.run("volume", "rename", volume.name, "renamed")
+    assert repository.create_backup("renamed@c")["parent"] == "confidential@a"
     cluster.stop()
 
     for path in filter(Path.is_file, repository.path.rglob("*")):
@@ -169,7 +170,7 @@ def test_incremental_backups_restore_alone_in_another_cluster(
     repository.password_path.write_bytes(b"\xef\xbb\xbfsecret\r\n")
     assert repository.run_json("delete", "confidential@a")["is_space_freed"]
     assert repository.run_json("verify")["backup_count"] == 2
-    for name, expected in [("confidential@b", second), ("confidential@c", first)]:
+    for name, expected in [("confidential@b", second), ("renamed@c", first)]:
         repository.verify_restore(name, expected, offset)
         repository.run_json("delete", name)
     assert [path.name for path in repository.path.rglob("*") if path.is_file()] == ["config"]
@@ -195,9 +196,10 @@ def test_damage_fails_restore_and_leaves_no_attachable_volume(
         "restore", name, "--to", f"{volume.name}-a", "--iops", 1000)
     (staging_name,) = {
         entry["name"] for entry in cluster.run_json("volume", "list")} - earlier_names
-    result = cluster.run(
-        "volume", "attach", staging_name, "--host", "host0", "--force", expected_exit_code=1)
-    assert "unfinished restore" in result.stderr
+    for command in [("volume", "attach", staging_name, "--host", "host0", "--force"),
+                    ("volume", "rename", staging_name, "other"),
+                    ("snapshot", "create", f"{staging_name}@a")]:
+        assert "unfinished restore" in cluster.run(*command, expected_exit_code=1).stderr
 
     (scratch_directory / "pack").rename(pack)
     repository.verify_restore(name, expected)
