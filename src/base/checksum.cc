@@ -46,7 +46,8 @@ BlockData BlockData::from_bytes(Buffer bytes, BlockChecksumType type) {
 BlockData BlockData::get_slice(std::size_t first_block, std::size_t block_count) const {
   return {bytes.get_slice(first_block * kBlockSize, block_count * kBlockSize),
           BlockChecksums(checksums.begin() + first_block,
-                         checksums.begin() + first_block + block_count)};
+                         checksums.begin() + first_block + block_count),
+          key_id};
 }
 
 Status BlockData::verify_checksums() const {

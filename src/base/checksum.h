@@ -33,6 +33,9 @@ using BlockChecksums = absl::InlinedVector<std::uint32_t, 4>;
 struct BlockData {
   Buffer bytes;
   BlockChecksums checksums;
+  // The volume key that encrypts `bytes`, or zero for plaintext. The checksums cover the
+  // ciphertext.
+  std::uint32_t key_id = 0;
 
   // Computes the checksums. The size of `bytes` must be a multiple of kBlockSize.
   static BlockData from_bytes(Buffer bytes, BlockChecksumType type = BlockChecksumType::kXxh3);

@@ -1,1 +1,1 @@
-add_component(stripe LIBRARIES twinblk_qos twinblk_rpc PkgConfig::isal)
+add_component(stripe LIBRARIES twinblk_crypto twinblk_qos twinblk_rpc PkgConfig::isal)

@@ -8,6 +8,7 @@
 #include "backend/api/backend.h"
 #include "backend/api/layered_volume.h"
 #include "base/root_version.h"
+#include "crypto/cipher.h"
 #include "proto/snapshot.pb.h"
 #include "proto/stripe_root.pb.h"
 
@@ -24,6 +25,7 @@ struct RootState {
   std::optional<proto::LegacyLayer> legacy_layer;
   std::optional<proto::ParentSnapshot> parent;
   std::optional<std::uint64_t> live_bytes;  // See VolumeUsage. Absent until the map is loaded.
+  std::uint32_t key_id = 0;  // Of new writes.
 };
 
 struct ChangedRoot {
@@ -57,6 +59,10 @@ class CommittingVolume : public BackendVolume {
   // See StripeVolume for these two.
   virtual Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) = 0;
   virtual Future<Result<RootState>> commit_base_extents(std::vector<Extent> extents) = 0;
+  // Starts StripeVolume::encrypt_plaintext_stripes(), which lasts as long as this object.
+  virtual void encrypt_plaintext_stripes(const VolumeKey& key) = 0;
+  // As StripeVolume::get_plaintext_bytes(). It reflects every completed commit_writes().
+  virtual Future<std::optional<std::uint64_t>> count_plaintext_bytes() = 0;
   // Completes when the version or the share differs from `known`. Collection commits too.
   virtual Future<Result<RootState>> wait_for_change(RootState known) = 0;
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).

@@ -67,8 +67,9 @@ Result<std::vector<Extent>> decode_extents(BlockRange range,
                                            absl::Span<const std::uint32_t> run_lengths,
                                            absl::Span<const std::uint32_t> unwritten_runs,
                                            absl::Span<const std::uint32_t> checksums,
+                                           absl::Span<const std::uint32_t> key_ids,
                                            const BufferList& payload) {
-  const BlockData data{concatenate_buffers(payload), {checksums.begin(), checksums.end()}};
+  BlockData data{concatenate_buffers(payload), {checksums.begin(), checksums.end()}};
   RETURN_IF_ERROR(data.verify_checksums());
   std::vector<Extent> extents;
   std::uint64_t next_block = range.first;
@@ -79,6 +80,7 @@ Result<std::vector<Extent>> decode_extents(BlockRange range,
     const std::size_t first_data_block = data_block_count;
     data_block_count += has_data ? length : 0;
     if (length > 0 && data_block_count <= data.checksums.size()) {
+      data.key_id = position / 2 < key_ids.size() ? key_ids[position / 2] : 0;
       extents.push_back({{next_block, length},
                          has_data ? data.get_slice(first_data_block, length) : BlockData(),
                          !has_data && std::ranges::binary_search(unwritten_runs, position)});

@@ -24,11 +24,13 @@ using ExtentReads = std::vector<Future<Result<std::vector<Extent>>>>;
 Future<Result<std::vector<Extent>>> collect_extents(ExtentReads reads, std::vector<Extent> extents);
 
 // Verifies and decodes the answer to a read of `range`. `run_lengths` alternates between zero and
-// data blocks, and `unwritten_runs` holds ascending positions in it.
+// data blocks, and `unwritten_runs` holds ascending positions in it. `key_ids` has those of the
+// runs of data, without trailing zeroes.
 Result<std::vector<Extent>> decode_extents(BlockRange range,
                                            absl::Span<const std::uint32_t> run_lengths,
                                            absl::Span<const std::uint32_t> unwritten_runs,
                                            absl::Span<const std::uint32_t> checksums,
+                                           absl::Span<const std::uint32_t> key_ids,
                                            const BufferList& payload);
 
 }  // namespace twinblk

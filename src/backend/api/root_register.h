@@ -19,11 +19,16 @@ inline RootVersion get_root_version(const proto::Root& root) {
 inline constexpr std::uint64_t kSnapshotFeature = 1;
 inline constexpr std::uint64_t kLegacyLayerFeature = 2;
 inline constexpr std::uint64_t kParentFeature = 4;
+inline constexpr std::uint64_t kEncryptionFeature = 8;
+
+// Each key takes about 95 bytes of a root, and may leave one undersized stripe.
+inline constexpr int kMaxRootKeyCount = 48;
 
 inline void set_required_features(proto::Root& root) {
   root.set_required_features((root.closed_generation_count() > 0 ? kSnapshotFeature : 0) |
                              (root.has_legacy_layer() ? kLegacyLayerFeature : 0) |
-                             (root.has_parent() ? kParentFeature : 0));
+                             (root.has_parent() ? kParentFeature : 0) |
+                             (root.keys().empty() ? 0 : kEncryptionFeature));
 }
 
 // What a root must show to be current (B5).

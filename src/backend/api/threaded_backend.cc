@@ -123,6 +123,15 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
         [known, slot = get_slot()] { return (*slot)->wait_for_change(known); });
   }
 
+  void encrypt_plaintext_stripes(const VolumeKey& key) override {
+    get_channel().post([key, slot = get_slot()] { (*slot)->encrypt_plaintext_stripes(key); });
+  }
+
+  Future<std::optional<std::uint64_t>> count_plaintext_bytes() override {
+    return get_channel().call<std::optional<std::uint64_t>>(
+        [slot = get_slot()] { return (*slot)->count_plaintext_bytes(); });
+  }
+
   void record_anchor(RootVersion version) override {
     get_channel().post([version, slot = get_slot()] { (*slot)->record_anchor(version); });
   }

@@ -112,6 +112,12 @@ class HeldVolume final : public CommittingVolume {
     }
   }
 
+  void encrypt_plaintext_stripes(const VolumeKey& key) override {
+    volume_->encrypt_plaintext_stripes(key);
+  }
+  Future<std::optional<std::uint64_t>> count_plaintext_bytes() override {
+    co_return volume_->get_plaintext_bytes();
+  }
   void record_anchor(RootVersion version) override { volume_->record_anchor(version); }
   Future<Status> collect_before_release() override { return volume_->collect_before_release(); }
   void set_rate(const VolumeRate& rate) override {
@@ -167,6 +173,7 @@ class HeldVolume final : public CommittingVolume {
       state.live_bytes = usage.live_bytes;
     }
     const proto::Root& root = volume_->get_root();
+    state.key_id = root.key_id();
     if (root.has_legacy_layer()) {
       state.legacy_layer = root.legacy_layer();
     }

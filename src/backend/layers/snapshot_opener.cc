@@ -1,6 +1,8 @@
 #include "backend/layers/snapshot_opener.h"
 
+#include <algorithm>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include "backend/client/store_pacer.h"
@@ -136,6 +138,12 @@ class SnapshotLayers final : public PayerVolume {
  private:
   RootVersion get_version() const { return get_root_version(reader_->get_root()); }
 
+  bool has_key(const Extent& extent) const {
+    return extent.data.key_id == 0 ||
+           std::ranges::count(reader_->get_root().keys(), extent.data.key_id,
+                              &proto::WrappedKey::id) > 0;
+  }
+
   Future<Status> fetch_capability() {
     return clients_.capability_fetcher == nullptr
                ? Future<Status>::make_ready()
@@ -228,6 +236,15 @@ class SnapshotLayers final : public PayerVolume {
       if (value.is_ok() && layer.volume) {
         Future<Result<Value>> query = add_lower_layer(*std::move(value), range, layer, payer);
         value = co_await query;
+      }
+    }
+    if constexpr (std::is_same_v<Value, Extents>) {
+      // A former ancestor was encrypted after this volume was flattened, so the root is outdated.
+      if (value.is_ok() &&
+          !std::ranges::all_of(*value, std::bind_front(&SnapshotLayers::has_key, this))) {
+        co_return make_error(ErrorCode::kNotFound,
+                             "the root of volume_id={} lacks a key of block={} count={}",
+                             address_.volume_id, range.first, range.count);
       }
     }
     co_return std::move(value);

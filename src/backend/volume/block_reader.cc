@@ -103,7 +103,9 @@ ReadPlan plan_read(const VolumeContext& context, BlockRange range,
       plan.requests.back().run.checksums.push_back(entry.checksum);
     } else {
       plan.extent_indexes.push_back(plan.extents.size());
-      plan.extents.push_back({entry.get_range(), {.checksums = {entry.checksum}}});
+      plan.extents.push_back({entry.get_range(),
+                              {.checksums = {entry.checksum},
+                               .key_id = context.stripes.get_key_id(get_ordinal(entry.location))}});
       plan.requests.push_back(context.stripes.create_request(entry.location, entry.checksum));
     }
     previous = entry;

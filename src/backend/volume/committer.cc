@@ -26,6 +26,9 @@ void add_changes(CommitRecord& record, const VolumeContext& context, const proto
   record.generation = get_open_generation(context.root);
   record.sequence = Sequence{next_root.destaged_sequence()};
   record.changes = changes;
+  // Only the root holds keys, so that a rotation or a tombstone removes their old wrappings.
+  record.changes.clear_own_key();
+  record.changes.clear_stored_keys();
   // A later program must not replay a change that this one has ignored.
   record.changes.DiscardUnknownFields();
 }
@@ -99,6 +102,9 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
                                                 Sequence acknowledged_sequence,
                                                 const proto::RootChanges& changes) {
   const OverlayContents contents = co_await summarize_overlay(context.loop, context.sealed);
+  if (batch.has_stripes_of_other_keys()) {
+    batch.close_stripe();
+  }
   while (true) {
     co_await batch.wait_for_writes();
     const Semaphore::Permit permit = co_await context.commit_mutex.acquire();

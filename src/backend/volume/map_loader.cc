@@ -134,7 +134,7 @@ Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
   StripeTable map_stripes(context.options.stripe_data_page_count);
   for (const StripeDescriptor& stripe : checkpoint.live_stripes) {
     if (!stripe.has_data()) {
-      map_stripes.add_pointer(stripe.ordinal, stripe.stored.pointer);
+      map_stripes.add_pointer(stripe.ordinal, stripe.stored.pointer, stripe.key_id);
     }
   }
   Result<std::vector<PageReference>> leaves = co_await read_items(

@@ -93,6 +93,19 @@ StripeBatch::StripeBatch(VolumeContext& context, Contents contents)
       contents_(contents),
       first_counter_(context.open_batch_counters.insert(context.next_counter)) {}
 
+void StripeBatch::select_key(std::uint32_t key_id) {
+  if (key_id == key_id_) {
+    return;
+  }
+  if (open_stripe_) {
+    other_open_stripes_[key_id_] = std::move(open_stripe_);
+  }
+  key_id_ = key_id;
+  if (auto stripe = other_open_stripes_.extract(key_id)) {
+    open_stripe_ = std::move(stripe.mapped());
+  }
+}
+
 std::uint32_t StripeBatch::get_free_page_count() const {
   return context_.options.stripe_data_page_count -
          (open_stripe_ ? open_stripe_->get_page_count() : 0);
@@ -107,14 +120,12 @@ StripeBuffer& StripeBatch::get_open_stripe() {
 
 void StripeBatch::append_blocks(std::uint64_t first_block, Generation generation, BlockData data,
                                 Overlay& changes) {
-  CHECK(data.checksums.size() <= get_free_page_count());
+  CHECK(data.checksums.size() <= get_free_page_count() && data.key_id == key_id_);
   for (const MapEntry& entry :
        get_open_stripe().append_blocks(first_block, generation, std::move(data))) {
     changes.assign_entry(entry);
   }
-  if (get_free_page_count() == 0) {
-    close_stripe();
-  }
+  close_stripe_if_full();
 }
 
 PageReference StripeBatch::append_map_page(std::uint64_t first_key, Buffer page) {
@@ -122,9 +133,7 @@ PageReference StripeBatch::append_map_page(std::uint64_t first_key, Buffer page)
       get_open_stripe()
           .append_blocks(0, kBaseGeneration, BlockData::from_bytes(std::move(page)))
           .front();
-  if (get_free_page_count() == 0) {
-    close_stripe();
-  }
+  close_stripe_if_full();
   return {first_key, entry.location, entry.checksum};
 }
 
@@ -140,7 +149,16 @@ Future<> StripeBatch::wait_for_writes() {
   }
 }
 
+void StripeBatch::close_stripe_if_full() {
+  if (get_free_page_count() == 0) {
+    writes_.add_task(write_buffer(std::move(open_stripe_), origin_));
+  }
+}
+
 void StripeBatch::close_stripe() {
+  for (auto& [key_id, stripe] : std::exchange(other_open_stripes_, {})) {
+    writes_.add_task(write_buffer(std::move(stripe), origin_));
+  }
   if (open_stripe_) {
     writes_.add_task(write_buffer(std::move(open_stripe_), origin_));
   }
@@ -148,16 +166,17 @@ void StripeBatch::close_stripe() {
 
 StripeDescriptor StripeBatch::record_write(const StripeBuffer& buffer, const StoredStripe& stored,
                                            Ordinal origin) {
-  context_.stripes.add_pointer(buffer.get_ordinal(), stored.pointer);
+  context_.stripes.add_pointer(buffer.get_ordinal(), stored.pointer, buffer.get_key_id());
   return {buffer.get_ordinal(), stored,
           contents_ == Contents::kMapPages ? 0 : buffer.get_page_count(),
-          std::min(origin, buffer.get_ordinal())};
+          std::min(origin, buffer.get_ordinal()), buffer.get_key_id()};
 }
 
 Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal origin) {
   std::vector<BlockData> pages = buffer->get_pieces();
   if (contents_ != Contents::kMapPages) {
-    pages.push_back(encode_required_tail({.summary = buffer->get_summary()}));
+    pages.push_back(
+        encode_required_tail({.summary = buffer->get_summary(), .key_id = buffer->get_key_id()}));
   }
   StripeWriteOptions options;
   if (contents_ != Contents::kGuestBlocks) {
@@ -177,7 +196,8 @@ Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal
 
 Future<Result<StripeDescriptor>> StripeBatch::write_with_record(Bytes record) {
   CO_RETURN_IF_ERROR(context_.failure);
-  const StripeTail contents{.summary = open_stripe_->get_summary(), .record = std::move(record)};
+  const StripeTail contents{
+      .summary = open_stripe_->get_summary(), .record = std::move(record), .key_id = key_id_};
   std::optional<BlockData> tail =
       encode_tail(contents, kMaxStripePageCount - open_stripe_->get_page_count());
   if (!tail) {

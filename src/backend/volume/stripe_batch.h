@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -27,6 +28,7 @@ class StripeBuffer {
   std::uint32_t get_page_count() const { return narrow_to_32_bits(summary_.size()); }
   const std::vector<MapEntry>& get_summary() const { return summary_; }
   const std::vector<BlockData>& get_pieces() const { return pieces_; }
+  std::uint32_t get_key_id() const { return pieces_.front().key_id; }
 
  private:
   VolumeContext& context_;
@@ -48,6 +50,8 @@ class StripeBatch {
   StripeBatch& operator=(const StripeBatch&) = delete;
   ~StripeBatch() { context_.open_batch_counters.erase(first_counter_); }
 
+  // Selects the key of the next blocks. A stripe has one key, so each key has its own open stripe.
+  void select_key(std::uint32_t key_id);
   // The most blocks that append_blocks() accepts.
   std::uint32_t get_free_page_count() const;
   // Assigns the blocks' entries in `changes`.
@@ -64,7 +68,8 @@ class StripeBatch {
 
   bool has_open_stripe() const { return open_stripe_ != nullptr; }
   Ordinal get_open_ordinal() const { return open_stripe_->get_ordinal(); }
-  // Starts to write the open stripe, if there is one.
+  bool has_stripes_of_other_keys() const { return !other_open_stripes_.empty(); }
+  // Starts to write the open stripe of each key.
   void close_stripe();
   // Makes one attempt to write the open stripe with `record` at its end. After an error the stripe
   // is still open.
@@ -75,6 +80,7 @@ class StripeBatch {
 
  private:
   StripeBuffer& get_open_stripe();
+  void close_stripe_if_full();
   StripeDescriptor record_write(const StripeBuffer& buffer, const StoredStripe& stored,
                                 Ordinal origin);
   Future<> write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal origin);
@@ -84,6 +90,8 @@ class StripeBatch {
   std::multiset<std::uint64_t>::iterator first_counter_;
   Ordinal origin_{kMaxOrdinal};
   std::unique_ptr<StripeBuffer> open_stripe_;
+  std::uint32_t key_id_ = 0;
+  std::map<std::uint32_t, std::unique_ptr<StripeBuffer>> other_open_stripes_;  // By key id.
   std::vector<StripeDescriptor> written_stripes_;
   std::size_t write_count_ = 0;  // In progress.
   Condition write_completed_;

@@ -51,6 +51,7 @@ Future<Status> convert_checksums(EventLoop& loop, std::vector<Extent>& extents) 
 // Appends as many blocks from `offset` on as fit in the open stripe, and returns their number.
 std::uint64_t append_next_blocks(const Extent& extent, std::uint64_t offset, Generation generation,
                                  StripeBatch& batch, Overlay& entries) {
+  batch.select_key(extent.data.key_id);
   const std::uint64_t count =
       std::min<std::uint64_t>(extent.range.count - offset, batch.get_free_page_count());
   batch.append_blocks(extent.range.first + offset, generation, extent.data.get_slice(offset, count),
@@ -123,6 +124,17 @@ class OpenStripeVolume final : public StripeVolume {
       context_.closed_groups = std::move(group_ids);
       context_.changed.notify_all();
     }
+  }
+
+  void encrypt_plaintext_stripes(const VolumeKey& key) override {
+    context_.cipher.emplace(key);
+    context_.changed.notify_all();
+  }
+
+  std::optional<std::uint64_t> get_plaintext_bytes() const override {
+    const std::uint64_t size_bytes =
+        context_.stripes.get_totals().plaintext_page_count * kBlockSize;
+    return context_.tree ? std::optional(size_bytes) : std::nullopt;
   }
 
   void record_anchor(RootVersion version) override {

@@ -8,6 +8,7 @@
 #include "backend/api/backend.h"
 #include "backend/api/root_register.h"
 #include "backend/api/stripe_store.h"
+#include "crypto/cipher.h"
 #include "io/loop/event_loop.h"
 #include "proto/snapshot.pb.h"
 
@@ -119,6 +120,10 @@ class StripeVolume {
 
   // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.
   virtual void set_closed_groups(std::set<GroupId> group_ids) = 0;
+  // The same for the stripes without a key, whose blocks it encrypts. `key` is in the root.
+  virtual void encrypt_plaintext_stripes(const VolumeKey& key) = 0;
+  // Of those stripes. Nothing until the map is loaded.
+  virtual std::optional<std::uint64_t> get_plaintext_bytes() const = 0;
 
   virtual VolumeUsage get_usage() const = 0;
 

@@ -115,6 +115,7 @@ struct VolumeContext {
   std::map<std::uint64_t, std::uint32_t> read_counts;  // Of reads in progress, by generation.
 
   std::set<GroupId> closed_groups;
+  std::optional<BlockCipher> cipher;    // If present, relocation encrypts plaintext blocks.
   std::uint64_t guest_block_count = 0;  // Written since the volume was opened.
   // While collection is behind, the blocks that may be staged before it frees more.
   std::optional<std::int64_t> staging_credit;

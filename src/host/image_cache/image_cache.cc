@@ -47,6 +47,10 @@ Message<proto::ReadImageResponse> encode_extents(std::vector<Extent> extents) {
     const auto block_count = static_cast<std::uint32_t>(extent.range.count);
     response.body.add_run_lengths(extent.is_zero() ? block_count : 0);
     response.body.add_run_lengths(extent.is_zero() ? 0 : block_count);
+    if (extent.data.key_id != 0) {
+      response.body.mutable_key_ids()->Resize(response.body.run_lengths_size() / 2 - 1, 0);
+      response.body.add_key_ids(extent.data.key_id);
+    }
     if (!extent.is_zero()) {
       response.body.mutable_checksums()->Add(extent.data.checksums.begin(),
                                              extent.data.checksums.end());
@@ -389,8 +393,8 @@ Future<Result<PartitionRead>> ImageCache::read_from_other_shard(proto::ReadImage
   CO_RETURN_IF_ERROR(response);
   const BlockRange range{request.first_block(), request.block_count()};
   const proto::ReadImageResponse& body = response->body;
-  Result<std::vector<Extent>> extents =
-      decode_extents(range, body.run_lengths(), {}, body.checksums(), response->payload);
+  Result<std::vector<Extent>> extents = decode_extents(
+      range, body.run_lengths(), {}, body.checksums(), body.key_ids(), response->payload);
   CO_RETURN_IF_ERROR(extents);
   COUNT_PROBE("image.partition_read_from_other_shard");
   const std::uint32_t thread_count = count_back_threads(shard_.shard_count);

@@ -68,6 +68,7 @@ Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer
   if (bytes.get_size() > kSliceBlockCount * kBlockSize) {
     BlockData data = co_await compute_checksums_in_slices(loop, bytes);
     if (compute_digest(data.checksums) == slot.digest) {
+      data.key_id = slot.key_id;
       co_return std::move(data);
     }
   }
@@ -89,8 +90,9 @@ Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, Segm
     CO_RETURN_IF_ERROR(bytes);
     const BlockChecksums checksums = extract_checksums(header_page, segment, slot);
     if (!checksums.empty()) {
-      const RecordSlot part{.digest =
-                                compute_digest(std::span(checksums).subspan(offset, range.count))};
+      const RecordSlot part{
+          .digest = compute_digest(std::span(checksums).subspan(offset, range.count)),
+          .key_id = slot.key_id};
       std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, part);
       if (!data) {
         co_return make_error(ErrorCode::kCorruption, "a block from page={} on fails its checksum",

@@ -91,6 +91,10 @@ void HotSetSender::add_blocks(Message<proto::PullChangesResponse>& response,
   for (std::uint64_t size_bytes = 0; !ready_.empty() && size_bytes < max_bytes;
        size_bytes += kBlockSize) {
     auto& [block, entry] = *ready_.begin();
+    if (entry.data.key_id != 0) {
+      response.body.mutable_hot_key_ids()->Resize(response.body.hot_blocks_size(), 0);
+      response.body.add_hot_key_ids(entry.data.key_id);
+    }
     response.body.add_hot_blocks(block);
     response.body.add_hot_checksums(entry.data.checksums.front());
     response.body.add_frequent_flags(entry.is_frequent);

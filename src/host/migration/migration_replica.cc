@@ -201,9 +201,11 @@ Future<Status> MigrationReplica::import_hot_blocks(
   blocks.reserve(static_cast<std::size_t>(body.hot_blocks_size()));
   for (int index = 0; index < body.hot_blocks_size(); ++index) {
     hot_regions_.insert(body.hot_blocks(index) / kRegionBlockCount);
-    blocks.push_back({body.hot_blocks(index), body.frequent_flags(index)});
+    blocks.push_back({body.hot_blocks(index), body.frequent_flags(index),
+                      index < body.hot_key_ids_size() ? body.hot_key_ids(index) : 0});
   }
-  Result<BlockData> data = decode_block_data(body.hot_checksums(), response.payload, blocks.size());
+  Result<BlockData> data =
+      decode_block_data(body.hot_checksums(), response.payload, blocks.size(), /*key_id=*/0);
   CO_RETURN_IF_ERROR(data);
   COUNT_PROBE("migration.hot_blocks_imported");
   claim_end_time_ = context_.loop.get_time() + kClaimDuration;

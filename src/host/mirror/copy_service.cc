@@ -423,6 +423,7 @@ CopyService::Reply<proto::ReadRecordResponse> CopyService::handle_request(
   CO_RETURN_IF_ERROR(data);
   Message<proto::ReadRecordResponse> response;
   response.body.mutable_checksums()->Add(data->checksums.begin(), data->checksums.end());
+  response.body.set_key_id(data->key_id);
   response.payload.push_back(std::move(data->bytes));
   co_return response;
 }

@@ -194,7 +194,8 @@ Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange r
   const auto response = co_await call_any_copy<proto::ReadRecordResponse>(
       sequence, std::move(request), kind, paid_io_count);
   CO_RETURN_IF_ERROR(response);
-  co_return decode_block_data(response->body.checksums(), response->payload, range.count);
+  co_return decode_block_data(response->body.checksums(), response->payload, range.count,
+                              response->body.key_id());
 }
 
 Future<Status> LogReader::copy_records(Epoch epoch, SequenceSet sequences, std::string host,
@@ -247,6 +248,7 @@ Future<Status> LogReader::copy_record(RecordKey key, RecordHeader header, const 
     Result<BlockData> data = co_await read_blocks_in_background(key.sequence, header.range);
     CO_RETURN_IF_ERROR(data);
     record.data = std::move(*data);
+    record.header.key_id = record.data.key_id;
   }
   const auto request = encode_record(record, client_.get_lease_epoch());
   CopyCallWindow::Call call{count_paid_ios(record.data.bytes.get_size())};

@@ -35,15 +35,16 @@ Result<Record> decode_record(const Message<proto::RepairRecordRequest>& message)
   const RecordHeader header{
       {body.first_block(), body.block_count()}, body.is_zero(), body.key_id()};
   RETURN_IF_ERROR(validate_record_header(header));
-  Result<BlockData> data =
-      decode_block_data(body.checksums(), message.payload, header.is_zero ? 0 : header.range.count);
+  Result<BlockData> data = decode_block_data(
+      body.checksums(), message.payload, header.is_zero ? 0 : header.range.count, header.key_id);
   RETURN_IF_ERROR(data);
   return Record{get_record_key(body), header, std::move(*data)};
 }
 
 Result<BlockData> decode_block_data(const google::protobuf::RepeatedField<std::uint32_t>& checksums,
-                                    const BufferList& payload, std::uint64_t block_count) {
-  BlockData data{concatenate_buffers(payload), {checksums.begin(), checksums.end()}};
+                                    const BufferList& payload, std::uint64_t block_count,
+                                    std::uint32_t key_id) {
+  BlockData data{concatenate_buffers(payload), {checksums.begin(), checksums.end()}, key_id};
   if (data.checksums.size() != block_count) {
     return make_error(ErrorCode::kInvalidArgument, "checksum_count={} differs from block_count={}",
                       data.checksums.size(), block_count);

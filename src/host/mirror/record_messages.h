@@ -31,6 +31,7 @@ Result<Record> decode_record(const Message<proto::RepairRecordRequest>& message)
 
 // Verifies that the payload has `block_count` blocks with these checksums.
 Result<BlockData> decode_block_data(const google::protobuf::RepeatedField<std::uint32_t>& checksums,
-                                    const BufferList& payload, std::uint64_t block_count);
+                                    const BufferList& payload, std::uint64_t block_count,
+                                    std::uint32_t key_id);
 
 }  // namespace twinblk

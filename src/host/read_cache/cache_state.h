@@ -8,6 +8,7 @@
 #include "host/read_cache/cache_index.h"
 #include "host/read_cache/read_cache.h"
 #include "host/read_cache/slot_store.h"
+#include "host/read_cache/tenant_keys.h"
 #include "host/read_cache/work_limiter.h"
 #include "io/device/device.h"
 #include "io/loop/event_loop.h"
@@ -35,6 +36,7 @@ struct CacheState {
   WorkLimiter limiter{loop};
   std::uint64_t waiting_fill_block_count = 0;  // Fetched, and not yet given to `store`.
   std::map<TenantId, KeptTenant> kept_tenants;
+  absl::flat_hash_map<TenantId, TenantKeys> tenant_keys;
   TaskSet tenant_removals;
 };
 

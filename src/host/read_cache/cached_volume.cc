@@ -69,17 +69,6 @@ void append_deferred_hits(std::vector<BlockRange>& ranges, BlockRange run) {
   }
 }
 
-// `offsets` is relative to the start of `data`.
-bool has_valid_checksums(const BlockData& data, BlockRange offsets) {
-  for (std::uint64_t offset = offsets.first; offset < offsets.get_end(); ++offset) {
-    if (!matches_block_checksum(data.bytes.get_bytes().subspan(offset * kBlockSize, kBlockSize),
-                                data.checksums[offset])) {
-      return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 CachedVolume::Fetch::Fetch(CachedVolume& owner, BlockRange fetch_range, FillCause fill_cause)
@@ -228,10 +217,11 @@ Future<CachedVolume::ReadResult> CachedVolume::read_resident_run(
     return wait_for_resident_run(std::move(extent), std::move(read), cause);
   }
   extent.data.bytes = std::move(*read.get_value());
-  if (!has_valid_checksums(extent.data, {0, range.count})) {
+  KeyIds key_ids;
+  if (!verify_blocks(extent, range.count, key_ids)) {
     return refetch_resident_run(range, ErrorCode::kCorruption, cause);
   }
-  return Future<ReadResult>::make_ready(complete_hit(std::move(extent)));
+  return Future<ReadResult>::make_ready(complete_hit(std::move(extent), key_ids));
 }
 
 Future<CachedVolume::ReadResult> CachedVolume::wait_for_resident_run(Extent extent,
@@ -242,6 +232,7 @@ Future<CachedVolume::ReadResult> CachedVolume::wait_for_resident_run(Extent exte
   if (bytes.is_ok()) {
     extent.data.bytes = std::move(*bytes);
     const BlockRange offsets{0, extent.range.count};
+    KeyIds key_ids;
     bool is_valid = true;
     for (std::uint64_t first = 0; is_valid && first < offsets.count;
          first += kVerifiedBlocksPerSlice) {
@@ -249,19 +240,44 @@ Future<CachedVolume::ReadResult> CachedVolume::wait_for_resident_run(Extent exte
         co_await cache_.loop.yield_to_small_requests();
       }
       is_valid =
-          has_valid_checksums(extent.data, offsets.intersect({first, kVerifiedBlocksPerSlice}));
+          verify_blocks(extent, offsets.intersect({first, kVerifiedBlocksPerSlice}).count, key_ids);
     }
     if (is_valid) {
-      co_return complete_hit(std::move(extent));
+      co_return complete_hit(std::move(extent), key_ids);
     }
     code = ErrorCode::kCorruption;
   }
   co_return co_await refetch_resident_run(extent.range, code, cause);
 }
 
-CachedVolume::ReadResult CachedVolume::complete_hit(Extent extent) {
+bool CachedVolume::verify_blocks(Extent& extent, std::uint64_t block_count, KeyIds& key_ids) {
+  const TenantKeys& keys = cache_.tenant_keys[*tenant_id_];
+  for (std::uint64_t offset = key_ids.size(), end = offset + block_count; offset < end; ++offset) {
+    const std::optional<std::uint32_t> key_id =
+        keys.find_key_id(extent.range.first + offset,
+                         extent.data.bytes.get_bytes().subspan(offset * kBlockSize, kBlockSize),
+                         extent.data.checksums[offset]);
+    if (!key_id) {
+      return false;
+    }
+    extent.data.checksums[offset] ^= *key_id;
+    key_ids.push_back(*key_id);
+  }
+  return true;
+}
+
+CachedVolume::ReadResult CachedVolume::complete_hit(Extent extent, const KeyIds& key_ids) {
   statistics_.hit_bytes += extent.range.get_size_bytes();
   std::vector<Extent> extents;
+  const BlockRange range = extent.range;
+  extent.data.key_id = key_ids.front();
+  for (std::uint64_t offset = 1; offset < range.count; ++offset) {
+    if (key_ids[offset] != extent.data.key_id) {
+      extents.push_back(slice_extent(extent, {range.first, offset}));
+      extent = slice_extent(extent, {range.first + offset, range.count - offset});
+      extent.data.key_id = key_ids[offset];
+    }
+  }
   extents.push_back(std::move(extent));
   return extents;
 }
@@ -330,17 +346,29 @@ Future<> CachedVolume::fill_blocks(std::shared_ptr<Fetch> fetch) {
   }
 }
 
+std::array<std::uint32_t, CachedVolume::kStepBlockCount> CachedVolume::encode_checksums(
+    const Extent& extent, BlockRange range) {
+  TenantKeys& keys = cache_.tenant_keys[*tenant_id_];
+  std::array<std::uint32_t, kStepBlockCount> checksums{};
+  for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
+    checksums[block - range.first] = keys.encode_checksum(
+        block, extent.data.checksums[block - extent.range.first], extent.data.key_id);
+  }
+  return checksums;
+}
+
 void CachedVolume::insert_blocks(const Fetch& fetch, const Extent& extent, BlockRange range) {
   if (range.first == extent.range.first || range.first % kLineBlockCount == 0) {
     cache_.index.prefetch_sets(*tenant_id_, range, /*may_insert=*/true);
     cache_.limiter.charge_cost(2 * kLineLookupCost);
   }
   std::array<std::uint64_t, kStepBlockCount> slots{};
+  const auto checksums = encode_checksums(extent, range);
   for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
     const bool was_requested = fetch.cause == FillCause::kReadAhead && block < fetch.requested_end;
-    slots[block - range.first] = cache_.index.insert_block(
-        *tenant_id_, block, extent.data.checksums[block - extent.range.first],
-        was_requested ? FillCause::kSequentialRead : fetch.cause);
+    slots[block - range.first] =
+        cache_.index.insert_block(*tenant_id_, block, checksums[block - range.first],
+                                  was_requested ? FillCause::kSequentialRead : fetch.cause);
   }
   cache_.store.write_slots(std::span(slots).first(range.count), extent.data.bytes,
                            range.first - extent.range.first);

@@ -50,6 +50,7 @@ class CachedVolume final : public CacheView {
  private:
   using ReadResult = Result<std::vector<Extent>>;
   using ReadParts = absl::InlinedVector<Future<ReadResult>, 2>;
+  using KeyIds = absl::InlinedVector<std::uint32_t, kLineBlockCount>;
 
   // One backend read, owned by its readers and then by its fill.
   struct Fetch : std::enable_shared_from_this<Fetch> {
@@ -84,13 +85,19 @@ class CachedVolume final : public CacheView {
                                        FillCause cause);
   Future<ReadResult> wait_for_resident_run(Extent extent, Future<Result<Buffer>> read,
                                            FillCause cause);
-  ReadResult complete_hit(Extent extent);
+  // Appends the key ids of the next `block_count` blocks of a hit, whose checksums are those of the
+  // index. Returns false if a block is corrupt.
+  bool verify_blocks(Extent& extent, std::uint64_t block_count, KeyIds& key_ids);
+  ReadResult complete_hit(Extent extent, const KeyIds& key_ids);
   Future<ReadResult> refetch_resident_run(BlockRange range, ErrorCode code, FillCause cause);
   Future<ReadResult> wait_for_fetch(std::shared_ptr<Fetch> fetch, BlockRange range);
   Future<> run_fetch(Fetch& fetch);
   Future<> fill_blocks(std::shared_ptr<Fetch> fetch);
   // Takes at most kStepBlockCount blocks.
   void insert_blocks(const Fetch& fetch, const Extent& extent, BlockRange range);
+  // The same. It returns the values for the index.
+  std::array<std::uint32_t, kStepBlockCount> encode_checksums(const Extent& extent,
+                                                              BlockRange range);
   Future<> read_ahead(BlockRange range);
 
   Future<> apply_data_extents(std::vector<Extent> extents);

@@ -27,6 +27,7 @@ Future<> remove_tenant(CacheState& cache, TenantId tenant_id, BlockRange volume_
   cache.index.set_weight(tenant_id, 0);
   co_await remove_tenant_blocks(cache, tenant_id, volume_range);
   cache.index.remove_tenant(tenant_id);
+  cache.tenant_keys.erase(tenant_id);
 }
 
 }  // namespace
@@ -185,7 +186,7 @@ std::uint32_t CachedVolume::update_blocks(const Extent& extent, BlockRange range
     return 0;
   }
   const std::uint64_t first_offset = range.first - extent.range.first;
-  const auto checksums = std::span(extent.data.checksums).subspan(first_offset, range.count);
+  const auto checksums = encode_checksums(extent, range);
   std::array<BlockLocation, kStepBlockCount> locations;
   cache_.index.update_checksums(*tenant_id_, range, checksums, locations);
   std::array<std::uint64_t, kStepBlockCount> slot_array{};

@@ -62,8 +62,12 @@ Future<Result<BlockData>> HotSet::read_block(std::uint64_t block) {
   const BlockRange slots{location.slot, 1};
   Result<Buffer> bytes = co_await cache_.store.read_slots(slots);
   CO_RETURN_IF_ERROR(bytes);
-  BlockData data{std::move(*bytes), {location.checksum}};
-  CO_RETURN_IF_ERROR(data.verify_checksums());
+  const std::optional<std::uint32_t> key_id =
+      cache_.tenant_keys[*tenant_id_].find_key_id(block, bytes->get_bytes(), location.checksum);
+  if (!key_id) {
+    co_return make_error(ErrorCode::kCorruption, "cached block={} fails its checksum", block);
+  }
+  BlockData data{std::move(*bytes), {location.checksum ^ *key_id}, *key_id};
   co_return data;
 }
 
@@ -86,8 +90,10 @@ Future<> HotSet::insert_blocks(std::vector<HotBlock> blocks, BlockData data) {
     if (!is_enabled() || blocks[index].block >= volume_range_.count) {
       continue;
     }
+    const std::uint32_t checksum = cache_.tenant_keys[*tenant_id_].encode_checksum(
+        blocks[index].block, data.checksums[index], blocks[index].key_id);
     const std::uint64_t slot = cache_.index.insert_block(
-        *tenant_id_, blocks[index].block, data.checksums[index],
+        *tenant_id_, blocks[index].block, checksum,
         blocks[index].is_frequent ? FillCause::kFrequentImport : FillCause::kRandomRead);
     cache_.store.write_slots({&slot, 1}, data.bytes, index);
     cache_.limiter.charge_cost(kBlockCopyCost + kLineLookupCost);

@@ -17,6 +17,7 @@ enum class TenantId : std::uint32_t;
 struct HotBlock {
   std::uint64_t block = 0;
   bool is_frequent = false;  // It was read repeatedly, so it is evicted last.
+  std::uint32_t key_id = 0;  // Only for insert_blocks().
 };
 
 // The blocks that one view has cached, as a migration exports and imports them. No method reads the

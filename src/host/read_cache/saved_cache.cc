@@ -21,7 +21,7 @@ constexpr std::uint64_t kSetsPerPage = 512;
 constexpr std::uint64_t kMaxPageBytes = 4 * kMiB;
 // Upper bounds on the encodings.
 constexpr std::uint64_t kSetOverheadBytes = 4;
-constexpr std::uint64_t kTenantBytes = 64;
+constexpr std::uint64_t kTenantBytes = 80;
 constexpr std::uint64_t kPageOverheadBytes = 128;
 
 struct PageHeader {
@@ -146,6 +146,10 @@ Page encode_tenants(const CacheState& cache) {
     tenant.set_version(kept.stamp.version);
     tenant.set_sequence(to_integer(kept.stamp.sequence));
     tenant.set_weight(cache.index.get_shared_weight(tenant_id));
+    if (const auto keys = cache.tenant_keys.find(tenant_id); keys != cache.tenant_keys.end()) {
+      const std::span<const std::uint32_t> key_ids = keys->second.get_common_ids();
+      tenant.mutable_key_ids()->Add(key_ids.begin(), key_ids.end());
+    }
   }
   return page;
 }
@@ -157,6 +161,12 @@ void restore_page(CacheState& cache, const Page& page) {
       // A volume adopts its blocks when it opens, but an image only at a clone's first read.
       cache.index.set_saved_weight(tenant_id, tenant.weight());
       cache.index.record_activity(tenant_id, cache.loop.get_time());
+      for (const std::uint32_t key_id : tenant.key_ids()) {
+        cache.tenant_keys[tenant_id].add_common_id(key_id);
+      }
+      if (tenant.key_ids().empty()) {
+        cache.tenant_keys[tenant_id].add_common_id(0);
+      }
       cache.kept_tenants[tenant_id] = {
           {tenant.object_id(), tenant.partition_index(), tenant.version(),
            Sequence{tenant.sequence()}},

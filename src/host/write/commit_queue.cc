@@ -9,6 +9,7 @@
 namespace twinblk {
 
 void CommitQueue::push_record(Entry entry, const StageTicket& ticket, TimePoint now) {
+  entry.header.key_id = entry.data.key_id;
   cost_bytes_ += entry.header.get_cost_bytes();
   const Entry& stored = entries_.emplace_back(std::move(entry));
   if (writer_ != nullptr) {
@@ -55,7 +56,7 @@ void CommitQueue::remove_superseded_blocks() {
     COUNT_PROBE("host.superseded_blocks_not_resent");
     const BlockData data = std::exchange(entry.data, {});
     for (const BlockRange& part : std::views::reverse(parts)) {
-      entries_.push_front({.header = {part, entry.header.is_zero},
+      entries_.push_front({.header = {part, entry.header.is_zero, entry.header.key_id},
                            .data = entry.header.is_zero
                                        ? BlockData()
                                        : data.get_slice(part.first - range.first, part.count),
@@ -128,15 +129,15 @@ void CommitQueue::drop_abandoned_records() {
   notify_progress();
 }
 
-std::optional<Buffer> CommitQueue::find_block(std::uint64_t block) const {
+std::optional<BlockData> CommitQueue::find_block(std::uint64_t block) const {
   for (const Entry& entry : std::views::reverse(entries_)) {
     if (!entry.header.range.overlaps({block, 1})) {
       continue;
     }
     if (entry.header.is_zero) {
-      return Buffer::allocate_zeroed(kBlockSize);
+      return BlockData{.bytes = Buffer::allocate_zeroed(kBlockSize)};
     }
-    return entry.data.bytes.get_slice((block - entry.header.range.first) * kBlockSize, kBlockSize);
+    return entry.data.get_slice(block - entry.header.range.first, 1);
   }
   return std::nullopt;
 }

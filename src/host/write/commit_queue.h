@@ -55,7 +55,7 @@ class CommitQueue {
   // versions, so a read in between could see a block go back to an earlier write.
   bool is_resending() const { return resent_count_ > 0; }
   // The contents that the newest record gives the block, if any record covers it.
-  std::optional<Buffer> find_block(std::uint64_t block) const;
+  std::optional<BlockData> find_block(std::uint64_t block) const;
   const Entries& get_entries() const { return entries_; }
   std::size_t get_record_count() const { return entries_.size(); }
   std::uint64_t get_cost_bytes() const { return cost_bytes_; }

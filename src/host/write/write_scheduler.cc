@@ -360,8 +360,8 @@ Future<Result<BufferList>> WriteScheduler::read_edge_block(std::uint64_t block,
                                                            BlockedRanges::iterator position) {
   const BlockRange range{block, 1};
   co_await wait_for_earlier_pieces(range, position);
-  if (std::optional<Buffer> uncommitted = commit_queue_.find_block(block)) {
-    co_return BufferList{std::move(*uncommitted)};
+  if (std::optional<BlockData> uncommitted = commit_queue_.find_block(block)) {
+    co_return BufferList{std::move(uncommitted->bytes)};
   }
   co_return co_await callbacks_.read_blocks(range);
 }

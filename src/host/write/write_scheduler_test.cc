@@ -41,8 +41,9 @@ class WriteSchedulerTest : public testing::Test {
   }
 
   int get_byte(std::uint64_t offset) const {
-    return static_cast<int>(
-        commit_queue.find_block(offset / kBlockSize).value().get_bytes()[offset % kBlockSize]);
+    return static_cast<int>(commit_queue.find_block(offset / kBlockSize)
+                                .value()
+                                .bytes.get_bytes()[offset % kBlockSize]);
   }
 
   static constexpr int kOldValue = 99;

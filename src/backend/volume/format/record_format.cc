@@ -60,6 +60,7 @@ void write_descriptor(ByteWriter& writer, const StripeDescriptor& stripe,
   write_stored_stripe(writer, stripe.stored, previous.stored.pointer.id);
   writer.write_varint(stripe.data_page_count);
   writer.write_varint(to_integer(stripe.ordinal) - to_integer(stripe.origin));
+  writer.write_varint(stripe.key_id ^ previous.key_id);
   previous = stripe;
 }
 
@@ -69,7 +70,8 @@ StripeDescriptor read_descriptor(ByteReader& reader, StripeDescriptor& previous)
       previous_ordinal + reader.read_varint(kMaxOrdinal - previous_ordinal);
   previous = {Ordinal{ordinal}, read_stored_stripe(reader, previous.stored.pointer.id),
               reader.read_varint32(kMaxDataPageCount),
-              Ordinal{ordinal - reader.read_varint(ordinal)}};
+              Ordinal{ordinal - reader.read_varint(ordinal)},
+              reader.read_varint32(UINT32_MAX) ^ previous.key_id};
   reader.require_condition(ordinal > previous_ordinal &&
                            previous.data_page_count < previous.stored.pointer.page_count);
   return previous;
@@ -139,7 +141,7 @@ bool is_valid_catalog(const proto::SnapshotCatalog& catalog) {
 
 Bytes encode_tail_payload(const StripeTail& tail) {
   ByteWriter writer;
-  writer.write_varint(0);  // The key id: the blocks are not encrypted.
+  writer.write_varint(tail.key_id);
   write_entries(writer, tail.summary);
   writer.write_varint(tail.record_parts.size());
   StripeId previous;
@@ -216,8 +218,8 @@ Result<TailFooter> decode_tail_footer(std::span<const std::byte> last_page) {
 
 Result<StripeTail> decode_tail_payload(std::span<const std::byte> payload, VolumeId volume_id) {
   ByteReader reader(payload);
-  reader.require_support(reader.read_varint() == 0);
-  StripeTail tail{.summary = read_entries(reader)};
+  const std::uint32_t key_id = reader.read_varint32(UINT32_MAX);
+  StripeTail tail{.summary = read_entries(reader), .key_id = key_id};
   for (std::uint32_t page = 0; page < tail.summary.size(); ++page) {
     const MapEntry& entry = tail.summary[page];
     reader.require_condition(entry.has_data() && get_page(entry.location) == page &&
@@ -326,7 +328,8 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes, VolumeId 
 }
 
 Status validate_root(const proto::Root& root) {
-  constexpr std::uint64_t kFeatures = kSnapshotFeature | kLegacyLayerFeature | kParentFeature;
+  constexpr std::uint64_t kFeatures =
+      kSnapshotFeature | kLegacyLayerFeature | kParentFeature | kEncryptionFeature;
   if (root.format_version() != kRootFormatVersion || (root.required_features() & ~kFeatures) != 0) {
     return make_error(ErrorCode::kUnsupported,
                       "volume_id={}: format_version={} with required_features={:#x} needs a later "

@@ -20,7 +20,8 @@ struct StripeDescriptor {
   Ordinal ordinal{};
   StoredStripe stored;
   std::uint32_t data_page_count = 0;  // Zero for a stripe of map pages.
-  Ordinal origin{};  // The mean ordinal at which its blocks were first written: their age.
+  Ordinal origin{};          // The mean ordinal at which its blocks were first written: their age.
+  std::uint32_t key_id = 0;  // Of all its blocks.
 
   bool has_data() const { return data_page_count > 0; }
   std::uint64_t get_raw_bytes() const {
@@ -33,6 +34,7 @@ struct StripeTail {
   std::vector<MapEntry> summary;           // Of each data page, in order.
   std::vector<StoredStripe> record_parts;  // Their tails hold the start of `record`.
   Bytes record;                            // A commit record, a checkpoint, a part, or empty.
+  std::uint32_t key_id = 0;                // Of the data pages.
 };
 
 struct AddedStripe {

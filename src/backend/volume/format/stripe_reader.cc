@@ -137,10 +137,11 @@ Future<Result<std::vector<MapEntry>>> read_summary(StripeStore& store, StripeDes
   Result<StripeTail> tail = co_await read_tail(store, stripe.stored.pointer, traffic);
   CO_RETURN_IF_ERROR(tail);
   if (tail->summary.empty() || tail->summary.size() != stripe.data_page_count ||
-      get_ordinal(tail->summary[0].location) != stripe.ordinal) {
-    co_return make_error(ErrorCode::kCorruption,
-                         "the summary of stripe={} does not have ordinal={} and page_count={}",
-                         stripe.stored.pointer.id, stripe.ordinal, stripe.data_page_count);
+      get_ordinal(tail->summary[0].location) != stripe.ordinal || tail->key_id != stripe.key_id) {
+    co_return make_error(
+        ErrorCode::kCorruption,
+        "the summary of stripe={} does not have ordinal={}, page_count={} and key_id={:x}",
+        stripe.stored.pointer.id, stripe.ordinal, stripe.data_page_count, stripe.key_id);
   }
   co_return std::move(tail->summary);
 }
@@ -157,7 +158,7 @@ Future<Result<LoadedCommitRecord>> read_commit_record(StripeStore& store, Stored
   } else {
     const Ordinal ordinal = get_ordinal(tail->summary[0].location);
     loaded.record.added_stripes.push_back(
-        {{ordinal, stripe, static_cast<std::uint32_t>(tail->summary.size()), ordinal},
+        {{ordinal, stripe, static_cast<std::uint32_t>(tail->summary.size()), ordinal, tail->key_id},
          loaded.record.own_applied_pages});
   }
   co_return std::move(loaded);

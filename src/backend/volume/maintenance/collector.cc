@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "backend/volume/committer.h"
@@ -92,6 +93,14 @@ std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const Sto
       victims.push_back(ordinal);
     }
   }
+  // Only stripes with the same key can be merged.
+  std::map<std::uint32_t, std::size_t> stripe_counts;
+  for (const Ordinal ordinal : victims) {
+    ++stripe_counts[context.stripes.get_key_id(ordinal)];
+  }
+  std::erase_if(victims, [&](Ordinal ordinal) {
+    return stripe_counts[context.stripes.get_key_id(ordinal)] == 1;
+  });
   if (victims.size() < kMinUndersizedVictimCount) {
     return {};
   }
@@ -111,6 +120,7 @@ std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const Sto
 struct LiveBlock {
   MapEntry entry;
   Buffer bytes;
+  std::uint32_t key_id = 0;
 };
 
 struct VictimBlocks {
@@ -154,7 +164,7 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
                          context.loop.sleep_for(kBackgroundReadTimeout));
   for (const auto& [index, entry] : live_entries) {
     if (pages[index].is_ok()) {
-      result.blocks.push_back({entry, *pages[index]});
+      result.blocks.push_back({entry, *pages[index], stripe.descriptor.key_id});
     } else {
       result.status = pages[index].get_status();
     }
@@ -248,14 +258,24 @@ class CollectionRound {
       return std::pair(block.entry.generation, block.entry.first_block);
     });
     for (std::size_t index = 0; index < blocks.size(); ++index) {
-      LiveBlock& block = blocks[index];
-      batch_.append_blocks(block.entry.first_block, block.entry.generation,
-                           {std::move(block.bytes), {block.entry.checksum}}, relocations_);
+      append_block(std::move(blocks[index]));
       if (index % kSliceLength == 0) {
         co_await batch_.wait_for_capacity();
         co_await context_.loop.yield_to_requests();
       }
     }
+  }
+
+  void append_block(LiveBlock block) {
+    BlockData data{std::move(block.bytes), {block.entry.checksum}, block.key_id};
+    if (data.key_id == 0 && context_.cipher) {
+      data = BlockData::from_bytes(
+          context_.cipher->encrypt_buffer(block.entry.first_block, std::move(data.bytes)));
+      data.key_id = context_.cipher->get_key().id;
+    }
+    batch_.select_key(data.key_id);
+    batch_.append_blocks(block.entry.first_block, block.entry.generation, std::move(data),
+                         relocations_);
   }
 
   void record_victim(LiveStripe& stripe, const VictimBlocks& victim) {
@@ -299,17 +319,23 @@ Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOp
   const std::vector<Ordinal> undersized = choose_undersized_victims(context, policy);
   std::vector<Ordinal> victims;
   std::uint64_t block_count = 0;
+  std::map<std::uint32_t, std::uint64_t> block_counts;  // By key id.
   std::uint64_t raw_bytes = 0;
   double remaining_bytes = excess_bytes + kHysteresisFraction * get_live_raw_bytes(context, policy);
   const auto add_victim = [&](Ordinal ordinal) {
     const LiveStripe& stripe = *context.stripes.find_stripe(ordinal);
     victims.push_back(ordinal);
     block_count += stripe.live_page_count;
+    block_counts[stripe.descriptor.key_id] += stripe.live_page_count;
     raw_bytes += stripe.descriptor.get_raw_bytes();
     remaining_bytes -= get_gain_bytes(stripe, policy);
   };
   const auto is_profitable = [&] {
-    return estimate_written_bytes(context, policy, block_count) < raw_bytes;
+    std::uint64_t written_bytes = 0;
+    for (const auto& [key_id, count] : block_counts) {
+      written_bytes += estimate_written_bytes(context, policy, count);
+    }
+    return written_bytes < raw_bytes;
   };
   std::ranges::for_each(undersized, add_victim);
   while (!ranking.empty() &&

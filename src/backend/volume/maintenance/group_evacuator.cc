@@ -22,7 +22,9 @@ bool GroupEvacuator::has_closed_record_stripe() const {
 }
 
 Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
-  if (context_.closed_groups.empty()) {
+  const bool is_encrypting =
+      context_.cipher && context_.stripes.get_totals().plaintext_page_count > 0;
+  if (context_.closed_groups.empty() && !is_encrypting) {
     co_return false;
   }
   const TimePoint now = context_.loop.get_time();
@@ -33,7 +35,10 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
   bool needs_checkpoint = has_closed_record_stripe() || context_.has_uncovered_stripes ||
                           has_relocated_ || checkpoint_groups_ != context_.closed_groups;
   const auto add_stripe = [&](const LiveStripe& stripe) {
-    if (block_count >= max_block_count || !is_closed(stripe.descriptor.stored)) {
+    const bool needs_encryption =
+        is_encrypting && stripe.descriptor.has_data() && stripe.descriptor.key_id == 0;
+    if (block_count >= max_block_count ||
+        !(needs_encryption || is_closed(stripe.descriptor.stored))) {
       return;
     }
     if (is_collectable(context_, stripe, now)) {

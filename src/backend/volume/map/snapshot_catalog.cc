@@ -145,6 +145,32 @@ GenerationSet list_generations(const proto::SnapshotCatalog& catalog, std::uint6
   return generations;
 }
 
+Status change_keys(const proto::RootChanges& changes, proto::Root& root) {
+  if (changes.has_own_key() && root.key_id() == 0) {
+    if (root.reference_count() > 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume_id={} cannot be encrypted while it has reference_count={}; flatten "
+                        "or delete its clones, delete its images and detach its snapshots",
+                        root.volume_id(), root.reference_count());
+    }
+    root.set_key_id(changes.own_key().id());
+    *root.add_keys() = changes.own_key();
+  }
+  for (const proto::WrappedKey& key : changes.stored_keys()) {
+    const auto stored = std::ranges::find(*root.mutable_keys(), key.id(), &proto::WrappedKey::id);
+    if (stored == root.mutable_keys()->end()) {
+      *root.add_keys() = key;
+    } else if (key.rotation_count() > stored->rotation_count()) {
+      *stored = key;
+    }
+  }
+  if (root.keys_size() > kMaxRootKeyCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume_id={} would exceed key_count={}",
+                      root.volume_id(), kMaxRootKeyCount);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::uint64_t get_lower_block_count(const proto::Root& root) {
@@ -206,6 +232,7 @@ Status apply_root_changes(const proto::RootChanges& changes, proto::Root& root,
     }
     root.clear_parent();
   }
+  RETURN_IF_ERROR(change_keys(changes, root));
   set_required_features(root);
   return {};
 }

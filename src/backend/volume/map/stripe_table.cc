@@ -12,6 +12,7 @@ void StripeTable::add_stripe(const StripeDescriptor& descriptor, const PageBitma
   set_live_pages(*stripe, live_pages);
   const std::uint32_t page_count = descriptor.stored.pointer.page_count;
   totals_.page_count += page_count;
+  totals_.plaintext_page_count += descriptor.key_id == 0 ? descriptor.data_page_count : 0;
   get_raw_total(descriptor) += descriptor.get_raw_bytes();
   if ((descriptor.has_data() ? descriptor.data_page_count : page_count) * 4 < full_page_count_) {
     undersized_ordinals_.insert(descriptor.ordinal);
@@ -25,12 +26,13 @@ StripeDescriptor StripeTable::remove_stripe(Ordinal ordinal) {
   const StripeDescriptor descriptor = node.mapped()->descriptor;
   totals_.live_page_count -= node.mapped()->live_page_count;
   totals_.page_count -= descriptor.stored.pointer.page_count;
+  totals_.plaintext_page_count -= descriptor.key_id == 0 ? descriptor.data_page_count : 0;
   get_raw_total(descriptor) -= descriptor.get_raw_bytes();
   undersized_ordinals_.erase(ordinal);
   if (descriptor.has_data()) {
     removed_ordinals_.push_back(ordinal);
   }
-  add_pointer(ordinal, descriptor.stored.pointer);
+  add_pointer(ordinal, descriptor.stored.pointer, descriptor.key_id);
   return descriptor;
 }
 
@@ -44,9 +46,17 @@ RunRequest StripeTable::create_request(Location location, std::uint32_t checksum
   if (const auto live = stripes_.find(get_ordinal(location)); live != stripes_.end()) {
     request.stripe = live->second->descriptor.stored.pointer;
   } else if (const auto other = pointers_.find(get_ordinal(location)); other != pointers_.end()) {
-    request.stripe = other->second;
+    request.stripe = other->second.first;
   }
   return request;
+}
+
+std::uint32_t StripeTable::get_key_id(Ordinal ordinal) const {
+  if (const auto live = stripes_.find(ordinal); live != stripes_.end()) {
+    return live->second->descriptor.key_id;
+  }
+  const auto other = pointers_.find(ordinal);
+  return other != pointers_.end() ? other->second.second : 0;
 }
 
 void StripeTable::set_live_pages(LiveStripe& stripe, const PageBitmap& live_pages) {

@@ -34,6 +34,7 @@ class StripeTable {
     std::uint64_t page_count = 0;
     std::uint64_t data_raw_bytes = 0;
     std::uint64_t map_raw_bytes = 0;
+    std::uint64_t plaintext_page_count = 0;  // The data pages without a key, live or not.
   };
 
   explicit StripeTable(std::uint32_t full_page_count) : full_page_count_(full_page_count) {}
@@ -46,9 +47,12 @@ class StripeTable {
   LiveStripe* find_stripe(Ordinal ordinal);
 
   // For stripes that are readable but not live: uncommitted or removed ones.
-  void add_pointer(Ordinal ordinal, const StripePointer& pointer) { pointers_[ordinal] = pointer; }
+  void add_pointer(Ordinal ordinal, const StripePointer& pointer, std::uint32_t key_id) {
+    pointers_[ordinal] = {pointer, key_id};
+  }
   void remove_pointer(Ordinal ordinal) { pointers_.erase(ordinal); }
   RunRequest create_request(Location location, std::uint32_t checksum) const;
+  std::uint32_t get_key_id(Ordinal ordinal) const;
 
   void set_live_pages(LiveStripe& stripe, const PageBitmap& live_pages);
   void remove_live_page(Location location);
@@ -71,7 +75,7 @@ class StripeTable {
 
   std::uint32_t full_page_count_;
   absl::btree_map<Ordinal, std::unique_ptr<LiveStripe>> stripes_;
-  absl::flat_hash_map<Ordinal, StripePointer> pointers_;
+  absl::flat_hash_map<Ordinal, std::pair<StripePointer, std::uint32_t>> pointers_;  // With key ids.
   absl::btree_set<Ordinal> undersized_ordinals_;
   std::vector<Ordinal> removed_ordinals_;
   Totals totals_;

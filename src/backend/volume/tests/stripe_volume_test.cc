@@ -436,7 +436,7 @@ TEST_F(StripeVolumeTest, GarbageStaysBoundedUnderAWriterThatOutrunsTheCheckpoint
 
 TEST_F(StripeVolumeTest, RootWithUnknownFeaturesIsRefused) {
   holder.reset();
-  storage.root->set_required_features(8);
+  storage.root->set_required_features(16);
   options.epoch = Epoch{2};
   EXPECT_EQ(run_operation(open_stripe_volume(loop, observer.store, observer.root, options))
                 .get_status()

@@ -180,6 +180,7 @@ std::uint32_t compute_digest(std::span<const std::uint32_t> block_checksums) {
 
 std::optional<BlockData> verify_digest(const Buffer& bytes, const RecordSlot& slot) {
   BlockData data = BlockData::from_bytes(bytes);
+  data.key_id = slot.key_id;
   const bool is_intact = compute_digest(data.checksums) == slot.digest ||
                          (slot.checksum_function == ChecksumFunction::kXxh3OrCrc32c &&
                           version1::matches_crc32c_digest(bytes, slot.digest));

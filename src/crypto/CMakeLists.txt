@@ -1,0 +1,1 @@
+add_component(crypto LIBRARIES twinblk_base PkgConfig::gcrypt TEST_LIBRARIES OpenSSL::Crypto)
