@@ -28,9 +28,9 @@ def get_cache_paths(cluster: LocalCluster) -> list[Path]:
             for node in cluster.get_nodes("host").values()]
 
 
-def configure_emulated_drives(cluster: LocalCluster, cpus: list[int]) -> None:
-    """It takes effect at the hosts' next start."""
-    for node in cluster.get_nodes("host").values():
+def configure_emulated_drives(cluster: LocalCluster, host_count: int, cpus: list[int]) -> None:
+    """It takes effect at the next start of the first `host_count` hosts."""
+    for node in list(cluster.get_nodes("host").values())[:host_count]:
         path = Path(node["config_file"])
         path.write_text(path.read_text().replace(
             "[device]", f"[device]\nemulated_drive_cpus = '{','.join(map(str, cpus))}'"))

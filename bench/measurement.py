@@ -83,8 +83,9 @@ def pin_nodes(cluster: LocalCluster, role: str, cpus: list[int]) -> None:
 @contextlib.contextmanager
 def start_cluster(
     settings: Settings, *options: object, configure: Callable[[LocalCluster], None] | None = None,
+    emulated_drive_count: int | None = None,
 ) -> Iterator[LocalCluster]:
-    """`configure` may restart the nodes."""
+    """`configure` may restart the nodes. Hosts beyond `emulated_drive_count` use tmpfs."""
     storage_parent = (
         settings.disk_directory if settings.medium == "all-disk" else settings.tmpfs_directory)
     with (
@@ -104,7 +105,8 @@ def start_cluster(
         merged = merge_options(options, settings.cluster_options)
         host_count = get_option_value(merged, "--hosts", 3)
         host_cpus = NODE_CPUS[:host_count * (get_option_value(merged, "--host-shards", 1) + 1)]
-        drive_cpus = NODE_CPUS[-host_count:] if settings.medium == "emulated" else []
+        drive_count = emulated_drive_count or host_count
+        drive_cpus = NODE_CPUS[-drive_count:] if settings.medium == "emulated" else []
         options += settings.get_cpu_options(host_cpus if ARE_CPUS_SHARED else NODE_CPUS)
         cluster.start("--storage-directory", storage_directory,
                       *merge_options(options, settings.cluster_options))
@@ -117,7 +119,8 @@ def start_cluster(
             cluster.start()
         if settings.medium == "emulated":
             cluster.stop()
-            configure_emulated_drives(cluster, drive_cpus if settings.is_pinned else CPUS)
+            configure_emulated_drives(cluster, drive_count,
+                                      drive_cpus if settings.is_pinned else CPUS)
             cluster.start()
         if settings.is_pinned:
             pin_nodes(cluster, "manager", CONTROL_CPUS)
@@ -268,6 +271,8 @@ class BenchRun:
             "worst_window": round(min(v["worst_window_of_offered"] for v in group["volumes"]), 3),
             "read_miss_percent": round(counters.get("read_miss_percent") or 0, 1),
             "log_wrap_count": round(counters.get("log_wrap_count") or 0, 1),
+            "destaged_over_written": round(
+                counters.get("destaged_bytes", 0) / max(1, counters.get("write_bytes", 0)), 2),
             "mirrored_over_written": round(
                 counters.get("incoming_mirror_bytes", 0) / max(1, counters.get("write_bytes", 0)),
                 2),

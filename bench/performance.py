@@ -137,7 +137,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, *FIO_JOBS])
     parser.add_argument("--medium", choices=["emulated", "tmpfs", "loop", "disk", "all-disk"],
-                        default="tmpfs",
+                        default="emulated",
                         help="emulated (a modelled NVMe drive), loop (a block device over tmpfs, "
                              "which requires root) and disk keep the storage nodes on tmpfs")
     parser.add_argument("--disk-directory", type=Path, default=Path("/var/tmp"))
@@ -147,7 +147,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="more options for `twinblk cluster up`")
     parser.add_argument("--bench-options", type=shlex.split, default=[],
                         help="more options for `twinblk bench`")
-    parser.add_argument("--protocol", choices=["nbd", "vhost-user"], default="nbd",
+    parser.add_argument("--protocol", choices=["nbd", "vhost-user"], default="vhost-user",
                         help="of `twinblk bench`; fio always uses NBD")
     parser.add_argument("--io-uring", action="store_true",
                         help="access tmpfs caches through io_uring, as on NVMe, not a mapping")

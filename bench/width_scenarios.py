@@ -27,7 +27,8 @@ def set_config_keys(path: Path, **values: str | None) -> None:
 def configure_partners(cluster: LocalCluster, settings: Settings) -> None:
     """Restarts it empty. Partners get one shard and one rack, so each mirrors only to host0."""
     cluster.stop()
-    free_cpus = list(NODE_CPUS) if settings.is_pinned else []
+    # The last one is for the emulated drive.
+    free_cpus = NODE_CPUS[:-1] if settings.is_pinned else []
     state_path = cluster.directory / "cluster.json"
     state = json.loads(state_path.read_text())
     for node in state["nodes"]:
@@ -46,6 +47,8 @@ def configure_partners(cluster: LocalCluster, settings: Settings) -> None:
             set_config_keys(path, shards="1", rack="'rack1'",
                             metrics_address=f"'127.0.0.1:{node['first_port'] + 1}'")
         cpus, free_cpus = free_cpus[:cpu_count], free_cpus[cpu_count:]
+        if node["role"] == "storage":
+            free_cpus += cpus  # They follow the hosts, and share the remaining CPUs.
         set_config_keys(
             path, cpus=f"'{','.join(map(str, cpus))}'" if len(cpus) == cpu_count else None,
             poll_duration="'0us'" if node["role"] == "storage" else None)
@@ -55,7 +58,7 @@ def configure_partners(cluster: LocalCluster, settings: Settings) -> None:
 
 def measure_partners(settings: Settings) -> Figures:
     with start_cluster(settings, "--hosts", 1 + PARTNER_COUNT, "--host-shards", HOST_SHARD_COUNT,
-                       "--cache-size", "1536MiB",
+                       "--cache-size", "1536MiB", emulated_drive_count=1,
                        configure=lambda cluster: configure_partners(cluster, settings)) as cluster:
         return run_bench(cluster, settings, "--working-set", "6GiB", "--warm-up", WARM_UP_SECONDS)
 
