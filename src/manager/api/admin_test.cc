@@ -48,6 +48,16 @@ class MockManager : public Manager {
               (api::DetachSnapshotRequest, Duration));
   MOCK_METHOD(Future<Result<api::DiffSnapshotResponse>>, diff_snapshot,
               (api::DiffSnapshotRequest, Duration));
+  MOCK_METHOD(Future<Result<api::OpenTransferResponse>>, open_transfer,
+              (api::OpenTransferRequest, Duration));
+  MOCK_METHOD(Future<Result<api::CloseTransferResponse>>, close_transfer,
+              (api::CloseTransferRequest, Duration));
+  MOCK_METHOD(Future<Result<api::SnapshotSchedule>>, set_snapshot_schedule,
+              (api::SetSnapshotScheduleRequest, Duration));
+  MOCK_METHOD(Future<Result<api::DeleteSnapshotScheduleResponse>>, delete_snapshot_schedule,
+              (api::DeleteSnapshotScheduleRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListSnapshotSchedulesResponse>>, list_snapshot_schedules,
+              (api::ListSnapshotSchedulesRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, show_volume, (api::ShowVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::ListVolumesResponse>>, list_volumes,
               (api::ListVolumesRequest, Duration));
