@@ -124,6 +124,8 @@ void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
   // What is admitted now may have to be replicated, in small stripes, during an outage, or
   // because too few drives have space for the usual code.
   const double replicated_capacity_bytes = capacity.compute_guest_bytes(kReplicatedCode);
+  // Only a volume can use a share, so the margin of one applies before it exists.
+  volume_count = std::max<std::size_t>(volume_count, 1);
   const double margin_bytes = kMarginFraction * replicated_capacity_bytes +
                               std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
                                        kMaxVolumeMarginFraction * replicated_capacity_bytes);
