@@ -81,9 +81,11 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
     peak_expiry_ = now + kPeakAllowanceMemory;
   }
   const Duration allowance = get_scheduling_allowance(own_scheduling_delay);
-  const Duration write_limit =
-      now < backlog_time_ + kBacklogMemory ? kSlowBackloggedLatency : kSlowLatency;
-  if (write_latency_ >= write_limit + allowance || now - send_time >= kSlowLatency + allowance) {
+  // A backlog that follows the slowness is its result, and so does not explain it.
+  is_slow_without_backlog_ = write_latency_ >= kSlowLatency + allowance &&
+                             (is_slow_without_backlog_ || now >= backlog_time_ + kBacklogMemory);
+  if (is_slow_without_backlog_ || write_latency_ >= kSlowBackloggedLatency + allowance ||
+      now - send_time >= kSlowLatency + allowance) {
     slow_start_time_ = slow_start_time_.value_or(now);
   } else {
     slow_start_time_.reset();

@@ -65,6 +65,7 @@ class CopyDelays {
   Duration scheduling_delay_{};
   Duration write_latency_{};
   TimePoint backlog_time_ = TimePoint::min();
+  bool is_slow_without_backlog_ = false;
   std::optional<TimePoint> slow_start_time_;
   TimePoint response_time_;
   Duration peak_allowance_{};
