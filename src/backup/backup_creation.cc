@@ -15,7 +15,7 @@ using Manifest = proto::BackupManifest;
 
 // Returns whether the backup exists. Fails if its name belongs to another snapshot.
 Result<bool> check_name(const Repository& repository, const Manifest& manifest) {
-  auto entries = repository.list_entries(kCompleteDirectory, manifest.name());
+  auto entries = repository.list_complete_entries(manifest.name());
   RETURN_IF_ERROR(entries);
   const bool is_present = std::erase(*entries, repository.make_entry(manifest)) != 0;
   if (!entries->empty()) {
@@ -68,7 +68,7 @@ class BackupWriter {
   Status find_parent() {
     auto snapshots = source_.list_volume_snapshots();
     RETURN_IF_ERROR(snapshots);
-    const auto entries = repository_.list_entries(kCompleteDirectory);
+    const auto entries = repository_.list_complete_entries();
     RETURN_IF_ERROR(entries);
     std::map<std::string, const BackupEntry*> entries_by_snapshot;
     for (const BackupEntry& entry : *entries) {
@@ -211,7 +211,13 @@ class BackupWriter {
   Status publish_manifest() const {
     RETURN_IF_ERROR(check_concurrent_commands());
     const std::string key = entry_.make_key(kCompleteDirectory);
-    Status status = repository_.write_message(key, report_.manifest, ExistingFile::kKeep);
+    const std::string cancellation_key = entry_.make_key(kCancelledDirectory);
+    const Status cancellation = repository_.store.read_object(cancellation_key).get_status();
+    if (cancellation.get_code() != ErrorCode::kNotFound) {
+      RETURN_IF_ERROR(cancellation);
+    }
+    Status status = repository_.write_message(
+        key, report_.manifest, cancellation.is_ok() ? ExistingFile::kReplace : ExistingFile::kKeep);
     if (status.get_code() == ErrorCode::kAlreadyExists) {
       // It is from a retried request, or from a concurrent command for the same snapshot.
       const Result<std::string> stored = repository_.read_contents(key);
@@ -226,7 +232,8 @@ class BackupWriter {
         status.get_code() == ErrorCode::kAlreadyExists) {
       RETURN_IF_ERROR(repository_.store.delete_object(key));
     }
-    return status;
+    RETURN_IF_ERROR(status);
+    return repository_.store.delete_object(cancellation_key);
   }
 
   const Repository& repository_;

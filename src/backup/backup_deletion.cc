@@ -155,6 +155,10 @@ Result<DeletionReport> delete_backup(const Repository& repository, const std::st
       // while the entry still exists, so it is written again.
       const std::string marker_key = entry.make_key(kDeletedDirectory);
       RETURN_IF_ERROR(repository.write_message(marker_key, proto::BackupDeletion()));
+      if (std::string_view(directory) == kIncompleteDirectory) {
+        RETURN_IF_ERROR(
+            repository.write_message(entry.make_key(kCancelledDirectory), proto::BackupDeletion()));
+      }
       RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(directory)));
       RETURN_IF_ERROR(repository.write_message(marker_key, proto::BackupDeletion()));
       report.was_present = true;

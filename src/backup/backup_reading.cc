@@ -158,7 +158,10 @@ Result<std::vector<BackupListing>> list_backups(const Repository& repository,
   TaskPool pool;
   for (const auto& [directory, state] :
        {std::pair(kIncompleteDirectory, "incomplete"), std::pair(kCompleteDirectory, "complete")}) {
-    const auto entries = repository.list_entries(directory, is_volume_name ? "" : name);
+    const std::string selected_name(is_volume_name ? "" : name);
+    const auto entries = std::string_view(directory) == kCompleteDirectory
+                             ? repository.list_complete_entries(selected_name)
+                             : repository.list_entries(directory, selected_name);
     RETURN_IF_ERROR(entries);
     for (const BackupEntry& entry : *entries) {
       RETURN_IF_ERROR(pool.submit_task(std::bind_front(add_listing, entry, directory, state)));
@@ -178,7 +181,7 @@ Result<VerificationReport> verify_backups(const Repository& repository, const st
   if (!name.empty()) {
     RETURN_IF_ERROR(repository.find_backup(name));
   }
-  auto entries = repository.list_entries(kCompleteDirectory, name);
+  auto entries = repository.list_complete_entries(name);
   RETURN_IF_ERROR(entries);
   std::ranges::sort(*entries, {}, &BackupEntry::group);
   VerificationReport report;

@@ -60,8 +60,19 @@ Result<std::vector<BackupEntry>> Repository::list_entries(const char* directory,
   return entries;
 }
 
+Result<std::vector<BackupEntry>> Repository::list_complete_entries(std::string_view name) const {
+  auto entries = list_entries(kCompleteDirectory, name);
+  RETURN_IF_ERROR(entries);
+  const auto cancelled_entries = list_entries(kCancelledDirectory, name);
+  RETURN_IF_ERROR(cancelled_entries);
+  for (const BackupEntry& cancelled : *cancelled_entries) {
+    std::erase(*entries, cancelled);
+  }
+  return entries;
+}
+
 Result<BackupEntry> Repository::find_backup(std::string_view name) const {
-  const auto entries = list_entries(kCompleteDirectory, name);
+  const auto entries = list_complete_entries(name);
   RETURN_IF_ERROR(entries);
   if (entries->size() != 1) {
     return make_error(ErrorCode::kNotFound,

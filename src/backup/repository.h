@@ -14,6 +14,7 @@ namespace twinblk::backup {
 
 inline constexpr const char* kCompleteDirectory = "backups/";
 inline constexpr const char* kIncompleteDirectory = "incomplete/";
+inline constexpr const char* kCancelledDirectory = "cancelled/";
 inline constexpr const char* kDeletedDirectory = "deleted/";
 
 // A backup's name in those directories. Only backups with equal `group` share objects.
@@ -49,6 +50,8 @@ class Repository {
   // A non-empty `name` selects the entries of that VOLUME@SNAPSHOT.
   Result<std::vector<BackupEntry>> list_entries(const char* directory,
                                                 std::string_view name = "") const;
+  // Omits the manifests that a creation wrote after its deletion, and has not checked since.
+  Result<std::vector<BackupEntry>> list_complete_entries(std::string_view name = "") const;
   // Fails unless exactly one complete backup has `name`.
   Result<BackupEntry> find_backup(std::string_view name) const;
 

@@ -132,6 +132,28 @@ TEST_F(RepositoryTest, DeletionWhileCreationIsPausedAtAnyRequestDamagesNoBackup)
   EXPECT_GT(failure_count, 0);
 }
 
+TEST_F(RepositoryTest, CreationThatEndsSoonAfterItsDeletionListsNoBackupWithoutData) {
+  bool was_deleted = true;
+  for (int index = 0; was_deleted; ++index) {
+    reset_repository();
+    std::atomic<int> later_request_count = -1000;
+    std::atomic<int> request_count = 0;
+    store_.before_request = [&] {
+      if (request_count++ == index) {
+        EXPECT_TRUE(delete_numbered_backup(1).is_ok());
+        later_request_count = 0;
+      }
+      return later_request_count++ > 0 ? Status(ErrorCode::kIoError, "injected") : Status();
+    };
+    std::ignore = create_numbered_backup(1);
+    store_.before_request = [] { return Status(); };
+    was_deleted = request_count > index;
+    check_complete_backups();
+    ASSERT_TRUE(create_numbered_backup(1).is_ok());
+    EXPECT_TRUE(check_complete_backups().contains("vm@1")) << index;
+  }
+}
+
 TEST_F(RepositoryTest, CreationWhileDeletionIsPausedAtAnyRequestKeepsItsObjects) {
   bool was_interrupted = true;
   for (int index = 0; was_interrupted; ++index) {
