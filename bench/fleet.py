@@ -30,6 +30,8 @@ def plan_fleet(options: argparse.Namespace) -> Json:
         sys.exit("--rack-machines must list at least --reserved-rack-count plus 2 machines")
     subprocess.run([options.binaries / "twinblk", "certificate", "create-ca", "--directory",
                     options.deployment], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([options.binaries / "twinblk", "key", "generate",
+                    options.deployment / "master.key"], check=True, stdout=subprocess.DEVNULL)
     (options.deployment / "fleet.json").write_text(json.dumps(dataclasses.asdict(layout)))
     return {"node_count": len(layout.nodes)}
 

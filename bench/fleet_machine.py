@@ -69,7 +69,7 @@ class Machine:
             (self.config_directory / f"{node.name}.toml").write_text(
                 self.layout.format_config(node, data_root, self.root / "sockets"))
 
-        for name in ("ca.crt", "ca.key"):
+        for name in ("ca.crt", "ca.key", "master.key"):
             shutil.copy(self.deployment / name, self.config_directory)
         issue_certificate("admin", "admin")
         self.client_config.write_text(self.layout.format_client_config())

@@ -90,6 +90,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [bug-remirror-targets-collide](bugs/remirror-targets-collide.md) | The volumes of lost hosts all copied to the same few partners |
 | [bug-unmounted-stripe-drives](bugs/unmounted-stripe-drives.md) | Stripes on the empty drives of nodes that lacked their mounts |
 | [stripe-roots](decisions/stripe-roots.md) | The model check of the root's protocol, tombstones, the sweep, and stripes that only look lost |
+| [encryption](decisions/encryption.md) | The XTS library, where keys are stored and unwrapped, and key ids in the read cache |
 | [root-leases](decisions/root-leases.md) | Who commits to a volume without a holder, why etcd decides a revert, and deletion with references |
 | [stripe-map](decisions/stripe-map.md) | The map's tree, live bitmaps, the limits of replay, and mutations of the volume's invariants |
 | [snapshot-cut](decisions/snapshot-cut.md) | Why a snapshot is an entry of the volume's record and not of its log, and the pause of a group |

@@ -1,1 +1,2 @@
-add_component(crypto LIBRARIES twinblk_base PkgConfig::gcrypt TEST_LIBRARIES OpenSSL::Crypto)
+add_component(crypto LIBRARIES twinblk_base absl::strings PkgConfig::gcrypt
+  TEST_LIBRARIES OpenSSL::Crypto)

@@ -57,6 +57,11 @@ void BlockCipher::encrypt_blocks(std::uint64_t first_block, std::span<const std:
   transform_blocks(gcry_cipher_encrypt, handle_.get(), first_block, input, output);
 }
 
+void BlockCipher::decrypt_blocks(std::uint64_t first_block, std::span<const std::byte> input,
+                                 std::span<std::byte> output) {
+  transform_blocks(gcry_cipher_decrypt, handle_.get(), first_block, input, output);
+}
+
 Buffer BlockCipher::encrypt_buffer(std::uint64_t first_block, Buffer bytes) {
   Buffer output = reuse_or_allocate(bytes);
   encrypt_blocks(first_block, bytes.get_bytes(), output.get_mutable_bytes());
@@ -65,8 +70,7 @@ Buffer BlockCipher::encrypt_buffer(std::uint64_t first_block, Buffer bytes) {
 
 Buffer BlockCipher::decrypt_buffer(std::uint64_t first_block, Buffer bytes) {
   Buffer output = reuse_or_allocate(bytes);
-  transform_blocks(gcry_cipher_decrypt, handle_.get(), first_block, bytes.get_bytes(),
-                   output.get_mutable_bytes());
+  decrypt_blocks(first_block, bytes.get_bytes(), output.get_mutable_bytes());
   return output;
 }
 

@@ -46,6 +46,8 @@ class BlockCipher {
   // `output` has the size of `input`, and is the same memory or does not overlap it.
   void encrypt_blocks(std::uint64_t first_block, std::span<const std::byte> input,
                       std::span<std::byte> output);
+  void decrypt_blocks(std::uint64_t first_block, std::span<const std::byte> input,
+                      std::span<std::byte> output);
   // These take whole blocks, and work in place if `bytes` is exclusive.
   Buffer encrypt_buffer(std::uint64_t first_block, Buffer bytes);
   Buffer decrypt_buffer(std::uint64_t first_block, Buffer bytes);

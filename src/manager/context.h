@@ -15,6 +15,7 @@
 namespace twinblk {
 
 class Converter;
+class MasterKeys;
 class VolumeRoots;
 
 // What every part of a manager uses. It outlives them.
@@ -72,6 +73,7 @@ struct ManagerContext {
   ReplicaQuorum replicas{*this};
   VolumeRoots* volume_roots = nullptr;  // Null on the chunk backend.
   Converter* converter = nullptr;
+  MasterKeys* master_keys = nullptr;  // See ManagerOptions::master_key_source.
   // When lease holders last missed a ping; see update_lease().
   std::map<Endpoint, TimePoint> holder_silence_times;
 };

@@ -13,6 +13,8 @@
 #include "manager/images/image_catalog.h"
 #include "manager/images/image_creation.h"
 #include "manager/images/snapshot_references.h"
+#include "manager/keys/key_commands.h"
+#include "manager/keys/master_keys.h"
 #include "manager/nodes/connection_keeper.h"
 #include "manager/nodes/drive_commands.h"
 #include "manager/nodes/node_commands.h"
@@ -70,6 +72,10 @@ class ActiveManager final : public Manager {
             [this] { return make_inventory(context_.cache); }, options.placement)),
         services_{context_, *placement_, options.get_unix_time_ms} {
     context_.cache.set_revocation_observer(options.on_revocations);
+    if (options.master_key_source) {
+      context_.master_keys =
+          &master_keys_.emplace(loop, options.master_key_source, options.node_name);
+    }
     volume_roots_.emplace(context_, *placement_, own_client_);
     reference_maintenance_ = maintain_references(services_);
     root_maintenance_.emplace(services_, volume_roots_->get_groups());
@@ -152,6 +158,18 @@ class ActiveManager final : public Manager {
   Future<Result<api::Volume>> revert_volume(api::RevertVolumeRequest request,
                                             Duration timeout) override {
     return run_operation(services_, try_revert_volume, std::move(request), timeout);
+  }
+  Future<Result<api::Volume>> encrypt_volume(api::EncryptVolumeRequest request,
+                                             Duration timeout) override {
+    return run_operation(services_, try_encrypt_volume, std::move(request), timeout);
+  }
+  Future<Result<api::ListMasterKeysResponse>> list_master_keys(api::ListMasterKeysRequest request,
+                                                               Duration timeout) override {
+    return run_operation(services_, try_list_master_keys, std::move(request), timeout);
+  }
+  Future<Result<api::RotateMasterKeyResponse>> rotate_master_key(
+      api::RotateMasterKeyRequest request, Duration timeout) override {
+    return run_operation(services_, try_rotate_master_key, std::move(request), timeout);
   }
   Future<Result<api::Volume>> flatten_volume(api::FlattenVolumeRequest request,
                                              Duration timeout) override {
@@ -309,6 +327,7 @@ class ActiveManager final : public Manager {
     }
   }
 
+  std::optional<MasterKeys> master_keys_;
   ManagerContext context_;
   NodeRegistry registry_;
   ControlService control_service_;

@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "io/loop/event_loop.h"
 #include "io/net/network.h"
+#include "manager/keys/master_key_source.h"
 #include "manager/placement/controller_options.h"
 #include "metadata/metadata_store.h"
 #include "proto/admin.pb.h"
@@ -28,6 +29,8 @@ struct ManagerOptions {
   stripe::ControllerOptions placement;
   // False only in tests of the manager alone, in which no node has a journal.
   bool has_metadata_replicas = true;
+  // Null only in tests, whose volumes are then not encrypted.
+  std::shared_ptr<MasterKeySource> master_key_source;
   // The wall clock, for times that are displayed. The default keeps simulations deterministic.
   std::function<std::int64_t()> get_unix_time_ms = [] { return 1; };
   // Called with the revoked names whenever their record is loaded.
@@ -75,6 +78,12 @@ class Manager {
                                                           Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> revert_volume(admin::v1::RevertVolumeRequest request,
                                                           Duration timeout) = 0;
+  virtual Future<Result<admin::v1::Volume>> encrypt_volume(admin::v1::EncryptVolumeRequest request,
+                                                           Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListMasterKeysResponse>> list_master_keys(
+      admin::v1::ListMasterKeysRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::RotateMasterKeyResponse>> rotate_master_key(
+      admin::v1::RotateMasterKeyRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Volume>> flatten_volume(admin::v1::FlattenVolumeRequest request,
                                                            Duration timeout) = 0;
   virtual Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(

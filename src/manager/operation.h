@@ -101,6 +101,7 @@ inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandR
                                  std::is_same_v<Request, admin::v1::DiffSnapshotRequest> ||
                                  std::is_same_v<Request, admin::v1::ListSnapshotSchedulesRequest> ||
                                  std::is_same_v<Request, admin::v1::ListRevocationsRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListMasterKeysRequest> ||
                                  std::is_same_v<Request, admin::v1::ListImagesRequest>;
 
 template <typename Request, typename Response>

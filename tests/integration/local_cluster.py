@@ -153,9 +153,13 @@ class LocalCluster:
     def wait_until_healthy(self) -> None:
         wait_until(lambda: self.run_json("status")["health"] == "ok", "health is ok")
 
-    def create_volume(self, size: object, name: str | None = None, paid_iops: int = 1000) -> Volume:
+    def create_volume(
+        self, size: object, name: str | None = None, paid_iops: int = 1000,
+        is_encrypted: bool = True,
+    ) -> Volume:
         name = name or f"test-{uuid.uuid4().hex[:8]}"
-        self.run("volume", "create", name, "--size", size, "--iops", paid_iops)
+        self.run("volume", "create", name, "--size", size, "--iops", paid_iops,
+                 *([] if is_encrypted else ["--unencrypted"]))
         return Volume(self, name)
 
     def create_clone(self, image: str, *options: object) -> Volume:

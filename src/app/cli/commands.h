@@ -15,6 +15,7 @@ void add_daemon_commands(Command root);
 void add_drive_commands(Command root);
 void add_fleet_commands(Command root);
 void add_mapping_commands(Command volume_group);
+void add_key_commands(Command root);
 void add_metadata_commands(Command root);
 void add_floor_command(Command root);
 void add_image_commands(Command root);

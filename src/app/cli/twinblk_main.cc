@@ -35,6 +35,7 @@ int main(int argument_count, char** arguments) {
   twinblk::add_benchmark_command(root);
   twinblk::add_floor_command(root);
   twinblk::add_certificate_commands(root);
+  twinblk::add_key_commands(root);
   twinblk::add_daemon_commands(root);
   return command_line.run(argument_count, arguments);
 }

@@ -42,51 +42,54 @@ Json convert_to_json(const Volume& volume) {
   const auto make_statistic = [&](std::uint64_t value) {
     return volume.has_statistics() ? Json(value) : Json();
   };
-  Json result{{"name", volume.name()},
-              {"id", volume.id()},
-              {"id_string", std::to_string(volume.id())},
-              {"size_bytes", volume.size_bytes()},
-              {"paid_iops", volume.paid_iops()},
-              {"weight", volume.weight()},
-              {"limit_iops", volume.limit_iops() != 0 ? Json(volume.limit_iops()) : Json()},
-              {"state", volume.state()},
-              {"labels",
-               std::map<std::string, std::string>(volume.labels().begin(), volume.labels().end())},
-              {"is_protected", volume.is_protected()},
-              {"creation_time", make_nullable(volume.creation_time())},
-              {"used_bytes", volume.used_bytes()},
-              {"total_read_bytes", volume.total_read_bytes()},
-              {"total_write_bytes", volume.total_write_bytes()},
-              {"attached_host", make_nullable(volume.attached_host())},
-              {"lease_holder", make_nullable(volume.lease_holder())},
-              {"mirror_host", make_nullable(volume.mirror_host())},
-              {"open_fragment_hosts", Json(volume.open_fragment_hosts())},
-              {"copy_hosts", Json(volume.copy_hosts())},
-              {"migration_phase", make_nullable(volume.migration_phase())},
-              {"migration_source", make_nullable(volume.migration_source())},
-              {"migration_destination", make_nullable(volume.migration_destination())},
-              {"epoch", volume.epoch()},
-              {"fragment_count", volume.fragment_count()},
-              {"dirty_bytes", make_statistic(volume.dirty_bytes())},
-              {"dirty_budget_bytes", make_statistic(volume.dirty_budget_bytes())},
-              {"single_copy_bytes", make_statistic(volume.single_copy_bytes())},
-              {"read_hit_bytes", make_statistic(volume.read_hit_bytes())},
-              {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
-              {"write_bytes", make_statistic(volume.write_bytes())},
-              {"destaged_bytes", make_statistic(volume.destaged_bytes())},
-              {"remirrored_bytes", make_statistic(volume.remirrored_bytes())},
-              {"delivered_iops", make_statistic(volume.delivered_iops())},
-              {"throttle_reason", describe_throttling(volume)},
-              {"nbd_uri", make_nullable(volume.nbd_uri())},
-              {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
-              {"image", make_nullable(volume.image())},
-              {"is_flattening", volume.is_flattening()},
-              {"flatten_remaining_bytes", make_statistic(volume.flatten_remaining_bytes())},
-              {"parent_snapshot", make_nullable(volume.parent_snapshot())},
-              {"salvaged_from", make_nullable(volume.salvaged_from())},
-              {"unreadable_bytes", volume.unreadable_bytes()},
-              {"unreadable_ranges", convert_unreadable_ranges(volume)},
-              {"problem", make_nullable(volume.problem())}};
+  Json result{
+      {"name", volume.name()},
+      {"id", volume.id()},
+      {"id_string", std::to_string(volume.id())},
+      {"size_bytes", volume.size_bytes()},
+      {"paid_iops", volume.paid_iops()},
+      {"weight", volume.weight()},
+      {"limit_iops", volume.limit_iops() != 0 ? Json(volume.limit_iops()) : Json()},
+      {"state", volume.state()},
+      {"labels",
+       std::map<std::string, std::string>(volume.labels().begin(), volume.labels().end())},
+      {"is_protected", volume.is_protected()},
+      {"creation_time", make_nullable(volume.creation_time())},
+      {"used_bytes", volume.used_bytes()},
+      {"total_read_bytes", volume.total_read_bytes()},
+      {"total_write_bytes", volume.total_write_bytes()},
+      {"attached_host", make_nullable(volume.attached_host())},
+      {"lease_holder", make_nullable(volume.lease_holder())},
+      {"mirror_host", make_nullable(volume.mirror_host())},
+      {"open_fragment_hosts", Json(volume.open_fragment_hosts())},
+      {"copy_hosts", Json(volume.copy_hosts())},
+      {"migration_phase", make_nullable(volume.migration_phase())},
+      {"migration_source", make_nullable(volume.migration_source())},
+      {"migration_destination", make_nullable(volume.migration_destination())},
+      {"epoch", volume.epoch()},
+      {"fragment_count", volume.fragment_count()},
+      {"dirty_bytes", make_statistic(volume.dirty_bytes())},
+      {"dirty_budget_bytes", make_statistic(volume.dirty_budget_bytes())},
+      {"single_copy_bytes", make_statistic(volume.single_copy_bytes())},
+      {"read_hit_bytes", make_statistic(volume.read_hit_bytes())},
+      {"read_miss_bytes", make_statistic(volume.read_miss_bytes())},
+      {"write_bytes", make_statistic(volume.write_bytes())},
+      {"destaged_bytes", make_statistic(volume.destaged_bytes())},
+      {"remirrored_bytes", make_statistic(volume.remirrored_bytes())},
+      {"delivered_iops", make_statistic(volume.delivered_iops())},
+      {"throttle_reason", describe_throttling(volume)},
+      {"nbd_uri", make_nullable(volume.nbd_uri())},
+      {"vhost_user_socket", make_nullable(volume.vhost_user_socket())},
+      {"image", make_nullable(volume.image())},
+      {"is_encrypted", volume.is_encrypted()},
+      {"plaintext_bytes", volume.has_plaintext_bytes() ? Json(volume.plaintext_bytes()) : Json()},
+      {"is_flattening", volume.is_flattening()},
+      {"flatten_remaining_bytes", make_statistic(volume.flatten_remaining_bytes())},
+      {"parent_snapshot", make_nullable(volume.parent_snapshot())},
+      {"salvaged_from", make_nullable(volume.salvaged_from())},
+      {"unreadable_bytes", volume.unreadable_bytes()},
+      {"unreadable_ranges", convert_unreadable_ranges(volume)},
+      {"problem", make_nullable(volume.problem())}};
   result.update(describe_activity(volume));
   return result;
 }
@@ -252,6 +255,16 @@ Status flatten_volume(const Invocation& invocation, const FlattenVolumeRequest& 
                   volume->is_flattening() ? "is being flattened" : "depends on no other volume"));
 }
 
+Status encrypt_volume(const Invocation& invocation, const EncryptVolumeRequest& request) {
+  const auto volume = call_cluster<Volume>(invocation, request, "encrypting " + request.name());
+  RETURN_IF_ERROR(volume);
+  return print_result(invocation, convert_to_json(*volume),
+                      fmt::format("New writes to {} are encrypted. {}\n", request.name(),
+                                  volume->has_plaintext_bytes()
+                                      ? "So are all of its own stored blocks."
+                                      : "Its stored blocks are rewritten while it is attached."));
+}
+
 Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& request) {
   SalvageVolumeRequest completed = request;
   if (completed.target_name().empty()) {
@@ -369,6 +382,17 @@ void add_update_commands(Command group) {
       .set_required();
 }
 
+void add_encrypt_command(Command group) {
+  const auto [command, request] =
+      add_request_command(group,
+                          {"encrypt", "Encrypt a volume that stores plaintext, while it serves",
+                           "volume encrypt vm1", kCopyTimeout},
+                          encrypt_volume);
+  command.add_flag_callback(
+      "--no-wait", "Return once the volume has its key",
+      std::bind_front(&EncryptVolumeRequest::set_returns_after_start, request, true));
+}
+
 }  // namespace
 
 void add_volume_commands(Command root) {
@@ -382,6 +406,9 @@ void add_volume_commands(Command root) {
                    parse_api_name, *create_request->mutable_image());
   create.add_value({"--snapshot", "VOLUME@SNAPSHOT", "Make it a clone of this snapshot"},
                    parse_api_name, *create_request->mutable_snapshot());
+  create.add_flag_callback(
+      "--unencrypted", "Store plaintext, which needs no master key",
+      std::bind_front(&CreateVolumeRequest::set_is_unencrypted, create_request, true));
 
   const auto [attach, attach_request] = add_request_command(
       group,
@@ -396,6 +423,7 @@ void add_volume_commands(Command root) {
                            std::bind_front(&AttachVolumeRequest::set_force, attach_request, true));
 
   add_migrate_command(group);
+  add_encrypt_command(group);
   add_mapping_commands(group);
   add_request_command(group, {"detach", "Stop exporting a volume", "volume detach vm1"},
                       detach_volume);

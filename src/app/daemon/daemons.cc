@@ -352,18 +352,20 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
   CO_RETURN_IF_ERROR(network);
   const auto store = create_etcd_store(loop, {.members = config.etcd_members, .tls = node.tls});
   CO_RETURN_IF_ERROR(store);
-  const ManagerOptions options{.node_name = node.name,
-                               .rack = node.rack,
-                               .listen_address = node.listen_address.format_address(),
-                               .advertised_address = node.advertised_address.format_address(),
-                               .metrics_url = node.format_metrics_url(),
-                               .placement = config.placement,
-                               .get_unix_time_ms =
-                                   [] {
-                                     return std::chrono::system_clock::now().time_since_epoch() /
-                                            std::chrono::milliseconds(1);
-                                   },
-                               .on_revocations = set_revoked_names};
+  const ManagerOptions options{
+      .node_name = node.name,
+      .rack = node.rack,
+      .listen_address = node.listen_address.format_address(),
+      .advertised_address = node.advertised_address.format_address(),
+      .metrics_url = node.format_metrics_url(),
+      .placement = config.placement,
+      .master_key_source = create_master_key_source(loop, config.master_key),
+      .get_unix_time_ms =
+          [] {
+            return std::chrono::system_clock::now().time_since_epoch() /
+                   std::chrono::milliseconds(1);
+          },
+      .on_revocations = set_revoked_names};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(

@@ -179,6 +179,27 @@ Status create_node_files(const ClusterState& state, const ClusterNode& node) {
   return write_node_config(state, node);
 }
 
+// Each manager reads master.key beside its configuration, so an earlier release's needs no change.
+Status create_master_key(const ClusterState& state) {
+  const std::filesystem::path path = state.directory / "master.key";
+  const std::vector<ClusterNode> managers = state.list_nodes("manager");
+  const auto has_link = [&](const ClusterNode& node) {
+    return std::filesystem::exists(
+        std::filesystem::symlink_status(state.get_node_directory(node) / "master.key"));
+  };
+  // A new key would hide the loss of the old one.
+  if (!std::filesystem::exists(path) && std::ranges::none_of(managers, has_link)) {
+    RETURN_IF_ERROR(append_master_key(path));
+  }
+  for (const ClusterNode& node : managers) {
+    if (!has_link(node)) {
+      std::filesystem::create_symlink("../master.key",
+                                      state.get_node_directory(node) / "master.key");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status create_cluster_files(const ClusterState& state) {
@@ -189,6 +210,7 @@ Status create_cluster_files(const ClusterState& state) {
   for (const ClusterNode& node : state.nodes) {
     RETURN_IF_ERROR(create_node_files(state, node));
   }
+  RETURN_IF_ERROR(create_master_key(state));
   if (std::filesystem::exists(state.get_client_config_path())) {
     return {};
   }

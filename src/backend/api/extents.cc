@@ -38,16 +38,6 @@ void append_extent(BufferList& buffers, Extent& extent) {
   }
 }
 
-Result<BufferList> take_buffers(Result<std::vector<Extent>>& extents) {
-  RETURN_IF_ERROR(extents);
-  BufferList buffers;
-  buffers.reserve(extents->size());
-  for (Extent& extent : *extents) {
-    append_extent(buffers, extent);
-  }
-  return buffers;
-}
-
 void sort_extents(std::vector<Extent>& extents) {
   std::ranges::sort(extents, {}, [](const Extent& extent) { return extent.range.first; });
 }

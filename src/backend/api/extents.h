@@ -15,9 +15,8 @@ std::vector<Extent> slice_extents(const std::vector<Extent>& extents, BlockRange
 std::vector<BlockRange> list_ranges(const std::vector<Extent>& extents);
 void sort_extents(std::vector<Extent>& extents);
 
-// These move the contents of extents, zeroes included, into buffers.
+// Moves the contents of an extent, zeroes included, into buffers.
 void append_extent(BufferList& buffers, Extent& extent);
-Result<BufferList> take_buffers(Result<std::vector<Extent>>& extents);
 
 using ExtentReads = std::vector<Future<Result<std::vector<Extent>>>>;
 // Adds the results of `reads` to `extents`, and sorts them.

@@ -56,7 +56,7 @@ Future<Status> SnapshotExporter::sync_exports() {
 
 Status SnapshotExporter::start_export(const proto::SnapshotExportRecord& record) {
   const ExportName name{get_export_name(record), fmt::format("{:x}", record.id())};
-  auto volume = std::make_unique<SnapshotVolume>(context_.backend, record);
+  auto volume = std::make_unique<SnapshotVolume>(context_, record);
   auto guest_export = context_.export_factory.create_export(name, *volume);
   RETURN_IF_ERROR(guest_export);
   exports_[record.id()] = {context_.export_factory.get_nbd_socket_path(name), std::move(volume),

@@ -1,7 +1,5 @@
 #include "host/snapshot/snapshot_volume.h"
 
-#include "backend/api/extents.h"
-
 namespace twinblk {
 namespace {
 
@@ -10,17 +8,21 @@ constexpr VolumeRate kExportRate{.paid_iops = 1, .weight = 1000};
 
 }  // namespace
 
-SnapshotVolume::SnapshotVolume(HostBackend& backend, proto::SnapshotExportRecord record)
+SnapshotVolume::SnapshotVolume(ShardContext& context, proto::SnapshotExportRecord record)
     : record_(std::move(record)),
-      layers_(
-          backend.open_snapshot({VolumeId{record_.snapshot().volume_id()},
-                                 record_.snapshot().root_group_id(), record_.snapshot().id()})) {
+      layers_(context.backend.open_snapshot({VolumeId{record_.snapshot().volume_id()},
+                                             record_.snapshot().root_group_id(),
+                                             record_.snapshot().id()})),
+      keys_(context.loop, context.manager, VolumeId{record_.snapshot().volume_id()}) {
+  if (record_.is_encrypted()) {
+    keys_.start_fetch();
+  }
   layers_->set_rate(kExportRate);
 }
 
 Future<Result<BufferList>> SnapshotVolume::read(ByteRange range) {
   Result<std::vector<Extent>> extents = co_await layers_->read(get_covering_blocks(range));
-  const Result<BufferList> buffers = take_buffers(extents);
+  const Result<BufferList> buffers = co_await keys_.decrypt_extents(std::move(extents));
   CO_RETURN_IF_ERROR(buffers);
   co_return slice_buffers(*buffers, range.offset % kBlockSize, range.size_bytes);
 }

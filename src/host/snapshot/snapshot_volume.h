@@ -4,6 +4,8 @@
 
 #include "backend/api/committing_volume.h"
 #include "host/frontend/block_volume.h"
+#include "host/volume/shard_context.h"
+#include "host/volume/volume_keys.h"
 #include "proto/snapshot_records.pb.h"
 
 namespace twinblk {
@@ -12,8 +14,8 @@ namespace twinblk {
 // read cache, so that a backup evicts no guest's blocks.
 class SnapshotVolume final : public BlockVolume {
  public:
-  // `backend` outlives this object.
-  SnapshotVolume(HostBackend& backend, proto::SnapshotExportRecord record);
+  // `context` outlives this object.
+  SnapshotVolume(ShardContext& context, proto::SnapshotExportRecord record);
 
   std::uint64_t get_size_bytes() const override { return record_.snapshot().size_bytes(); }
   bool is_read_only() const override { return true; }
@@ -28,6 +30,7 @@ class SnapshotVolume final : public BlockVolume {
  private:
   proto::SnapshotExportRecord record_;
   std::unique_ptr<LayeredVolume> layers_;
+  VolumeKeys keys_;
   // The host may have the capabilities of an ended export.
   Future<Status> renewal_ = layers_->renew_access();
 };

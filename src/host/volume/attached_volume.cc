@@ -60,7 +60,11 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
                [this] { return session_ != nullptr ? session_->get_usage() : std::nullopt; },
            .read_blocks = [this](BlockRange range) { return read_partial_block(range); },
            .get_volume_size_bytes = [this] { return is_serving() ? get_size_bytes() : UINT64_MAX; },
-           .prepare_admission = [this] { drop_superseded_writes(); }}),
+           .prepare_admission = [this] { drop_superseded_writes(); },
+           .decrypt_extent =
+               [this](Extent extent) {
+                 return metadata_.get_keys().decrypt_extents(std::vector{std::move(extent)});
+               }}),
       rate_updates_(follow_rate()) {}
 
 void AttachedVolume::drop_superseded_writes() {

@@ -40,7 +40,8 @@ const FragmentWriter* LeaseSession::get_writer() const {
 
 bool LeaseSession::is_serving() const {
   const FragmentWriter* writer = get_writer();
-  return writer != nullptr && writer->has_valid_lease() && !commit_queue_->is_resending();
+  return writer != nullptr && writer->has_valid_lease() && encryption_->is_ready() &&
+         !commit_queue_->is_resending();
 }
 
 bool LeaseSession::has_too_many_fragments() const {
@@ -49,7 +50,7 @@ bool LeaseSession::has_too_many_fragments() const {
 
 std::optional<DirtyUsage> LeaseSession::get_usage() const {
   const FragmentWriter* writer = get_writer();
-  if (writer == nullptr || has_too_many_fragments()) {
+  if (writer == nullptr || has_too_many_fragments() || !encryption_->is_ready()) {
     return std::nullopt;
   }
   const DirtyIndex& index = contents_->get_index();
@@ -108,9 +109,11 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
                            std::move(recovered.root.volume),
                            handover ? std::move(handover->cache_view) : nullptr, statistics_.reads);
   contents_.emplace(scope_.context, scope_.log_reader, std::move(recovered.index), record,
-                    std::move(backend), statistics_.reads);
+                    std::move(backend), statistics_.reads, scope_.metadata.get_keys());
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
   if (commit_queue_ != nullptr) {
+    encryption_.emplace(scope_, *commit_queue_, *stripe_volume_, recovered.root.state,
+                        root_session_->get_root());
     std::function<void()> on_commit = [this] { handle_commit(); };
     supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
   }
@@ -208,6 +211,9 @@ void LeaseSession::handle_commit() {
   const bool was_resending = commit_queue_->is_resending();
   CommitQueue::Entry entry = commit_queue_->pop_record(write_pause_);
   statistics_.write_bytes += entry.is_tail_copy ? 0 : entry.data.bytes.get_size();
+  if (entry.data.key_id == 0 && !entry.header.is_zero) {
+    encryption_->record_plaintext_commit(contents_->get_index().get_committed_sequence() + 1);
+  }
   contents_->add_record(entry.header, std::move(entry.data));
   dirty_age_.record_commit(contents_->get_index(), scope_.context.monitor.get_sample_count());
   write_pause_.complete_write(entry.completion);
@@ -238,6 +244,7 @@ void LeaseSession::stop_activity() {
   task_ = {};
   feed_.reset();
   supervisor_.reset();
+  encryption_.reset();
   destager_.reset();
   trimmer_.reset();
   repairer_.reset();
@@ -330,6 +337,9 @@ std::string LeaseSession::describe_problem() const {
   if (!destager_) {
     return "the lease holder is recovering the write log";
   }
+  if (encryption_ && !encryption_->is_ready()) {
+    return encryption_->describe_problem();
+  }
   if (std::string problem = supervisor_ ? supervisor_->describe_problem() : ""; !problem.empty()) {
     return problem;
   }
@@ -366,6 +376,9 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   }
   if (root_session_) {
     root_session_->fill_report(report);
+  }
+  if (encryption_) {
+    encryption_->fill_report(report);
   }
   if (!contents_) {
     return;

@@ -16,6 +16,7 @@
 #include "host/root_lease/root_session.h"
 #include "host/snapshot/write_pause.h"
 #include "host/volume/dirty_age_tracker.h"
+#include "host/volume/encryption_session.h"
 #include "host/volume/lease_scope.h"
 #include "host/volume/volume_contents.h"
 #include "qos/admission/admission.h"
@@ -118,7 +119,8 @@ class LeaseSession {
   std::optional<MigrationFeed> feed_;
   bool has_written_ = false;
   Future<> task_;
-  std::optional<RootSession> root_session_;  // Destroyed first, since task_ may own its volume.
+  std::optional<RootSession> root_session_;      // Destroyed first, since task_ may own its volume.
+  std::optional<EncryptionSession> encryption_;  // Created just before supervisor_.
 };
 
 }  // namespace twinblk

@@ -9,22 +9,25 @@
 namespace twinblk {
 namespace {
 
-Future<Result<BufferList>> wait_for_buffers(Future<Result<std::vector<Extent>>> read) {
+Future<Result<BufferList>> wait_for_buffers(VolumeKeys& keys,
+                                            Future<Result<std::vector<Extent>>> read) {
   Result<std::vector<Extent>> extents = co_await read;
-  co_return take_buffers(extents);
+  co_return co_await keys.decrypt_extents(std::move(extents));
 }
 
 }  // namespace
 
 VolumeContents::VolumeContents(ShardContext& context, LogReader& log_reader, DirtyIndex index,
                                const proto::VolumeRecord& record,
-                               std::unique_ptr<BackendVolume> backend, ReadStatistics& statistics)
+                               std::unique_ptr<BackendVolume> backend, ReadStatistics& statistics,
+                               VolumeKeys& keys)
     : context_(context),
       log_reader_(log_reader),
       index_(std::move(index)),
       hidden_blocks_(index_, record),
       backend_(std::move(backend)),
-      statistics_(statistics) {}
+      statistics_(statistics),
+      keys_(keys) {}
 
 VolumeContents::~VolumeContents() {
   while (!recent_data_.empty()) {
@@ -122,15 +125,18 @@ Future<Result<BufferList>> VolumeContents::read_blocks(BlockRange range) {
   DirtyExtents dirty_extents = index_.find_extents(range);
   if (dirty_extents.empty()) {
     Future<Result<std::vector<Extent>>> read = backend_->read(range);
-    return read.is_ready() ? Future<Result<BufferList>>::make_ready(take_buffers(read.get_value()))
-                           : wait_for_buffers(std::move(read));
+    return read.is_ready() ? keys_.decrypt_extents(read.take_value())
+                           : wait_for_buffers(keys_, std::move(read));
   }
   if (const DirtyExtent& dirty = dirty_extents.front();
       dirty.range == range && is_in_memory(dirty.sequence)) {
     statistics_.hit_bytes += range.get_size_bytes();
     Extent extent = get_recent_extent(dirty);
+    if (range.count > kMaxSmallBlockCount || !keys_.has_key(extent.data.key_id)) {
+      return keys_.decrypt_extents(std::vector{std::move(extent)});
+    }
     BufferList buffers;
-    append_extent(buffers, extent);
+    keys_.append_plaintext(buffers, extent);
     return Future<Result<BufferList>>::make_ready(std::move(buffers));
   }
   return read_parts(range, std::move(dirty_extents));
@@ -171,14 +177,12 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
     }
   }
 
-  BufferList buffers;
+  std::vector<Extent> extents;
   for (Part& part : parts) {
     if (part.clean_range.count > 0) {
-      Result<std::vector<Extent>> extents = co_await part.clean;
-      CO_RETURN_IF_ERROR(extents);
-      for (Extent& extent : *extents) {
-        append_extent(buffers, extent);
-      }
+      Result<std::vector<Extent>> clean = co_await part.clean;
+      CO_RETURN_IF_ERROR(clean);
+      std::ranges::move(*clean, std::back_inserter(extents));
     }
     if (part.dirty.is_pending() || part.dirty.is_ready()) {
       Result<Extent> extent = co_await part.dirty;
@@ -186,14 +190,14 @@ Future<Result<BufferList>> VolumeContents::read_parts(BlockRange range,
         // The record was trimmed while the read waited. The other parts keep their progress.
         Result<BufferList> current = co_await read_blocks(part.dirty_extent.range);
         CO_RETURN_IF_ERROR(current);
-        std::ranges::move(*current, std::back_inserter(buffers));
+        extents.push_back({part.dirty_extent.range, {.bytes = concatenate_buffers(*current)}});
         continue;
       }
       CO_RETURN_IF_ERROR(extent);
-      append_extent(buffers, *extent);
+      extents.push_back(*std::move(extent));
     }
   }
-  co_return std::move(buffers);
+  co_return co_await keys_.decrypt_extents(std::move(extents));
 }
 
 Future<Result<std::vector<BlockRange>>> VolumeContents::find_allocated_ranges(BlockRange range) {

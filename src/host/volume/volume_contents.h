@@ -8,6 +8,7 @@
 #include "host/volume/dirty_index.h"
 #include "host/volume/hidden_blocks.h"
 #include "host/volume/shard_context.h"
+#include "host/volume/volume_keys.h"
 
 namespace twinblk {
 
@@ -18,7 +19,7 @@ class VolumeContents {
  public:
   VolumeContents(ShardContext& context, LogReader& log_reader, DirtyIndex index,
                  const proto::VolumeRecord& record, std::unique_ptr<BackendVolume> backend,
-                 ReadStatistics& statistics);
+                 ReadStatistics& statistics, VolumeKeys& keys);
   VolumeContents(const VolumeContents&) = delete;
   VolumeContents& operator=(const VolumeContents&) = delete;
   ~VolumeContents();
@@ -36,6 +37,7 @@ class VolumeContents {
   Future<> free_in_slices();
   void trim_records(Sequence sequence) { index_.trim_records(sequence); }
 
+  // Only this returns plaintext.
   Future<Result<BufferList>> read_blocks(BlockRange range);
   // True if reading from the committed record `sequence` needs no copy of the log.
   bool is_in_memory(Sequence sequence) const;
@@ -58,6 +60,7 @@ class VolumeContents {
   HiddenBlocks hidden_blocks_;
   std::unique_ptr<BackendVolume> backend_;
   ReadStatistics& statistics_;
+  VolumeKeys& keys_;
   std::deque<BlockData> recent_data_;  // Of the newest records, through the committed sequence.
 };
 

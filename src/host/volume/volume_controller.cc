@@ -173,6 +173,7 @@ Future<> VolumeController::end_export() {
     ended.guest_export->notify_end();
   }
   metadata_.set_guest_size_bytes(0);
+  metadata_.get_keys().erase_keys();
   ended_export_ = keep_ended_export(std::move(ended));
   metadata_.notify_changed();
 }
@@ -195,6 +196,9 @@ void VolumeController::update_export() {
         migration_->handle_guest_start();
       }
     };
+    if (metadata_.get_record().master_key_id() != 0) {
+      metadata_.get_keys().start_fetch();
+    }
     const auto drop_closed_writes = [this] { may_peer_access(kWholeVolume); };
     attached_ = std::make_unique<AttachedVolume>(context_, metadata_, statistics_.reads,
                                                  handle_guest_start, drop_closed_writes);

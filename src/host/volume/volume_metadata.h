@@ -4,6 +4,7 @@
 #include "base/synchronization.h"
 #include "host/volume/shard_context.h"
 #include "host/volume/usage_counter.h"
+#include "host/volume/volume_keys.h"
 #include "proto/control.pb.h"
 
 namespace twinblk {
@@ -28,6 +29,8 @@ class VolumeMetadata {
   // Identifies the export that this host must have; zero if it must have none.
   std::uint64_t get_local_export_id() const;
   VolumeRate get_rate() const;
+  // Empty unless the volume is exported here.
+  VolumeKeys& get_keys() { return keys_; }
   UsageCounter& get_usage() { return usage_; }
   const UsageCounter& get_usage() const { return usage_; }
 
@@ -83,6 +86,7 @@ class VolumeMetadata {
   Semaphore size_refresh_{1};
   TimePoint size_query_time_ = TimePoint::min();  // The start of the latest successful one.
   Condition changed_;
+  VolumeKeys keys_{context_.loop, context_.manager, get_id()};
 };
 
 }  // namespace twinblk

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
+#include "crypto/cipher.h"
 #include "host/frontend/block_volume.h"
 #include "host/log/format/record.h"
 #include "host/mirror/fragment_writer.h"
@@ -61,6 +62,9 @@ class CommitQueue {
   std::uint64_t get_cost_bytes() const { return cost_bytes_; }
   std::uint64_t get_data_bytes() const { return cost_bytes_ - entries_.size() * kBlockSize; }
   VolumeAdmission& get_admission() { return admission_; }
+  // Of new records; null for plaintext. It is set before a lease admits writes, and never changes.
+  const std::shared_ptr<BlockCipher>& get_cipher() const { return cipher_; }
+  void set_cipher(std::shared_ptr<BlockCipher> cipher) { cipher_ = std::move(cipher); }
 
   // Signals that more writes may be admitted.
   void notify_progress() { progress_.notify_all(); }
@@ -73,6 +77,7 @@ class CommitQueue {
 
  private:
   VolumeAdmission& admission_;
+  std::shared_ptr<BlockCipher> cipher_;
   Entries entries_;
   // Without data. They complete when all records that were sent again have committed.
   std::vector<Entry> superseded_;

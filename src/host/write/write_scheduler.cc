@@ -6,7 +6,7 @@
 
 #include "base/block_ranges.h"
 #include "base/probe.h"
-#include "io/loop/sliced_checksums.h"
+#include "host/write/block_encoding.h"
 
 namespace twinblk {
 namespace {
@@ -324,14 +324,16 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
   if (status.is_ok() && piece.is_large()) {
     const std::uint64_t size_bytes = piece.data.get_size();
     prepared_bytes_ += size_bytes;
-    Future<BlockData> checksums = compute_checksums_in_slices(loop_, piece.data);
-    data = co_await checksums;
+    Future<BlockData> encoding = encode_blocks_in_slices(loop_, commit_queue_.get_cipher(),
+                                                         header.range.first, std::move(piece.data));
+    data = co_await encoding;
     if (last_small_write_time_ > loop_.get_time() - kStagingDuration) {
       ticket = co_await commit_queue_.stage_data(data);
     }
     prepared_bytes_ -= size_bytes;
   } else if (status.is_ok()) {
-    data = BlockData::from_bytes(piece.data);
+    data =
+        encode_blocks(commit_queue_.get_cipher().get(), header.range.first, std::move(piece.data));
   }
   Future<> turn = wait_for_earlier_pieces(header.range, position);
   co_await wait_for_any(turn, cancellation);
@@ -361,7 +363,11 @@ Future<Result<BufferList>> WriteScheduler::read_edge_block(std::uint64_t block,
   const BlockRange range{block, 1};
   co_await wait_for_earlier_pieces(range, position);
   if (std::optional<BlockData> uncommitted = commit_queue_.find_block(block)) {
-    co_return BufferList{std::move(uncommitted->bytes)};
+    if (uncommitted->key_id == 0) {
+      co_return BufferList{std::move(uncommitted->bytes)};
+    }
+    Extent extent{range, *std::move(uncommitted)};
+    co_return co_await callbacks_.decrypt_extent(std::move(extent));
   }
   co_return co_await callbacks_.read_blocks(range);
 }
@@ -395,7 +401,10 @@ Future<Status> WriteScheduler::merge_partial_blocks(Piece& piece,
 }
 
 void WriteScheduler::submit_small_piece(Piece& piece, TimePoint now) {
-  submit_piece(piece, BlockData::from_bytes(std::move(piece.data)), {}, now);
+  submit_piece(piece,
+               encode_blocks(commit_queue_.get_cipher().get(), piece.get_blocks().first,
+                             std::move(piece.data)),
+               {}, now);
 }
 
 void WriteScheduler::submit_piece(Piece& piece, BlockData data, const StageTicket& ticket,

@@ -6,6 +6,7 @@
 #include <list>
 #include <optional>
 
+#include "backend/api/backend.h"
 #include "base/task_set.h"
 #include "host/frontend/block_volume.h"
 #include "host/write/commit_queue.h"
@@ -35,6 +36,8 @@ class WriteScheduler {
     std::function<std::uint64_t()> get_volume_size_bytes = [] { return UINT64_MAX; };
     // Precedes each attempt to admit a waiting piece. It may call cancel_waiting_pieces().
     std::function<void()> prepare_admission = [] {};
+    // Returns the plaintext of an encrypted extent.
+    std::function<Future<Result<BufferList>>(Extent)> decrypt_extent;
   };
 
   WriteScheduler(EventLoop& loop, CommitQueue& commit_queue, RequestTracker& tracker,

@@ -34,6 +34,11 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::Revocations>>, list_revocations,
               (api::ListRevocationsRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, revert_volume, (api::RevertVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::Volume>>, encrypt_volume, (api::EncryptVolumeRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListMasterKeysResponse>>, list_master_keys,
+              (api::ListMasterKeysRequest, Duration));
+  MOCK_METHOD(Future<Result<api::RotateMasterKeyResponse>>, rotate_master_key,
+              (api::RotateMasterKeyRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, flatten_volume, (api::FlattenVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::CreateSnapshotsResponse>>, create_snapshots,
               (api::CreateSnapshotsRequest, Duration));

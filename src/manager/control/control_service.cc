@@ -8,6 +8,7 @@
 #include "manager/control/capability_issuer.h"
 #include "manager/control/lease_updater.h"
 #include "manager/conversion/converter.h"
+#include "manager/keys/root_keys.h"
 #include "manager/nodes/stop_registration.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/lease_transitions.h"
@@ -141,6 +142,7 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host"}, &ControlService::get_volume);
   add_method({"host"}, &ControlService::update_volume_lease);
   add_method({"host"}, &ControlService::get_capability);
+  add_method({"host"}, &ControlService::get_volume_keys);
   add_method({"host"}, &ControlService::list_snapshot_exports);
   add_method({"storage"}, &ControlService::list_access_versions);
   server.register_method<proto::GetRevocationsRequest, proto::RevocationRecord>(
@@ -254,6 +256,11 @@ Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
     const PeerIdentity& /*peer*/, proto::ListAccessVersionsRequest request) {
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   co_return access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
+}
+
+Future<Result<proto::GetVolumeKeysResponse>> ControlService::get_volume_keys(
+    const PeerIdentity& peer, proto::GetVolumeKeysRequest request) {
+  return issue_volume_keys(context_, peer.name, request.volume_id());
 }
 
 Future<Result<proto::SignedCapability>> ControlService::get_capability(

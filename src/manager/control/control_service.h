@@ -36,6 +36,8 @@ class ControlService {
                                                proto::GetVolumeRequest request);
   Future<Result<proto::VolumeView>> update_volume_lease(const PeerIdentity& peer,
                                                         proto::UpdateLeaseRequest request);
+  Future<Result<proto::GetVolumeKeysResponse>> get_volume_keys(const PeerIdentity& peer,
+                                                               proto::GetVolumeKeysRequest request);
   Future<Result<proto::SignedCapability>> get_capability(const PeerIdentity& peer,
                                                          proto::GetCapabilityRequest request);
   Future<Result<proto::ListSnapshotExportsResponse>> list_snapshot_exports(

@@ -8,6 +8,7 @@
 #include "manager/images/image_catalog.h"
 #include "manager/images/parent_chain.h"
 #include "manager/images/snapshot_references.h"
+#include "manager/keys/root_keys.h"
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
@@ -81,7 +82,8 @@ Future<Status> add_clone_reference(Operation& operation, const proto::VolumeReco
     }
   }
   const auto catalog = co_await change_root(operation, parent->id(), changes, options);
-  co_return catalog.get_status();
+  CO_RETURN_IF_ERROR(catalog);
+  co_return co_await add_late_parent_keys(operation, clone);
 }
 
 // The deletion of the clone may have removed its reference before this call added it.
@@ -119,6 +121,9 @@ Future<Result<Transaction>> set_clone_parent(ManagerContext& context,
   }
   if (!request.image().empty() && !request.snapshot().empty()) {
     co_return Status(ErrorCode::kInvalidArgument, "image and snapshot exclude each other");
+  }
+  if (request.is_unencrypted()) {
+    co_return Status(ErrorCode::kInvalidArgument, "a clone cannot be unencrypted");
   }
   Future<Result<NamedParent>> lookup =
       request.image().empty() ? find_parent_snapshot(context, request.snapshot(), volume)

@@ -42,6 +42,7 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
   // No volume id has the highest bit.
   record.set_id(context.loop.generate_random() | (std::uint64_t{1} << 63));
   record.set_command_id(operation.get_command_id());
+  record.set_is_encrypted(volume->master_key_id() != 0);
   Transaction transaction{.comparisons = {{make_volume_key(volume->id()), volume->revision()}}};
   operation.add_fence_comparison(transaction);
   add_conditional_write(transaction,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "manager/conversion/converter.h"
+#include "manager/keys/key_commands.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/nodes/node_commands.h"
 #include "manager/status/certificate_expiry.h"
@@ -278,6 +279,9 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   }
   for (std::string& refusal : context.store.list_refused_nodes()) {
     status.add_warnings(std::move(refusal));
+  }
+  for (std::string& warning : list_master_key_warnings(context)) {
+    status.add_warnings(std::move(warning));
   }
   add_nodes(context, survey, visibility, status, problems);
   add_storage_usage(backend.load, status, problems);

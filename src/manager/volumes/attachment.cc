@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "manager/keys/root_keys.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_host_call.h"
@@ -274,6 +275,8 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
   CO_RETURN_IF_ERROR(needs_change);
   if (*needs_change) {
     Status status = co_await complete_root_creation(operation, volume->view);
+    CO_RETURN_IF_ERROR(status);
+    status = co_await require_master_key(operation.context, volume->get_record());
     CO_RETURN_IF_ERROR(status);
     status = co_await change_attached_host(operation, *volume, request);
     CO_RETURN_IF_ERROR(status);

@@ -1,5 +1,6 @@
 #include "manager/volumes/migration.h"
 
+#include "manager/keys/root_keys.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_host_call.h"
@@ -119,7 +120,9 @@ Future<Result<api::AttachVolumeResponse>> try_migrate_volume(
     if (operation.migration_id) {
       co_return make_aborted_error(record);
     }
-    const Status status = co_await authorize_destination(operation, *volume, request.host());
+    Status status = co_await require_master_key(operation.context, record);
+    CO_RETURN_IF_ERROR(status);
+    status = co_await authorize_destination(operation, *volume, request.host());
     CO_RETURN_IF_ERROR(status);
   }
   operation.migration_id = record.migration().id();

@@ -10,6 +10,7 @@
 #include "manager/command_binding.h"
 #include "manager/conversion/legacy_volumes.h"
 #include "manager/images/clone_creation.h"
+#include "manager/keys/root_keys.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/time_format.h"
@@ -258,6 +259,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_epoch(record.epoch());
   volume.set_fragment_count(static_cast<std::uint64_t>(record.fragments_size()));
   volume.set_problem(record.refusal());
+  volume.set_is_encrypted(record.master_key_id() != 0);
   volume.set_is_flattening(needs_flattening(record));
   volume.set_image(record.image().name());
   volume.set_parent_snapshot(record.parent_name());
@@ -307,6 +309,9 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
   if (report.has_usage()) {
     describe_usage(report.usage(), volume);
   }
+  if (report.has_plaintext_bytes()) {
+    volume.set_plaintext_bytes(report.plaintext_bytes());
+  }
   volume.set_dirty_bytes(report.dirty_bytes());
   volume.set_single_copy_bytes(report.single_copy_bytes());
   volume.set_read_hit_bytes(report.read_hit_bytes());
@@ -348,6 +353,11 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
     if (operation.binding && operation.binding->volume_id() != 0) {
       co_return operation.make_superseded_error("deleted volume " + request.name());
     }
+    if (!request.is_unencrypted()) {
+      const Result<std::uint64_t> master_key_id = co_await select_master_key(operation.context);
+      CO_RETURN_IF_ERROR(master_key_id);
+      record.set_master_key_id(*master_key_id);
+    }
     CO_RETURN_IF_ERROR(assign_root_group(operation, record));
     volume = co_await insert_volume(operation, requested, *conditions);
   }
@@ -364,6 +374,11 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
                          stored.has_image() ? " image=" : "", stored.image().name(),
                          stored.parent_name().empty() ? "" : " snapshot=", stored.parent_name(),
                          has_same_labels(stored, record) ? "" : " and other labels");
+  }
+  if (operation.context.master_keys != nullptr &&
+      request.is_unencrypted() != (stored.master_key_id() == 0)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists with is_encrypted={}",
+                         stored.name(), request.is_unencrypted());
   }
   const Status status = co_await complete_root_creation(operation, volume->view);
   CO_RETURN_IF_ERROR(status);

@@ -6,6 +6,7 @@
 #include "manager/conversion/legacy_volumes.h"
 #include "manager/images/clone_creation.h"
 #include "manager/images/snapshot_access.h"
+#include "manager/keys/root_keys.h"
 #include "manager/volumes/attachment.h"
 
 namespace twinblk {
@@ -52,6 +53,8 @@ Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& v
   if (record.has_parent()) {
     *root.mutable_parent() = record.parent();
   }
+  status = co_await add_initial_keys(context, *view.mutable_volume(), root);
+  CO_RETURN_IF_ERROR(status);
   status = co_await root_register->create_root(root);
   CO_RETURN_IF_ERROR(status);
   encode_root_anchor(stripe::kCreatedRootVersion, *view.mutable_volume());

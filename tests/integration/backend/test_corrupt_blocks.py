@@ -32,7 +32,7 @@ def test_salvage_lists_block_that_is_corrupt_everywhere(unstarted_cluster: Local
     cluster = unstarted_cluster
     cluster.start("--hosts", 4, "--destage-delay", "1h", *CLUSTER_OPTIONS)
     data = os.urandom(MIB)
-    volume = cluster.create_volume(4 * MIB).attach()
+    volume = cluster.create_volume(4 * MIB, is_encrypted=False).attach()
     write_bytes(volume.nbd_uri, data)
     volume.destage()
     new_block = os.urandom(BLOCK_BYTES)

@@ -53,7 +53,7 @@ def test_check_reports_blocks_that_are_corrupt_on_every_drive(
     cluster = unstarted_cluster
     cluster.start("--storage-nodes", 3, "--storage-size", "256MiB",
                   "--storage-shards", 1)
-    volume = cluster.create_volume(4 * MIB).attach()
+    volume = cluster.create_volume(4 * MIB, is_encrypted=False).attach()
     image = scratch_directory / "source.img"
     contents = random.Random(2).randbytes(4 * MIB)
     image.write_bytes(contents)

@@ -42,6 +42,7 @@ def test_daemons_form_a_cluster_and_exit_cleanly(tmp_path_factory: pytest.TempPa
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     addresses = {name: f"{network}.{index}" for index, name in enumerate(ROLES, 1)}
     run_twinblk("certificate", "create-ca", cwd=directory)
+    run_twinblk("key", "generate", "master.key", cwd=directory)
     for name, role in (ROLES | {"admin": "admin"}).items():
         options = ["--address", addresses[name]] if role == "etcd" else []
         run_twinblk("certificate", "issue", name, "--role", role, *options, cwd=directory)

@@ -37,6 +37,14 @@ class SimulationLogSink final : public spdlog::sinks::base_sink<spdlog::details:
   const Simulator& simulator_;
 };
 
+// Odd seeds run with encryption.
+ClusterOptions add_key_source(std::uint64_t seed, ClusterOptions options) {
+  if (seed % 2 == 1) {
+    options.key_source = std::make_shared<SimulatedKeySource>();
+  }
+  return options;
+}
+
 }  // namespace
 
 SimulationLogScope::SimulationLogScope(const Simulator& simulator)
@@ -52,7 +60,7 @@ SimulationLogScope::~SimulationLogScope() { spdlog::set_default_logger(previous_
 Scenario::Scenario(std::uint64_t seed, const ScenarioOptions& options)
     : simulator_(seed),
       log_scope_(simulator_),
-      cluster_(simulator_, options.cluster,
+      cluster_(simulator_, add_key_source(seed, options.cluster),
                [this](const std::string& host, const std::string& volume_name, EventLoop& loop,
                       BlockVolume& volume) -> std::unique_ptr<Export> {
                  const auto workload =

@@ -390,7 +390,10 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
     const std::string address = make_address(node.name, 0);
     Result<std::unique_ptr<Manager>> manager =
         start_manager(process.loop, process.network, process.store,
-                      {.node_name = node.name, .rack = node.rack, .listen_address = address});
+                      {.node_name = node.name,
+                       .rack = node.rack,
+                       .listen_address = address,
+                       .master_key_source = options_.key_source});
     CO_RETURN_IF_ERROR(manager);
     process.manager = *std::move(manager);
   }

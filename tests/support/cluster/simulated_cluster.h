@@ -12,6 +12,7 @@
 #include "host/frontend/block_volume.h"
 #include "manager/manager.h"
 #include "support/cluster/request_filter.h"
+#include "support/cluster/simulated_key_source.h"
 #include "support/cluster/simulated_sockets.h"
 #include "support/simulator/simulated_device.h"
 #include "support/simulator/simulated_metadata_store.h"
@@ -57,6 +58,8 @@ struct ClusterOptions {
   StripeClusterOptions stripes;
   // Receives each host's options before it starts.
   std::function<void(HostOptions&)> adjust_host_options;
+  // With null, volumes are not encrypted.
+  std::shared_ptr<SimulatedKeySource> key_source;
 };
 
 struct NodeProcess;

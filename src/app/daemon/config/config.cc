@@ -238,11 +238,30 @@ StorageConfig read_storage(const ConfigTable& root) {
   return config;
 }
 
+MasterKeyOptions read_master_key(const ConfigTable& table) {
+  const Parser<std::filesystem::path> parse_path = table.make_path_parser();
+  if (!table.has_key("vault_url")) {
+    return {.file = table.read_optional("file", parse_path).value_or(*parse_path("master.key"))};
+  }
+  MasterKeyOptions options{
+      .vault_url = table.read_required<std::string>("vault_url", parse_text),
+      .vault_token_file = table.read_required("vault_token_file", parse_path),
+      .vault_ca_certificate = table.read_optional("vault_ca_certificate", parse_path).value_or("")};
+  if (!options.vault_url.starts_with("https://")) {
+    table.add_error("vault_url", "expected https://HOST:PORT/v1/MOUNT/data/PATH");
+  }
+  if (table.read_optional("file", parse_path)) {
+    table.add_error("file", "it and vault_url exclude each other");
+  }
+  return options;
+}
+
 ManagerConfig read_manager(const ConfigTable& root) {
   ManagerConfig config{.node = read_node(root, "manager"),
                        .admin_listen_address = root.read_required<NetworkAddress>(
                            "admin_listen_address", parse_address),
-                       .etcd_members = read_endpoints(root, "etcd")};
+                       .etcd_members = read_endpoints(root, "etcd"),
+                       .master_key = read_master_key(root.read_table("master_key"))};
   const ConfigTable table = root.read_table("placement");
   stripe::ControllerOptions& placement = config.placement;
   read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);

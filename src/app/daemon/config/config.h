@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "app/daemon/config/value_parsers.h"
+#include "app/daemon/master_key_loader.h"
 #include "app/daemon/threads/shard_threads.h"
 #include "backend/node/stripe_server.h"
 #include "base/status.h"
@@ -80,6 +81,7 @@ struct ManagerConfig {
   NetworkAddress admin_listen_address;
   std::vector<Endpoint> etcd_members;
   stripe::ControllerOptions placement;
+  MasterKeyOptions master_key;
 };
 
 struct ClientConfig {

@@ -208,7 +208,8 @@ class CloneFixture : public testing::Test {
     EXPECT_EQ(get_allocated_bytes(), 0);
   }
 
-  ClusterOptions options{.destage_delay = 60s};
+  ClusterOptions options{.destage_delay = 60s,
+                         .key_source = std::make_shared<SimulatedKeySource>()};
   Simulator simulator{get_test_seed()};
   SimulationLogScope log_scope{simulator};
   std::map<std::string, ScriptedGuest*> guests;  // By volume; null without an export.

@@ -1,0 +1,200 @@
+#include "manager/keys/root_keys.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "backend/root/root_client.h"
+#include "base/probe.h"
+#include "manager/keys/master_keys.h"
+#include "manager/snapshots/snapshot_exports.h"
+#include "manager/volumes/root_changes.h"
+#include "manager/volumes/volume_roots.h"
+#include "metadata/lease/migration_transitions.h"
+
+namespace twinblk {
+namespace {
+
+constexpr Duration kRootTimeout = std::chrono::seconds(2);
+
+// Returns the keys of the clone's parent that `root` lacks, wrapped by the active master key.
+Future<Result<WrappedKeys>> inherit_keys(ManagerContext& context, const proto::VolumeRecord& clone,
+                                         const proto::Root& root) {
+  const Result<proto::Root> parent = co_await read_volume_root(context, clone.parent().volume_id(),
+                                                               clone.parent().root_group_id());
+  CO_RETURN_IF_ERROR(parent);
+  if (parent->keys_size() >= stripe::kMaxRootKeyCount) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {} would descend from {} encrypted volumes, flattened ones "
+                         "included; delete it, and export and import its parent instead",
+                         clone.name(), parent->keys_size());
+  }
+  WrappedKeys keys;
+  for (const proto::WrappedKey& key : parent->keys()) {
+    if (std::ranges::count(root.keys(), key.id(), &proto::WrappedKey::id) == 0) {
+      Result<proto::WrappedKey> rewrapped = co_await context.master_keys->rewrap_key(key);
+      CO_RETURN_IF_ERROR(rewrapped);
+      *keys.Add() = *std::move(rewrapped);
+    }
+  }
+  co_return std::move(keys);
+}
+
+proto::WrappedKey generate_distinct_key(MasterKeys& master_keys, const WrappedKeys& other_keys) {
+  while (true) {
+    proto::WrappedKey key = master_keys.generate_volume_key();
+    if (std::ranges::count(other_keys, key.id(), &proto::WrappedKey::id) == 0) {
+      return key;
+    }
+  }
+}
+
+Future<Status> authorize_host(ManagerContext& context, std::string host,
+                              const proto::VolumeRecord& volume) {
+  if (get_export_id(volume, host) != 0) {
+    co_return Status();
+  }
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  for (const proto::SnapshotExportRecord& record : list_active_exports(context, host)) {
+    if (record.snapshot().volume_id() == volume.id()) {
+      co_return Status();
+    }
+  }
+  co_return make_error(ErrorCode::kPermissionDenied,
+                       "host {} exports neither volume {} nor one of its snapshots", host,
+                       volume.name());
+}
+
+}  // namespace
+
+Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
+                                             std::uint64_t root_group_id) {
+  const auto root_register = stripe::create_root_register(
+      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{volume_id},
+      stripe::GroupId{root_group_id});
+  Result<proto::Root> root =
+      co_await limit_duration(context.loop, kRootTimeout, root_register->read_root());
+  if (root.get_status().get_code() == ErrorCode::kTimeout) {
+    co_return make_error(ErrorCode::kTimeout, "the storage nodes of root group {:x} do not answer",
+                         root_group_id);
+  }
+  co_return std::move(root);
+}
+
+Future<Result<std::uint64_t>> select_master_key(ManagerContext& context) {
+  if (context.master_keys == nullptr) {
+    co_return std::uint64_t{0};
+  }
+  const Status status = co_await context.master_keys->reload_keys();
+  CO_RETURN_IF_ERROR(status);
+  const MasterKeySet& set = context.master_keys->get_keys();
+  std::uint64_t missing_id = 0;
+  for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
+    if (set.keys.contains(volume.master_key_id())) {
+      co_return set.active_id;
+    }
+    if (volume.master_key_id() != 0 && !set.lost_ids.contains(volume.master_key_id())) {
+      missing_id = volume.master_key_id();
+    }
+  }
+  if (missing_id != 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "manager {0} lacks master key {1}, which the other volumes use; restore "
+                         "it, or add the line `lost {1}` to the keys to continue without it",
+                         context.node_name, format_master_key_id(missing_id));
+  }
+  co_return set.active_id;
+}
+
+Future<Status> require_master_key(ManagerContext& context, const proto::VolumeRecord& volume) {
+  if (volume.master_key_id() == 0 || context.master_keys == nullptr) {
+    co_return Status();
+  }
+  Status status = co_await context.master_keys->require_key(volume.master_key_id());
+  if (!status.is_ok() && volume.root_commit_number() != 0) {
+    // A restored record may be older than a rotation.
+    const Result<proto::Root> root =
+        co_await read_volume_root(context, volume.id(), volume.root_group_id());
+    if (root.is_ok() && !root->keys().empty()) {
+      status = co_await context.master_keys->require_key(root->keys(0).master_key_id());
+    }
+  }
+  co_return status;
+}
+
+Future<Status> add_initial_keys(ManagerContext& context, proto::VolumeRecord& volume,
+                                proto::Root& root) {
+  if (context.master_keys == nullptr) {
+    co_return Status();
+  }
+  if (volume.has_parent()) {
+    Result<WrappedKeys> keys = co_await inherit_keys(context, volume, root);
+    CO_RETURN_IF_ERROR(keys);
+    *root.mutable_keys() = *std::move(keys);
+  }
+  if (volume.master_key_id() == 0 && root.keys().empty()) {
+    co_return Status();
+  }
+  const Status status = co_await require_master_key(context, volume);
+  CO_RETURN_IF_ERROR(status);
+  const proto::WrappedKey key = generate_distinct_key(*context.master_keys, root.keys());
+  root.set_key_id(key.id());
+  *root.add_keys() = key;
+  volume.set_master_key_id(key.master_key_id());
+  co_return Status();
+}
+
+Future<Status> add_late_parent_keys(Operation& operation, const proto::VolumeRecord& clone) {
+  ManagerContext& context = operation.context;
+  // The parent of a converted clone is an image's hidden volume, which never gets a key.
+  if (context.master_keys == nullptr || clone.has_legacy_layer()) {
+    co_return Status();
+  }
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, clone.id(), clone.root_group_id());
+  if (!root.is_ok() || root->is_tombstone() || root->keys_size() > 1) {
+    co_return root.get_status();
+  }
+  Result<WrappedKeys> keys = co_await inherit_keys(context, clone, *root);
+  if (!keys.is_ok() || keys->empty()) {
+    co_return keys.get_status();
+  }
+  COUNT_PROBE("manager.late_parent_keys_added");
+  proto::RootChanges changes;
+  if (root->key_id() == 0) {
+    *changes.mutable_own_key() = generate_distinct_key(*context.master_keys, *keys);
+  }
+  *changes.mutable_stored_keys() = *std::move(keys);
+  const auto catalog = co_await change_root(operation, clone.id(), changes);
+  co_return catalog.get_status();
+}
+
+Future<Result<proto::GetVolumeKeysResponse>> issue_volume_keys(ManagerContext& context,
+                                                               std::string host,
+                                                               std::uint64_t volume_id) {
+  const Result<proto::VolumeRecord> volume = co_await context.records.read_volume(volume_id);
+  CO_RETURN_IF_ERROR(volume);
+  const Status status = co_await authorize_host(context, host, *volume);
+  CO_RETURN_IF_ERROR(status);
+  proto::GetVolumeKeysResponse response;
+  if (context.master_keys == nullptr) {
+    co_return response;
+  }
+  // kUnavailable makes the host ask another manager.
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, volume_id, volume->root_group_id());
+  if (!root.is_ok()) {
+    co_return Status(ErrorCode::kUnavailable, std::string(root.get_status().get_message()));
+  }
+  for (const proto::WrappedKey& key : root->keys()) {
+    const Result<VolumeSecret> secret = co_await context.master_keys->unwrap_key(key);
+    if (!secret.is_ok()) {
+      co_return Status(ErrorCode::kUnavailable, std::string(secret.get_status().get_message()));
+    }
+    (*response.mutable_keys())[key.id()].assign(reinterpret_cast<const char*>(secret->bytes.data()),
+                                                secret->bytes.size());
+  }
+  co_return std::move(response);
+}
+
+}  // namespace twinblk

@@ -1,0 +1,38 @@
+#pragma once
+
+// The wrapped keys in the volumes' roots. docs/design/encryption.md has the rules.
+
+#include <cstdint>
+#include <string>
+
+#include "manager/operation.h"
+#include "proto/encryption.pb.h"
+
+namespace twinblk {
+
+using WrappedKeys = google::protobuf::RepeatedPtrField<proto::WrappedKey>;
+
+// Gives kTimeout while the root's replicas do not answer.
+Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
+                                             std::uint64_t root_group_id);
+
+// Returns the id of the master key for a new volume key; zero only without a MasterKeySource. It
+// fails if this manager seems to have another cluster's keys.
+Future<Result<std::uint64_t>> select_master_key(ManagerContext& context);
+// Fails if this manager cannot unwrap the volume's keys. Call it before a guest comes to depend on
+// them.
+Future<Status> require_master_key(ManagerContext& context, const proto::VolumeRecord& volume);
+
+// Adds a new key and those of the parent to the first root of a volume, if that is encrypted.
+Future<Status> add_initial_keys(ManagerContext& context, proto::VolumeRecord& volume,
+                                proto::Root& root);
+// A parent may have been encrypted since add_initial_keys(). Call this once the clone's reference
+// prevents that.
+Future<Status> add_late_parent_keys(Operation& operation, const proto::VolumeRecord& clone);
+
+// Answers a GetVolumeKeysRequest of `host`.
+Future<Result<proto::GetVolumeKeysResponse>> issue_volume_keys(ManagerContext& context,
+                                                               std::string host,
+                                                               std::uint64_t volume_id);
+
+}  // namespace twinblk
