@@ -250,44 +250,12 @@ Future<Result<Buffer>> DeviceScheduler::read(std::uint64_t offset, std::uint64_t
   return read_by(loop_.get_time(), offset, size_bytes);
 }
 
-void DeviceScheduler::set_metadata_urgency(double urgency) {
-  if (std::exchange(metadata_urgency_, urgency) < 1 && urgency >= 1) {
-    metadata_clock_ = VirtualClock();
-    full_urgency_.notify_all();
-  }
-}
-
-Future<> DeviceScheduler::write_later(TimePoint start_time, std::uint64_t offset, BufferList data,
-                                      Promise<Status> result) {
-  Future<> timer = loop_.sleep_until(start_time);
-  Future<> urgency = full_urgency_.wait();
-  co_await wait_for_any(timer, urgency);
-  Future<Status> write =
-      write_by(std::min(start_time, loop_.get_time()) + kWriteDelay, offset, std::move(data));
-  co_await wait_for_any(write);
-  result.set_value(write.take_value());
-}
-
 Future<Status> DeviceScheduler::write(std::uint64_t offset, BufferList data,
                                       Durability durability) {
   const std::uint64_t cost = count_paid_ios(get_total_size(data));
   if (durability == Durability::kVolatile) {
     record_overhead(cost);
-    if (uncommitted_cost_ == 0 && update_price().get_congestion().price == 0) {
-      return write_by(loop_.get_time() + kWriteDelay, offset, std::move(data));
-    }
-    // A late deadline is not enough: a checkpoint would fill the device before each of a commit
-    // round's syncs, and so take half of it.
-    const double share = kMinMetadataShare + metadata_urgency_ * metadata_urgency_;
-    // The least rate is much of a slow device, so it shrinks with the spare capacity.
-    const double iops = std::max(share * std::max(price_.get_capacity_iops(), kMinMetadataIops),
-                                 price_.get_spare_fraction() * kMinMetadataIops);
-    const TimePoint start_time = metadata_clock_.charge_cost(
-        to_duration(static_cast<double>(cost) / iops), loop_.get_time());
-    Promise<Status> promise;
-    Future<Status> result = promise.get_future();
-    operations_.add_task(write_later(start_time, offset, std::move(data), std::move(promise)));
-    return result;
+    return write_by(loop_.get_time() + kWriteDelay, offset, std::move(data));
   }
   return track_sync(device_.write(offset, std::move(data), durability), cost);
 }

@@ -6,7 +6,6 @@
 
 #include "base/synchronization.h"
 #include "base/task_set.h"
-#include "base/virtual_clock.h"
 #include "io/device/device.h"
 #include "io/loop/event_loop.h"
 #include "qos/depth_controller.h"
@@ -41,10 +40,6 @@ class DeviceScheduler final : public Device {
   // The paid I/Os that were admitted for writing and are not yet durable.
   void set_uncommitted_cost(std::uint64_t cost);
 
-  // From 0 to 1. It raises the share of a busy device that unsynced metadata writes get.
-  // Reaching 1 also starts the writes that were paced at a lower share.
-  void set_metadata_urgency(double urgency);
-
   // The price is current as of this call.
   const PriceController& update_price();
   // For the response to a request.
@@ -61,8 +56,6 @@ class DeviceScheduler final : public Device {
   bool should_divide(std::uint64_t cost) const;
 
  private:
-  static constexpr double kMinMetadataShare = 0.05;
-  static constexpr double kMinMetadataIops = 200;
   static constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
   using Operation = DepthController::Operation;
@@ -107,8 +100,6 @@ class DeviceScheduler final : public Device {
   void dispatch_waiters(TimePoint now);
   Future<> start_waiters_later(TimePoint time);
   Future<> record_poll_times();
-  Future<> write_later(TimePoint start_time, std::uint64_t offset, BufferList data,
-                       Promise<Status> result);
   Future<> await_sync(Future<Status> sync, std::uint64_t written_cost, Promise<Status> result);
   Future<Status> track_sync(Future<Status> sync, std::uint64_t written_cost);
   void record_completion(std::uint64_t cost);
@@ -133,9 +124,6 @@ class DeviceScheduler final : public Device {
   double seconds_per_cost_ = 0;  // The mean of the latest operations, without syncs.
   TimePoint completion_time_;
   TimePoint congestion_time_ = TimePoint::min();  // Of the latest completion under a price.
-  double metadata_urgency_ = 0;
-  VirtualClock metadata_clock_;
-  Condition full_urgency_;
   Future<> next_poll_;
   TimePoint quota_timer_time_;
   Future<> quota_timer_;

@@ -20,52 +20,11 @@ class DeviceSchedulerTest : public ::testing::Test {
     }
   }
 
-  Future<> read_at_floor() {
-    while (true) {
-      const TimePoint deadline = scheduler_.admit_request(1, {.neutral_price = 1});
-      Future<Result<Buffer>> read = scheduler_.read_by(deadline, 0, kBlockSize);
-      co_await wait_for_any(read);
-    }
-  }
-
   Simulator simulator_;
   SimulatedEventLoop loop_{simulator_};
   SimulatedDevice device_{loop_, kMiB, {.min_latency = 100us, .max_latency = 100us}};
   DeviceScheduler scheduler_{loop_, device_};
 };
-
-TEST_F(DeviceSchedulerTest, CheckpointTakesOnlyItsShareOfASlowDeviceWithoutSpareCapacity) {
-  device_.get_options().service_time = 1ms;
-  TaskSet readers;
-  for (int index = 0; index < 64; ++index) {
-    readers.add_task(read_at_floor());
-  }
-  simulator_.run_for(1s);
-  const Buffer page = Buffer::allocate_zeroed(kBlockSize);
-  std::vector<Future<Status>> writes(500);
-  std::ranges::generate(writes, [&] { return scheduler_.write(0, {page}, Durability::kVolatile); });
-  simulator_.run_for(2s);
-  EXPECT_NEAR(static_cast<double>(std::ranges::count_if(writes, &Future<Status>::is_ready)), 100,
-              15);
-}
-
-TEST_F(DeviceSchedulerTest, FullUrgencyStartsThePacedCheckpointWrites) {
-  device_.get_options().service_time = 1ms;
-  const Buffer page = Buffer::allocate_zeroed(kBlockSize);
-  std::vector<Future<Status>> writes(64);
-  {
-    TaskSet readers;
-    for (int index = 0; index < 64; ++index) {
-      readers.add_task(read_at_floor());
-    }
-    simulator_.run_for(1s);
-    std::ranges::generate(writes,
-                          [&] { return scheduler_.write(0, {page}, Durability::kVolatile); });
-  }
-  scheduler_.set_metadata_urgency(1);
-  simulator_.run_for(200ms);
-  EXPECT_EQ(std::ranges::count_if(writes, &Future<Status>::is_ready), 64);
-}
 
 TEST_F(DeviceSchedulerTest, PeriodicStallsOfTheThreadAreNoQuota) {
   loop_.get_process().set_cpu_model({});
