@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "qos/tuning.h"
+
 namespace twinblk::qos {
 namespace {
 
@@ -10,13 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kInterval = 10ms;
 // If less of the traffic is delayed, the queue is at the volume's own host.
 constexpr double kMinDelayedFraction = 0.3;
-// The reduction of the traffic in one interval, as a fraction, for each unit of excess pressure.
-constexpr double kReductionGain = 0.04;
 constexpr double kMaxExcessPressure = 2;
-// After t seconds without pressure, the traffic grows by kGrowth + kGrowthAcceleration * t a
-// second.
-constexpr double kGrowth = 0.15;
-constexpr double kGrowthAcceleration = 0.3;
 constexpr double kMinSensitivity = 0.2;
 constexpr double kMaxStep = 0.7;
 constexpr double kMinSpareFraction = 0.02;
@@ -48,7 +44,9 @@ void LatencyPrice::finish_interval(double other_price, TimePoint now) {
   const double pressure = std::exchange(pressure_, 0);
   price_ = get_price(now);
   const double seconds = to_seconds(now - std::exchange(interval_start_, now));
-  double reduction = -seconds * (kGrowth + kGrowthAcceleration * to_seconds(now - pressure_time_));
+  const Tuning::Path& tuning = get_tuning().path;
+  double reduction =
+      -seconds * (tuning.growth + tuning.growth_acceleration * to_seconds(now - pressure_time_));
   if (pressure > 1 && is_delayed) {
     if (now - pressure_time_ > kEpisodeGap) {
       // What the previous episode has not undone yet must not become lasting.
@@ -59,7 +57,7 @@ void LatencyPrice::finish_interval(double other_price, TimePoint now) {
     // A queue that drains needs no further reduction.
     const bool should_reduce =
         pressure >= previous_pressure_ && traffic.get_spare_fraction() > kMinSpareFraction;
-    reduction = should_reduce ? kReductionGain * std::min(pressure - 1, kMaxExcessPressure) : 0;
+    reduction = should_reduce ? tuning.gain * std::min(pressure - 1, kMaxExcessPressure) : 0;
   } else {
     reduction -= std::max(reduction_sum_ - kLastingReduction, 0.0) *
                  std::min(seconds / kRecoverySeconds, 1.0);

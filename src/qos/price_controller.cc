@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "qos/tuning.h"
+
 namespace twinblk::qos {
 namespace {
 
@@ -13,25 +15,16 @@ constexpr double kIdleIntervalSeconds = 0.2;
 constexpr Duration kMaxRequestGap = std::chrono::seconds(1);
 constexpr std::uint64_t kMinSampleCount = 32;
 
-// The target backlog is this much work, but at least a few operations.
-constexpr double kTargetReadSeconds = 0.001;
+// The target backlog is at least this.
 constexpr double kMinTargetOperationCount = 8;
-// Writes arrive in larger steps.
-constexpr double kTargetWriteSeconds = 0.01;
-
-constexpr double kProportionalGain = 0.35;
-constexpr double kIntegralGain = 0.06;
 // The write backlog counts less, because it moves in steps of whole commit rounds.
 constexpr double kProportionalWriteFactor = 0.3;
 constexpr double kIntegralWriteFactor = 0.12;
-constexpr double kIdleGain = 0.15;
 constexpr double kMaxStep = 0.7;
 constexpr double kMaxFloorStep = 0.1;
 
 // Floors shrink once the spare share is below this fraction of the traffic.
 constexpr double kMinSpareFraction = 0.03;
-// Far below one, because the divisor also moves reads between replicas.
-constexpr double kFloorGain = 0.3;
 // The backlog's noise must not raise the signals far below the target. In multiples of the target:
 constexpr double kMinFloorBacklog = 1;
 constexpr double kMinPriceBacklog = 0.5;
@@ -121,11 +114,12 @@ void PriceController::update_reader_starvation() {
 
 // A proportional-integral law on the backlog, for the logarithm of the price.
 double PriceController::compute_step() {
+  const Tuning::Drive& tuning = get_tuning().drive;
   const double operation_cost =
       interval_.completed_cost / static_cast<double>(interval_.completed_count);
-  const double target =
-      std::max(kTargetReadSeconds * capacity_iops_, kMinTargetOperationCount * operation_cost);
-  const double write_target = kTargetWriteSeconds * capacity_iops_;
+  const double target = std::max(to_seconds(tuning.target_read_delay) * capacity_iops_,
+                                 kMinTargetOperationCount * operation_cost);
+  const double write_target = to_seconds(tuning.target_write_delay) * capacity_iops_;
   const double reads = interval_.read_backlog_integral / interval_.seconds;
   const double writes = interval_.write_backlog_integral / interval_.seconds;
   relative_backlog_ = reads / target + writes / std::max(kMinTargetOperationCount, write_target);
@@ -140,9 +134,9 @@ double PriceController::compute_step() {
   const double excess =
       (relative_backlog_ - 1) *
       std::max(target, (reads + kIntegralWriteFactor * writes) / std::max(relative_backlog_, 1e-9));
-  return (kProportionalGain * growth + kIntegralGain * excess) /
+  return (tuning.proportional_gain * growth + tuning.integral_gain * excess) /
              (capacity_iops_ * interval_.seconds) -
-         kIdleGain * interval_.unsaturated_seconds / interval_.seconds;
+         tuning.idle_gain * interval_.unsaturated_seconds / interval_.seconds;
 }
 
 // Returns true if the floors themselves exceed the capacity.
@@ -165,8 +159,8 @@ void PriceController::apply_step(double step) {
   const bool may_reduce_floors = update_overload();
   if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
-    const double floor_step =
-        std::clamp(kFloorGain * step, -kMaxStep, may_reduce_floors ? kMaxFloorStep : 0);
+    const double floor_step = std::clamp(get_tuning().drive.divisor_gain * step, -kMaxStep,
+                                         may_reduce_floors ? kMaxFloorStep : 0);
     floor_divisor = std::clamp(floor_divisor * std::exp(floor_step), 1.0, kMaxFloorDivisor);
   }
   // These hold the price where it just removes the spare traffic, so that it can fall quickly.

@@ -2,15 +2,15 @@
 
 #include <bit>
 
+#include "qos/tuning.h"
+
 namespace twinblk::qos {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Without this margin, a volume that runs at exactly its paid rate never repays a backlog.
-constexpr double kFloorMargin = 1.02;
-// Between these divisors a floor loses its overhead. With kFloorMargin, overhead therefore takes
-// less than 5% of another volume's paid rate.
+// Between these divisors a reservation loses its overhead. With its margin, overhead therefore
+// takes less than 5% of another volume's paid rate.
 constexpr double kFullOverheadDivisor = 1.025;
 constexpr double kMaxOverheadDivisor = 1.07;
 // One paid I/O may need four reads and a map page for each, or a read of eight units to decode.
@@ -30,27 +30,24 @@ constexpr Duration kMinTimerDelay = 250us;
 // These limit the effect of a signal that has since fallen.
 constexpr double kMaxSpareDebtSeconds = 2;
 constexpr double kMaxSpareDebtFactor = 200;  // Times the request's duration at the paid rate.
-constexpr double kMaxFloorDebtSeconds = 0.5;
+constexpr double kMaxReservedDebtSeconds = 0.5;
 constexpr double kMaxWriteBalanceSeconds = 0.02;
-// A volume that is paced at its floor has a slack near zero.
+// A volume that is paced at its reservation has a slack near zero.
 constexpr Duration kBehindSlack = -5ms;
-// A writer is close to its floor below this multiple of it.
+// A writer is close to its reservation below this multiple of it.
 constexpr double kBehindWriteFactor = 1.5;
-// Reads leave the floor to the next batch for at most this long beyond the batches' latency.
+// Reads leave the reservation to the next batch for at most this long beyond the batches' latency.
 constexpr Duration kMinBatchGap = 50ms;
 constexpr double kMinSpareFraction = 0.04;
 constexpr Duration kMaxBatchLatency = 500ms;
 // Reads and writes each get at least this share of the rate while both wait.
 constexpr double kMinShare = 0.1;
-// Below kFloorMargin, so that destage reduces a backlog even without spare capacity.
-constexpr double kGuestFloorMargin = 1.01;
+// Below Tuning::Pacing::reservation_margin, so that destage reduces a backlog even without spare
+// capacity.
+constexpr double kGuestReservationMargin = 1.01;
 // Reads are delayed for at most this much of the guest's earlier writes.
 constexpr Duration kMaxGuestLead = 30ms;
 constexpr double kMinGuestLeadCost = 6;
-// The read window holds this much of the floor, or of the present rate if that is more. So it grows
-// only while the latency is below the lead that a deadline can give a volume below its floor.
-constexpr Duration kFloorReadWindow = 250ms;
-constexpr Duration kSpareReadWindow = -kMinSlack;
 constexpr std::uint64_t kMinReadWindowCost = 32;
 // One read holds this much of the present rate.
 constexpr Duration kReadPieceDuration = 5ms;
@@ -66,7 +63,7 @@ VolumePacer::Turn::~Turn() {
 }
 
 void VolumePacer::set_options(const PacerOptions& options) {
-  const double floor_ratio = options_.paid_iops / options.paid_iops;
+  const double reserved_ratio = options_.paid_iops / options.paid_iops;
   const double weight_ratio = options_.weight / options.weight;
   options_ = options;
   if (!options.is_write_urgent) {
@@ -78,7 +75,7 @@ void VolumePacer::set_options(const PacerOptions& options) {
       clock = now + to_duration(to_seconds(clock - now) * ratio);
     }
   };
-  reduce_debt(floor_clock_, floor_ratio);
+  reduce_debt(reserved_clock_, reserved_ratio);
   reduce_debt(spare_clock_, weight_ratio);
   dispatch_turns();
 }
@@ -89,7 +86,7 @@ double VolumePacer::get_overhead_fraction() const {
       1.0);
 }
 
-double VolumePacer::get_floor_iops() const {
+double VolumePacer::get_reserved_iops() const {
   return options_.paid_iops *
          (1 + get_overhead_fraction() * (options_.overhead_ratio + lookup_ratio_));
 }
@@ -106,7 +103,7 @@ void VolumePacer::record_split_reads(double cost, TimePoint now) {
 
 void VolumePacer::update_lookup_ratio(TimePoint now) {
   const double lookup_iops = overhead_read_meter_.get_rate(now);
-  // Cache hits are divided too, but must not raise the floor of writes.
+  // Cache hits are divided too, but must not raise the reservation of writes.
   const double read_iops = std::max(get_iops(now) - write_meter_.get_rate(now), 0.0);
   const double split_iops =
       std::min(split_read_meter_.get_rate(now), read_iops * kMaxSplitRatio / (1 + kMaxSplitRatio));
@@ -118,19 +115,19 @@ void VolumePacer::update_lookup_ratio(TimePoint now) {
 
 void VolumePacer::charge_image_reads(double cost, TimePoint now) {
   // These reads do not wait for the debt, so it needs a bound.
-  if (std::min(floor_clock_, spare_clock_) < now + kCredit) {
+  if (std::min(reserved_clock_, spare_clock_) < now + kCredit) {
     charge_request(Traffic::kRead, cost, {mean_price_, floor_divisor_}, now);
   }
 }
 
 double VolumePacer::get_target_iops(TimePoint now) const {
-  const double allowed_iops =
-      get_floor_iops() / floor_divisor_ + options_.weight / std::max(write_price_, 1 / kMaxPrice);
+  const double allowed_iops = get_reserved_iops() / floor_divisor_ +
+                              options_.weight / std::max(write_price_, 1 / kMaxPrice);
   return std::clamp(allowed_iops, get_iops(now), kPeakRateFactor * get_iops(now));
 }
 
 double VolumePacer::get_neutral_price(TimePoint now) const {
-  return options_.weight / std::max(get_floor_iops() / floor_divisor_, get_iops(now));
+  return options_.weight / std::max(get_reserved_iops() / floor_divisor_, get_iops(now));
 }
 
 Future<VolumePacer::Turn> VolumePacer::acquire_turn(Traffic traffic) {
@@ -141,9 +138,9 @@ Future<VolumePacer::Turn> VolumePacer::acquire_turn(Traffic traffic) {
 
 RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion congestion,
                                        TimePoint now) {
-  const double paid_seconds = cost / (kFloorMargin * get_floor_iops());
-  const Duration floor_time = to_duration(std::min(paid_seconds * congestion.floor_divisor,
-                                                   std::max(paid_seconds, kMaxFloorDebtSeconds)));
+  const double paid_seconds = cost / (get_tuning().pacing.reservation_margin * get_reserved_iops());
+  const Duration reserved_time = to_duration(std::min(
+      paid_seconds * congestion.floor_divisor, std::max(paid_seconds, kMaxReservedDebtSeconds)));
   if (now != charge_time_) {
     const Duration gap = now - charge_time_;
     credit_limit_ =
@@ -151,14 +148,14 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
     // Writes pause between their batches however busy the volume is.
     const TimePoint oldest_credit = now - (traffic == Traffic::kRead ? credit_limit_ : kCredit);
     spare_clock_ = std::max(spare_clock_, oldest_credit);
-    const Duration floor_credit =
+    const Duration reserved_credit =
         options_.is_write_urgent ? std::max(kCredit, 2 * batch_latency_) : kCredit;
-    floor_clock_ =
-        std::max(floor_clock_, congestion.floor_divisor > 1 ? oldest_credit : now - floor_credit);
+    reserved_clock_ = std::max(
+        reserved_clock_, congestion.floor_divisor > 1 ? oldest_credit : now - reserved_credit);
     charge_time_ = now;
   }
-  if (floor_clock_ <= std::max(now, spare_clock_)) {
-    floor_clock_ += floor_time;
+  if (reserved_clock_ <= std::max(now, spare_clock_)) {
+    reserved_clock_ += reserved_time;
   } else {
     spare_clock_ +=
         to_duration(std::min({cost * congestion.price / options_.weight,
@@ -166,12 +163,12 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   }
   write_price_ += traffic == Traffic::kRead ? 0 : (congestion.price - write_price_) / 8;
   if (traffic == Traffic::kWrite && congestion.price > 0) {
-    const double iops = get_floor_iops() + options_.weight / write_price_;
+    const double iops = get_reserved_iops() + options_.weight / write_price_;
     peak_clock_ = std::max(peak_clock_, now - 2 * kWriteBatchInterval) +
                   to_duration(std::min(cost / (kPeakRateFactor * iops), paid_seconds));
   }
   const Duration slack = std::clamp(deadline_clock_ - now, kMinSlack, kMaxSlack);
-  deadline_clock_ = now + std::min(slack + floor_time, std::max(kMaxSlack, floor_time));
+  deadline_clock_ = now + std::min(slack + reserved_time, std::max(kMaxSlack, reserved_time));
 
   const bool is_read = traffic == Traffic::kRead;
   batch_cost_ += is_read ? 0 : cost;
@@ -196,13 +193,14 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
     update_lookup_ratio(now);
   }
   // A read can avoid an expensive shard, but destage cannot: the mean price sets its rate.
-  const double floor_price =
-      (is_read ? congestion.price : write_price_) * get_floor_iops() / floor_divisor_;
-  // A volume with few outstanding reads needs a low latency for its rate, even above its floor.
+  const double reserved_price =
+      (is_read ? congestion.price : write_price_) * get_reserved_iops() / floor_divisor_;
+  // A volume with few outstanding reads needs a low latency for its rate, even above its
+  // reservation.
   const Duration budget = is_read ? std::min(compute_read_budget(cost, 1), kMaxSlack) : kMaxSlack;
-  floor_slack_ = slack;
-  spare_fraction_ = options_.weight / (options_.weight + floor_price);
-  // Destage's own progress must not delay the reads of a guest that is below its floor.
+  reserved_slack_ = slack;
+  spare_fraction_ = options_.weight / (options_.weight + reserved_price);
+  // Destage's own progress must not delay the reads of a guest that is below its reservation.
   const bool is_guest_first =
       is_read && options_.is_write_urgent && options_.min_write_share <= kBoundShare;
   const Duration guest_slack = is_guest_first ? std::max(guest_clock_ - now, kMinSlack) : kMaxSlack;
@@ -215,7 +213,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
 
 void VolumePacer::advance_guest_clock(double cost, TimePoint now) {
   // Half of the spare rate is the guest's, and the other half reduces the backlog.
-  const double iops = kGuestFloorMargin * get_floor_iops() / floor_divisor_ +
+  const double iops = kGuestReservationMargin * get_reserved_iops() / floor_divisor_ +
                       options_.weight / (2 * std::max(mean_price_, 1 / kMaxPrice));
   guest_clock_ = std::min(std::max(guest_clock_, now - kCredit) + to_duration(cost / iops),
                           now + std::max(kMaxGuestLead, to_duration(kMinGuestLeadCost / iops)));
@@ -233,7 +231,7 @@ Duration VolumePacer::compute_read_budget(double cost, std::size_t unsent_count)
 }
 
 Duration VolumePacer::compute_budget(double outstanding_cost) const {
-  return to_duration(outstanding_cost * floor_divisor_ / get_floor_iops());
+  return to_duration(outstanding_cost * floor_divisor_ / get_reserved_iops());
 }
 
 void VolumePacer::start_batch(TimePoint now) {
@@ -260,14 +258,14 @@ double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::
   sample.latency += traffic == Traffic::kWrite ? batch_gap_ : 0s;
   // One batch can repay the whole lag that the slack remembers, so the rate decides for writes.
   sample.is_behind = traffic == Traffic::kWrite
-                         ? get_iops(now) < kBehindWriteFactor * get_floor_iops()
-                         : floor_slack_ < kBehindSlack && read_concurrency_.is_near_peak(now);
+                         ? get_iops(now) < kBehindWriteFactor * get_reserved_iops()
+                         : reserved_slack_ < kBehindSlack && read_concurrency_.is_near_peak(now);
   sample.has_spare_share = spare_fraction_ > kMinSpareFraction;
   return monitors_[to_integer(traffic)].record_sample(sample, now);
 }
 
 double VolumePacer::get_max_write_balance() const {
-  return kMaxWriteBalanceSeconds * get_floor_iops();
+  return kMaxWriteBalanceSeconds * get_reserved_iops();
 }
 
 bool VolumePacer::has_waiter(Traffic traffic) {
@@ -279,9 +277,10 @@ bool VolumePacer::has_waiter(Traffic traffic) {
 }
 
 double VolumePacer::get_window_cost() const {
-  return std::max({static_cast<double>(kMinReadWindowCost),
-                   get_floor_iops() / floor_divisor_ * to_seconds(kFloorReadWindow),
-                   get_iops(loop_.get_time()) * to_seconds(kSpareReadWindow)});
+  return std::max(
+      {static_cast<double>(kMinReadWindowCost),
+       get_reserved_iops() / floor_divisor_ * to_seconds(get_tuning().pacing.reserved_window),
+       get_iops(loop_.get_time()) * to_seconds(get_tuning().pacing.spare_window)});
 }
 
 bool VolumePacer::is_read_window_full() const {
@@ -309,12 +308,12 @@ TimePoint VolumePacer::grant_turn() {
   }
   const bool is_write = has_write && (!has_read || write_balance_ > 0);
   TimePoint due_time =
-      is_write ? get_write_time() + kWriteBatchInterval : std::min(floor_clock_, spare_clock_);
+      is_write ? get_write_time() + kWriteBatchInterval : std::min(reserved_clock_, spare_clock_);
   const TimePoint now = loop_.get_time();
   if (!has_write && options_.is_write_urgent && write_balance_ > 0 && spare_fraction_ < 1) {
-    // Saves the floor for the next batch, but no more than a batch uses.
+    // Saves the reservation for the next batch, but no more than a batch uses.
     const TimePoint batch_time = std::min(write_time_ + kMinBatchGap + batch_latency_,
-                                          floor_clock_ + compute_budget(batch_cost_));
+                                          reserved_clock_ + compute_budget(batch_cost_));
     due_time = std::max(due_time, options_.min_write_share > kBoundShare
                                       ? batch_time
                                       : std::min(batch_time, guest_clock_));

@@ -23,19 +23,19 @@ struct PacerOptions {
   double min_write_share = 0;
   // Writes are backlogged, so they keep their share across the gaps between their batches.
   bool is_write_urgent = false;
-  double overhead_ratio = 0;  // The floor grows by this fraction while the floors fit.
+  double overhead_ratio = 0;  // The reservation grows by this fraction while the reservations fit.
 };
 
-// The host's half of the rate controller: it limits one volume's backend traffic to its floor plus
-// its weight divided by the price, and gives each request a deadline. Nothing waits at a zero
+// The host's half of the rate controller: it limits one volume's backend traffic to its reservation
+// plus its weight divided by the price, and gives each request a deadline. Nothing waits at a zero
 // price, except for reads beyond the volume's window, which bounds the queues of the storage shards
 // before a price takes effect.
 //
 // Reads go first. Urgent writes take their turns only while the guest's own reads and writes are
-// ahead of its floor, so the dirty budget absorbs changes of the guest's mix.
+// ahead of its reservation, so the dirty budget absorbs changes of the guest's mix.
 //
 // A request is charged after it gets its turn, and the next one waits for that debt. Waiting for a
-// request's own price would spend the whole floor on the most congested shard.
+// request's own price would spend the whole reservation on the most congested shard.
 class VolumePacer {
  public:
   // The exclusive right to send. Release it without suspending. The pacer outlives it.
@@ -62,9 +62,9 @@ class VolumePacer {
 
   // Accounts for writes that the guest has completed, and that destage will send later.
   void record_guest_writes(double cost, TimePoint now) { advance_guest_clock(cost, now); }
-  // The floor grows by the reads that no guest pays for, as for PacerOptions::overhead_ratio.
+  // The reservation grows by the reads that no guest pays for, as for PacerOptions::overhead_ratio.
   void record_overhead_reads(double cost, TimePoint now);
-  // The floor also grows by the cost of dividing reads between a clone and its image.
+  // The reservation also grows by the cost of dividing reads between a clone and its image.
   void record_split_reads(double cost, TimePoint now);
   // Accounts for completed reads of the volume's image that another pacer has admitted.
   void charge_image_reads(double cost, TimePoint now);
@@ -79,7 +79,7 @@ class VolumePacer {
   // Call them around each batch of writes.
   void start_batch(TimePoint now);
   void finish_batch(TimePoint now);
-  // Returns the floor pressure. `cost` is that of the read, or of the write's whole batch.
+  // Returns the reservation pressure. `cost` is that of the read, or of the write's whole batch.
   double record_response(Traffic traffic, double cost, FloorMonitor::Sample sample, TimePoint now);
 
   double get_iops(TimePoint now) const { return meter_.get_rate(now); }
@@ -88,7 +88,8 @@ class VolumePacer {
   double get_neutral_price(TimePoint now) const;
   // The recent mean over the requests.
   double get_floor_divisor() const { return floor_divisor_; }
-  // The part of the overhead that the floor covers. It falls to zero if the floors do not fit.
+  // The part of the overhead that the reservation covers. It falls to zero if the reservations do
+  // not fit.
   double get_overhead_fraction() const;
   // The paid I/Os that may be in flight.
   double get_window_cost() const;
@@ -104,11 +105,11 @@ class VolumePacer {
   using Queue = std::deque<Promise<Turn>>;
 
   Queue& get_queue(Traffic traffic) { return queues_[to_integer(traffic)]; }
-  double get_floor_iops() const;
+  double get_reserved_iops() const;
   TimePoint get_write_time() const {
-    return std::max(peak_clock_, std::min(floor_clock_, spare_clock_));
+    return std::max(peak_clock_, std::min(reserved_clock_, spare_clock_));
   }
-  // The highest latency at which the outstanding requests reach the floor.
+  // The highest latency at which the outstanding requests reach the reservation.
   Duration compute_budget(double outstanding_cost) const;
   Duration compute_read_budget(double cost, std::size_t unsent_count);
   // If so, the number of outstanding reads says nothing about the latency that they need.
@@ -128,10 +129,10 @@ class VolumePacer {
 
   EventLoop& loop_;
   PacerOptions options_;
-  // The times at which the floor and the spare share are out of debt.
-  TimePoint floor_clock_;
+  // The times at which the reservation and the spare share are out of debt.
+  TimePoint reserved_clock_;
   TimePoint spare_clock_;
-  // Like floor_clock_, but every request advances it.
+  // Like reserved_clock_, but every request advances it.
   TimePoint deadline_clock_;
   // The guest's read misses and writes advance it. It is in the past while the guest is slow.
   TimePoint guest_clock_;
@@ -156,7 +157,7 @@ class VolumePacer {
   RateMeter write_meter_{kRateTimeConstant};
   double lookup_ratio_ = 0;  // Like PacerOptions::overhead_ratio, for those kinds of read.
   // Of the latest request.
-  Duration floor_slack_{};
+  Duration reserved_slack_{};
   double spare_fraction_ = 1;
   std::size_t active_read_count_ = 0;
   std::uint64_t read_window_cost_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "proto/stripe_placement.pb.h"
+#include "support/cluster/random_tuning.h"
 #include "support/cluster/restore_operator.h"
 #include "support/cluster/scenario.h"
 #include "support/faults/fault_injector.h"
@@ -146,6 +147,11 @@ SeedResult run_random_scenario(std::uint64_t seed, bool has_few_drives) {
   const bool fills_cluster = random.generate_bool(0.1);
   if (fills_cluster) {
     shrink_drives(cluster);
+  }
+  // Even seeds keep the tuning of the daemons.
+  std::optional<RandomTuning> tuning;
+  if (seed % 2 == 1) {
+    tuning.emplace(seed);
   }
   Scenario scenario(seed, options);
   spdlog::info(
