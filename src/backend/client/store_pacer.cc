@@ -1,20 +1,21 @@
 #include "backend/client/store_pacer.h"
 
 #include "backend/api/volume_rate.h"
+#include "qos/tuning.h"
 
 namespace twinblk::stripe {
 namespace {
 
 constexpr double kBlocksPerPaidIo = static_cast<double>(kPaidIoBytes) / kBlockSize;
-// The bytes that maintenance may move for each byte of destage. Under uniform overwrites and the
-// usual garbage allowance, collection reads two and writes one.
-constexpr double kMaintenanceFactor = 4;
+// The part of its reservation that maintenance keeps while the guest writes nothing.
+constexpr double kMinWriteFraction = 0.25;
 // About one round of collection.
 constexpr double kMaxUnusedCost = 8192;
 
 // Maintenance gives up its factor before the divisor reaches one that costs any guest its rate.
 qos::Congestion amplify_divisor(qos::Congestion congestion) {
-  congestion.floor_divisor *= std::min(std::pow(congestion.floor_divisor, 32), kMaintenanceFactor);
+  congestion.floor_divisor *=
+      std::min(std::pow(congestion.floor_divisor, 32), qos::get_tuning().pacing.maintenance_factor);
   return congestion;
 }
 
@@ -36,9 +37,13 @@ void StorePacer::update_maintenance_rate() {
   qos::PacerOptions options = make_pacer_options(rate_.paid_iops, rate_.weight);
   const double cost_per_paid_io =
       (1 + rate_.overhead_ratio) / (kBlocksPerPaidIo * paid_ios_per_block_);
-  options.paid_iops *= kMaintenanceFactor * std::min(cost_per_paid_io, 1.0);
+  const double factor = qos::get_tuning().pacing.maintenance_factor;
+  // Reads leave no garbage.
+  const double write_fraction = std::clamp(
+      destage_meter_.get_rate(loop_.get_time()) / options.paid_iops, kMinWriteFraction, 1.0);
+  options.paid_iops *= factor * std::min(cost_per_paid_io, 1.0) * write_fraction;
   // Most of its bytes are read, at half the price of a write or less.
-  options.weight *= kMaintenanceFactor / 2;
+  options.weight *= factor / 2;
   options.min_write_share = 0.5;
   maintenance_.pacer.set_options(options);
 }
@@ -68,6 +73,7 @@ void StorePacer::record_destage(std::span<const Extent> extents) {
   if (block_count == 0) {
     return;
   }
+  destage_meter_.record_amount(static_cast<double>(paid_io_count), loop_.get_time());
   sampled_block_count_ = std::min<std::uint64_t>(sampled_block_count_, kMaxStripePageCount);
   const double io_count = paid_ios_per_block_ * static_cast<double>(sampled_block_count_) +
                           static_cast<double>(paid_io_count);

@@ -10,12 +10,12 @@
 
 namespace twinblk::stripe {
 
-// Maps one volume's requests to the storage servers onto what its guest pays for (B12). The floor
-// counts the guest's paid I/Os, and the spare share counts the work of the drives.
+// Maps one volume's requests to the storage servers onto what its guest pays for (B12). The
+// reservation counts the guest's paid I/Os, and the spare share counts the work of the drives.
 //
 // Whatever a guest's request needs beyond its paid I/Os is overhead: map pages, fragments,
-// decoding, collection and checkpoints. It is added to the floor while all floors fit, and is
-// otherwise taken from this volume's floor.
+// decoding, collection and checkpoints. It is added to the reservation while all reservations fit,
+// and is otherwise taken from this volume's reservation.
 class StorePacer {
  public:
   // The traffic of the guest, or that of maintenance. Neither waits behind the other.
@@ -86,6 +86,7 @@ class StorePacer {
   std::uint64_t guest_write_count_ = 0;
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
   std::uint64_t sampled_block_count_ = 0;
+  qos::RateMeter destage_meter_{std::chrono::seconds(2)};  // In paid I/Os.
   // A write below 16 KiB leaves a part of its paid I/O unused, which maintenance may spend.
   double unused_cost_ = 0;
   // The paid I/Os of the guest's outstanding reads, and the part that no request has used yet.

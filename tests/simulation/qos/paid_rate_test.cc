@@ -214,8 +214,7 @@ class LongPaidRateTest : public PaidRateTest {
 };
 
 TEST_F(LongPaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
-  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.78, .is_deterministic = false});
+  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget);
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
