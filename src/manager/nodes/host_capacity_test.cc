@@ -29,6 +29,14 @@ TEST_F(HostCapacityTest, UpdateDuringMigrationStaysWithinLimitOfDestination) {
   EXPECT_TRUE(wait_for(get_manager().update_volume(update, kTestTimeout)).is_ok());
 }
 
+TEST_F(HostCapacityTest, OnlyAForcedAttachExceedsTheLimit) {
+  auto creation = make_creation("volume");
+  creation.set_paid_iops(30'001);
+  ASSERT_TRUE(wait_for(get_manager().create_volume(creation, kTestTimeout)).is_ok());
+  EXPECT_EQ(get_code(wait_for(start_attach("volume", "host0"))), ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(wait_for(start_attach("volume", "host0", true)).is_ok());
+}
+
 TEST_F(ManagerTest, WarningsOfHostsDoNotHideThoseOfGuests) {
   create_served_volume("guest");
   hosts[0]->report.mutable_volumes(0)->set_guest_problem("halted");

@@ -138,7 +138,8 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
                          "--force to fence that host",
                          record.name(), record.attachment().host());
   }
-  Result<Transaction> transaction = co_await admit_host(operation, volume.view, request.host());
+  Result<Transaction> transaction =
+      co_await admit_host(operation, volume.view, request.host(), request.force());
   CO_RETURN_IF_ERROR(transaction);
   co_return co_await commit_attachment(operation, volume.view, request.host(),
                                        *std::move(transaction));
@@ -198,13 +199,16 @@ Status check_bound_update(const Operation& operation, const proto::VolumeRecord&
 }
 
 Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
-                                       std::string name) {
+                                       std::string name, bool is_forced) {
   operation.pending_step = fmt::format("host {} has not answered", name);
   const Result<proto::NodeRecord> host =
       co_await read_usable_host(operation.context, name, *view.mutable_volume());
   CO_RETURN_IF_ERROR(host);
   Result<Transaction> transaction =
       reserve_host_capacity(operation.context.cache, *host, view.volume());
+  if (is_forced && !transaction.is_ok()) {
+    transaction = Transaction();
+  }
   CO_RETURN_IF_ERROR(transaction);
   if (find_view_node(view, name) == nullptr) {
     *view.add_nodes() = *host;

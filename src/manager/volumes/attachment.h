@@ -19,8 +19,9 @@ Status check_bound_migration(const Operation& operation, const proto::VolumeReco
 Status check_bound_update(const Operation& operation, const proto::VolumeRecord& volume);
 // Checks that host `name` can take the volume, and adds it to the view. The result holds the
 // comparison that keeps the check valid.
+// With `is_forced` the host's capacity does not count, because a failover must not be refused.
 Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
-                                       std::string name);
+                                       std::string name, bool is_forced = false);
 // Stores the view's volume if it still has its revision, which it then updates.
 Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
                              Transaction transaction);

@@ -57,19 +57,21 @@ def test_limit_is_reported_and_changes_online(cluster: LocalCluster) -> None:
 def test_host_refuses_more_paid_iops_than_its_capacity(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
     cluster.start()
-    cluster.create_volume("16MiB", paid_iops=150_000).attach("host0")
-    volume = cluster.create_volume("16MiB", paid_iops=60_000)
+    cluster.create_volume("16MiB", paid_iops=45_000).attach("host0")
+    volume = cluster.create_volume("16MiB", paid_iops=20_000)
     hosts = {node["name"]: node for node in cluster.run_json("status")["nodes"]}
     assert (hosts["host0"]["attached_paid_iops"], hosts["host0"]["max_paid_iops"]) == (
-        150_000, 200_000)
-    assert "host0 has attached_paid_iops=150000" in str(cluster.run_json("status")["warnings"])
+        45_000, 60_000)
 
     result = cluster.run("volume", "attach", volume.name, "--host", "host0", expected_exit_code=1)
-    assert "max_paid_iops=200000" in result.stderr
+    assert "max_paid_iops=60000" in result.stderr
     volume.attach("host1")
-    result = cluster.run("volume", "update", volume.name, "--iops", 200_001, expected_exit_code=1)
-    assert "max_paid_iops=200000" in result.stderr
-    cluster.run("volume", "update", volume.name, "--iops", 200_000)
+    result = cluster.run("volume", "update", volume.name, "--iops", 60_001, expected_exit_code=1)
+    assert "max_paid_iops=60000" in result.stderr
+    cluster.run("volume", "update", volume.name, "--iops", 60_000)
+
+    cluster.run("volume", "attach", volume.name, "--host", "host0", "--force")
+    assert "host0 has attached_paid_iops=105000" in str(cluster.run_json("status")["warnings"])
 
 
 def test_oversubscription_is_reported_with_storage_on_disk(unstarted_cluster: LocalCluster) -> None:

@@ -12,6 +12,7 @@
 #include "app/daemon/config/config_file.h"
 #include "app/daemon/socket_export_factory.h"
 #include "io/machine.h"
+#include "qos/tuning.h"
 
 namespace twinblk {
 namespace {
@@ -212,6 +213,7 @@ HostConfig read_host(const ConfigTable& root) {
   options.recent_data_bytes *= config.node.shard_count;
   read_override(root, "dirty_fraction", options.dirty_fraction,
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
+  config.max_paid_iops = qos::kHostShardIops * config.node.shard_count;
   read_override(root, "max_paid_iops", config.max_paid_iops, make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);
   read_override(root, "slow_request_threshold", options.slow_request_threshold, parse_duration);

@@ -65,7 +65,7 @@ struct HostConfig {
   std::optional<gid_t> socket_group;
   ThrottleLimits throttle;
   HostOptions options;
-  std::uint64_t max_paid_iops = 200'000;
+  std::uint64_t max_paid_iops = 0;    // The default follows the shard count.
   std::uint64_t endurance_bytes = 0;  // Of the cache device. Zero derives it from the size.
 };
 
