@@ -94,8 +94,8 @@ void add_metrics(MetricSet& metrics, const HostMetrics& shard) {
   metrics.add_value({"host_single_copy_bytes", "Dirty data without two verified copies."},
                     single_copy_bytes);
   for (const char* reason :
-       {"limit", "fair_share", "dirty_budget", "host_saturated", "backend_full", "backend_latency",
-        "backend_saturated", "backend_oversubscribed"}) {
+       {"limit", "fair_share", "dirty_budget", "host_saturated", "host_oversubscribed",
+        "backend_full", "backend_latency", "backend_saturated", "backend_oversubscribed"}) {
     const auto is_throttled = [&](const HostMetrics::Volume& volume) {
       return std::ranges::count(volume.report.throttle_reasons(), reason) > 0;
     };

@@ -67,6 +67,14 @@ class RequestTracker : public internal::ListHook {
   // `paid_bytes` is zero for zeroing. `now` never decreases.
   RequestTimer start_request(RequestType type, ByteRange range, std::uint64_t paid_bytes,
                              TimePoint now);
+  // Takes time in proportion to the result.
+  std::size_t count_pending_requests() const {
+    std::size_t request_count = 0;
+    for (const auto& requests : requests_) {
+      request_count += requests.size();
+    }
+    return request_count;
+  }
   void fill_report(proto::VolumeReport& report) const;
 
  private:

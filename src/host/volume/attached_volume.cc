@@ -65,7 +65,11 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
                [this](Extent extent) {
                  return metadata_.get_keys().decrypt_extents(std::vector{std::move(extent)});
                }}),
-      rate_updates_(follow_rate()) {}
+      rate_updates_(follow_rate()) {
+  admission_.join_shard(
+      context.controller, [this] { return tracker_.count_pending_requests(); },
+      [this] { commit_queue_.notify_progress(); });
+}
 
 void AttachedVolume::drop_superseded_writes() {
   if (!is_waiting_for_move_ && !is_migration_open(metadata_.get_record().migration())) [[likely]] {
