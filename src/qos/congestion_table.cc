@@ -1,7 +1,5 @@
 #include "qos/congestion_table.h"
 
-#include "qos/tuning.h"
-
 namespace twinblk::qos {
 namespace {
 
@@ -17,11 +15,6 @@ constexpr int kDelayedLatencyFactor = 2;
 constexpr Duration kUnloadedWriteLatency = 5ms;
 constexpr Duration kMaxTransferDuration = 1ms;  // Of one part of a unit, on an idle link.
 constexpr int kTransitSampleCount = 256;
-// A lasting increase of a path's latency is no queue, so its minimum rises by 1 ms a second.
-constexpr int kBaseTransitDriftDivisor = 1000;
-constexpr double kMaxSampledBatchCost = 16;
-// Outlasts the gaps between the commits of a volume.
-constexpr Duration kPathCongestionMemory = 5s;
 
 }  // namespace
 
@@ -42,36 +35,15 @@ void CongestionTable::record_response(const Response& response, VolumePacer& pac
   Entry& entry = entries_[response.shard_id];
   entry.delayed_fraction += ((is_delayed ? 1 : 0) - entry.delayed_fraction) / 8;
 
-  double pressure = pacer.record_response(response.traffic, response.cost,
-                                          {.latency = response.latency,
-                                           .residence = response.congestion.residence,
-                                           .unloaded_latency = unloaded_latency},
-                                          now);
-  pressure = std::max(pressure, measure_path_delay(response, transit, now));
+  const double pressure = pacer.record_response(response.traffic, response.cost,
+                                                {.latency = response.latency,
+                                                 .residence = response.congestion.residence,
+                                                 .unloaded_latency = unloaded_latency},
+                                                now);
   if (pressure > 0 && (pressure >= pressure_ || now >= pressure_expiry_)) {
     pressure_ = pressure;
     pressure_expiry_ = now + kPressureLifetime + (is_read ? 0s : response.latency);
   }
-}
-
-double CongestionTable::measure_path_delay(const Response& response, Duration transit,
-                                           TimePoint now) {
-  Entry& entry = entries_[response.shard_id];
-  const Duration age = now - std::exchange(entry.base_transit_time, now);
-  entry.base_transit = std::min(transit, entry.base_transit + age / kBaseTransitDriftDivisor);
-  // The transit of a large unit is mostly its own transfer.
-  if (response.traffic != Traffic::kRead && response.cost > kMaxSampledBatchCost) {
-    return 0;
-  }
-  const Tuning::Path& tuning = get_tuning().path;
-  const Duration delay = transit - entry.base_transit;
-  if (delay <= tuning.target_delay) {
-    return 0;
-  }
-  excess_meter_.record_amount(
-      to_seconds(std::min(now - std::exchange(excess_time_, now), kPressureLifetime)), now);
-  return excess_meter_.get_rate(now) < 0.05 ? 0
-                                            : to_seconds(delay) / to_seconds(tuning.target_delay);
 }
 
 void CongestionTable::record_signal(std::uint32_t shard_id, Congestion congestion, TimePoint now) {
@@ -84,19 +56,9 @@ RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, Re
                                          TimePoint now) {
   const Entry entry = get_entry(shard_id, now);
   tag.floor_pressure = now < pressure_expiry_ ? pressure_ : 0;
-  request_meter_.record_amount(cost, now);
   tag.delayed_fraction = entry.delayed_fraction;
   latency_price_.record_request(cost, tag, entry.congestion.price, now);
   return tag;
-}
-
-std::uint64_t CongestionTable::get_max_part_cost(TimePoint now) const {
-  if (pressure_ == 0 || now >= pressure_expiry_ + kPathCongestionMemory) {
-    return kMaxSliceCost;
-  }
-  const Tuning::Path& tuning = get_tuning().path;
-  const double cost = request_meter_.get_rate(now) * to_seconds(tuning.part_duration);
-  return std::max(tuning.min_part_cost, static_cast<std::uint64_t>(cost));
 }
 
 Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {

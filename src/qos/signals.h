@@ -51,8 +51,7 @@ struct RequestTag {
   double spare_fraction = 0;
   // It uses its whole allowed rate, so a change of the price changes its traffic.
   bool is_paced = false;
-  // The delay outside the drives, divided by its target or by what a lagging volume of this host
-  // can afford (FloorMonitor). Zero unless that exceeds one.
+  // Above one while the latency keeps a volume of this host from its floor; see FloorMonitor.
   double floor_pressure = 0;
   // The share of the shard's recent responses to this host that were late.
   double delayed_fraction = 0;

@@ -39,10 +39,6 @@ struct Tuning {
 
   // LatencyPrice: the queues between a volume and the drives, in CPUs and links.
   struct Path {
-    Duration target_delay = std::chrono::milliseconds(3);
-    // Under congestion, a part of a unit holds this much of the host's backend traffic.
-    Duration part_duration = std::chrono::microseconds(125);
-    std::uint64_t min_part_cost = 2;  // In paid I/Os.
     // The reduction of the traffic in one interval, as a fraction, for each target of excess delay.
     double gain = 0.04;
     // After t seconds below the target, the traffic grows by growth + growth_acceleration * t a

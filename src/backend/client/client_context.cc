@@ -14,9 +14,7 @@ std::uint32_t StripeClientContext::get_slice_page_count(const UnitGroup& group) 
     costs.push_back(cost == 0 ? qos::kMaxSliceCost : std::min(cost, qos::kMaxSliceCost));
   }
   std::ranges::sort(costs);
-  const std::uint64_t max_cost = congestion.get_max_part_cost(loop.get_time());
-  return static_cast<std::uint32_t>(std::min(costs[costs.size() / 2], max_cost) * kPaidIoBytes /
-                                    kBlockSize);
+  return static_cast<std::uint32_t>(costs[costs.size() / 2] * kPaidIoBytes / kBlockSize);
 }
 
 }  // namespace twinblk::stripe
