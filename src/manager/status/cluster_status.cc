@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "manager/status/fleet_survey.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
+#include "qos/tuning.h"
 
 namespace twinblk {
 namespace {
@@ -21,8 +23,6 @@ namespace {
 constexpr int kMaxGuestWarningCount = 100;
 constexpr Duration kStoreTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxListedProblemCount = 100;
-// One shard was CPU-bound at 62,000 mixed I/Os a second.
-constexpr std::uint64_t kHostShardIops = 60'000;
 
 struct Problem {
   RedundancyLevel level = RedundancyLevel::kDegraded;
@@ -84,11 +84,11 @@ void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const S
     node.set_attached_paid_iops(sum_attached_paid_iops(cache, name));
     node.set_max_paid_iops(get_max_paid_iops(record));
     if (node.attached_paid_iops() >
-        kHostShardIops * static_cast<std::uint64_t>(record.shards_size())) {
+        qos::kHostShardIops * static_cast<std::uint64_t>(record.shards_size())) {
       status.add_warnings(
           fmt::format("host {} has attached_paid_iops={} and shard_count={}, but a shard's CPU "
                       "serves about {}; move volumes to other hosts",
-                      name, node.attached_paid_iops(), record.shards_size(), kHostShardIops));
+                      name, node.attached_paid_iops(), record.shards_size(), qos::kHostShardIops));
     }
     std::optional<NodeDefect> defect = find_node_defect(survey, visibility, record);
     if (!defect &&
@@ -137,6 +137,7 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
                  admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
   status.set_volume_count(cache.get_names().size());
   std::uint64_t unserved_write_iops = 0;
+  std::set<std::string> oversubscribed_hosts;
   int guest_warning_count = 0;
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
     if (!volume.attachment().host().empty()) {
@@ -156,6 +157,12 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     status.set_refused_volume_count(status.refused_volume_count() + (health.is_refused ? 1 : 0));
     if (std::ranges::count(health.holder_report.throttle_reasons(), "backend_latency") > 0) {
       unserved_write_iops += volume.paid_iops();
+    }
+    if (std::ranges::count(health.holder_report.throttle_reasons(), "host_oversubscribed") > 0 &&
+        oversubscribed_hosts.insert(volume.attachment().host()).second) {
+      status.add_warnings(fmt::format(
+          "host {} lacks the CPU time for the paid rates in use; move volumes to other hosts",
+          volume.attachment().host()));
     }
     // A tenant can cause it, so it must not change the health.
     if (!health.holder_report.guest_problem().empty() &&

@@ -195,6 +195,8 @@ TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
                   kWindowTarget);
   EXPECT_THAT(scenario->list_throttle_reasons(*movers.front()),
               testing::Contains("host_oversubscribed"));
+  EXPECT_THAT(get_status().warnings(),
+              testing::Contains(testing::HasSubstr("host0 lacks the CPU time")));
 
   movers[0]->load.queue_depth = movers[1]->load.queue_depth = movers[2]->load.queue_depth = 0;
   scenario->run_for(2s);
