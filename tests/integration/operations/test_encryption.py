@@ -1,6 +1,7 @@
 """Encryption at rest, with master keys from a file and from a real Vault server."""
 
 import json
+import mmap
 import signal
 import socket
 import ssl

@@ -76,6 +76,7 @@ TEST_F(EncryptionTest, OnlyTheAttachedHostGetsTheKeys) {
   EXPECT_THAT(list_stored_key_ids("source"), testing::ElementsAre(testing::Ne(0)));
   attach_volume("source", mirror);
   EXPECT_EQ(read_blocks("source", {0, 256}), 1);
+  cluster->start_node(cluster->get_node("host0"));
   EXPECT_EQ(request_keys("host0", "source"), ErrorCode::kPermissionDenied);
 }
 
