@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <span>
 
 namespace twinblk {
 
@@ -12,6 +14,13 @@ inline void prefetch_bytes(const void* address, std::size_t size_bytes) {
     // g++ 12 otherwise infers that the function has no effect, and removes its calls.
     asm volatile("");
   }
+}
+
+// Call one step ahead of reading scattered buffers. The processor's own prefetcher then continues
+// from the start of `bytes` (journal/decisions/back-thread.md).
+inline void prefetch_start(std::span<const std::byte> bytes) {
+  constexpr std::size_t kMaxPrefetchedBytes = 512;
+  prefetch_bytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchedBytes));
 }
 
 }  // namespace twinblk

@@ -7,7 +7,7 @@
 
 namespace twinblk {
 
-inline constexpr std::uint64_t kBackThreadReserveBytes = 16 * kMiB;
+inline constexpr std::uint64_t kBackThreadReserveBytes = 64 * kMiB;
 
 // For a host shard's buffers, and for its read cache's index, which would otherwise displace them.
 inline std::uint64_t compute_shard_reserve_bytes(std::uint64_t shard_device_bytes) {

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/prefetch.h"
+
 namespace twinblk::stripe {
 namespace {
 
@@ -87,6 +89,11 @@ Status StripeEncoder::encode_rows(std::uint32_t max_row_count) {
     std::array<unsigned char*, kMaxDataCount> inputs{};
     for (std::uint32_t index = 0; index < code_.data_count; ++index) {
       const std::uint32_t page = index * row_count_ + next_row_;
+      const std::uint32_t next_page =
+          index + 1 < code_.data_count ? page + row_count_ : next_row_ + 1;
+      if (next_page < page_addresses_.size()) {
+        prefetch_start({page_addresses_[next_page], kBlockSize});
+      }
       const std::uint32_t checksum = compute_block_checksum({page_addresses_[page], kBlockSize});
       if (checksum != units_[index].checksums[next_row_]) {
         return make_error(ErrorCode::kCorruption,

@@ -100,7 +100,12 @@ bool Reactor::run_first_slice(internal::IntrusiveList<Task>& tasks) {
   }
   Task& task = tasks.front();
   tasks.pop_front();
-  if (task.run_slice()) {
+  if (!task.run_slice()) {
+    return true;
+  }
+  if (task.should_run_next() && !task.is_linked()) {
+    tasks.push_front(task);
+  } else {
     defer_task(task);
   }
   return true;

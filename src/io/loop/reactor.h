@@ -48,6 +48,8 @@ class Reactor {
     // Does at most about 15 microseconds of work. Returns true if more remains.
     virtual bool run_slice() = 0;
     virtual Priority get_priority() const = 0;
+    // True if the next slice uses the last one's output, which is still in the processor's cache.
+    virtual bool should_run_next() const { return false; }
 
    protected:
     ~Task() = default;
@@ -78,13 +80,13 @@ class Reactor {
   bool run_background_slice() { return run_first_slice(background_tasks_); }
   // The most that the next slice of a transfer with `remaining_bytes` may move.
   std::size_t get_slice_bytes(Priority priority, std::size_t remaining_bytes) const {
-    if (has_large_slices_ && remaining_bytes >= kMinLargeSliceBacklogBytes) {
+    if (has_large_slices_ && remaining_bytes > kSliceBytes) {
       return kLargeSliceBytes;
     }
     return has_small_slices_ && priority == Priority::kBackground ? kSmallSliceBytes : kSliceBytes;
   }
   void set_small_slices(bool has_small_slices) { has_small_slices_ = has_small_slices; }
-  // Sends a long backlog in slices of about 60 microseconds, each of which wakes its receiver once.
+  // Sends a backlog in slices of about 60 microseconds, each of which wakes its receiver once.
   void enable_large_slices() { has_large_slices_ = true; }
   bool has_background_task() const { return !background_tasks_.empty(); }
 
@@ -108,7 +110,6 @@ class Reactor {
   static constexpr std::size_t kSliceBytes = 63 * kKiB;
   static constexpr std::size_t kSmallSliceBytes = 32 * kKiB;
   static constexpr std::size_t kLargeSliceBytes = 4 * kSliceBytes;
-  static constexpr std::size_t kMinLargeSliceBacklogBytes = 512 * kKiB;
 
   void defer_task(Task& task);
   bool run_first_slice(internal::IntrusiveList<Task>& tasks);

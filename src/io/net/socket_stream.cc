@@ -87,8 +87,9 @@ bool SocketStream::ReceiveTask::run_slice() {
 }
 
 bool SocketStream::SendTask::run_slice() {
-  if (stream.tls_ && stream.tls_->get_output().empty() &&
-      stream.bulk_output_bytes_ > kMaxSmallBytes) {
+  has_just_encrypted = stream.tls_ && stream.tls_->get_output().empty() &&
+                       stream.bulk_output_bytes_ > kMaxSmallBytes;
+  if (has_just_encrypted) {
     // Bulk data is encrypted in one slice and sent in the next.
     stream.encrypt_slice();
   } else {

@@ -63,8 +63,10 @@ class SocketStream final : public Stream {
     Reactor::Priority get_priority() const override {
       return stream.get_transfer_priority(stream.bulk_output_bytes_ > 0);
     }
+    bool should_run_next() const override { return has_just_encrypted; }
 
     SocketStream& stream;
+    bool has_just_encrypted = false;
   };
 
   Reactor::Priority get_transfer_priority(bool is_large) const;

@@ -6,6 +6,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace twinblk {
 namespace {
 
@@ -59,6 +61,9 @@ void TlsRecordWriter::write_data(std::span<const Buffer> buffers, std::size_t of
     for (std::size_t filled_bytes = 0; filled_bytes < content_bytes;) {
       const std::span<const std::byte> part = buffer->get_bytes().subspan(
           offset, std::min(buffer->get_size() - offset, content_bytes - filled_bytes));
+      if (std::next(buffer) != buffers.end()) {
+        prefetch_start(std::next(buffer)->get_bytes());
+      }
       if (part.size() > kMaxCopiedBytes) {
         external_offset = filled_bytes;
         external = part;
