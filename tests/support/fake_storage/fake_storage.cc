@@ -41,8 +41,7 @@ FakeStripe create_stripe(const StripeId& id, const std::vector<BlockData>& pages
   FakeStripe stripe;
   for (const BlockData& data : pages) {
     for (std::size_t index = 0; index < data.checksums.size(); ++index) {
-      const BlockData& page = stripe.pages.emplace_back(data.get_slice(index, 1));
-      CHECK(compute_block_checksum(page.bytes.get_bytes()) == page.checksums[0]);
+      stripe.pages.push_back(data.get_slice(index, 1));
     }
   }
   const auto page_count = static_cast<std::uint32_t>(stripe.pages.size());
@@ -100,10 +99,15 @@ Result<std::vector<Buffer>> read_runs(FakeStorage& storage, const StripePointer&
   const FakeStripe& stripe = found->second;
   std::vector<Buffer> buffers;
   std::uint32_t page = 0;
+  PageRun joined;  // Adjacent runs share a device operation.
   for (const PageRun& run : runs) {
     CHECK(run.first_page >= page && !run.checksums.empty() &&
           run.first_page + run.checksums.size() <= pointer.page_count);
-    count_read(storage.counters, stripe.stored, run);
+    joined.first_page = run.first_page - static_cast<std::uint32_t>(joined.checksums.size());
+    joined.checksums.insert(joined.checksums.end(), run.checksums.begin(), run.checksums.end());
+    if (&run == &runs.back() || (&run + 1)->first_page != run.first_page + run.checksums.size()) {
+      count_read(storage.counters, stripe.stored, std::exchange(joined, {}));
+    }
     page = run.first_page;
     BufferList pages;
     for (const std::uint32_t checksum : run.checksums) {
@@ -135,6 +139,11 @@ Future<Result<StoredStripe>> FakeStripeStore::write_stripe(StripeId id,
                                                            StripeWriteOptions options) {
   CHECK(storage_.attempted_ids.insert(id).second, "stripe={} is written twice", id);
   FakeStripe stripe = create_stripe(id, pages);
+  for (const BlockData& page : stripe.pages) {
+    if (compute_block_checksum(page.bytes.get_bytes()) != page.checksums[0]) {
+      co_return make_error(ErrorCode::kCorruption, "stripe={} has a wrong checksum", id);
+    }
+  }
   co_await sleep_half_delay(loop_, storage_);
   while (!choose_code(storage_, options, stripe.stored)) {
     co_await loop_.sleep_for(kPollInterval);

@@ -16,28 +16,17 @@ std::size_t get_end_page(const PageRun& run) { return run.first_page + run.check
 Future<> read_stripe_runs(StripeStore& store, const std::vector<RunRequest>& requests,
                           std::span<const std::size_t> indexes, Traffic traffic,
                           RunResults& results) {
+  // The store reads adjacent runs together. Joining them here would make it copy across units.
   std::vector<PageRun> runs;
+  runs.reserve(indexes.size());
   for (const std::size_t index : indexes) {
-    const PageRun& run = requests[index].run;
-    if (runs.empty() || get_end_page(runs.back()) != run.first_page) {
-      runs.push_back({run.first_page});
-    }
-    runs.back().checksums.insert(runs.back().checksums.end(), run.checksums.begin(),
-                                 run.checksums.end());
+    runs.push_back(requests[index].run);
   }
-  const Result<std::vector<Buffer>> buffers =
+  Result<std::vector<Buffer>> buffers =
       co_await store.read_pages(requests[indexes[0]].stripe, std::move(runs), traffic);
   if (buffers.is_ok()) {
-    auto buffer = buffers->begin();
-    std::size_t offset = 0;
-    for (const std::size_t index : indexes) {
-      if (offset == buffer->get_size()) {
-        ++buffer;
-        offset = 0;
-      }
-      const std::size_t size_bytes = requests[index].run.checksums.size() * kBlockSize;
-      results[index] = buffer->get_slice(offset, size_bytes);
-      offset += size_bytes;
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      results[indexes[position]] = std::move((*buffers)[position]);
     }
   } else if (indexes.size() > 1 && buffers.get_status().get_code() == ErrorCode::kCorruption) {
     COUNT_PROBE("stripe_volume.divided_failed_read");
@@ -79,7 +68,7 @@ Future<Result<StripeTail>> read_record(StripeStore& store, StripePointer stripe,
 Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> requests, Traffic traffic,
                              Future<> timeout) {
   static const Status timeout_error(ErrorCode::kTimeout, "a read of stripe pages timed out");
-  RunResults results(requests.size(), timeout_error);
+  RunResults results(requests.size(), Buffer());
   std::vector<std::size_t> order;
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const auto& [stripe, run] = requests[index];
@@ -91,9 +80,12 @@ Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> request
                      run.first_page, stripe.id, stripe.page_count);
     }
   }
-  std::ranges::sort(order, {}, [&requests](std::size_t index) {
+  const auto get_position = [&requests](std::size_t index) {
     return std::tie(requests[index].stripe.id, requests[index].run.first_page);
-  });
+  };
+  if (!std::ranges::is_sorted(order, {}, get_position)) {
+    std::ranges::sort(order, {}, get_position);
+  }
   std::vector<Future<>> reads;
   for (std::size_t first = 0, end = 1; first < order.size(); first = end++) {
     while (end < order.size() && requests[order[end]].stripe == requests[order[first]].stripe &&
@@ -107,6 +99,11 @@ Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> request
     co_await wait_for_any(read, timeout);
   }
   reads.clear();
+  for (Result<Buffer>& result : results) {
+    if (result.is_ok() && result->is_empty()) {
+      result = timeout_error;
+    }
+  }
   co_return std::move(results);
 }
 

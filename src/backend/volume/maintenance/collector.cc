@@ -75,7 +75,7 @@ Future<std::vector<std::pair<double, Ordinal>>> rank_stripes(VolumeContext& cont
     const double gain =
         get_gain_bytes(stripe, policy) / static_cast<double>(descriptor.get_raw_bytes());
     if (gain > kMinGainFraction && is_collectable(context, stripe, now)) {
-      const auto age = static_cast<double>(context.next_ordinal - to_integer(descriptor.origin));
+      const auto age = static_cast<double>(context.next_ordinal - to_integer(descriptor.ordinal));
       ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction), descriptor.ordinal);
       std::ranges::push_heap(ranking);
     }
@@ -121,11 +121,15 @@ struct LiveBlock {
   MapEntry entry;
   Buffer bytes;
   std::uint32_t key_id = 0;
+
+  std::pair<Generation, std::uint32_t> get_position() const {
+    return {entry.generation, entry.first_block};
+  }
 };
 
 struct VictimBlocks {
-  std::vector<LiveBlock> blocks;
-  Status status;  // An error if some live block is not in `blocks`.
+  std::vector<LiveBlock> blocks;  // Sorted by position.
+  Status status;                  // An error if some live block is not in `blocks`.
 };
 
 // Uncommitted changes do not count, since a crash drops them (B3).
@@ -147,6 +151,8 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
   co_await context.loop.yield_to_requests();
   std::vector<RunRequest> requests;
   std::vector<std::pair<std::size_t, MapEntry>> live_entries;  // With the index of the request.
+  requests.reserve(summary->size());
+  live_entries.reserve(stripe.live_page_count);
   for (const MapEntry& entry : *summary) {
     if (!is_live_entry(context, stripe, entry)) {
       continue;
@@ -159,15 +165,20 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
     }
     live_entries.emplace_back(requests.size() - 1, entry);
   }
-  const std::vector<Result<Buffer>> pages =
+  std::vector<Result<Buffer>> pages =
       co_await read_runs(context.store, std::move(requests), Traffic::kBackground,
                          context.loop.sleep_for(kBackgroundReadTimeout));
+  co_await context.loop.yield_to_requests();
+  result.blocks.reserve(live_entries.size());
   for (const auto& [index, entry] : live_entries) {
     if (pages[index].is_ok()) {
-      result.blocks.push_back({entry, *pages[index], stripe.descriptor.key_id});
+      result.blocks.push_back({entry, *std::move(pages[index]), stripe.descriptor.key_id});
     } else {
       result.status = pages[index].get_status();
     }
+  }
+  if (!std::ranges::is_sorted(result.blocks, {}, &LiveBlock::get_position)) {
+    std::ranges::sort(result.blocks, {}, &LiveBlock::get_position);
   }
   co_return std::move(result);
 }
@@ -239,7 +250,8 @@ class CollectionRound {
     const absl::Cleanup release_buffers = [this, buffer_bytes] {
       context_.memory.remove_buffer_usage(buffer_bytes);
     };
-    std::vector<LiveBlock> blocks;
+    std::vector<std::vector<LiveBlock>> block_lists;
+    std::size_t block_count = 0;
     double origin_sum = 0;
     for (std::size_t index = 0; index < victims.size(); ++index) {
       VictimBlocks victim = co_await reads[index];
@@ -247,18 +259,36 @@ class CollectionRound {
       record_victim(stripe, victim);
       origin_sum += static_cast<double>(to_integer(stripe.descriptor.origin)) *
                     static_cast<double>(victim.blocks.size());
-      std::ranges::move(victim.blocks, std::back_inserter(blocks));
+      block_count += victim.blocks.size();
+      if (!victim.blocks.empty()) {
+        block_lists.push_back(std::move(victim.blocks));
+      }
     }
-    if (blocks.empty()) {
+    if (block_count == 0) {
       co_return;
     }
     batch_.set_origin(
-        Ordinal{static_cast<std::uint64_t>(origin_sum / static_cast<double>(blocks.size()))});
-    std::ranges::sort(blocks, {}, [](const LiveBlock& block) {
-      return std::pair(block.entry.generation, block.entry.first_block);
-    });
-    for (std::size_t index = 0; index < blocks.size(); ++index) {
-      append_block(std::move(blocks[index]));
+        Ordinal{static_cast<std::uint64_t>(origin_sum / static_cast<double>(block_count))});
+    co_await append_in_order(block_lists);
+  }
+
+  // Merges the sorted lists in slices, since one sort of all blocks would delay guests' reads.
+  Future<> append_in_order(std::vector<std::vector<LiveBlock>>& block_lists) {
+    std::vector<std::span<LiveBlock>> heap(block_lists.begin(), block_lists.end());
+    const auto get_position = [](std::span<LiveBlock> blocks) {
+      return blocks.front().get_position();
+    };
+    std::ranges::make_heap(heap, std::greater(), get_position);
+    for (std::size_t index = 0; !heap.empty(); ++index) {
+      std::ranges::pop_heap(heap, std::greater(), get_position);
+      LiveBlock& block = heap.back().front();
+      heap.back() = heap.back().subspan(1);
+      if (heap.back().empty()) {
+        heap.pop_back();
+      } else {
+        std::ranges::push_heap(heap, std::greater(), get_position);
+      }
+      append_block(std::move(block));
       if (index % kSliceLength == 0) {
         co_await batch_.wait_for_capacity();
         co_await context_.loop.yield_to_requests();
@@ -271,7 +301,7 @@ class CollectionRound {
     if (data.key_id == 0 && context_.cipher) {
       data = BlockData::from_bytes(
           context_.cipher->encrypt_buffer(block.entry.first_block, std::move(data.bytes)));
-      data.key_id = context_.cipher->get_key().id;
+      data.key_id = context_.cipher->get_position().id;
     }
     batch_.select_key(data.key_id);
     batch_.append_blocks(block.entry.first_block, block.entry.generation, std::move(data),
