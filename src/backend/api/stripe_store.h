@@ -69,7 +69,8 @@ class StripeStore {
   // `pages` has from 1 to kMaxStripePageCount pages. It waits while no group qualifies.
   //
   // It makes one attempt. After an error the caller never uses `id` again and never commits it,
-  // and may repeat the write at once under a new id, unless the error is kFenced.
+  // and may repeat the write at once under a new id, unless the error is kFenced, or kCorruption
+  // for a page that does not match its checksum.
   virtual Future<Result<StoredStripe>> write_stripe(StripeId id, std::vector<BlockData> pages,
                                                     StripeWriteOptions options) = 0;
 

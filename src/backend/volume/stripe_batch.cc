@@ -32,7 +32,7 @@ void record_failed_write(VolumeContext& context, const Status& status) {
   COUNT_PROBE("stripe_volume.failed_stripe_write");
   spdlog::debug("volume_id={}: a stripe write failed: {}", context.options.volume_id, status);
   context.has_uncovered_stripes = true;
-  if (status.get_code() == ErrorCode::kFenced) {
+  if (status.get_code() == ErrorCode::kFenced || status.get_code() == ErrorCode::kCorruption) {
     context.record_failure(status);
   }
 }

@@ -16,36 +16,19 @@
 namespace twinblk::stripe {
 namespace {
 
-constexpr std::uint64_t kVerifiedSliceBlockCount = 64;
-
-// Verifies `extents`, and replaces their CRC32C checksums.
-Future<Status> convert_checksums(EventLoop& loop, std::vector<Extent>& extents) {
-  std::uint64_t block_count = 0;
-  for (Extent& extent : extents) {
+Status validate_extents(const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
     const BlockRange range = extent.range;
-    BlockData& data = extent.data;
+    const BlockData& data = extent.data;
     if (range.first > kAllBlocks.count || range.count > kAllBlocks.count - range.first ||
         (!extent.is_zero() && (data.bytes.get_size() != range.get_size_bytes() ||
                                data.checksums.size() != range.count))) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "the extent at block={} has count={} and size_bytes={}", range.first,
-                           range.count, data.bytes.get_size());
-    }
-    for (std::size_t index = 0; index < data.bytes.get_size() / kBlockSize; ++index) {
-      const auto block = data.bytes.get_bytes().subspan(index * kBlockSize, kBlockSize);
-      const std::uint32_t checksum = compute_block_checksum(block);
-      if (checksum != data.checksums[index] &&
-          !matches_block_checksum(block, data.checksums[index])) {
-        co_return make_error(ErrorCode::kCorruption, "block={} has checksum={:#x}, expected {:#x}",
-                             range.first + index, checksum, data.checksums[index]);
-      }
-      data.checksums[index] = checksum;
-      if (++block_count % kVerifiedSliceBlockCount == 0) {
-        co_await loop.yield_to_requests();
-      }
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the extent at block={} has count={} and size_bytes={}", range.first,
+                        range.count, data.bytes.get_size());
     }
   }
-  co_return Status{};
+  return {};
 }
 
 // Appends as many blocks from `offset` on as fit in the open stripe, and returns their number.
@@ -223,9 +206,8 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Result<CommitState>> insert_base_extents(std::vector<Extent> extents) {
     const Semaphore::Permit permit = co_await base_mutex_.acquire();
     std::erase_if(extents, [](const Extent& extent) { return extent.is_unwritten; });
-    Status status = co_await convert_checksums(context_.loop, extents);
-    CO_RETURN_IF_ERROR(status);
-    status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(validate_extents(extents));
+    Status status = co_await wait_for_map();
     CO_RETURN_IF_ERROR(status);
     Result<std::vector<BlockRange>> inherited = merge_ranges(list_ranges(extents));
     if (!inherited->empty()) {
@@ -267,8 +249,7 @@ class OpenStripeVolume final : public StripeVolume {
 
   Future<Status> stage_in_order(std::vector<Extent> extents) {
     const Semaphore::Permit permit = co_await staging_mutex_.acquire();
-    const Status status = co_await convert_checksums(context_.loop, extents);
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(validate_extents(extents));
     for (std::size_t index = 0; index < extents.size() && context_.failure.is_ok(); ++index) {
       if (extents[index].is_zero()) {
         stage_zeroes(extents[index].range);

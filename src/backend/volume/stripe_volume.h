@@ -71,9 +71,9 @@ class StripeVolume {
 
   // Adds sorted, disjoint extents to the commit that will end at `sequence`. Calls take effect in
   // call order, and several may be outstanding. It completes when reads see the extents and the
-  // stripes in flight are within their limit. The checksums are XXH3 or CRC32C. After a wrong
-  // checksum (kCorruption) or range (kInvalidArgument), the call has staged nothing. Zeroes are
-  // stored where they hide a lower layer of the root, and elsewhere become unwritten.
+  // stripes in flight are within their limit. After a wrong range (kInvalidArgument), the call has
+  // staged nothing. The store verifies the XXH3 checksums, and a wrong one ends all commits. Zeroes
+  // are stored where they hide a lower layer of the root, and elsewhere become unwritten.
   virtual Future<Status> stage_extents(Sequence sequence, std::vector<Extent> extents) = 0;
   // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
   // One call is outstanding at a time. Extents that are staged after the call belong to the next.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "backend/api/extents.h"
 #include "backend/volume/tests/volume_fixture.h"
 #include "support/simulator/environment.h"
 
@@ -108,9 +109,13 @@ class ModelRun : public VolumeFixture {
           }
         }
       }
-      const auto type = random_.choose_element(kBlockChecksumTypes);
-      stages_.push_back(get_volume().stage_extents(
-          sequence + 1, {is_zero ? Extent{range} : create_extent(range, next_value_, type)}));
+      const Extent extent = is_zero ? Extent{range} : create_extent(range, next_value_);
+      std::vector<Extent> extents{extent};
+      if (random_.generate_below(2) == 0 && range.count > 1) {
+        extents = {slice_extent(extent, {range.first, 1}),
+                   slice_extent(extent, {range.first + 1, range.count - 1})};
+      }
+      stages_.push_back(get_volume().stage_extents(sequence + 1, std::move(extents)));
     }
   }
 

@@ -52,16 +52,25 @@ class StripeVolumeTest : public VolumeTest {
   }
 };
 
-TEST_F(StripeVolumeTest, WrongChecksumOrRangeStagesNothing) {
-  Extent damaged = create_extent({4, 2}, 10);
-  damaged.data.checksums[1] ^= 1;
-  EXPECT_EQ(run_operation(get_volume().stage_extents({}, {create_extent({0, 1}, 10), damaged}))
-                .get_code(),
-            ErrorCode::kCorruption);
-  EXPECT_EQ(
-      run_operation(get_volume().stage_extents({}, {Extent{{kAllBlocks.count, 1}}})).get_code(),
-      ErrorCode::kInvalidArgument);
+TEST_F(StripeVolumeTest, WrongRangeStagesNothing) {
+  const std::vector<Extent> extents{create_extent({0, 1}, 10), Extent{{kAllBlocks.count, 1}}};
+  EXPECT_EQ(run_operation(get_volume().stage_extents({}, extents)).get_code(),
+            ErrorCode::kInvalidArgument);
   EXPECT_THAT(read_values({0, 8}), Each(kUnwrittenValue));
+}
+
+TEST_F(StripeVolumeTest, WrongChecksumCommitsNothing) {
+  // The block is in the stripe with the commit record, and then in a full one.
+  for (const std::uint64_t block_count : {2U, options.stripe_data_page_count}) {
+    Extent damaged = create_extent({4, block_count}, 10);
+    damaged.data.checksums[1] ^= 1;
+    std::ignore =
+        run_operation(get_volume().stage_extents({}, {create_extent({0, 1}, 10), damaged}));
+    const auto commit = run_operation(get_volume().commit_extents(Sequence{1}, Sequence{1}));
+    EXPECT_EQ(commit.get_status().get_code(), ErrorCode::kCorruption);
+    crash_and_reopen();
+    EXPECT_THAT(read_values({0, 8}), Each(kUnwrittenValue));
+  }
 }
 
 TEST_F(StripeVolumeTest, WritesDoNotWaitForTheMapButReadsDo) {

@@ -24,14 +24,13 @@ inline constexpr std::uint64_t kUnwrittenValue = 0;
 inline constexpr std::uint64_t kZeroedValue = 1;
 
 // Each block starts with `value` and its own index.
-inline Extent create_extent(BlockRange range, std::uint64_t value,
-                            BlockChecksumType type = BlockChecksumType::kXxh3) {
+inline Extent create_extent(BlockRange range, std::uint64_t value) {
   Buffer bytes = Buffer::allocate_zeroed(range.get_size_bytes());
   for (std::uint64_t index = 0; index < range.count; ++index) {
     const std::array header = {value, range.first + index};
     std::memcpy(&bytes.get_mutable_bytes()[index * kBlockSize], header.data(), sizeof(header));
   }
-  return {range, BlockData::from_bytes(std::move(bytes), type)};
+  return {range, BlockData::from_bytes(std::move(bytes))};
 }
 
 // Verifies that `extents` cover `range`, and returns the value of each block.
