@@ -7,6 +7,7 @@
 #include <cstring>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -20,16 +21,22 @@ class ByteWriter {
  public:
   static constexpr std::size_t kMaxVarintSize = 10;
 
+  explicit ByteWriter(std::size_t expected_size = 0) : bytes_(expected_size) {}
+
   template <typename Integer>
   void write_fixed(Integer value) {
     value = boost::endian::native_to_little(value);
-    write_bytes(std::as_bytes(std::span(&value, 1)));
+    std::memcpy(reserve_bytes(sizeof(value)), &value, sizeof(value));
+    size_ += sizeof(value);
   }
   void write_varint(std::uint64_t value) {
+    std::byte* const output = reserve_bytes(kMaxVarintSize);
+    std::size_t count = 0;
     for (; value >= 0x80; value >>= 7) {
-      bytes_.push_back(static_cast<std::byte>(value | 0x80));
+      output[count++] = static_cast<std::byte>(value | 0x80);
     }
-    bytes_.push_back(static_cast<std::byte>(value));
+    output[count] = static_cast<std::byte>(value);
+    size_ += count + 1;
   }
   // Writes `value - base`, modulo 2^64, in zigzag encoding.
   void write_delta(std::uint64_t value, std::uint64_t base) {
@@ -37,16 +44,27 @@ class ByteWriter {
     write_varint((delta << 1) ^ (0 - (delta >> 63)));
   }
   void write_bytes(std::span<const std::byte> bytes) {
-    const std::size_t offset = bytes_.size();
-    bytes_.resize(offset + bytes.size());
-    std::ranges::copy(bytes, bytes_.data() + offset);
+    std::ranges::copy(bytes, reserve_bytes(bytes.size()));
+    size_ += bytes.size();
   }
 
-  std::size_t get_size() const { return bytes_.size(); }
-  Bytes take_bytes() { return std::move(bytes_); }
+  std::size_t get_size() const { return size_; }
+  Bytes take_bytes() {
+    bytes_.resize(std::exchange(size_, 0));
+    return std::move(bytes_);
+  }
 
  private:
+  // Returns space for `count` bytes after the written ones.
+  std::byte* reserve_bytes(std::size_t count) {
+    if (size_ + count > bytes_.size()) [[unlikely]] {
+      bytes_.resize(2 * size_ + count);
+    }
+    return bytes_.data() + size_;
+  }
+
   Bytes bytes_;
+  std::size_t size_ = 0;  // Of the written prefix of bytes_.
 };
 
 // Reads what a ByteWriter wrote. After invalid input, is_valid() is false and every value is zero.
@@ -110,6 +128,7 @@ class ByteReader {
   }
 
   bool is_valid() const { return is_valid_; }
+  std::size_t get_remaining_size() const { return bytes_.size(); }
   bool is_at_end() const { return bytes_.empty(); }
   // Returns kUnsupported or kCorruption unless is_valid().
   Status get_status(std::string_view structure_name) const {

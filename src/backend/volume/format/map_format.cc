@@ -26,7 +26,7 @@ bool is_valid_page_location(Location location) {
 }
 
 ByteWriter start_page(PageType type) {
-  ByteWriter writer;
+  ByteWriter writer(kBlockSize + ByteWriter::kMaxVarintSize);
   writer.write_varint(to_integer(type));
   return writer;
 }
@@ -46,6 +46,8 @@ ByteReader open_page(std::span<const std::byte> page, PageType type) {
 
 std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_sorted) {
   std::vector<MapEntry> entries;
+  entries.reserve(
+      std::min<std::uint64_t>(filter.count, reader.get_remaining_size() / sizeof(std::uint32_t)));
   std::uint64_t next_block = 0;
   std::uint64_t next_location = 0;
   std::uint64_t segment_block = 0;  // The first block of the previous entry.
@@ -305,7 +307,8 @@ Result<std::vector<LiveBitmap>> decode_bitmap_page(std::span<const std::byte> pa
 }
 
 Buffer pad_to_pages(std::span<const std::byte> bytes) {
-  Buffer pages = Buffer::allocate_zeroed(divide_rounding_up(bytes.size(), kBlockSize) * kBlockSize);
+  Buffer pages = Buffer::allocate(divide_rounding_up(bytes.size(), kBlockSize) * kBlockSize);
+  std::ranges::fill(pages.get_mutable_bytes().subspan(bytes.size()), std::byte{0});
   std::ranges::copy(bytes, pages.get_mutable_bytes().begin());
   return pages;
 }

@@ -43,10 +43,22 @@ class Checkpointer {
     Result<std::vector<StoredStripe>> stripes =
         co_await write_record(context_, encode_checkpoint(checkpoint_), Traffic::kBackground);
     CO_RETURN_IF_ERROR(stripes);
-    co_return co_await publish_checkpoint(batch, std::move(*stripes));
+    const Status status = co_await publish_checkpoint(batch, std::move(*stripes));
+    CO_RETURN_IF_ERROR(status);
+    co_await evict_leaves(merged.replaced_pages);
+    co_return Status{};
   }
 
  private:
+  Future<> evict_leaves(std::span<const Location> pages) {
+    for (std::size_t index = 0; index < pages.size(); ++index) {
+      context_.memory.erase_leaf(pages[index]);
+      if ((index + 1) % kSliceLength == 0) {
+        co_await context_.loop.yield_to_requests();
+      }
+    }
+  }
+
   Future<> freeze_overlay() {
     const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
     context_.frozen = std::exchange(context_.committed, {});

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "backend/volume/map/block_versions.h"
+#include "base/block_ranges.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -34,6 +35,19 @@ bool extend_last_entry(std::vector<MapEntry>& entries, const MapEntry& entry) {
   return true;
 }
 
+// Removes the entries that start below `block` from the sorted `entries`, and returns them.
+std::span<const MapEntry> take_entries_below(std::span<const MapEntry>& entries,
+                                             std::uint64_t block) {
+  const std::span taken(entries.begin(),
+                        std::ranges::lower_bound(entries, block, {}, &MapEntry::first_block));
+  entries = entries.subspan(taken.size());
+  return taken;
+}
+
+void append_entries(std::span<const MapEntry> entries, std::vector<MapEntry>& output) {
+  output.insert(output.end(), entries.begin(), entries.end());
+}
+
 class LeafMerger {
  public:
   LeafMerger(VolumeContext& context, StripeBatch& batch, const proto::SnapshotCatalog& catalog)
@@ -46,7 +60,7 @@ class LeafMerger {
 
   Future<MergedLeaves> merge_all(const absl::flat_hash_set<Ordinal>& sparse_stripes) {
     if (tree_.leaves.empty()) {
-      co_await merge_range(kAllBlocks, std::vector<MapEntry>());
+      co_await merge_range(kAllBlocks, std::vector<MapEntry>(), /*copies_unchanged=*/false);
     }
     std::vector<std::size_t> dirty_indexes;
     for (std::size_t index = 0; index < tree_.leaves.size();) {
@@ -70,11 +84,15 @@ class LeafMerger {
   }
 
  private:
+  // Apart from those that the overlay replaces.
+  bool may_have_unneeded_entries(const PageReference& page) const {
+    return page.summary.is_stale || page.summary.may_have_generations(affected_generations_);
+  }
+
   bool is_leaf_dirty(std::size_t index, const absl::flat_hash_set<Ordinal>& sparse_stripes) const {
     const BlockRange range = tree_.get_leaf_range(index);
     const auto is_page_dirty = [&](const PageReference& page) {
-      return page.summary.is_stale || page.summary.may_have_generations(affected_generations_) ||
-             sparse_stripes.contains(get_ordinal(page.location));
+      return may_have_unneeded_entries(page) || sparse_stripes.contains(get_ordinal(page.location));
     };
     return context_.frozen.overlaps_range(range) || tree_.deferred.overlaps_range(range) ||
            std::ranges::any_of(
@@ -141,8 +159,10 @@ class LeafMerger {
     std::vector<MapEntry> entries;
     for (const Result<Buffer>& page : pages) {
       RETURN_IF_ERROR(page);
-      const Result<std::vector<MapEntry>> page_entries = decode_leaf(page->get_bytes(), range);
-      RETURN_IF_ERROR(page_entries);
+      Result<std::vector<MapEntry>> page_entries = decode_leaf(page->get_bytes(), range);
+      if (!page_entries.is_ok() || pages.size() == 1) {
+        return page_entries;
+      }
       entries.insert(entries.end(), page_entries->begin(), page_entries->end());
     }
     return entries;
@@ -151,7 +171,8 @@ class LeafMerger {
   Future<> merge_next_leaf(std::span<const Result<Buffer>> pages) {
     const PageReference& leaf = tree_.leaves[next_index_];
     const BlockRange range = tree_.get_leaf_range(next_index_);
-    for (const PageReference& page : std::span(tree_.leaves).subspan(next_index_, pages.size())) {
+    const std::span references = std::span(tree_.leaves).subspan(next_index_, pages.size());
+    for (const PageReference& page : references) {
       result_.changed_keys.push_back(page.first_key);
     }
     Result<std::vector<MapEntry>> entries = decode_pages(pages, range);
@@ -169,7 +190,14 @@ class LeafMerger {
       pending_key_ = make_leaf_key(range.first);
     }
     next_index_ += pages.size();
-    co_await merge_range(range, std::move(*entries));
+    // Entries without data may have to be divided or joined.
+    bool copies_unchanged =
+        std::ranges::all_of(*entries, [](const MapEntry& entry) { return entry.has_data(); });
+    for (const PageReference& page : references) {
+      result_.replaced_pages.push_back(page.location);
+      copies_unchanged &= !may_have_unneeded_entries(page);
+    }
+    co_await merge_range(range, std::move(*entries), copies_unchanged);
   }
 
   // Removes the pages of `entries` from the live bitmaps, except those of the entries that
@@ -218,21 +246,50 @@ class LeafMerger {
     return needed;
   }
 
-  Future<> merge_range(BlockRange range, std::vector<MapEntry> leaf_entries) {
+  void merge_all_entries(BlockRange slice, std::vector<MapEntry> changes,
+                         std::span<const MapEntry> leaf_entries) {
+    changes.reserve(changes.size() + leaf_entries.size());
+    for (const MapEntry& entry : leaf_entries) {
+      if (entry.get_range().overlaps(slice)) {
+        changes.push_back(entry.clip_to_range(slice));
+      }
+    }
+    drop_entries(changes, [this](BlockRange segment, Versions versions) {
+      return append_segment(segment, versions);
+    });
+  }
+
+  // A checkpoint changes about one entry in 64, so this copies the others in runs.
+  void merge_changed_entries(BlockRange slice, std::vector<MapEntry> changes,
+                             std::span<const MapEntry> leaf_entries) {
+    take_entries_below(leaf_entries, slice.first);
+    std::vector<BlockRange> ranges(changes.size());
+    std::ranges::transform(changes, ranges.begin(), &MapEntry::get_range);
+    std::span<const MapEntry> remainder = leaf_entries;
+    for (const BlockRange& range : merge_ranges(std::move(ranges))) {
+      take_entries_below(remainder, range.first);
+      append_entries(take_entries_below(remainder, range.get_end()), changes);
+    }
+    drop_entries(changes, [&](BlockRange segment, Versions versions) {
+      append_entries(take_entries_below(leaf_entries, segment.first), pending_);
+      take_entries_below(leaf_entries, segment.get_end());
+      return append_segment(segment, versions);
+    });
+    append_entries(take_entries_below(leaf_entries, slice.get_end()), pending_);
+  }
+
+  Future<> merge_range(BlockRange range, std::vector<MapEntry> leaf_entries,
+                       bool copies_unchanged) {
     while (range.count > 0) {
       const BlockRange slice = context_.frozen.limit_range(range, kSliceLength);
       range = {slice.get_end(), range.count - slice.count};
-      std::vector<MapEntry> entries = context_.frozen.list_entries(slice);
-      tree_.deferred.append_entries(slice, entries);
-      entries.reserve(entries.size() + leaf_entries.size());
-      for (const MapEntry& entry : leaf_entries) {
-        if (entry.get_range().overlaps(slice)) {
-          entries.push_back(entry.clip_to_range(slice));
-        }
+      std::vector<MapEntry> changes = context_.frozen.list_entries(slice);
+      tree_.deferred.append_entries(slice, changes);
+      if (copies_unchanged) {
+        merge_changed_entries(slice, std::move(changes), leaf_entries);
+      } else {
+        merge_all_entries(slice, std::move(changes), leaf_entries);
       }
-      drop_entries(entries, [this](BlockRange segment, Versions versions) {
-        return append_segment(segment, versions);
-      });
       while (pending_.size() > kMaxPendingEntryCount) {
         write_leaf(kBlockSize);
       }

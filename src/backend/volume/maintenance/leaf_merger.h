@@ -14,6 +14,7 @@ inline constexpr Duration kBackgroundReadTimeout = std::chrono::seconds(60);
 struct MergedLeaves {
   std::vector<PageReference> leaves;
   std::vector<std::uint64_t> changed_keys;  // Of the leaves that were removed or added.
+  std::vector<Location> replaced_pages;
   Overlay deferred;
 };
 

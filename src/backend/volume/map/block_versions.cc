@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 namespace twinblk::stripe {
 namespace {
@@ -87,10 +89,14 @@ LeafSummary summarize_leaf_page(std::span<const MapEntry> page_entries,
                                 std::span<const MapEntry> leaf_entries,
                                 const GenerationSet& volume_generations) {
   LeafSummary summary{.max_generation = kBaseGeneration, .generation_mask = 0};
-  std::uint32_t visible_end = 0;  // Of the last entry that the volume sees.
+  std::uint32_t visible_end = 0;         // Of the last entry that the volume sees.
+  std::optional<Generation> generation;  // Of the previous entry.
+  bool is_volume_generation = false;
   for (const MapEntry& entry : std::span(leaf_entries.data(), &page_entries.back() + 1)) {
-    const bool is_visible =
-        entry.first_block >= visible_end && has_generation(volume_generations, entry.generation);
+    if (std::exchange(generation, entry.generation) != entry.generation) {
+      is_volume_generation = has_generation(volume_generations, entry.generation);
+    }
+    const bool is_visible = entry.first_block >= visible_end && is_volume_generation;
     visible_end = is_visible ? entry.get_end() : visible_end;
     if (&entry >= page_entries.data()) {
       summary.max_generation = std::max(summary.max_generation, entry.generation);

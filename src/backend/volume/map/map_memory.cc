@@ -71,9 +71,16 @@ void MapMemory::Account::insert_leaf(Location location, const Buffer& page) {
   const auto [slot, is_new] = memory_->leaf_index_.try_emplace(LeafKey(id_, location));
   if (is_new) {
     // A slice would keep a larger allocation alive.
-    slot->second = memory_->leaves_.emplace(memory_->leaves_.end(), slot->first,
-                                            Buffer::copy_from(page.get_bytes()));
+    slot->second = memory_->leaves_.emplace(
+        memory_->leaves_.end(), slot->first,
+        page.get_retained_size() == page.get_size() ? page : Buffer::copy_from(page.get_bytes()));
     memory_->evict_leaves();
+  }
+}
+
+void MapMemory::Account::erase_leaf(Location location) {
+  if (const auto entry = memory_->leaf_index_.extract(LeafKey(id_, location))) {
+    memory_->leaves_.erase(entry.mapped());
   }
 }
 

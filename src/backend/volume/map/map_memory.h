@@ -38,6 +38,7 @@ class MapMemory {
     // Returns an empty Buffer unless the leaf is cached. Only a use delays its eviction.
     Buffer find_leaf(Location location, bool is_use);
     void insert_leaf(Location location, const Buffer& page);
+    void erase_leaf(Location location);
 
    private:
     friend class MapMemory;

@@ -3,9 +3,16 @@
 namespace twinblk::stripe {
 
 void Overlay::assign_entry(const MapEntry& entry) {
-  if (entry.block_count > 0) {
-    assign_range(generations_[entry.generation], entry.get_range(),
-                 Interval{0, entry.checksum, entry.location});
+  if (entry.block_count == 0) {
+    return;
+  }
+  IntervalMap<Interval>& intervals = generations_[entry.generation];
+  const Interval interval{entry.first_block, entry.checksum, entry.location};
+  // Destage and collection write in address order.
+  if (intervals.empty() || intervals.rbegin()->first < entry.first_block) {
+    intervals.emplace_hint(intervals.end(), entry.get_end() - 1, interval);
+  } else {
+    assign_range(intervals, entry.get_range(), interval);
   }
 }
 
