@@ -185,23 +185,30 @@ Future<Status> serve_until_rejected(std::string address, Future<Status> rejectio
 }
 
 Result<std::shared_ptr<HostBackend>> connect_host_to_backend(const ShardedNodeConfig& config,
+                                                             std::uint64_t reserve_bytes,
                                                              UringEventLoop& loop) {
-  reserve_thread_heap(kBackThreadReserveBytes);
+  reserve_thread_heap(reserve_bytes);
   auto network = create_tls_network(loop, config.tls);
   RETURN_IF_ERROR(network);
-  return connect_to_backend(loop, std::move(*network), config.managers);
+  return connect_to_backend(loop, std::move(*network), config.managers,
+                            {.get_busy_duration = [&loop] {
+                              return loop.get_reactor()->get_statistics().busy_duration;
+                            }});
 }
 
 using BackThreads = std::vector<std::unique_ptr<BackThread>>;
 
 Status start_back_threads(const ShardedNodeConfig& config, const ShardThreadOptions& options,
-                          std::uint32_t shard_count, BackThreads& threads) {
+                          std::uint32_t shard_count, std::uint64_t device_bytes,
+                          BackThreads& threads) {
+  const std::uint64_t reserve_bytes =
+      compute_back_thread_reserve_bytes(device_bytes / options.service_thread_count);
   for (std::uint32_t index = 0; index < options.service_thread_count; ++index) {
-    Result<std::unique_ptr<BackThread>> thread =
-        BackThread::start_thread({.name = fmt::format("back{}", index),
-                                  .poll_duration = options.poll_duration,
-                                  .cpus = options.get_service_cpus(shard_count, index)},
-                                 std::bind_front(connect_host_to_backend, std::cref(config)));
+    Result<std::unique_ptr<BackThread>> thread = BackThread::start_thread(
+        {.name = fmt::format("back{}", index),
+         .poll_duration = options.poll_duration,
+         .cpus = options.get_service_cpus(shard_count, index)},
+        std::bind_front(connect_host_to_backend, std::cref(config), reserve_bytes));
     RETURN_IF_ERROR(thread);
     threads.push_back(*std::move(thread));
   }
@@ -390,7 +397,8 @@ Status run_host_daemon(const HostConfig& config) {
   BackThreads back_threads;
   const auto start_services = [&]() -> Status {
     RETURN_IF_ERROR(make_metrics_starter(metrics, config.node)());
-    return start_back_threads(config.node, options, node->get_shard_count(), back_threads);
+    return start_back_threads(config.node, options, node->get_shard_count(),
+                              node->get_devices().front().get_size_bytes(), back_threads);
   };
   return run_shard_threads(
       node->get_shard_count(), options, start_services,

@@ -7,7 +7,11 @@
 
 namespace twinblk {
 
-inline constexpr std::uint64_t kBackThreadReserveBytes = 64 * kMiB;
+// For parity and for the blocks that collection moves. `device_bytes` is that of the thread's
+// shards.
+inline std::uint64_t compute_back_thread_reserve_bytes(std::uint64_t device_bytes) {
+  return std::clamp(device_bytes / 16, 16 * kMiB, 256 * kMiB);
+}
 
 // For a host shard's buffers, and for its read cache's index, which would otherwise displace them.
 inline std::uint64_t compute_shard_reserve_bytes(std::uint64_t shard_device_bytes) {

@@ -26,6 +26,7 @@ class NodeDevice {
   std::uint32_t get_shard_count() const {
     return static_cast<std::uint32_t>(layout_.shards.size());
   }
+  std::uint64_t get_size_bytes() const { return file_.is_ok() ? file_->get_size_bytes() : 0; }
   const Status& get_failure() const { return file_.get_status(); }
   std::uint64_t get_cluster_id() const { return layout_.cluster_id; }
   // Equal for two processes only if they lock the same file of one running kernel. Absent if the

@@ -38,6 +38,7 @@ struct StorePolicy {
   ErasureCode usual_code;                  // Of a full stripe that is written now.
   std::uint32_t min_coded_page_count = 0;  // Smaller stripes are replicated.
   double garbage_allowance = 0.5;          // Dead pages for each live page of a busy volume.
+  bool is_within_paid_rate = false;        // True of the volume's recent destage.
 };
 
 enum class UnitState : std::uint8_t { kIntact, kMissing, kDamaged, kUnreachable };

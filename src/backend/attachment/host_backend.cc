@@ -5,6 +5,7 @@
 
 #include "backend/attachment/held_volume.h"
 #include "backend/layers/snapshot_opener.h"
+#include "backend/volume/maintenance/collection_throttle.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/placement/group_cache.h"
 
@@ -20,7 +21,12 @@ class ConnectedBackend final : public HostBackend {
         rpc_client_(loop, *network_),
         manager_client_(loop, rpc_client_, std::move(managers)),
         capability_fetcher_(loop, rpc_client_, manager_client_),
-        stripe_options_(stripe_options) {}
+        stripe_options_(std::move(stripe_options)) {
+    if (stripe_options_.get_busy_duration) {
+      collection_throttle_ = std::make_shared<stripe::CollectionThrottle>(
+          stripe_options_.get_busy_duration, loop.get_time());
+    }
+  }
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id) override {
@@ -31,6 +37,7 @@ class ConnectedBackend final : public HostBackend {
         {.volume_id = volume_id,
          .epoch = epoch,
          .memory = map_memory_,
+         .collection_throttle = collection_throttle_,
          .stripe_data_page_count = stripe_options_.stripe_data_page_count});
   }
 
@@ -63,6 +70,7 @@ class ConnectedBackend final : public HostBackend {
   ManagerClient manager_client_;
   CapabilityFetcher capability_fetcher_;
   StripeBackendOptions stripe_options_;
+  std::shared_ptr<stripe::CollectionThrottle> collection_throttle_;
   // These exist from the first stripe volume on.
   std::unique_ptr<stripe::GroupDirectory> groups_;
   std::optional<stripe::StripeClient> stripe_client_;
@@ -75,10 +83,9 @@ class ConnectedBackend final : public HostBackend {
 
 std::shared_ptr<HostBackend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
                                                 std::vector<Endpoint> managers,
-
                                                 StripeBackendOptions stripe_options) {
   return std::make_shared<ConnectedBackend>(loop, std::move(network), std::move(managers),
-                                            stripe_options);
+                                            std::move(stripe_options));
 }
 
 }  // namespace twinblk

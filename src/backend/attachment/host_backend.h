@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -15,13 +16,15 @@ struct StripeBackendOptions {
   std::uint64_t map_memory_bytes = kGiB;
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
+  // Returns the total time that the thread has worked. Without it, collection never waits for CPU
+  // time.
+  std::function<Duration()> get_busy_duration;
 };
 
 // Returns one thread's client of the storage nodes, with RPC and manager clients of its own. It
 // sends nothing before a volume is opened.
 std::shared_ptr<HostBackend> connect_to_backend(EventLoop& loop, std::shared_ptr<Network> network,
                                                 std::vector<Endpoint> managers,
-
                                                 StripeBackendOptions stripe_options = {});
 
 }  // namespace twinblk

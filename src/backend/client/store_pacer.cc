@@ -11,6 +11,8 @@ constexpr double kBlocksPerPaidIo = static_cast<double>(kPaidIoBytes) / kBlockSi
 constexpr double kMinWriteFraction = 0.25;
 // About one round of collection.
 constexpr double kMaxUnusedCost = 8192;
+// Destage within the paid rate may be this far ahead of it, as a commit of older writes is.
+constexpr Duration kMaxPaidBurst = std::chrono::seconds(10);
 
 // Maintenance gives up its factor before the divisor reaches one that costs any guest its rate.
 qos::Congestion amplify_divisor(qos::Congestion congestion) {
@@ -74,12 +76,22 @@ void StorePacer::record_destage(std::span<const Extent> extents) {
     return;
   }
   destage_meter_.record_amount(static_cast<double>(paid_io_count), loop_.get_time());
+  const TimePoint now = loop_.get_time();
+  const Duration paid_duration =
+      Duration(std::chrono::seconds(paid_io_count)) /
+      std::max<std::int64_t>(static_cast<std::int64_t>(rate_.paid_iops), 1);
+  destage_paid_time_ =
+      std::min(std::max(destage_paid_time_, now) + paid_duration, now + 2 * kMaxPaidBurst);
   sampled_block_count_ = std::min<std::uint64_t>(sampled_block_count_, kMaxStripePageCount);
   const double io_count = paid_ios_per_block_ * static_cast<double>(sampled_block_count_) +
                           static_cast<double>(paid_io_count);
   sampled_block_count_ += block_count;
   paid_ios_per_block_ = io_count / static_cast<double>(sampled_block_count_);
   update_maintenance_rate();
+}
+
+bool StorePacer::is_destage_within_paid_rate() const {
+  return destage_paid_time_ <= loop_.get_time() + kMaxPaidBurst;
 }
 
 StorePacer::GuestRead::GuestRead(StorePacer& pacer, BlockRange range)

@@ -72,6 +72,7 @@ class StorePacer {
                                                    qos::Congestion congestion);
   qos::RequestTag charge_read(Traffic traffic, std::uint64_t cost, qos::Congestion congestion);
 
+  bool is_destage_within_paid_rate() const;
   BackendThrottling describe_throttling(const qos::CongestionTable& congestion) const;
 
  private:
@@ -87,6 +88,7 @@ class StorePacer {
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
   std::uint64_t sampled_block_count_ = 0;
   qos::RateMeter destage_meter_{std::chrono::seconds(2)};  // In paid I/Os.
+  TimePoint destage_paid_time_;  // When the paid rate will have covered the destage so far.
   // A write below 16 KiB leaves a part of its paid I/O unused, which maintenance may spend.
   double unused_cost_ = 0;
   // The paid I/Os of the guest's outstanding reads, and the part that no request has used yet.

@@ -152,7 +152,8 @@ StorePolicy VolumeStore::get_policy() const {
     present_code_expiry_ = now + kPolicyLifetime;
   }
   return {present_code_, get_min_coded_page_count(usual_code),
-          client_.groups.get_space().garbage_allowance};
+          client_.groups.get_space().garbage_allowance,
+          store_->pacing->is_destage_within_paid_rate()};
 }
 
 Future<Result<StripeHealth>> VolumeStore::verify_stripe(StripePointer stripe) {

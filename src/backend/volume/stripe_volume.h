@@ -18,11 +18,14 @@ namespace twinblk::stripe {
 class MapMemory;
 std::shared_ptr<MapMemory> create_map_memory(std::uint64_t budget_bytes);
 
+class CollectionThrottle;
+
 struct VolumeOptions {
   VolumeId volume_id{};
   Epoch epoch{};
   RootRequirement requirement;
   std::shared_ptr<MapMemory> memory;
+  std::shared_ptr<CollectionThrottle> collection_throttle;  // If null, no round waits.
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
   // The period over which a volume counts as idle, and the longest delay of a checkpoint.

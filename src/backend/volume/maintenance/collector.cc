@@ -22,6 +22,8 @@ constexpr double kHysteresisFraction = 1.0 / 128;
 // The guest waits for collection while the garbage exceeds its allowance by this much.
 constexpr double kMaxExcessAllowance = 0.1;
 constexpr std::uint32_t kMaxExcessStripeCount = 16;
+// Turns the usual allowance of 50% into 150%, and leaves that of a nearly full cluster.
+constexpr double kDeferralFactor = 2.5;
 // Dead pages between live ones are read too if that saves a device operation.
 constexpr std::uint32_t kMaxGapPageCount = 2;
 // The blocks of this many full stripes are sorted together.
@@ -36,12 +38,6 @@ double get_raw_bytes_per_page(const StorePolicy& policy) {
 double get_live_raw_bytes(const VolumeContext& context, const StorePolicy& policy) {
   return static_cast<double>(context.stripes.get_totals().live_page_count) *
          get_raw_bytes_per_page(policy);
-}
-
-// Parity, padding and replication beyond the usual code's count as garbage.
-double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance) {
-  return static_cast<double>(context.stripes.get_totals().data_raw_bytes) -
-         (1 + allowance) * get_live_raw_bytes(context, policy);
 }
 
 double get_gain_bytes(const LiveStripe& stripe, const StorePolicy& policy) {
@@ -226,7 +222,8 @@ class CollectionRound {
   void update_staging_credit() {
     const StorePolicy policy = context_.store.get_policy();
     const double excess_pages =
-        get_excess_bytes(context_, policy, policy.garbage_allowance + kMaxExcessAllowance) /
+        get_excess_bytes(context_, policy,
+                         get_deferred_allowance(context_, policy) + kMaxExcessAllowance) /
         get_raw_bytes_per_page(policy);
     if (excess_pages > kMaxExcessStripeCount * context_.options.stripe_data_page_count) {
       COUNT_PROBE("stripe_volume.collection_behind");
@@ -301,7 +298,7 @@ class CollectionRound {
     if (data.key_id == 0 && context_.cipher) {
       data = BlockData::from_bytes(
           context_.cipher->encrypt_buffer(block.entry.first_block, std::move(data.bytes)));
-      data.key_id = context_.cipher->get_position().id;
+      data.key_id = context_.cipher->get_key().id;
     }
     batch_.select_key(data.key_id);
     batch_.append_blocks(block.entry.first_block, block.entry.generation, std::move(data),
@@ -332,6 +329,20 @@ class CollectionRound {
 
 }  // namespace
 
+// Parity, padding and replication beyond the usual code's count as garbage.
+double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance) {
+  return static_cast<double>(context.stripes.get_totals().data_raw_bytes) -
+         (1 + allowance) * get_live_raw_bytes(context, policy);
+}
+
+double get_deferred_allowance(const VolumeContext& context, const StorePolicy& policy) {
+  if (!context.options.collection_throttle || !policy.is_within_paid_rate) {
+    return policy.garbage_allowance;
+  }
+  return policy.garbage_allowance +
+         kDeferralFactor * std::max(policy.garbage_allowance - kIdleGarbageAllowance, 0.0);
+}
+
 bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {
   return stripe.descriptor.has_data() && stripe.record_number <= context.checkpoint_record_number &&
          stripe.retry_time <= now;
@@ -339,9 +350,8 @@ bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, Time
 
 Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options) {
   const StorePolicy policy = context.store.get_policy();
-  const double excess_bytes = get_excess_bytes(
-      context, policy,
-      std::max(kIdleGarbageAllowance, options.is_idle ? 0 : policy.garbage_allowance));
+  const double excess_bytes =
+      get_excess_bytes(context, policy, std::max(kIdleGarbageAllowance, options.garbage_allowance));
   std::vector<std::pair<double, Ordinal>> ranking;
   if (excess_bytes > 0) {
     ranking = co_await rank_stripes(context, policy);

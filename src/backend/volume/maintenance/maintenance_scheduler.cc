@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "backend/volume/maintenance/checkpointer.h"
+#include "backend/volume/maintenance/collection_throttle.h"
 #include "backend/volume/maintenance/collector.h"
 #include "backend/volume/maintenance/stripe_deleter.h"
 #include "backend/volume/map_loader.h"
@@ -100,6 +101,9 @@ Future<> MaintenanceScheduler::run_maintenance() {
       // The end of an outage makes replicated stripes collectable, and nothing notifies that.
       Future<> timer = is_cluster_full() ? context_.loop.sleep_for(kFullClusterPollInterval)
                                          : context_.loop.sleep_until(interval_end_time_);
+      if (std::exchange(is_collection_deferred_, false)) {
+        timer = context_.loop.sleep_for(CollectionThrottle::kSampleInterval);
+      }
       co_await wait_for_any(change, timer);
     }
   }
@@ -128,7 +132,7 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
   if (!is_collection_paused_) {
     // Small rounds need little of a full cluster's reserve.
     const CollectionOptions options{
-        is_idle(),
+        choose_garbage_allowance(),
         std::min(max_round_block_count_,
                  is_cluster_full()
                      ? kFullClusterRoundStripeCount * context_.options.stripe_data_page_count
@@ -159,6 +163,19 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
           : std::min(2 * max_round_block_count_, kCheckpointEntryCount);
   is_collection_paused_ = !has_freed_space;
   co_return true;
+}
+
+double MaintenanceScheduler::choose_garbage_allowance() {
+  if (is_idle()) {
+    return kIdleGarbageAllowance;
+  }
+  const StorePolicy policy = context_.store.get_policy();
+  const double deferred_allowance = get_deferred_allowance(context_, policy);
+  is_collection_deferred_ =
+      deferred_allowance > policy.garbage_allowance &&
+      get_excess_bytes(context_, policy, policy.garbage_allowance) > 0 &&
+      !context_.options.collection_throttle->try_start_round(context_.loop.get_time());
+  return is_collection_deferred_ ? deferred_allowance : policy.garbage_allowance;
 }
 
 void MaintenanceScheduler::update_idle_state() {

@@ -24,6 +24,8 @@ class MaintenanceScheduler {
   // These return false if there is nothing to do.
   Future<bool> run_step();
   Future<bool> collect_garbage();
+  // For the next round. It sets is_collection_deferred_.
+  double choose_garbage_allowance();
   void update_idle_state();
   bool is_idle() const;
   bool is_cluster_full() const;
@@ -40,8 +42,9 @@ class MaintenanceScheduler {
   TimePoint interval_end_time_;
   std::uint64_t interval_start_block_count_ = 0;
   bool was_interval_idle_ = false;
-  bool is_collection_paused_ = false;  // Until the interval ends.
-  std::uint32_t release_count_ = 0;    // Of calls in progress.
+  bool is_collection_paused_ = false;    // Until the interval ends.
+  bool is_collection_deferred_ = false;  // The throttle has refused the last round.
+  std::uint32_t release_count_ = 0;      // Of calls in progress.
   std::uint64_t step_count_ = 0;
   std::uint64_t empty_step_count_ = 0;  // Those that found nothing to do.
   Condition step_completed_;
