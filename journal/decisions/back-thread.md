@@ -1,0 +1,70 @@
+# The back thread at a full host's rate
+
+## Problem
+
+[A full host fell behind](../bugs/full-host-falls-behind-on-stripes.md). A profile showed that the back thread was out of CPU time, and not
+waiting for pacing: it polled for a few percent of its time. No function had a tenth of the rest.
+
+The first runs also understated the load. Collection starts once the guests have overwritten half of the working set, after
+about 13 s, which is when those runs ended. It then copied about 0.7 blocks for each destaged one, from victims that were over 75% live.
+
+## Roofline
+
+60,000 paid IOPS write 315 MB/s, of which 250 MB/s remain after overwrites within a commit, and miss 5,000 times a second.
+The costs are from profiles and a microbenchmark on a Zen 5 virtual machine with loopback TCP.
+
+| Step | µs for each 4 KiB | Cores without collection | Cores at 50% garbage |
+|---|---|---|---|
+| Verify a block in memory; 0.14 µs in the processor's cache | 0.7 | 0.04 | 0.08 |
+| Encode 8+3, and checksum the parity | 0.5 | 0.03 | 0.05 |
+| Encrypt, 1.375 times | 1.0 | 0.08 | 0.15 |
+| Send, 1.375 times; a third is the receiver's wake-up | 2.0 | 0.17 | 0.30 |
+| Receive, decrypt and verify a victim's page | 2.0 | | 0.12 |
+| The map: 64 merged entries, and the overlays | 1.0 | 0.06 | 0.11 |
+| A read miss, at about 35 µs | | 0.18 | 0.18 |
+| Sum, without calls, buffers and the event loop, which add a third | | 0.56 | 0.99 |
+
+So one core cannot collect down to 50% at 60,000. At 120,000 it cannot even destage, and the shards have no time to spare at that rate.
+A commit of a production cache spans 10 s instead of 0.3 s, so fewer blocks remain there; that was not measured.
+
+## Changes
+
+Shares are of the back thread's samples, in single runs on a busy machine. Changes that were profiled together are in different functions.
+
+| Change | Before | After |
+|---|---|---|
+| Verify a destaged block once, in the encoder, instead of twice | 8.2% | 4.5% |
+| Prefetch the start of the next scattered block; the whole block gains no more | 0.87 to 1.02 µs | 0.70 µs |
+| Copy a leaf's unchanged entries in runs, and write varints without `push_back` | 11.9% | 8.6% |
+| Send each encrypted slice before another connection encrypts one: the kernel's copy | 4.1% | 1.9% |
+| A larger heap of huge pages: page faults during collection | 3.6 to 5.5% | 0 |
+| Slices of 252 KiB for units below 512 KiB too: wake-ups, at a fifth more bytes | 9.9% | 9.6% |
+| Victims' pages are neither concatenated nor sorted in one turn; replaced leaves leave the cache | Not measured alone | |
+
+**Victims.** The score used the age of a stripe's data, which grows without bound, so cold stripes were copied while nearly full.
+These are copied blocks for each destaged one in a model of one volume, at 50% garbage, after 12 to 24 overwrites. `u` is the live fraction.
+
+| Score | Uniform | Nine writes in ten to a tenth | Zipf 0.99 |
+|---|---|---|---|
+| (1 − u) / u × the data's age | 0.78 | 0.40 | 0.97 |
+| 1 − u | 0.69 | 0.90 | 0.91 |
+| **(1 − u) / u × the stripe's age** | 0.69 | 0.33 | 0.77 |
+| (1 − u)² / u × the stripe's age | 0.69 | 0.38 | 0.76 |
+| The optimum for exponential decay | 0.69 | 0.33 | 0.78 |
+
+All of that but the heap still served only 43,100 to 49,000 paid IOPS on an idle machine, measured after 22 s of load: the
+thread sent 470 MB/s and received 230. Storage nodes that poll, and so need no wake-up, added 6 to 8%.
+
+**Collection waits for CPU time.** A paid rate is a promise, and 50% of garbage is only a cost, which is nothing while the space is unused. So
+a round now starts only while the thread is under 80% busy, until the garbage reaches 150%. That limit falls to 10% with the allowance.
+A writer above its paid rate does not get it, so it cannot take more space by saturating the thread. The cost is up to 3.4 raw bytes for a live byte
+of such a host's volumes, instead of 2.1.
+
+## Not built
+
+| Idea | Estimate |
+|---|---|
+| Storage nodes collect among themselves | Removes the roofline's last column from hosts |
+| A storage node computes the parity | A fifth of destage's time on the host, for more traffic between storage nodes |
+| Encode and send a few rows at a time, while they are in the L2 cache | Up to half of the encryption's time; a unit's checksums would have to follow its pages |
+| Confirm each stripe once, instead of at every root update while its batch is open | 1.4 to 2 confirmations for each stripe become 1 |
