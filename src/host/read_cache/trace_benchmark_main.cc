@@ -10,7 +10,9 @@
 #include <cstdio>
 #include <fstream>
 #include <list>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "host/read_cache/access_tracker.h"
@@ -20,6 +22,7 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kSectorSize = 512;
+constexpr Duration kDestageInterval = std::chrono::seconds(10);
 
 BlockRange cover_bytes(std::uint64_t offset, std::uint64_t size_bytes) {
   const std::uint64_t first = offset / kBlockSize;
@@ -137,7 +140,8 @@ struct BlockCounts {
   std::uint64_t device_write_count = 0;
 };
 
-// Requests are one millisecond apart. Fills, read-ahead and destage complete at once.
+// Requests are one millisecond apart. Fills and read-ahead complete at once. A written block is a
+// hit in the log until the next destage.
 class IndexReplay {
  public:
   // Without `is_complete`, there is no read-ahead and no admission of writes, as in LRU and ARC.
@@ -154,7 +158,12 @@ class IndexReplay {
       if (!request.is_write) {
         replay_read(request.range);
       } else if (is_complete_) {
-        replay_write(request.range);
+        for (std::uint64_t block = request.range.first; block < request.range.get_end(); ++block) {
+          dirty_blocks_.insert(block);
+        }
+      }
+      if (time_.time_since_epoch() % kDestageInterval == Duration::zero()) {
+        destage_blocks();
       }
     }
     return counts_;
@@ -168,13 +177,14 @@ class IndexReplay {
     index_.find_blocks(tenant_id_, range, first_counted_block, locations, step_end);
     std::uint64_t fill_count = 0;
     for (std::uint64_t offset = 0; offset < range.count; ++offset) {
-      if (!locations[offset].is_resident()) {
+      if (!locations[offset].is_resident() && !dirty_blocks_.contains(range.first + offset)) {
         ++fill_count;
-        index_.insert_block(tenant_id_, range.first + offset, 0, cause);
+        if (index_.insert_block(tenant_id_, range.first + offset, 0, cause) != kNoSlot) {
+          ++counts_.device_write_count;
+        }
       }
     }
     counts_.backend_read_count += fill_count;
-    counts_.device_write_count += fill_count;
     return fill_count;
   }
 
@@ -190,8 +200,8 @@ class IndexReplay {
     fill_range(pattern.read_ahead, pattern.read_ahead.get_end(), FillCause::kReadAhead);
   }
 
-  void replay_write(BlockRange range) {
-    for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
+  void destage_blocks() {
+    for (const std::uint64_t block : std::exchange(dirty_blocks_, {})) {
       BlockLocation location;
       index_.find_blocks(tenant_id_, {block, 1}, block + 1, {&location, 1});
       if (location.is_resident() ||
@@ -206,6 +216,7 @@ class IndexReplay {
   bool is_complete_;
   AccessTracker tracker_;
   TimePoint time_;
+  std::set<std::uint64_t> dirty_blocks_;
   BlockCounts counts_;
 };
 
