@@ -185,14 +185,11 @@ std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
   const LineAddress address = get_line_address(tenant_id, block / kLineBlockCount);
   const CacheSet::Key key{address.tag, static_cast<std::uint32_t>(block % kLineBlockCount)};
   CacheSet& set = sets_[address.set_index];
-  const std::optional<Insertion> insertion = choose_insertion(address, key, cause);
-  if (!insertion) {
-    return kNoSlot;
-  }
   set_heap_size_bytes_ -= set.get_heap_size_bytes();
+  const std::optional<Insertion> insertion = choose_insertion(address, key, cause);
   std::uint64_t slot = kNoSlot;
-  if (set.get_entry_count() < get_way_count(address.set_index) ||
-      evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream)) {
+  if (insertion && (set.get_entry_count() < get_way_count(address.set_index) ||
+      evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream))) {
     const std::uint32_t way =
         set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced);
     slot = get_slot(address.set_index, way);
@@ -380,7 +377,14 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool i
     return tenant_id != inserting_tenant_id && is_within_reservation(tenant) &&
            !(tenant.has_saved_weight && is_within_reservation(get_tenant(inserting_tenant_id)));
   };
+  const auto record_outcome = [&](std::uint32_t leaving_way, CacheSet::Queue queue) {
+    if (queue == CacheSet::Queue::kProbation) {
+      get_tenant(get_tenant_id(set.get_key(leaving_way).tag))
+          .fill_admission.record_outcome(set.was_read_again(leaving_way));
+    }
+  };
   const auto record_promotion = [&](std::uint32_t promoted_way, CacheSet::Queue previous_queue) {
+    record_outcome(promoted_way, previous_queue);
     update_set_usage(set, promoted_way, previous_queue);
     mark_set_used(set, promoted_way);
   };
@@ -389,6 +393,7 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool i
   if (!way) {
     return false;
   }
+  record_outcome(*way, set.get_queue(*way));
   set.record_ghost(*way);
   remove_entry(set, *way);
   return true;
@@ -437,10 +442,24 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
     // A descending stream's blocks count as unread, so that they leave no ghosts either.
     return Insertion{kStream, cause == FillCause::kSequentialRead};
   }
+  if (is_full && !admits_first_miss(tenant, address)) {
+    set.add_ghost(key, GhostLists::List::kProbation);
+    return std::nullopt;
+  }
   const bool is_sampled =
       is_full && set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&
       compute_hash(address.set_index << 32 | address.tag, kSamplingInterval) == 0;
   return Insertion{is_sampled ? kMain : kProbation, !is_sampled};
+}
+
+// The blocks of a line get the same answer, which changes each time the cache has turned over.
+bool CacheIndex::admits_first_miss(const Tenant& tenant, LineAddress address) const {
+  constexpr std::uint64_t kSampleCount = 1024;
+  const std::uint64_t sample = compute_hash(
+      ~(address.set_index << 32 | address.tag) ^ (eviction_count_ / (get_slot_count() + 1) << 54),
+      kSampleCount);
+  return tenant.fill_admission.is_admitted(static_cast<float>(sample) / kSampleCount) ||
+         is_within_reservation(tenant);
 }
 
 // A ghost hit is a miss that a larger queue would have avoided. As in ARC, it weighs more if its

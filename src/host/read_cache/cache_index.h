@@ -10,6 +10,7 @@
 
 #include "base/types.h"
 #include "host/read_cache/cache_set.h"
+#include "host/read_cache/fill_admission.h"
 
 namespace twinblk {
 
@@ -75,8 +76,8 @@ class CacheIndex {
                         std::span<const std::uint32_t> checksums,
                         std::span<BlockLocation> locations);
 
-  // Returns the slot that the caller must write, or kNoSlot if the block is already resident or
-  // nothing can be evicted. A written block is admitted only if the tenant also has read misses,
+  // Returns the slot that the caller must write, or kNoSlot if the block is already resident, waits for its
+  // second miss, or nothing can be evicted. A written block is admitted only if the tenant also has read misses,
   // and there is free space or the block was evicted recently.
   std::uint64_t insert_block(TenantId tenant_id, std::uint64_t block, std::uint32_t checksum,
                              FillCause cause);
@@ -117,6 +118,7 @@ class CacheIndex {
     // Each missed block lets the tenant insert written blocks, up to a limit.
     std::uint16_t write_credit = 0;
     float weight = 0;
+    FillAdmission fill_admission;
     std::uint64_t entry_count = 0;
     TimePoint last_activity_time;
     // By queue. Each is empty until its first entry.
@@ -147,6 +149,7 @@ class CacheIndex {
   bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream);
   std::optional<Insertion> choose_insertion(LineAddress address, CacheSet::Key key,
                                             FillCause cause);
+  bool admits_first_miss(const Tenant& tenant, LineAddress address) const;
   void adapt_probation_fraction(const CacheSet& set, GhostLists::List ghost_list);
   std::uint32_t compute_probation_target(const CacheSet& set) const;
   void record_entry(const CacheSet& set, std::uint32_t way);

@@ -85,6 +85,33 @@ TEST(CacheIndexTest, FullCacheAdmitsOnlyWrittenBlocksThatHaveGhosts) {
   }
 }
 
+TEST(CacheIndexTest, FullCacheStoresFirstMissesOnlyWhileTheyAreReadAgain) {
+  CacheIndex index(64 * kMiB, 16 * kMiB);
+  ASSERT_TRUE(index.move_start_offset(16 * kMiB));
+  const std::array tenant_ids{*index.add_tenant(), *index.add_tenant()};
+  RandomSource random(1);
+  // Reads new blocks `read_count` times each, and counts those that their first miss stores.
+  const auto count_fills = [&](TenantId tenant_id, int block_count, int read_count) {
+    int fill_count = 0;
+    for (int count = 0; count < block_count; ++count) {
+      const std::uint64_t block = random.generate_below(kMaxBlockCount);
+      for (int read_index = 0; read_index < read_count; ++read_index) {
+        BlockLocation location;
+        index.find_blocks(tenant_id, {block, 1}, 0, {&location, 1});
+        const std::uint64_t slot = index.insert_block(tenant_id, block, 0, FillCause::kRandomRead);
+        fill_count += read_index == 0 && slot != kNoSlot ? 1 : 0;
+      }
+      EXPECT_TRUE(read_count == 1 || find_block(index, tenant_id, block).is_resident());
+    }
+    return fill_count;
+  };
+  count_fills(tenant_ids[0], 100'000, 1);
+  EXPECT_LT(count_fills(tenant_ids[0], 1000, 1), 100);
+  EXPECT_EQ(count_fills(tenant_ids[1], 1000, 1), 1000);
+  count_fills(tenant_ids[0], 30'000, 2);
+  EXPECT_EQ(count_fills(tenant_ids[0], 1000, 2), 1000);
+}
+
 TEST(CacheIndexTest, UsedSetsFollowInsertionsPromotionsAndRemovals) {
   using enum CacheSet::Queue;
   CacheIndex index(16 * kMiB, 4 * kMiB);

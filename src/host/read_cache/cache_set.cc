@@ -47,6 +47,10 @@ std::uint32_t CacheSet::find_tag(std::uint32_t tag, std::uint32_t first_way) con
   return match == nullptr ? way_count : static_cast<std::uint32_t>(match - tags);
 }
 
+bool CacheSet::was_read_again(std::uint32_t way) const {
+  return states_[way].read_count >= kPromotionReadCount;
+}
+
 void CacheSet::record_hit(std::uint32_t way) {
   State& state = states_[way];
   if (state.read_count < kMaxReadCount) {
@@ -223,11 +227,14 @@ void CacheSet::record_ghost(std::uint32_t way) {
   if (!is_main && states_[way].read_count == 0) {
     return;
   }
+  add_ghost(get_key(way), is_main ? GhostLists::List::kMain : GhostLists::List::kProbation);
+}
+
+void CacheSet::add_ghost(Key key, GhostLists::List list) {
   if (!ghosts_) {
     ghosts_ = std::make_unique<GhostLists>();
   }
-  ghosts_->add_ghost(compute_fingerprint(get_key(way)),
-                     is_main ? GhostLists::List::kMain : GhostLists::List::kProbation);
+  ghosts_->add_ghost(compute_fingerprint(key), list);
 }
 
 }  // namespace twinblk

@@ -73,6 +73,7 @@ class CacheSet {
     words_[get_allocated_way_count() + way] = checksum;
   }
 
+  bool was_read_again(std::uint32_t way) const;
   void record_hit(std::uint32_t way);
   void record_descending_hit(std::uint32_t way);
 
@@ -92,6 +93,7 @@ class CacheSet {
                                              PromotionCallback on_promotion);
 
   void record_ghost(std::uint32_t way);
+  void add_ghost(Key key, GhostLists::List list);
   // Removes the ghost of `key` if it was evicted recently.
   std::optional<GhostLists::List> take_ghost(Key key);
   std::uint32_t get_ghost_count(GhostLists::List list) const { return ghosts_->get_count(list); }
