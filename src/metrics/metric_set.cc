@@ -13,24 +13,27 @@ constexpr std::uint64_t kFirstBucketLimitUs = 16;
 }  // namespace
 
 prometheus::ClientMetric& MetricSet::find_series(const Family& family, MetricType type,
-                                                 std::string_view label_value) {
+                                                 const LabelValues& label_values) {
   const std::string name = "twinblk_" + std::string(family.name);
   Entry& entry = entries_[std::string(family.name)];
   if (entry.series.empty()) {
     entry.header = {.name = name, .help = std::string(family.help), .type = type};
   }
-  prometheus::ClientMetric& series = entry.series[std::string(label_value)];
+  prometheus::ClientMetric& series = entry.series[label_values];
   if (!family.label_name.empty()) {
-    series.label = {{std::string(family.label_name), std::string(label_value)}};
+    series.label = {{std::string(family.label_name), label_values.first}};
+  }
+  if (!family.second_label_name.empty()) {
+    series.label.push_back({std::string(family.second_label_name), label_values.second});
   }
   return series;
 }
 
-void MetricSet::add_number(const Family& family, double value, std::string_view label_value) {
+void MetricSet::add_number(const Family& family, double value, const LabelValues& label_values) {
   if (family.name.ends_with("_total")) {
-    find_series(family, MetricType::Counter, label_value).counter.value += value;
+    find_series(family, MetricType::Counter, label_values).counter.value += value;
   } else {
-    find_series(family, MetricType::Gauge, label_value).gauge.value += value;
+    find_series(family, MetricType::Gauge, label_values).gauge.value += value;
   }
 }
 
@@ -46,7 +49,7 @@ void MetricSet::add_ratio(const Family& family, double numerator, double denomin
 void MetricSet::add_histogram(const Family& family,
                               const LatencyHistogram<std::uint64_t>& histogram,
                               std::string_view label_value) {
-  auto& result = find_series(family, MetricType::Histogram, label_value).histogram;
+  auto& result = find_series(family, MetricType::Histogram, LabelValues(label_value, "")).histogram;
   std::uint64_t cumulative_count = 0;
   std::size_t bucket_count = 0;
   for (std::size_t index = 0; index < histogram.counts.size(); ++index) {
@@ -69,7 +72,7 @@ std::vector<prometheus::MetricFamily> MetricSet::list_families() const {
   std::vector<prometheus::MetricFamily> families;
   for (const auto& [name, entry] : entries_) {
     prometheus::MetricFamily& family = families.emplace_back(entry.header);
-    for (const auto& [label_value, series] : entry.series) {
+    for (const auto& [label_values, series] : entry.series) {
       family.metric.push_back(series);
     }
   }

@@ -20,12 +20,14 @@ class MetricSet {
     std::string_view name;
     std::string_view help;
     std::string_view label_name;  // Empty if the family has one series.
+    std::string_view second_label_name;
   };
 
   // A family whose name ends in "_total" is a counter, and any other a gauge.
   template <typename Number>
-  void add_value(const Family& family, Number value, std::string_view label_value = {}) {
-    add_number(family, static_cast<double>(value), label_value);
+  void add_value(const Family& family, Number value, std::string_view label_value = {},
+                 std::string_view second_label_value = {}) {
+    add_number(family, static_cast<double>(value), LabelValues(label_value, second_label_value));
   }
   // A gauge without a label: the sum of the numerators over the sum of the denominators.
   void add_ratio(const Family& family, double numerator, double denominator);
@@ -36,16 +38,18 @@ class MetricSet {
   std::vector<prometheus::MetricFamily> list_families() const;
 
  private:
+  using LabelValues = std::pair<std::string, std::string>;
+
   struct Entry {
     prometheus::MetricFamily header;
-    std::map<std::string, prometheus::ClientMetric> series;  // By label value.
+    std::map<LabelValues, prometheus::ClientMetric> series;
     double numerator_sum = 0;
     double denominator_sum = 0;
   };
 
-  void add_number(const Family& family, double value, std::string_view label_value);
+  void add_number(const Family& family, double value, const LabelValues& label_values);
   prometheus::ClientMetric& find_series(const Family& family, prometheus::MetricType type,
-                                        std::string_view label_value);
+                                        const LabelValues& label_values);
 
   std::map<std::string, Entry> entries_;
 };

@@ -27,6 +27,24 @@ void add_request_metrics(MetricSet& metrics, const RequestStatistics& requests) 
   }
 }
 
+void add_volume_request_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
+  for (std::size_t index = 0; index < kRequestTypeNames.size(); ++index) {
+    const auto add_latency = [&](std::string_view name, std::uint64_t latency_us) {
+      metrics.add_value({name, "Of the last one to two minutes.", "volume", "operation"},
+                        static_cast<double>(latency_us) / 1e6, volume.name, kRequestTypeNames[index]);
+    };
+    add_latency("volume_latency_p50_seconds", volume.requests.latencies[index].p50_us);
+    add_latency("volume_latency_p99_seconds", volume.requests.latencies[index].p99_us);
+  }
+  // A series that began with its first delay would hide that delay from increase().
+  for (std::size_t index = to_integer(RequestStage::kLimit); index < kRequestStageNames.size(); ++index) {
+    metrics.add_value({"volume_wait_seconds_total",
+                       "Sampled time of the oldest read and write in a stage.", "volume", "stage"},
+                      std::chrono::duration<double>(volume.requests.wait_durations[index]).count(),
+                      volume.name, kRequestStageNames[index]);
+  }
+}
+
 void add_volume_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
   const proto::VolumeReport& report = volume.report;
   const admin::v1::VolumeActivity& activity = report.activity();
@@ -35,6 +53,9 @@ void add_volume_metrics(MetricSet& metrics, const HostMetrics::Volume& volume) {
   };
   add("volume_paid_iops", "The paid rate.", volume.paid_iops);
   add("volume_ios_total", "Completed paid I/Os.", activity.completed_io_count());
+  add("volume_read_hit_bytes_total", "Data read without the backend.", report.read_hit_bytes());
+  add("volume_read_miss_bytes_total", "Data read from the backend.", report.read_miss_bytes());
+  add("volume_written_bytes_total", "Data that the guest wrote.", report.write_bytes());
   add("volume_throttled", "1 if anything but its own limit throttled it in the last second.",
       std::ranges::any_of(report.throttle_reasons(),
                           [](const std::string& reason) { return reason != "limit"; }));
@@ -89,6 +110,7 @@ void add_metrics(MetricSet& metrics, const HostMetrics& shard) {
   std::uint64_t single_copy_bytes = 0;
   for (const HostMetrics::Volume& volume : shard.volumes) {
     add_volume_metrics(metrics, volume);
+    add_volume_request_metrics(metrics, volume);
     single_copy_bytes += volume.report.single_copy_bytes();
   }
   metrics.add_value({"host_single_copy_bytes", "Dirty data without two verified copies."},

@@ -17,6 +17,7 @@ struct HostMetrics {
     std::uint64_t paid_iops = 0;
     proto::VolumeReport report;
     double dirty_fill_fraction = 0;  // Zero without an open fragment or a budget.
+    VolumeRequestStatistics requests;
   };
 
   bool is_device_failed = false;

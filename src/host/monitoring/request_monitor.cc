@@ -86,10 +86,32 @@ void RequestTracker::record_completion(const RequestTimer::State& request, TimeP
                std::exchange(unlogged_count_, 0));
 }
 
+void RequestTracker::rotate_windows(TimePoint now) {
+  for (std::size_t index = 0; index < minute_latencies_.size(); ++index) {
+    minute_latencies_[index].add_histogram(window_.latencies[index]);
+  }
+  if (now >= minute_end_) {
+    previous_minute_latencies_ = std::exchange(minute_latencies_, {});
+    minute_end_ = now + std::chrono::minutes(1);
+  }
+  previous_window_ = std::exchange(window_, {reads_});
+  window_end_ = now + kWindowDuration;
+}
+
+VolumeRequestStatistics RequestTracker::get_statistics() const {
+  VolumeRequestStatistics statistics{.wait_durations = wait_durations_};
+  for (std::size_t index = 0; index < minute_latencies_.size(); ++index) {
+    auto histogram = previous_minute_latencies_[index];
+    histogram.add_histogram(minute_latencies_[index]);
+    histogram.add_histogram(window_.latencies[index]);
+    statistics.latencies[index] = {histogram.get_quantile_us(0.5), histogram.get_quantile_us(0.99)};
+  }
+  return statistics;
+}
+
 void RequestTracker::sample_requests(TimePoint now) {
   if (now >= window_end_) {
-    previous_window_ = std::exchange(window_, {reads_});
-    window_end_ = now + kWindowDuration;
+    rotate_windows(now);
   }
   for (auto& requests : requests_) {
     if (requests.empty()) {
@@ -98,6 +120,7 @@ void RequestTracker::sample_requests(TimePoint now) {
     const RequestTimer::State& oldest = requests.front().state_;
     const RequestStage stage = find_stage_(oldest);
     monitor_.statistics_.wait_durations[to_integer(stage)] += monitor_.sample_interval_;
+    wait_durations_[to_integer(stage)] += monitor_.sample_interval_;
     std::size_t pending_count = 0;
     for (RequestTimer& request : requests) {
       add_vote(request.state_, stage);

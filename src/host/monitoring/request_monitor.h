@@ -76,18 +76,22 @@ class RequestTracker : public internal::ListHook {
     return request_count;
   }
   void fill_report(proto::VolumeReport& report) const;
+  VolumeRequestStatistics get_statistics() const;
 
  private:
   friend class RequestMonitor;
   friend class RequestTimer;
 
+  using Latencies = std::array<LatencyHistogram<std::uint32_t>, kRequestTypeNames.size()>;
+
   // The recent figures cover the present window and the previous one.
   struct Window {
     ReadStatistics initial_reads;
-    std::array<LatencyHistogram<std::uint32_t>, kRequestTypeNames.size()> latencies;
+    Latencies latencies;
   };
 
   void record_completion(const RequestTimer::State& request, TimePoint now);
+  void rotate_windows(TimePoint now);
   void sample_requests(TimePoint now);
 
   RequestMonitor& monitor_;
@@ -100,6 +104,10 @@ class RequestTracker : public internal::ListHook {
   Window window_;
   Window previous_window_;
   TimePoint window_end_;
+  Latencies minute_latencies_;  // The completed windows of the present minute.
+  Latencies previous_minute_latencies_;
+  TimePoint minute_end_;
+  std::array<Duration, kRequestStageNames.size()> wait_durations_{};
   TimePoint next_pending_log_time_;
   TimePoint next_completion_log_time_;
   std::uint64_t unlogged_count_ = 0;  // Slow requests since the last line for a completed one.

@@ -29,6 +29,19 @@ inline constexpr std::array<std::string_view, 10> kRequestStageNames{
     "event_loop", "limit",  "dirty_budget", "fair_share", "lease",
     "local_copy", "mirror", "both_copies",  "log_read",   "backend_read"};
 
+// The requests of one attachment.
+struct VolumeRequestStatistics {
+  struct Quantiles {
+    std::uint64_t p50_us = 0;
+    std::uint64_t p99_us = 0;
+  };
+
+  // Of the last one to two minutes, so that one scrape a minute covers every request.
+  std::array<Quantiles, kRequestTypeNames.size()> latencies;
+  // Sampled since the attachment, and summed over the oldest read and the oldest write.
+  std::array<Duration, kRequestStageNames.size()> wait_durations{};
+};
+
 // The totals of one shard since its start.
 struct RequestStatistics {
   std::array<LatencyHistogram<std::uint64_t>, kRequestTypeNames.size()> latencies;

@@ -23,6 +23,7 @@ class AttachedVolume final : public BlockVolume {
   void set_session(LeaseSession* session);
   // Fails waiting and new requests, until it is called with success.
   void set_error(const Status& error);
+  VolumeRequestStatistics get_request_statistics() const { return tracker_.get_statistics(); }
   void fill_report(proto::VolumeReport& report) const {
     admission_.fill_report(report);
     tracker_.fill_report(report);

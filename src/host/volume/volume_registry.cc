@@ -187,6 +187,9 @@ void VolumeRegistry::fill_metrics(HostMetrics& metrics) const {
       metrics.volumes.push_back(
           {record.name(), record.paid_iops(), controller->create_report(),
            usage && usage->budget_bytes > 0 ? usage->get_fill_fraction(record.paid_iops()) : 0});
+      if (const AttachedVolume* attached = controller->find_current_export()) {
+        metrics.volumes.back().requests = attached->get_request_statistics();
+      }
     }
   }
 }

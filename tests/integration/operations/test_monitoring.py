@@ -63,7 +63,8 @@ def test_volume_series_end_but_host_totals_remain(shared_cluster: LocalCluster) 
     run_requests(volume)
     text = scrape_node(url)
     label = f'{{volume="{volume.name}"}}'
-    assert text.count(label) == 7
+    assert text.count(label[:-1]) == 23
+    assert get_value(text, f"volume_written_bytes_total{label}") == MIB + 4096
     assert get_value(text, f"volume_ios_total{label}") >= 1 + 64 + 1
     assert get_value(text, 'host_request_duration_seconds_count{operation="write"}') == 2
 
@@ -71,6 +72,21 @@ def test_volume_series_end_but_host_totals_remain(shared_cluster: LocalCluster) 
     volume.delete()
     wait_until(lambda: label not in scrape_node(url), "the volume's series end")
     assert get_value(scrape_node(url), "host_written_bytes_total") == MIB + 4096
+
+
+def test_volume_metrics_name_the_cause_of_a_delay(shared_cluster: LocalCluster) -> None:
+    volume = shared_cluster.create_volume(16 * MIB).attach("host0")
+    shared_cluster.run("volume", "update", volume.name, "--iops", 50, "--limit-iops", 50)
+    run_program("qemu-io", "-f", "raw", volume.nbd_uri, *["-c", "read 0 1M"] * 3)
+    text = scrape_node(get_metrics_urls(shared_cluster)["host0"])
+
+    def get_seconds(name: str, label: str) -> float:
+        return get_value(text, f'volume_{name}{{volume="{volume.name}",{label}}}')
+
+    assert get_seconds("wait_seconds_total", 'stage="limit"') > 0
+    assert get_seconds("wait_seconds_total", 'stage="dirty_budget"') == 0
+    assert get_seconds("latency_p99_seconds", 'operation="read"') > 0.5
+    assert get_seconds("latency_p99_seconds", 'operation="write"') == 0
 
 
 def test_dirty_fill_ratio_refers_to_the_budget_of_the_volume(cluster: LocalCluster) -> None:
