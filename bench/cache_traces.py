@@ -104,7 +104,7 @@ def compare_policies() -> None:
     parser.add_argument("--seed", type=int, default=1, help="for the synthetic traces")
     arguments = parser.parse_args()
     print("| Trace | Size | Blocks | LRU | ARC | Policy | Complete | Backend reads "
-          "| Device writes |\n" + "|---" * 9 + "|")
+          "| Written blocks | Device writes | Device reads |\n" + "|---" * 11 + "|")
     for name, (trace_format, file_name) in PUBLIC_TRACES.items() if arguments.traces else []:
         trace = subprocess.check_output(["zstdcat", "--force", arguments.traces / file_name])
         print_rows(name, trace_format, trace)

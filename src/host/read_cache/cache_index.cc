@@ -158,7 +158,9 @@ void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
                   locations[offset] = {get_slot(set_index, way), set.get_checksum(way)};
                   const std::uint64_t block = range.first + offset;
                   if (block >= first_counted_block && step_end == 0) {
-                    set.record_hit(way);
+                    if (set.record_hit(way)) {
+                      get_tenant(tenant_id).fill_admission.record_reuse();
+                    }
                   } else if (block >= first_counted_block && block < step_end) {
                     set.record_descending_hit(way);
                   }
@@ -187,16 +189,26 @@ std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
   CacheSet& set = sets_[address.set_index];
   set_heap_size_bytes_ -= set.get_heap_size_bytes();
   const std::optional<Insertion> insertion = choose_insertion(address, key, cause);
+  const std::uint32_t preferred_way = find_preferred_way(tenant_id, block, address.set_index);
   std::uint64_t slot = kNoSlot;
   if (insertion && (set.get_entry_count() < get_way_count(address.set_index) ||
-      evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream))) {
+      evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream, preferred_way))) {
     const std::uint32_t way =
-        set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced);
+        set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced, preferred_way);
     slot = get_slot(address.set_index, way);
+    last_insertion_ = {tenant_id, way, block};
     record_entry(set, way);
   }
   set_heap_size_bytes_ += set.get_heap_size_bytes();
   return slot;
+}
+
+std::uint32_t CacheIndex::find_preferred_way(TenantId tenant_id, std::uint64_t block, std::uint64_t set_index) const {
+  const std::uint32_t way = last_insertion_.way + 1;
+  const bool is_adjacent = tenant_id == last_insertion_.tenant_id && block == last_insertion_.block + 1 &&
+                           block % kLineBlockCount != 0 && way % kLineBlockCount != 0;
+  // The log may have taken that way since.
+  return is_adjacent && way < get_way_count(set_index) ? way : kMaxWayCount;
 }
 
 void CacheIndex::remove_blocks(TenantId tenant_id, BlockRange range) {
@@ -365,7 +377,7 @@ std::uint32_t CacheIndex::compute_probation_target(const CacheSet& set) const {
   return static_cast<std::uint32_t>(probation_fraction_ * set.get_entry_count());
 }
 
-bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream) {
+bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream, std::uint32_t preferred_way) {
   const bool should_keep_unread = is_stream || ++eviction_count_ % kUnreadEvictionInterval != 0;
   const CacheSet::Targets targets{
       .stream_count = is_stream ? kStreamTargetCount : 0,
@@ -377,23 +389,16 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool i
     return tenant_id != inserting_tenant_id && is_within_reservation(tenant) &&
            !(tenant.has_saved_weight && is_within_reservation(get_tenant(inserting_tenant_id)));
   };
-  const auto record_outcome = [&](std::uint32_t leaving_way, CacheSet::Queue queue) {
-    if (queue == CacheSet::Queue::kProbation) {
-      get_tenant(get_tenant_id(set.get_key(leaving_way).tag))
-          .fill_admission.record_outcome(set.was_read_again(leaving_way));
-    }
-  };
   const auto record_promotion = [&](std::uint32_t promoted_way, CacheSet::Queue previous_queue) {
-    record_outcome(promoted_way, previous_queue);
     update_set_usage(set, promoted_way, previous_queue);
     mark_set_used(set, promoted_way);
   };
-  const std::optional<std::uint32_t> way =
+  const bool can_replace_preferred_way = preferred_way < kMaxWayCount && !is_stream && set.can_extend_run_to(preferred_way) && !is_protected(set.get_key(preferred_way).tag);
+  const std::optional<std::uint32_t> way = can_replace_preferred_way ? preferred_way :
       set.choose_victim(targets, is_protected, record_promotion);
   if (!way) {
     return false;
   }
-  record_outcome(*way, set.get_queue(*way));
   set.record_ghost(*way);
   remove_entry(set, *way);
   return true;
@@ -442,9 +447,12 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
     // A descending stream's blocks count as unread, so that they leave no ghosts either.
     return Insertion{kStream, cause == FillCause::kSequentialRead};
   }
-  if (is_full && !admits_first_miss(tenant, address)) {
-    set.add_ghost(key, GhostLists::List::kProbation);
-    return std::nullopt;
+  if (is_full) {
+    if (!admits_first_miss(tenant, address)) {
+      set.add_ghost(key, GhostLists::List::kProbation);
+      return std::nullopt;
+    }
+    tenant.fill_admission.record_fill();
   }
   const bool is_sampled =
       is_full && set.get_probation_count() > compute_probation_target(set) + kSamplingMarginCount &&

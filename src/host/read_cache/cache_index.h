@@ -135,6 +135,12 @@ class CacheIndex {
     bool is_referenced;
   };
 
+  struct InsertedBlock {
+    TenantId tenant_id{};
+    std::uint32_t way = 0;
+    std::uint64_t block = 0;
+  };
+
   // Calls visit(set, set_index, way, offset in `range`) for each resident block.
   template <typename Visitor>
   void visit_entries(TenantId tenant_id, BlockRange range, Visitor visit);
@@ -146,7 +152,10 @@ class CacheIndex {
   std::uint64_t get_slot(std::uint64_t set_index, std::uint32_t way) const;
   std::uint32_t get_way_count(std::uint64_t set_index) const;
   bool is_within_reservation(const Tenant& tenant) const;
-  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream);
+  // Returns the way whose slot follows that of the preceding block, if that was the last insertion,
+  // and otherwise kMaxWayCount. One device operation then covers both blocks.
+  std::uint32_t find_preferred_way(TenantId tenant_id, std::uint64_t block, std::uint64_t set_index) const;
+  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream, std::uint32_t preferred_way);
   std::optional<Insertion> choose_insertion(LineAddress address, CacheSet::Key key,
                                             FillCause cause);
   bool admits_first_miss(const Tenant& tenant, LineAddress address) const;
@@ -170,6 +179,7 @@ class CacheIndex {
   TimePoint last_activity_time_;
   double probation_fraction_;
   std::uint64_t eviction_count_ = 0;
+  InsertedBlock last_insertion_;
 };
 
 }  // namespace twinblk

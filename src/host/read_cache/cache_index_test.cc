@@ -112,6 +112,31 @@ TEST(CacheIndexTest, FullCacheStoresFirstMissesOnlyWhileTheyAreReadAgain) {
   EXPECT_EQ(count_fills(tenant_ids[0], 1000, 2), 1000);
 }
 
+TEST(CacheIndexTest, RunTakesAdjacentSlotsOfAFullCacheUnlessTheyAreReserved) {
+  for (const bool is_reserved : {false, true}) {
+    CacheIndex index(64 * kMiB, 16 * kMiB);
+    ASSERT_TRUE(index.move_start_offset(16 * kMiB));
+    const std::array tenant_ids{*index.add_tenant(), *index.add_tenant()};
+    index.set_weight(tenant_ids[1], is_reserved ? 1 : 0);
+    // The ways alternate between the tenants, and between the probation and main queues.
+    for (std::uint64_t count = 0; count < index.get_slot_count() / 2; ++count) {
+      index.insert_block(tenant_ids[0], count * kLineBlockCount, 0, FillCause::kRandomRead);
+      index.insert_block(tenant_ids[1], count * kLineBlockCount, 0, FillCause::kFrequentImport);
+    }
+    const std::uint64_t neighbor_entry_count = index.get_entry_count(tenant_ids[1]);
+    int run_count = 0;
+    for (std::uint64_t block = kMaxBlockCount - 1600, next_slot = 0; block < kMaxBlockCount; ++block) {
+      const std::uint64_t slot = index.insert_block(tenant_ids[0], block, 0, FillCause::kRandomRead);
+      run_count += std::exchange(next_slot, slot + 1) == slot ? 0 : 1;
+    }
+    if (is_reserved) {
+      EXPECT_EQ(index.get_entry_count(tenant_ids[1]), neighbor_entry_count);
+    } else {
+      EXPECT_LT(run_count, 300);
+    }
+  }
+}
+
 TEST(CacheIndexTest, UsedSetsFollowInsertionsPromotionsAndRemovals) {
   using enum CacheSet::Queue;
   CacheIndex index(16 * kMiB, 4 * kMiB);

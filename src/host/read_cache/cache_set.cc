@@ -47,15 +47,18 @@ std::uint32_t CacheSet::find_tag(std::uint32_t tag, std::uint32_t first_way) con
   return match == nullptr ? way_count : static_cast<std::uint32_t>(match - tags);
 }
 
-bool CacheSet::was_read_again(std::uint32_t way) const {
-  return states_[way].read_count >= kPromotionReadCount;
-}
-
-void CacheSet::record_hit(std::uint32_t way) {
+bool CacheSet::record_hit(std::uint32_t way) {
   State& state = states_[way];
   if (state.read_count < kMaxReadCount) {
     ++state.read_count;
   }
+  return state.queue == Queue::kProbation && state.read_count == kPromotionReadCount;
+}
+
+// The blocks of streams must leave first.
+bool CacheSet::can_extend_run_to(std::uint32_t way) const {
+  return stream_count_ == 0 && states_[way].read_count < kPromotionReadCount &&
+         words_[way] != words_[way - 1];
 }
 
 // A scan that reverses meets its own latest blocks, which is no sign of reuse. An ascending stream
@@ -70,12 +73,12 @@ void CacheSet::record_descending_hit(std::uint32_t way) {
 }
 
 std::uint32_t CacheSet::insert_entry(Key key, std::uint32_t checksum, Queue queue,
-                                     bool is_referenced) {
+                                     bool is_referenced, std::uint32_t preferred_way) {
   CHECK(entry_count_ < kMaxWayCount);
   if (entry_count_ == get_allocated_way_count()) {
     double_capacity();
   }
-  const std::uint32_t way = find_tag(0, 0);
+  const std::uint32_t way = preferred_way < get_allocated_way_count() && words_[preferred_way] == 0 ? preferred_way : find_tag(0, 0);
   words_[way] = key.tag;
   set_checksum(way, checksum);
   State& state = states_[way];

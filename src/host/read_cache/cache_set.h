@@ -73,13 +73,16 @@ class CacheSet {
     words_[get_allocated_way_count() + way] = checksum;
   }
 
-  bool was_read_again(std::uint32_t way) const;
-  void record_hit(std::uint32_t way);
+  // True if a run of new blocks that ends before `way` may evict its entry out of order.
+  bool can_extend_run_to(std::uint32_t way) const;
+
+  // Returns true for the first hit of an entry in the probation queue.
+  bool record_hit(std::uint32_t way);
   void record_descending_hit(std::uint32_t way);
 
-  // Uses the lowest free way and returns it. `is_referenced` counts as one read.
+  // Uses `preferred_way` if that is free, or else the lowest free way, and returns it. `is_referenced` counts as one read.
   // Requires get_entry_count() < kMaxWayCount.
-  std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced);
+  std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced, std::uint32_t preferred_way);
   void remove_entry(std::uint32_t way);
 
   Entry get_entry(std::uint32_t way) const;

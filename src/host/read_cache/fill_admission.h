@@ -13,11 +13,10 @@ class FillAdmission {
   // `sample` is uniform from 0 to below 1.
   bool is_admitted(float sample) const { return sample < share_; }
 
-  // Call it for each block that leaves the probation queue.
-  void record_outcome(bool was_read_again) {
-    share_ *= 1 + kGain * ((was_read_again ? 1.0F : 0.0F) - kMinReuseFraction);
-    share_ = std::clamp(share_, kMinShare, kMaxShare);
-  }
+  // A block has entered the probation queue of a full set.
+  void record_fill() { share_ = std::max(share_ * (1 - kGain * kMinReuseFraction), kMinShare); }
+  // A block has had its first hit in the probation queue.
+  void record_reuse() { share_ = std::min(share_ * (1 + kGain), kMaxShare); }
 
  private:
   static constexpr float kMinReuseFraction = 0.02F;

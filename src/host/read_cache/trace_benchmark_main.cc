@@ -134,10 +134,26 @@ std::uint64_t count_arc_misses(const std::vector<std::uint64_t>& blocks, std::si
   return miss_count;
 }
 
+// Counts the blocks of device operations, each of which covers consecutive slots.
+struct OperationCounter {
+  void add_slot(std::uint64_t slot) {
+    if (slot != kNoSlot) {
+      ++block_count;
+      operation_count += slot == next_slot ? 0 : 1;
+      next_slot = slot + 1;
+    }
+  }
+
+  std::uint64_t block_count = 0;
+  std::uint64_t operation_count = 0;
+  std::uint64_t next_slot = kNoSlot;
+};
+
 struct BlockCounts {
   std::uint64_t miss_count = 0;
   std::uint64_t backend_read_count = 0;
-  std::uint64_t device_write_count = 0;
+  OperationCounter device_writes;
+  OperationCounter device_reads;
 };
 
 // Requests are one millisecond apart. Fills and read-ahead complete at once. A written block is a
@@ -155,6 +171,7 @@ class IndexReplay {
   BlockCounts replay_requests(const std::vector<Request>& requests) {
     for (const Request& request : requests) {
       time_ += std::chrono::milliseconds(1);
+      counts_.device_reads.next_slot = counts_.device_writes.next_slot = kNoSlot;
       if (!request.is_write) {
         replay_read(request.range);
       } else if (is_complete_) {
@@ -177,11 +194,14 @@ class IndexReplay {
     index_.find_blocks(tenant_id_, range, first_counted_block, locations, step_end);
     std::uint64_t fill_count = 0;
     for (std::uint64_t offset = 0; offset < range.count; ++offset) {
-      if (!locations[offset].is_resident() && !dirty_blocks_.contains(range.first + offset)) {
+      if (dirty_blocks_.contains(range.first + offset)) {
+        continue;
+      }
+      if (!locations[offset].is_resident()) {
         ++fill_count;
-        if (index_.insert_block(tenant_id_, range.first + offset, 0, cause) != kNoSlot) {
-          ++counts_.device_write_count;
-        }
+        counts_.device_writes.add_slot(index_.insert_block(tenant_id_, range.first + offset, 0, cause));
+      } else if (cause != FillCause::kReadAhead) {
+        counts_.device_reads.add_slot(locations[offset].slot);
       }
     }
     counts_.backend_read_count += fill_count;
@@ -204,10 +224,7 @@ class IndexReplay {
     for (const std::uint64_t block : std::exchange(dirty_blocks_, {})) {
       BlockLocation location;
       index_.find_blocks(tenant_id_, {block, 1}, block + 1, {&location, 1});
-      if (location.is_resident() ||
-          index_.insert_block(tenant_id_, block, 0, FillCause::kWrite) != kNoSlot) {
-        ++counts_.device_write_count;
-      }
+      counts_.device_writes.add_slot(location.is_resident() ? location.slot : index_.insert_block(tenant_id_, block, 0, FillCause::kWrite));
     }
   }
 
@@ -232,17 +249,17 @@ void compare_policies(const std::vector<Request>& requests) {
   const auto get_ratio = [&](std::uint64_t block_count) {
     return static_cast<double>(block_count) / static_cast<double>(blocks.size());
   };
-  fmt::print("size blocks LRU ARC policy complete backend_reads device_writes\n");
+  fmt::print("size blocks LRU ARC policy complete backend_reads written_blocks device_writes device_reads\n");
   for (const std::uint64_t percent : {1U, 10U, 40U}) {
     const std::uint64_t capacity =
         divide_rounding_up(footprint * percent, 100UL * kLineBlockCount) * kLineBlockCount;
     const BlockCounts policy = IndexReplay(capacity, false).replay_requests(requests);
     const BlockCounts complete = IndexReplay(capacity, true).replay_requests(requests);
-    fmt::print("{}% {} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f}\n", percent, capacity,
+    fmt::print("{}% {} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f}\n", percent, capacity,
                get_ratio(count_lru_misses(blocks, capacity)),
                get_ratio(count_arc_misses(blocks, capacity)), get_ratio(policy.miss_count),
                get_ratio(complete.miss_count), get_ratio(complete.backend_read_count),
-               get_ratio(complete.device_write_count));
+               get_ratio(complete.device_writes.block_count), get_ratio(complete.device_writes.operation_count), get_ratio(complete.device_reads.operation_count));
   }
 }
 
