@@ -153,6 +153,7 @@ void CacheIndex::prefetch_sets(TenantId tenant_id, BlockRange range, bool may_in
 void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
                              std::uint64_t first_counted_block, std::span<BlockLocation> locations,
                              std::uint64_t step_end) {
+  get_tenant(tenant_id).update_budget.record_reads(range.get_end() - std::clamp(first_counted_block, range.first, range.get_end()));
   visit_entries(tenant_id, range,
                 [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
                   locations[offset] = {get_slot(set_index, way), set.get_checksum(way)};
@@ -170,8 +171,18 @@ void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
 void CacheIndex::update_checksums(TenantId tenant_id, BlockRange range,
                                   std::span<const std::uint32_t> checksums,
                                   std::span<BlockLocation> locations) {
+  Tenant& tenant = get_tenant(tenant_id);
+  const bool can_update = tenant.update_budget.can_update(tenant.entry_count);
   visit_entries(tenant_id, range,
                 [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
+                  if (!can_update) {
+                    set_heap_size_bytes_ -= set.get_heap_size_bytes();
+                    set.record_ghost(way);
+                    set_heap_size_bytes_ += set.get_heap_size_bytes();
+                    remove_entry(set, way);
+                    return;
+                  }
+                  tenant.update_budget.record_write();
                   set.set_checksum(way, checksums[offset]);
                   locations[offset] = {get_slot(set_index, way), checksums[offset]};
                 });
@@ -370,7 +381,8 @@ bool CacheIndex::is_within_reservation(const Tenant& tenant) const {
 }
 
 bool CacheIndex::can_admit_writes(TenantId tenant_id) const {
-  return tenants_[to_integer(tenant_id) - 1].write_credit > 0;
+  const Tenant& tenant = tenants_[to_integer(tenant_id) - 1];
+  return tenant.write_credit > 0 && tenant.update_budget.can_admit(tenant.entry_count);
 }
 
 std::uint32_t CacheIndex::compute_probation_target(const CacheSet& set) const {
@@ -411,7 +423,7 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
   CacheSet& set = sets_[address.set_index];
   Tenant& tenant = get_tenant(get_tenant_id(key.tag));
   const bool is_full = set.get_entry_count() >= get_way_count(address.set_index);
-  if (cause == FillCause::kWrite && tenant.write_credit == 0) {
+  if (cause == FillCause::kWrite && !can_admit_writes(get_tenant_id(key.tag))) {
     return std::nullopt;
   }
   const std::optional<GhostLists::List> ghost = set.take_ghost(key);
@@ -420,6 +432,7 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
       return std::nullopt;
     }
     --tenant.write_credit;
+    tenant.update_budget.record_write();
     return Insertion{ghost == GhostLists::List::kMain ? kMain : kProbation,
                      ghost == GhostLists::List::kProbation};
   }

@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "host/read_cache/cache_set.h"
 #include "host/read_cache/fill_admission.h"
+#include "host/read_cache/update_budget.h"
 
 namespace twinblk {
 
@@ -72,6 +73,7 @@ class CacheIndex {
   // records a read of those from `first_counted_block` on. `step_end` is that of AccessPattern.
   void find_blocks(TenantId tenant_id, BlockRange range, std::uint64_t first_counted_block,
                    std::span<BlockLocation> locations, std::uint64_t step_end = 0);
+  // It removes the blocks instead if the tenant has used up its UpdateBudget.
   void update_checksums(TenantId tenant_id, BlockRange range,
                         std::span<const std::uint32_t> checksums,
                         std::span<BlockLocation> locations);
@@ -119,6 +121,7 @@ class CacheIndex {
     std::uint16_t write_credit = 0;
     float weight = 0;
     FillAdmission fill_admission;
+    UpdateBudget update_budget;
     std::uint64_t entry_count = 0;
     TimePoint last_activity_time;
     // By queue. Each is empty until its first entry.

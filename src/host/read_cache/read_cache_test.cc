@@ -158,6 +158,22 @@ TEST_F(ReadCacheTest, WrittenBlockStaysCachedWithNewContents) {
   }
 }
 
+TEST_F(ReadCacheTest, VolumeThatStopsReadingDropsWrittenBlocksUntilItReadsAgain) {
+  cache_range({0, 64});
+  std::uint64_t version = 0;
+  while (version < 20) {
+    write_extent(make_stamped_extent(volume.id, {0, 64}, ++version));
+  }
+  simulator.run_for(milliseconds(200));
+  const std::uint64_t write_count = device.get_counters().write_count;
+  write_extent(make_stamped_extent(volume.id, {0, 64}, ++version));
+  EXPECT_EQ(device.get_counters().write_count, write_count);
+  EXPECT_FALSE(read_range({0, 64}));
+  simulator.run_for(milliseconds(200));
+  write_extent(make_stamped_extent(volume.id, {0, 16}, ++version));
+  EXPECT_TRUE(read_range({0, 64}));
+}
+
 TEST_F(ReadCacheTest, DataBeyondTheInitialVolumeSizeIsCached) {
   const BlockRange range{2 * kVolumeSizeBytes / kBlockSize, 4};
   for (std::uint64_t version = 1; version < 3; ++version) {

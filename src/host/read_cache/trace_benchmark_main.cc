@@ -223,7 +223,8 @@ class IndexReplay {
   void destage_blocks() {
     for (const std::uint64_t block : std::exchange(dirty_blocks_, {})) {
       BlockLocation location;
-      index_.find_blocks(tenant_id_, {block, 1}, block + 1, {&location, 1});
+      const std::uint32_t checksum = 0;
+      index_.update_checksums(tenant_id_, {block, 1}, {&checksum, 1}, {&location, 1});
       counts_.device_writes.add_slot(location.is_resident() ? location.slot : index_.insert_block(tenant_id_, block, 0, FillCause::kWrite));
     }
   }
