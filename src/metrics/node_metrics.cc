@@ -31,13 +31,15 @@ void add_volume_request_metrics(MetricSet& metrics, const HostMetrics::Volume& v
   for (std::size_t index = 0; index < kRequestTypeNames.size(); ++index) {
     const auto add_latency = [&](std::string_view name, std::uint64_t latency_us) {
       metrics.add_value({name, "Of the last one to two minutes.", "volume", "operation"},
-                        static_cast<double>(latency_us) / 1e6, volume.name, kRequestTypeNames[index]);
+                        static_cast<double>(latency_us) / 1e6, volume.name,
+                        kRequestTypeNames[index]);
     };
     add_latency("volume_latency_p50_seconds", volume.requests.latencies[index].p50_us);
     add_latency("volume_latency_p99_seconds", volume.requests.latencies[index].p99_us);
   }
   // A series that began with its first delay would hide that delay from increase().
-  for (std::size_t index = to_integer(RequestStage::kLimit); index < kRequestStageNames.size(); ++index) {
+  for (std::size_t index = to_integer(RequestStage::kLimit); index < kRequestStageNames.size();
+       ++index) {
     metrics.add_value({"volume_wait_seconds_total",
                        "Sampled time of the oldest read and write in a stage.", "volume", "stage"},
                       std::chrono::duration<double>(volume.requests.wait_durations[index]).count(),

@@ -153,7 +153,8 @@ void CacheIndex::prefetch_sets(TenantId tenant_id, BlockRange range, bool may_in
 void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
                              std::uint64_t first_counted_block, std::span<BlockLocation> locations,
                              std::uint64_t step_end) {
-  get_tenant(tenant_id).update_budget.record_reads(range.get_end() - std::clamp(first_counted_block, range.first, range.get_end()));
+  get_tenant(tenant_id).update_budget.record_reads(
+      range.get_end() - std::clamp(first_counted_block, range.first, range.get_end()));
   visit_entries(tenant_id, range,
                 [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
                   locations[offset] = {get_slot(set_index, way), set.get_checksum(way)};
@@ -202,8 +203,9 @@ std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
   const std::optional<Insertion> insertion = choose_insertion(address, key, cause);
   const std::uint32_t preferred_way = find_preferred_way(tenant_id, block, address.set_index);
   std::uint64_t slot = kNoSlot;
-  if (insertion && (set.get_entry_count() < get_way_count(address.set_index) ||
-      evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream, preferred_way))) {
+  if (insertion &&
+      (set.get_entry_count() < get_way_count(address.set_index) ||
+       evict_entry(set, tenant_id, insertion->queue == CacheSet::Queue::kStream, preferred_way))) {
     const std::uint32_t way =
         set.insert_entry(key, checksum, insertion->queue, insertion->is_referenced, preferred_way);
     slot = get_slot(address.set_index, way);
@@ -214,10 +216,12 @@ std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
   return slot;
 }
 
-std::uint32_t CacheIndex::find_preferred_way(TenantId tenant_id, std::uint64_t block, std::uint64_t set_index) const {
+std::uint32_t CacheIndex::find_preferred_way(TenantId tenant_id, std::uint64_t block,
+                                             std::uint64_t set_index) const {
   const std::uint32_t way = last_insertion_.way + 1;
-  const bool is_adjacent = tenant_id == last_insertion_.tenant_id && block == last_insertion_.block + 1 &&
-                           block % kLineBlockCount != 0 && way % kLineBlockCount != 0;
+  const bool is_adjacent = tenant_id == last_insertion_.tenant_id &&
+                           block == last_insertion_.block + 1 && block % kLineBlockCount != 0 &&
+                           way % kLineBlockCount != 0;
   // The log may have taken that way since.
   return is_adjacent && way < get_way_count(set_index) ? way : kMaxWayCount;
 }
@@ -389,7 +393,8 @@ std::uint32_t CacheIndex::compute_probation_target(const CacheSet& set) const {
   return static_cast<std::uint32_t>(probation_fraction_ * set.get_entry_count());
 }
 
-bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream, std::uint32_t preferred_way) {
+bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream,
+                             std::uint32_t preferred_way) {
   const bool should_keep_unread = is_stream || ++eviction_count_ % kUnreadEvictionInterval != 0;
   const CacheSet::Targets targets{
       .stream_count = is_stream ? kStreamTargetCount : 0,
@@ -405,9 +410,12 @@ bool CacheIndex::evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool i
     update_set_usage(set, promoted_way, previous_queue);
     mark_set_used(set, promoted_way);
   };
-  const bool can_replace_preferred_way = preferred_way < kMaxWayCount && !is_stream && set.can_extend_run_to(preferred_way) && !is_protected(set.get_key(preferred_way).tag);
-  const std::optional<std::uint32_t> way = can_replace_preferred_way ? preferred_way :
-      set.choose_victim(targets, is_protected, record_promotion);
+  const bool can_replace_preferred_way = preferred_way < kMaxWayCount && !is_stream &&
+                                         set.can_extend_run_to(preferred_way) &&
+                                         !is_protected(set.get_key(preferred_way).tag);
+  const std::optional<std::uint32_t> way =
+      can_replace_preferred_way ? preferred_way
+                                : set.choose_victim(targets, is_protected, record_promotion);
   if (!way) {
     return false;
   }

@@ -78,9 +78,9 @@ class CacheIndex {
                         std::span<const std::uint32_t> checksums,
                         std::span<BlockLocation> locations);
 
-  // Returns the slot that the caller must write, or kNoSlot if the block is already resident, waits for its
-  // second miss, or nothing can be evicted. A written block is admitted only if the tenant also has read misses,
-  // and there is free space or the block was evicted recently.
+  // Returns the slot that the caller must write, or kNoSlot if the block is already resident, waits
+  // for its second miss, or nothing can be evicted. A written block is admitted only if the tenant
+  // also has read misses, and there is free space or the block was evicted recently.
   std::uint64_t insert_block(TenantId tenant_id, std::uint64_t block, std::uint32_t checksum,
                              FillCause cause);
 
@@ -157,8 +157,10 @@ class CacheIndex {
   bool is_within_reservation(const Tenant& tenant) const;
   // Returns the way whose slot follows that of the preceding block, if that was the last insertion,
   // and otherwise kMaxWayCount. One device operation then covers both blocks.
-  std::uint32_t find_preferred_way(TenantId tenant_id, std::uint64_t block, std::uint64_t set_index) const;
-  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream, std::uint32_t preferred_way);
+  std::uint32_t find_preferred_way(TenantId tenant_id, std::uint64_t block,
+                                   std::uint64_t set_index) const;
+  bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream,
+                   std::uint32_t preferred_way);
   std::optional<Insertion> choose_insertion(LineAddress address, CacheSet::Key key,
                                             FillCause cause);
   bool admits_first_miss(const Tenant& tenant, LineAddress address) const;

@@ -125,8 +125,10 @@ TEST(CacheIndexTest, RunTakesAdjacentSlotsOfAFullCacheUnlessTheyAreReserved) {
     }
     const std::uint64_t neighbor_entry_count = index.get_entry_count(tenant_ids[1]);
     int run_count = 0;
-    for (std::uint64_t block = kMaxBlockCount - 1600, next_slot = 0; block < kMaxBlockCount; ++block) {
-      const std::uint64_t slot = index.insert_block(tenant_ids[0], block, 0, FillCause::kRandomRead);
+    for (std::uint64_t block = kMaxBlockCount - 1600, next_slot = 0; block < kMaxBlockCount;
+         ++block) {
+      const std::uint64_t slot =
+          index.insert_block(tenant_ids[0], block, 0, FillCause::kRandomRead);
       run_count += std::exchange(next_slot, slot + 1) == slot ? 0 : 1;
     }
     if (is_reserved) {

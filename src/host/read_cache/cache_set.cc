@@ -78,7 +78,9 @@ std::uint32_t CacheSet::insert_entry(Key key, std::uint32_t checksum, Queue queu
   if (entry_count_ == get_allocated_way_count()) {
     double_capacity();
   }
-  const std::uint32_t way = preferred_way < get_allocated_way_count() && words_[preferred_way] == 0 ? preferred_way : find_tag(0, 0);
+  const std::uint32_t way = preferred_way < get_allocated_way_count() && words_[preferred_way] == 0
+                                ? preferred_way
+                                : find_tag(0, 0);
   words_[way] = key.tag;
   set_checksum(way, checksum);
   State& state = states_[way];

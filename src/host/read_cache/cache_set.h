@@ -80,9 +80,10 @@ class CacheSet {
   bool record_hit(std::uint32_t way);
   void record_descending_hit(std::uint32_t way);
 
-  // Uses `preferred_way` if that is free, or else the lowest free way, and returns it. `is_referenced` counts as one read.
-  // Requires get_entry_count() < kMaxWayCount.
-  std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced, std::uint32_t preferred_way);
+  // Uses `preferred_way` if that is free, or else the lowest free way, and returns it.
+  // `is_referenced` counts as one read. Requires get_entry_count() < kMaxWayCount.
+  std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced,
+                             std::uint32_t preferred_way);
   void remove_entry(std::uint32_t way);
 
   Entry get_entry(std::uint32_t way) const;

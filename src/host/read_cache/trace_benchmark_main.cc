@@ -199,7 +199,8 @@ class IndexReplay {
       }
       if (!locations[offset].is_resident()) {
         ++fill_count;
-        counts_.device_writes.add_slot(index_.insert_block(tenant_id_, range.first + offset, 0, cause));
+        counts_.device_writes.add_slot(
+            index_.insert_block(tenant_id_, range.first + offset, 0, cause));
       } else if (cause != FillCause::kReadAhead) {
         counts_.device_reads.add_slot(locations[offset].slot);
       }
@@ -225,7 +226,9 @@ class IndexReplay {
       BlockLocation location;
       const std::uint32_t checksum = 0;
       index_.update_checksums(tenant_id_, {block, 1}, {&checksum, 1}, {&location, 1});
-      counts_.device_writes.add_slot(location.is_resident() ? location.slot : index_.insert_block(tenant_id_, block, 0, FillCause::kWrite));
+      counts_.device_writes.add_slot(
+          location.is_resident() ? location.slot
+                                 : index_.insert_block(tenant_id_, block, 0, FillCause::kWrite));
     }
   }
 
@@ -250,17 +253,21 @@ void compare_policies(const std::vector<Request>& requests) {
   const auto get_ratio = [&](std::uint64_t block_count) {
     return static_cast<double>(block_count) / static_cast<double>(blocks.size());
   };
-  fmt::print("size blocks LRU ARC policy complete backend_reads written_blocks device_writes device_reads\n");
+  fmt::print(
+      "size blocks LRU ARC policy complete backend_reads written_blocks device_writes "
+      "device_reads\n");
   for (const std::uint64_t percent : {1U, 10U, 40U}) {
     const std::uint64_t capacity =
         divide_rounding_up(footprint * percent, 100UL * kLineBlockCount) * kLineBlockCount;
     const BlockCounts policy = IndexReplay(capacity, false).replay_requests(requests);
     const BlockCounts complete = IndexReplay(capacity, true).replay_requests(requests);
-    fmt::print("{}% {} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f}\n", percent, capacity,
-               get_ratio(count_lru_misses(blocks, capacity)),
+    fmt::print("{}% {} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f} {:.4f}\n", percent,
+               capacity, get_ratio(count_lru_misses(blocks, capacity)),
                get_ratio(count_arc_misses(blocks, capacity)), get_ratio(policy.miss_count),
                get_ratio(complete.miss_count), get_ratio(complete.backend_read_count),
-               get_ratio(complete.device_writes.block_count), get_ratio(complete.device_writes.operation_count), get_ratio(complete.device_reads.operation_count));
+               get_ratio(complete.device_writes.block_count),
+               get_ratio(complete.device_writes.operation_count),
+               get_ratio(complete.device_reads.operation_count));
   }
 }
 

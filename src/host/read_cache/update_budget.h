@@ -13,7 +13,8 @@ class UpdateBudget {
   void record_reads(std::uint64_t block_count) { debt_ -= std::min(debt_, block_count); }
   void record_write() { ++debt_; }
 
-  // `entry_count` is the number of the volume's cached blocks. A burst may update each of them once.
+  // `entry_count` is the number of the volume's cached blocks. A burst may update each of them
+  // once.
   bool can_update(std::uint64_t entry_count) const { return debt_ < get_limit(entry_count); }
   // A block that is not resident is less likely to be read, so admission ends first.
   bool can_admit(std::uint64_t entry_count) const { return debt_ < get_limit(entry_count) / 2; }
