@@ -21,25 +21,17 @@ class ReadTimeoutDevice final : public Device {
   Future<Status> sync() override { return device_.sync(); }
 
  private:
-  // One timer serves all reads, because their deadlines ascend.
-  struct PendingRead : internal::ListHook {
-    TimePoint deadline;
-    Promise<void> timeout;
-  };
-
   bool is_bypassed() const {
-    return bypass_end_time_ != TimePoint::min() && loop_.get_time() < bypass_end_time_;
+    return bypass_end_time_ != TimePoint() && loop_.get_time() < bypass_end_time_;
   }
-  Future<> start_timeout(PendingRead& read);
-  Future<> expire_reads();
+  Future<Result<Buffer>> read_within_limit(std::uint64_t offset, std::uint64_t size_bytes);
+  Future<Result<Buffer>> wait_for_read(Future<Result<Buffer>> read);
 
   EventLoop& loop_;
   Device& device_;
   // A log write can wait behind this much, and a long wait makes its copy seem hung.
   Semaphore in_flight_bytes_{4 * kMiB};
   TimePoint bypass_end_time_ = TimePoint::min();
-  internal::IntrusiveList<PendingRead> pending_reads_;
-  Future<> expiry_;
 };
 
 }  // namespace twinblk
