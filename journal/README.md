@@ -50,6 +50,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [bulk-throughput](decisions/bulk-throughput.md) | Sequential writes, deep queues, huge pages for the disk, and the memory of the indexes |
 | [destage-delay](decisions/destage-delay.md) | How long a write stays in the log |
 | [read-cache](decisions/read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
+| [read-cache-writes](decisions/read-cache-writes.md) | Fewer device writes: admission at the second miss, adjacent slots, and updates against hit rates |
 | [images](decisions/images.md) | Copies against layers, the cut, sharing between shards and striping |
 | [warm-restart](decisions/warm-restart.md) | Keeping the read cache across a planned stop |
 | [planned-stop](decisions/planned-stop.md) | Sealing fragments before a host exits, and why a rollback of both copies cannot be refused |
