@@ -99,6 +99,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
 | [group-retirement](decisions/group-retirement.md) | Recoding stripes when a drain leaves too few servers |
 | [emulated-drive](decisions/emulated-drive.md) | A modelled NVMe drive for benchmarks |
+| [commit-coalescing](decisions/commit-coalescing.md) | The shard's roofline, and why fewer commits and sends gained nothing |
 | [successor-tests-processes](decisions/successor-tests-processes.md) | The real-process tests that changed with the backend |
 | [chunk-backend-removal](decisions/chunk-backend-removal.md) | Why stripes replaced the chunks, and what went with them |
 | [stripe-comparison](decisions/stripe-comparison.md) | The costs and throughput of stripes against three replicas |
