@@ -15,6 +15,11 @@ constexpr std::size_t kSetupConcurrency = 2000;
 constexpr std::size_t kMaxFailureCount = 20;
 
 ClusterOptions make_cluster_options(const FleetOptions& fleet) {
+  StripeClusterOptions stripes =
+      fleet.has_small_destage_bursts
+          ? StripeClusterOptions{.stripe_data_page_count = 8, .map_memory_bytes = 0}
+          : kProductionStripes;
+  stripes.drives_per_shard = static_cast<std::uint32_t>(fleet.drive_count);
   return {.host_count = fleet.host_count,
           .storage_count = fleet.storage_count,
           .manager_count = fleet.manager_count,
@@ -39,9 +44,7 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
                        .client_cpu_time = 60us},
           .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
                                   .is_measured = fleet.is_cpu_measured},
-          .stripes = fleet.has_small_destage_bursts
-                         ? StripeClusterOptions{.stripe_data_page_count = 8, .map_memory_bytes = 0}
-                         : kProductionStripes,
+          .stripes = stripes,
           .adjust_host_options = [fraction = fleet.dirty_fraction](HostOptions& host) {
             host.dirty_fraction = fraction;
           }};
@@ -241,10 +244,13 @@ std::vector<admin::v1::Volume> Fleet::list_volumes() {
   request.set_include_statistics(true);
   // Like the command, it keeps its manager.
   Manager& manager = cluster_.get_manager(*cluster_.list_nodes(NodeType::kManager).back());
+  Duration max_page_duration{};
   do {
+    const Duration start_time = get_time();
     const Result<admin::v1::ListVolumesResponse> page =
         wait_for_result(manager.list_volumes(request, kTimeout));
     wait_for_manager_cpu();
+    max_page_duration = std::max(max_page_duration, get_time() - start_time);
     if (!page.is_ok()) {
       record_failure(page.get_status());
       break;
@@ -252,6 +258,7 @@ std::vector<admin::v1::Volume> Fleet::list_volumes() {
     volumes.insert(volumes.end(), page->volumes().begin(), page->volumes().end());
     request.set_page_token(page->next_page_token());
   } while (!request.page_token().empty());
+  record_figure("slowest_page_s", to_seconds(max_page_duration));
   return volumes;
 }
 

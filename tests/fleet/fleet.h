@@ -19,6 +19,7 @@ struct FleetOptions {
   std::size_t rack_host_count = 40;
   std::size_t storage_count = 300;
   std::size_t rack_storage_count = 15;
+  std::size_t drive_count = 1;  // Of each storage node.
   std::size_t manager_count = 3;
   std::size_t volume_count = 70'000;
   std::size_t burst_volume_count = 3000;  // Attached, migrated or booted at once.

@@ -130,7 +130,7 @@ bool has_copy_in_failing_rack(Fleet& fleet, std::uint64_t volume_id) {
 struct PartnerMeter {
   void take_sample(Duration now) {
     constexpr Duration kMaxGap = 50ms;
-    const std::uint64_t previous_bytes = std::exchange(sent_bytes, link.outgoing.total_bytes);
+    const std::uint64_t previous_bytes = std::exchange(sent_bytes, link.bytes_to_metered_nodes);
     if (sent_bytes - previous_bytes < kRecordBytes) {
       return;
     }
@@ -145,7 +145,7 @@ struct PartnerMeter {
   const SimulatedLink& link;
   const SimulatedDevice& device;
   std::size_t copy_count;
-  std::uint64_t sent_bytes = link.outgoing.total_bytes;
+  std::uint64_t sent_bytes = link.bytes_to_metered_nodes;
   Duration send_time{};
   Duration service_time{};  // At send_time.
   Duration sending_duration{};
@@ -155,6 +155,10 @@ struct PartnerMeter {
 // Runs until etcd lists no copy in the rack, and records how fast the partners sent their copies.
 void measure_remirroring(Fleet& fleet, const RackUsage& usage, std::uint64_t volume_bytes) {
   SimulatedCluster& cluster = fleet.get_cluster();
+  // Destage to the slow backend outlasts the copies, and is not part of them.
+  for (const SimulatedNode* host : cluster.list_nodes(NodeType::kHost)) {
+    cluster.get_fabric().set_metered(host->name);
+  }
   std::vector<PartnerMeter> partners;
   partners.reserve(usage.surviving_copy_counts.size());
   for (const auto& [host, copy_count] : usage.surviving_copy_counts) {

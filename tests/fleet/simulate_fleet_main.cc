@@ -29,6 +29,7 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_count("--rack-hosts", options.rack_host_count, "Hosts in each rack");
   add_count("--storage-nodes", options.storage_count, "Storage nodes");
   add_count("--rack-storage-nodes", options.rack_storage_count, "Storage nodes in each rack");
+  add_count("--drives", options.drive_count, "Drives of each storage node");
   add_count("--managers", options.manager_count, "Managers");
   add_count("--volumes", options.volume_count, "Attached volumes");
   add_count("--burst-volumes", options.burst_volume_count, "Volumes of a burst");

@@ -265,6 +265,10 @@ void SimulatedDevice::store_durable_block(std::uint64_t block_index, Buffer byte
     durable_blocks_[block_index] = std::move(bytes);
   } else if (std::memcmp(bytes.get_bytes().data(), kZeroes.data(), kBlockSize) == 0) {
     durable_blocks_.erase(block_index);
+  } else if (const Buffer previous = get_durable_block(block_index - 1);
+             std::memcmp(bytes.get_bytes().data(), previous.get_bytes().data(), kBlockSize) == 0) {
+    // A log stamps whole segments with one pattern.
+    durable_blocks_[block_index] = previous;
   } else {
     // A slice would keep the whole write in memory.
     durable_blocks_[block_index] = Buffer::copy_from(bytes.get_bytes());

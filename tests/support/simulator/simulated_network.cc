@@ -181,6 +181,7 @@ Duration SimulatedFabric::reserve_links(SimulatedLink& source, SimulatedLink& de
     direction->busy_end_time = start_time + get_transfer_time(size_bytes);
     direction->total_bytes += size_bytes;
   }
+  source.bytes_to_metered_nodes += destination.is_metered ? size_bytes : 0;
   if (size_bytes < kBurstBytes) {
     queue_delay = std::min(queue_delay, get_transfer_time(kBurstBytes));
   }

@@ -44,6 +44,8 @@ struct SimulatedLink {
 
   Direction outgoing;
   Direction incoming;
+  bool is_metered = false;
+  std::uint64_t bytes_to_metered_nodes = 0;  // A part of outgoing.total_bytes.
   std::size_t open_connection_count = 0;
   std::vector<std::weak_ptr<SimulatedConnection>> connections;
 };
@@ -62,6 +64,7 @@ class SimulatedFabric {
   SimulatedNetworkOptions& get_options() { return options_; }
   const NetworkCounters& get_counters() const { return counters_; }
   const SimulatedLink& get_link(const std::string& node) { return links_[node]; }
+  void set_metered(const std::string& node) { links_[node].is_metered = true; }
 
   // A one-way partition: holds what `source` sends to `destination`, and new connections.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
