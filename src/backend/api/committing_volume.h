@@ -14,6 +14,10 @@
 
 namespace twinblk {
 
+namespace proto {
+class SignedCapability;
+}
+
 // What a volume's last completed commit states, and how much may be written on top of it.
 struct RootState {
   RootVersion version;
@@ -76,6 +80,8 @@ class HostBackend {
  public:
   virtual ~HostBackend() = default;
 
+  // Passes on the capability that came with a lease, which saves that volume a manager call.
+  virtual void store_capability(const proto::SignedCapability& capability) = 0;
   // Call at most once for each epoch. It sends nothing. The HostBackend outlives the result.
   virtual std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                                std::uint64_t root_group_id) = 0;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "proto/security.pb.h"
+
 namespace twinblk {
 namespace {
 
@@ -161,6 +163,10 @@ class ThreadedBackend final : public HostBackend {
  public:
   ThreadedBackend(std::unique_ptr<CallChannel> channel, HostBackend& backend)
       : channel_(std::move(channel)), backend_(backend) {}
+
+  void store_capability(const proto::SignedCapability& capability) override {
+    channel_->post([capability, backend = &backend_] { backend->store_capability(capability); });
+  }
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id) override {

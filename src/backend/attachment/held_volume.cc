@@ -20,8 +20,8 @@ class HeldVolume final : public CommittingVolume {
                                             options_.volume_id, root_group_id)) {}
 
   Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
-    Future<> capability =
-        clients_.capability_fetcher.fetch_capability(to_integer(options_.volume_id));
+    Future<> capability = clients_.capability_fetcher.fetch_missing_capability(
+        to_integer(options_.volume_id), to_integer(options_.epoch));
     // I16: the groups are read after the previous holder's log was fenced.
     co_await clients_.groups.read_current_groups();
     co_await capability;

@@ -28,6 +28,10 @@ class ConnectedBackend final : public HostBackend {
     }
   }
 
+  void store_capability(const proto::SignedCapability& capability) override {
+    rpc_client_.get_capabilities().store_capability(capability);
+  }
+
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id) override {
     create_stripe_clients();

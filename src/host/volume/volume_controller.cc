@@ -21,6 +21,9 @@ constexpr Duration kHolderSilenceTimeout = milliseconds(1500);
 constexpr std::uint32_t kPromptTakeoverCount = 4;
 constexpr std::uint32_t kMaxTakeoverExponent = 8;
 constexpr std::uint32_t kMaxRefusalExponent = 3;
+// A holder that has restarted gets this long to take its lease again while it answers pings.
+constexpr Duration kMaxReacquisitionTime = seconds(60);
+constexpr Duration kHolderPingTimeout = milliseconds(300);
 constexpr Duration kMinRetryInterval = milliseconds(20);
 constexpr Duration kMaxRetryInterval = milliseconds(500);
 // Lets the frontend send the errors of the last requests before their connections close.
@@ -278,6 +281,17 @@ Future<> VolumeController::acquire_lease_when_due() {
     } else if (due_time > now) {
       co_await wait_at_most(loop, due_time - now, metadata_.wait_for_change());
     } else {
+      const bool is_deferred = co_await is_holder_reacquiring();
+      if (is_deferred) {
+        COUNT_PROBE("host.takeover_deferred");
+        co_await wait_at_most(loop, kMaxRetryInterval,
+                              metadata_.wait_for_new_epoch(metadata_.get_record().epoch()));
+        continue;
+      }
+      // The record may have changed during the ping.
+      if (const TimePoint time = find_acquisition_time(); time > loop.get_time()) {
+        continue;
+      }
       const Status status = co_await acquire_lease();
       // A conflict has already refreshed the record, so the next attempt is likely to succeed.
       const bool is_prompt = status.is_ok() || status.get_code() == ErrorCode::kConflict;
@@ -287,6 +301,26 @@ Future<> VolumeController::acquire_lease_when_due() {
       co_await loop.sleep_for(retry_interval / 2 + Duration(jitter));
     }
   }
+}
+
+// A manager would refuse the takeover. After a power loss, every mirror of the fleet would repeat
+// such requests, which delay the owners' own.
+Future<bool> VolumeController::is_holder_reacquiring() {
+  const proto::VolumeRecord& record = metadata_.get_record();
+  const std::string& holder = record.lease().host();
+  const HostDirectory& directory = context_.transport.directory;
+  const std::optional<Endpoint> endpoint = directory.find_endpoint(holder, record.shard_key());
+  if (!endpoint || holder == context_.identity.host() || holder != record.attachment().host() ||
+      directory.find_host(holder)->incarnation() == record.lease().incarnation() ||
+      context_.loop.get_time() >
+          std::max(lease_observation_time_, takeover_refusal_time_) + kMaxReacquisitionTime) {
+    co_return false;
+  }
+  const CallOptions options{.timeout = kHolderPingTimeout};
+  const proto::PingRequest request;
+  const auto ping = co_await context_.transport.rpc_client.call<proto::EmptyResponse>(
+      *endpoint, request, options);
+  co_return ping.is_ok();
 }
 
 Future<Status> VolumeController::acquire_lease() {

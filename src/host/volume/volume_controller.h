@@ -75,6 +75,7 @@ class VolumeController {
   void update_export();
   Future<> acquire_lease_when_due();
   TimePoint find_acquisition_time();
+  Future<bool> is_holder_reacquiring();
   Future<Status> acquire_lease();
 
   ShardContext& context_;

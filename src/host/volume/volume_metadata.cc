@@ -69,7 +69,12 @@ Future<Result<proto::VolumeRecord>> VolumeMetadata::update_lease(
   const auto view = co_await context_.manager.call<proto::VolumeView>(request, kUpdateTimeout);
   if (!view.is_ok()) {
     spdlog::debug("volume={}: lease update failed: {}", record_.name(), view.get_status());
-    std::ignore = co_await refresh_record();
+    // An acquisition is repeated, and gets kConflict if it took effect. A read would only add to
+    // the overload that a timeout suggests.
+    if (!request.has_acquire() || request.has_migration_step() ||
+        view.get_status().get_code() != ErrorCode::kTimeout) {
+      std::ignore = co_await refresh_record();
+    }
     co_return view.get_status();
   }
   apply_view(*view);

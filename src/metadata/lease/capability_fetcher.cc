@@ -58,6 +58,13 @@ Future<> CapabilityFetcher::fetch_capability(std::uint64_t object_id) {
   std::ignore = co_await request_until_answered(object_id, /*includes_reader=*/false);
 }
 
+Future<> CapabilityFetcher::fetch_missing_capability(std::uint64_t object_id,
+                                                     std::uint64_t min_version) {
+  const CapabilityStore::Entry* entry = store_.find_entry(object_id);
+  return entry != nullptr && entry->version >= min_version ? Future<>::make_ready()
+                                                           : fetch_capability(object_id);
+}
+
 Future<Status> CapabilityFetcher::fetch_reader_capability(std::uint64_t object_id) {
   return request_until_answered(object_id, /*includes_reader=*/true);
 }

@@ -18,6 +18,8 @@ class CapabilityFetcher {
 
   // Completes when a manager has issued or refused the capability.
   Future<> fetch_capability(std::uint64_t object_id);
+  // The same, unless a capability of at least `min_version` is stored.
+  Future<> fetch_missing_capability(std::uint64_t object_id, std::uint64_t min_version);
   // The same for the capability to read an ancestor or a legacy layer of this host's volumes.
   Future<Status> fetch_reader_capability(std::uint64_t object_id);
 
