@@ -44,7 +44,7 @@ Arguments make_nbd_arguments(const std::string& name, const std::string& nbd_uri
   const std::string node_name = make_qemu_identifier(name);
   return {"-blockdev",
           fmt::format("driver=nbd,node-name={},server.type=unix,server.path={},export={},"
-                      "reconnect-delay=60,cache.direct=on,discard=unmap",
+                      "reconnect-delay=60,open-timeout=60,cache.direct=on,discard=unmap",
                       node_name, escape_for_qemu(extract_socket_path(nbd_uri)), name),
           "-device", fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", node_name)};
 }

@@ -16,7 +16,7 @@ Status check_device_path(std::string_view key, const DeviceFileOptions& device) 
     return make_error(ErrorCode::kInvalidArgument,
                       "{}: this machine has no block device or file {}", key, device.path.native());
   }
-  return {};
+  return check_file_size(device);
 }
 
 }  // namespace

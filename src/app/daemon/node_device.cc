@@ -133,6 +133,16 @@ bool is_device_failure(ErrorCode code) {
          code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace || code == ErrorCode::kTimeout;
 }
 
+Status check_configured_size(const DeviceFileOptions& options, std::uint64_t size_bytes) {
+  if (options.size_bytes <= size_bytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "size={} exceeds size_bytes={} of {}, and a device cannot grow; restore the "
+                    "size, and add a drive or replace the device after a drain",
+                    options.size_bytes, size_bytes, options.path.native());
+}
+
 // The managers accept only the label's shard count, so a start without the label needs a copy.
 std::filesystem::path get_shard_count_path(const ShardedNodeConfig& config) {
   return config.state_directory / "cache-shard-count";
@@ -164,6 +174,12 @@ bool is_device_node_path(const std::filesystem::path& path) {
   return text.starts_with("/dev/") && !text.starts_with("/dev/shm/");
 }
 
+Status check_file_size(const DeviceFileOptions& options) {
+  std::error_code error;
+  const std::uint64_t size_bytes = std::filesystem::file_size(options.path, error);
+  return error ? Status() : check_configured_size(options, size_bytes);
+}
+
 Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole role) {
   const std::string path = config.device.path.string();
   const auto loop = UringEventLoop::create();
@@ -188,6 +204,7 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
     }
     return Status(ErrorCode::kFailedPrecondition, message);
   }
+  RETURN_IF_ERROR(check_configured_size(config.device, file->get_size_bytes()));
   spdlog::info("opened device={} size_bytes={} shard_count={}", path, file->get_size_bytes(),
                layout->shards.size());
   if (role == DeviceRole::kCache && layout->shards.size() != config.shard_count) {

@@ -15,6 +15,9 @@ namespace twinblk {
 // True for a path under /dev, except /dev/shm. A file there would hide a missing device in memory.
 bool is_device_node_path(const std::filesystem::path& path);
 
+// Fails if options.path is a regular file that is smaller than options.size_bytes.
+Status check_file_size(const DeviceFileOptions& options);
+
 // The labelled device of a host or storage process, divided among its shards. Thread-safe.
 class NodeDevice {
  public:

@@ -35,6 +35,11 @@ Result<HostAndPort> parse_address(const std::string& address) {
   return HostAndPort{host, std::to_string(port)};
 }
 
+bool is_loopback(const SocketAddress& address) {
+  const std::string text = format_tcp_address(address);
+  return text.starts_with("127.") || text.substr(0, text.rfind(':')) == "::1";
+}
+
 // `duration` is below one second.
 Future<Status> sleep_on_reactor(std::shared_ptr<Reactor> reactor, Duration duration) {
   FileDescriptor timer(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
@@ -119,7 +124,17 @@ Result<FileDescriptor> listen_on_tcp_socket(const std::string& address) {
   RETURN_IF_ERROR(target);
   const Result<AddressList> candidates = look_up_addresses(*target, 0);
   RETURN_IF_ERROR(candidates);
-  const SocketAddress& local_address = candidates->front();
+  // Debian maps a machine's own name to 127.0.1.1.
+  const auto external = std::ranges::find_if_not(*candidates, is_loopback);
+  if (external == candidates->end() && target->host != "localhost" &&
+      !look_up_addresses(*target, AI_NUMERICHOST).is_ok()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "address={} resolves to the loopback address {}, which other machines cannot "
+                      "reach; correct /etc/hosts, or listen on an IP address",
+                      address, format_tcp_address(candidates->front()));
+  }
+  const SocketAddress& local_address =
+      external != candidates->end() ? *external : candidates->front();
   Result<FileDescriptor> descriptor = open_stream_socket(local_address.storage.ss_family);
   RETURN_IF_ERROR(descriptor);
   if (bind(descriptor->get(), local_address.get_pointer(), local_address.size_bytes) != 0 ||

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from isolated_cluster import IsolatedCluster
-from local_cluster import MIB, run_program
+from local_cluster import BINARY, MIB, run_program
 from namespaces import enter_namespace
 from nbd_client import verify_bytes, write_bytes
 
@@ -42,3 +42,17 @@ def test_host_reaches_a_named_manager(
         volume = cluster.create_volume(MIB).attach()
         write_bytes(volume.nbd_uri, b"data")
         verify_bytes(volume.nbd_uri, b"data")
+
+
+def test_listening_on_a_name_of_the_loopback_interface_is_refused(
+    isolated_cluster: IsolatedCluster, tmp_path: Path
+) -> None:
+    isolated_cluster.start()
+    isolated_cluster.kill_nodes(["storage0"])
+    path = Path(isolated_cluster.get_nodes()["storage0"]["config_file"])
+    path.write_text(path.read_text().replace("127.0.0.1", "storage.test", 1))
+    (tmp_path / "hosts").write_text("127.0.1.1 storage.test\n")
+    with enter_namespace("mnt"):
+        run_program("mount", "--bind", tmp_path / "hosts", "/etc/hosts")
+        result = run_program(BINARY, "storage", "--config", path, expected_exit_code=2)
+    assert "loopback address 127.0.1.1" in result.stderr

@@ -79,6 +79,14 @@ TEST_F(VhostUserConformanceTest, UsedLengthCountsOnlyAWrittenPrefix) {
   EXPECT_EQ(last_written_bytes, 1U);
 }
 
+TEST_F(VhostUserConformanceTest, ConfigurationIsAlsoReadAtTheMmioOffset) {
+  const auto reply = client.call_server(
+      kGetConfig, encode_payload(ConfigHeader{0x100, 8}) + encode_payload(std::uint64_t{0}));
+  ASSERT_TRUE(reply.is_ok());
+  const std::uint64_t sector_count = client.read_config()->capacity;
+  EXPECT_EQ(*reply->decode_part<std::uint64_t>(sizeof(ConfigHeader)), sector_count);
+}
+
 TEST_F(VhostUserConformanceTest, WriteToTheConfigurationIsRefusedAndTheConnectionStays) {
   const auto write_config = [&](std::uint32_t flags) {
     const ConfigHeader header{offsetof(virtio_blk_config, wce), 1, flags};

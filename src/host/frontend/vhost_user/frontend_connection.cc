@@ -435,18 +435,19 @@ ReplyResult FrontendConnection::read_config(const Message& message) const {
   const auto header = message.decode_part<ConfigHeader>(0);
   RETURN_IF_ERROR(header);
   RETURN_IF_ERROR(message.require_payload_bytes(sizeof(ConfigHeader) + header->size_bytes));
-  if (std::uint64_t{header->offset} + header->size_bytes > kMaxConfigBytes) {
+  // Cloud Hypervisor before 2026 names the start by its offset among virtio-mmio's registers.
+  const std::uint64_t offset = header->offset == kMaxConfigBytes ? 0 : header->offset;
+  if (offset + header->size_bytes > kMaxConfigBytes) {
     return make_error(ErrorCode::kInvalidArgument, "offset={} and size_bytes={} exceed {}",
                       header->offset, header->size_bytes, kMaxConfigBytes);
   }
   const std::uint64_t size_bytes = get_state().offered_size_bytes;
-  if (header->offset == 0) {
+  if (offset == 0) {
     get_state().reported_size_bytes = size_bytes;
   }
   std::string config = encode_payload(make_block_config(size_bytes));
   config.resize(kMaxConfigBytes);
-  return std::optional(
-      Reply{encode_payload(*header) + config.substr(header->offset, header->size_bytes)});
+  return std::optional(Reply{encode_payload(*header) + config.substr(offset, header->size_bytes)});
 }
 
 }  // namespace twinblk::vhost_user
