@@ -8,6 +8,7 @@
 #include <csignal>
 #include <random>
 
+#include "app/daemon/added_drives.h"
 #include "app/daemon/disk_journal_file.h"
 #include "app/daemon/heap_reserve.h"
 #include "app/daemon/machine_identity.h"
@@ -305,24 +306,64 @@ Future<> apply_throttle(const StorageConfig& config, const ShardedNode& node, Ev
   return limit_updates;
 }
 
+// One storage shard's devices. They outlive its server.
+struct ShardDrives {
+  Device& add_device(std::unique_ptr<Device> device, const std::filesystem::path& path) {
+    limit_updates.push_back(apply_throttle(config, node, loop, device));
+    devices_by_path[path] = device.get();
+    return *devices.emplace_back(std::move(device));
+  }
+
+  const StorageConfig& config;
+  const ShardedNode& node;
+  UringEventLoop& loop;
+  std::deque<AddedDrives::Drive> added_drives;
+  std::vector<std::unique_ptr<Device>> devices;
+  std::map<std::filesystem::path, const Device*> devices_by_path;
+  std::vector<Future<>> limit_updates;
+};
+
+Future<> serve_added_drives(AddedDrives& additions, std::uint32_t shard_index, ShardDrives& drives,
+                            stripe::StripeServer& server) {
+  while (true) {
+    std::optional<AddedDrives::Drive> addition = additions.take_drive(shard_index);
+    if (!addition) {
+      co_await drives.loop.sleep_for(std::chrono::milliseconds(250));
+      continue;
+    }
+    const AddedDrives::Drive& drive = drives.added_drives.emplace_back(*std::move(addition));
+    const std::filesystem::path& path = drive.config.drives.front().path;
+    const Device* predecessor = drives.devices_by_path[path];
+    Device& device =
+        drives.add_device(create_drive_device(drives.loop, drive.config, drive.devices, {}), path);
+    const Status status = co_await server.add_drive(device, find_mount_point(path), predecessor);
+    if (!status.is_ok()) {
+      spdlog::error("cannot add drive {}: {}", path.native(), status);
+    }
+  }
+}
+
+Future<> stop_storage_shard(stripe::StripeServer* server) {
+  return server != nullptr ? server->announce_stop() : Future<>::make_ready();
+}
+
 Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNode& node,
-                                   MetricsServer& metrics, UringEventLoop& loop,
-                                   std::uint32_t shard_index) {
+                                   AddedDrives& additions, MetricsServer& metrics,
+                                   std::span<stripe::StripeServer*> running_servers,
+                                   UringEventLoop& loop, std::uint32_t shard_index) {
   const auto network = create_tls_network(loop, config.node.tls);
   CO_RETURN_IF_ERROR(network);
   const Future<> revocations = node.start_revocation_follower(loop, **network, shard_index);
-  std::vector<std::unique_ptr<Device>> owned_devices;
+  ShardDrives drives{.config = config, .node = node, .loop = loop};
   std::vector<Device*> devices;
   std::vector<std::string> mount_points;
-  std::vector<Future<>> limit_updates;
   std::vector<std::unique_ptr<ClusterBinding>> bindings;
   const std::vector<DriveRegion> regions = list_drive_regions(node.get_devices());
   for (std::size_t index = shard_index; index < regions.size(); index += node.get_shard_count()) {
-    owned_devices.push_back(
-        create_drive_device(loop, config.node, node.get_devices(), regions[index]));
-    limit_updates.push_back(apply_throttle(config, node, loop, owned_devices.back()));
-    devices.push_back(owned_devices.back().get());
-    mount_points.push_back(find_mount_point(config.node.drives[regions[index].device_index].path));
+    const std::filesystem::path& path = config.node.drives[regions[index].device_index].path;
+    devices.push_back(&drives.add_device(
+        create_drive_device(loop, config.node, node.get_devices(), regions[index]), path));
+    mount_points.push_back(find_mount_point(path));
     bindings.push_back(
         node.get_devices()[regions[index].device_index].create_cluster_binding(loop));
   }
@@ -335,6 +376,8 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   options.mount_points = std::move(mount_points);
   const auto server = co_await stripe::start_stripe_server(loop, **network, devices, options);
   CO_RETURN_IF_ERROR(server);
+  running_servers[shard_index] = server->get();
+  const Future<> drive_additions = serve_added_drives(additions, shard_index, drives, **server);
   const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
     return MetricsServer::make_snapshot((*server)->create_status());
   });
@@ -408,12 +451,20 @@ Status run_host_daemon(const HostConfig& config) {
 }
 
 Status run_storage_daemon(const StorageConfig& config) {
+  AddedDrives::block_reload_signal();
   const Result<ShardedNode> node = ShardedNode::open(config.node, DeviceRole::kStorage);
   RETURN_IF_ERROR(node);
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
+  const auto additions =
+      std::make_shared<AddedDrives>(config, node->get_shard_count(), node->get_devices());
+  start_detached_thread([additions] { additions->reload_on_signals(); });
+  // Each is used by its own thread.
+  std::vector<stripe::StripeServer*> servers(node->get_shard_count());
   return run_shard_threads(
       node->get_shard_count(), config.node.threads, make_metrics_starter(metrics, config.node),
-      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node), std::ref(metrics)));
+      std::bind_front(serve_storage_shard, std::cref(config), std::cref(*node),
+                      std::ref(*additions), std::ref(metrics), std::span(servers)),
+      [&servers](std::uint32_t index) { return stop_storage_shard(servers[index]); });
 }
 
 Status run_manager_daemon(const ManagerConfig& config) {

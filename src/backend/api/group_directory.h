@@ -51,6 +51,8 @@ class GroupDirectory {
   // States that an operation cannot proceed because the drive does not answer. Repeat it about
   // every 250 ms while that lasts; the managers then suspend the drive.
   virtual void report_slow_drive(DriveId /*drive_id*/) {}
+  // States that a request to the drive has failed, so that `status` tests the link.
+  virtual void report_failed_request(DriveId /*drive_id*/) {}
   // Pings the server of a drive that is expected to answer. If it does not, this process may be cut
   // off, so its reports are withheld until its connections have recovered.
   virtual void check_connectivity(DriveId /*drive_id*/) {}

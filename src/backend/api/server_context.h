@@ -32,6 +32,8 @@ class ServerService {
 
   // Adds the groups that this service maintains on the drive `status.id()`.
   virtual void describe_drive(proto::DriveStatus& status) const = 0;
+  // Called after `drive` has joined ServerContext::drives.
+  virtual void add_empty_drive(DriveStore& /*drive*/) {}
 };
 
 }  // namespace twinblk::stripe

@@ -34,6 +34,7 @@ bool DriveMonitor::is_suspect(DriveId drive_id) {
 void DriveMonitor::record_failure(DriveId drive_id) {
   get_history(drive_id).has_failed = true;
   groups_.request_refresh();
+  groups_.report_failed_request(drive_id);
 }
 
 void DriveMonitor::record_success(DriveId drive_id) {

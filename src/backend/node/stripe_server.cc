@@ -12,12 +12,14 @@
 #include "backend/node/unit_service.h"
 #include "backend/root/root_service.h"
 #include "metadata/placement/directory_service.h"
+#include "proto/node_events.pb.h"
 
 namespace twinblk::stripe {
 namespace {
 
 // A drive's last unit of a group may be erased without a change of the groups.
 constexpr Duration kGroupCheckInterval = std::chrono::seconds(5);
+constexpr Duration kStopAnnouncementTimeout = std::chrono::seconds(1);
 
 class RunningServer final : public StripeServer {
  public:
@@ -40,6 +42,9 @@ class RunningServer final : public StripeServer {
     return context_.drives.contains(drive_id) ? context_.drives.at(drive_id) : nullptr;
   }
   Future<Status> wait_for_rejection() override { return member_.wait_for_rejection(); }
+  Future<> announce_stop() override;
+  Future<Status> add_drive(Device& device, std::string mount_point,
+                           const Device* predecessor) override;
 
  private:
   proto::DeviceOrigin describe_drives() const;
@@ -47,6 +52,7 @@ class RunningServer final : public StripeServer {
       const proto::GetStripeServerStatusRequest& request);
   Future<> join_cluster();
   void start_services();
+  void start_drive_tasks(ServedDrive& drive);
   Future<> follow_groups(ServedDrive& drive);
   Future<> stop_after_rejection();
   void stop_serving();
@@ -54,7 +60,7 @@ class RunningServer final : public StripeServer {
   StripeServerOptions options_;
   ServedDrives drives_;
   std::map<DriveId, std::string> mount_points_;
-  std::vector<Status> load_errors_;
+  std::vector<std::pair<const Device*, Status>> load_errors_;
   storage::ClusterMember member_;
   std::unique_ptr<GroupCache> groups_;
   ServerContext context_;
@@ -77,7 +83,7 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
     Result<std::unique_ptr<DeviceStore>> store = co_await openings[index];
     if (!store.is_ok()) {
       spdlog::error("a drive cannot serve: {}", store.get_status());
-      load_errors_.push_back(store.get_status());
+      load_errors_.emplace_back(devices[index], store.get_status());
       continue;
     }
     const DriveId drive_id = (*store)->get_drive_id();
@@ -139,7 +145,7 @@ proto::StripeServerStatus RunningServer::create_status() {
     }
     drive.fill_status(drive_status);
   }
-  for (const Status& error : load_errors_) {
+  for (const auto& [device, error] : load_errors_) {
     status.add_drives()->set_error(std::string(error.get_message()));
   }
   return status;
@@ -156,8 +162,51 @@ Future<> RunningServer::join_cluster() {
   start_services();
   tasks_.add_task(frozen_chunks_.free_converted_chunks());
   for (auto& [drive_id, drive] : drives_) {
-    tasks_.add_task(follow_groups(drive));
-    tasks_.add_task(scrub_drive(context_.loop, drive.get_store(), options_.scrub_interval));
+    start_drive_tasks(drive);
+  }
+}
+
+void RunningServer::start_drive_tasks(ServedDrive& drive) {
+  tasks_.add_task(follow_groups(drive));
+  tasks_.add_task(scrub_drive(context_.loop, drive.get_store(), options_.scrub_interval));
+}
+
+Future<Status> RunningServer::add_drive(Device& device, std::string mount_point,
+                                        const Device* predecessor) {
+  auto store = co_await conversion::open_or_freeze_store(context_.loop, device);
+  CO_RETURN_IF_ERROR(store);
+  // As at the start: the drive may be an old image of one that the groups list.
+  co_await groups_->read_current_groups();
+  const DriveId drive_id = (*store)->get_drive_id();
+  if (services_.empty() || drives_.contains(drive_id) || !(*store)->get_records().empty() ||
+      (*store)->get_index().get_unit_count() > 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "drive_id={:x} is not empty, or the node does not serve; restart the node",
+                         to_integer(drive_id));
+  }
+  context_.drives[drive_id] = store->get();
+  mount_points_[drive_id] = std::move(mount_point);
+  ServedDrive& drive = drives_.try_emplace(drive_id, *std::move(store)).first->second;
+  for (const std::unique_ptr<ServerService>& service : services_) {
+    service->add_empty_drive(drive.get_store());
+  }
+  start_drive_tasks(drive);
+  std::erase_if(load_errors_, [&](const auto& entry) { return entry.first == predecessor; });
+  spdlog::info("added drive_id={:x}", to_integer(drive_id));
+  co_return Status();
+}
+
+// The shards share one record, so all but the first may get kConflict.
+Future<> RunningServer::announce_stop() {
+  if (services_.empty()) {
+    co_return;
+  }
+  proto::AnnounceStopRequest request;
+  request.set_incarnation(options_.shard.incarnation);
+  const auto response = co_await member_.get_manager_client().call<proto::EmptyResponse>(
+      request, kStopAnnouncementTimeout);
+  if (!response.is_ok() && response.get_status().get_code() != ErrorCode::kConflict) {
+    spdlog::info("the managers may take this stop for a failure: {}", response.get_status());
   }
 }
 

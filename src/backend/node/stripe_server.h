@@ -37,6 +37,13 @@ class StripeServer {
   // Completes with the cause when the shard has stopped answering for good, because another process
   // has the node's name (I25).
   virtual Future<Status> wait_for_rejection() = 0;
+  // Tells the managers that the node will return, so that they defer its rebuild. It keeps serving,
+  // and completes within 2 s.
+  virtual Future<> announce_stop() = 0;
+  // Serves another drive, which must be empty and outlive this object. `predecessor` may be a
+  // device that could not be loaded, which is then no longer reported.
+  virtual Future<Status> add_drive(Device& device, std::string mount_point,
+                                   const Device* predecessor) = 0;
 };
 
 // Returns once the drives are loaded and the shard listens; it registers in the background. Each

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "host/migration/migration_service.h"
+#include "host/monitoring/link_probe.h"
 #include "host/planned_stop.h"
 #include "host/root_lease/root_change_handler.h"
 #include "host/snapshot/snapshot_cut_service.h"
@@ -37,6 +38,7 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   server.register_method<proto::DestageVolumeRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
+  register_link_probe(server, context_.loop, context_.transport.rpc_client.get_network());
   register_snapshot_cut_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
   register_migration_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
 }

@@ -136,6 +136,7 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host", "storage"}, &ControlService::register_shard);
   add_method({"host", "storage"}, &ControlService::get_node);
   add_method({"host"}, &ControlService::sync_host);
+  add_method({"storage"}, &ControlService::announce_stop);
   add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
   add_method({"host", "manager"}, &ControlService::get_freeze_record);
   add_method({"storage"}, &ControlService::get_conversion_progress);
@@ -178,6 +179,13 @@ Future<Result<proto::NodeRecord>> ControlService::get_node(const PeerIdentity& p
                          request.name());
   }
   co_return *node;
+}
+
+Future<Result<proto::EmptyResponse>> ControlService::announce_stop(
+    const PeerIdentity& peer, proto::AnnounceStopRequest request) {
+  const Status status = co_await register_planned_stop(context_, peer.name, request.incarnation());
+  CO_RETURN_IF_ERROR(status);
+  co_return proto::EmptyResponse();
 }
 
 Future<Result<proto::SyncHostResponse>> ControlService::sync_host(const PeerIdentity& peer,

@@ -5,6 +5,7 @@
 #include "manager/nodes/node_registry.h"
 #include "proto/control.pb.h"
 #include "proto/conversion.pb.h"
+#include "proto/node_events.pb.h"
 #include "proto/snapshot_records.pb.h"
 #include "rpc/rpc_server.h"
 
@@ -24,6 +25,8 @@ class ControlService {
                                                               proto::RegisterShardRequest request);
   Future<Result<proto::NodeRecord>> get_node(const PeerIdentity& peer,
                                              proto::GetNodeRequest request);
+  Future<Result<proto::EmptyResponse>> announce_stop(const PeerIdentity& peer,
+                                                     proto::AnnounceStopRequest request);
   Future<Result<proto::SyncHostResponse>> sync_host(const PeerIdentity& peer,
                                                     proto::SyncHostRequest request);
   Future<Result<proto::FindDeletedVolumesResponse>> find_deleted_volumes(

@@ -12,6 +12,8 @@ struct ControllerOptions {
   Duration eviction_delay = std::chrono::seconds(1);
   // A drive that is unreachable or failed for this long is replaced in its groups.
   Duration replacement_delay = std::chrono::seconds(15);
+  // Added to replacement_delay after a planned stop, while no drive of another node is absent.
+  Duration planned_stop_delay = std::chrono::minutes(10);
   // The unit groups of the usual code that a drive is in, and so the drives that its rebuild writes
   // to. A small cluster has fewer.
   std::uint32_t groups_per_drive = 48;

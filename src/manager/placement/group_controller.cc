@@ -75,6 +75,8 @@ class ActiveController final : public GroupController {
             control_loop_.get_monitor().record_slow_report(DriveId{drive_id}, peer.name,
                                                            loop_.get_time());
           }
+          control_loop_.get_monitor().record_failed_request(DriveId{request.body.failed_drive_id()},
+                                                            peer.name);
           return Future<Result<Message<proto::EmptyResponse>>>::make_ready(
               Message<proto::EmptyResponse>());
         });

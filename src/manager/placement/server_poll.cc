@@ -42,12 +42,15 @@ std::vector<ServerPoll> list_servers(const std::vector<proto::NodeRecord>& nodes
     for (int index = 0; index < node.shards_size(); ++index) {
       const std::string& address = node.shards(index).address();
       if (!address.empty() && (!node.is_removed() || listed_nodes.contains(node.name()))) {
-        servers.push_back({.endpoint = {node.name(), address},
-                           .rack = node.rack(),
-                           .shard_index = static_cast<std::uint32_t>(index),
-                           .node_revision = node.revision(),
-                           .is_draining = node.is_draining(),
-                           .is_removed = node.is_removed()});
+        servers.push_back(
+            {.endpoint = {node.name(), address},
+             .rack = node.rack(),
+             .shard_index = static_cast<std::uint32_t>(index),
+             .node_revision = node.revision(),
+             .is_draining = node.is_draining(),
+             .is_removed = node.is_removed(),
+             .is_stopping = node.stopping_incarnation() != 0 &&
+                            node.stopping_incarnation() == node.shards(index).incarnation()});
       }
     }
   }

@@ -33,7 +33,8 @@ struct ServerPoll {
   Revision node_revision = 0;
   bool is_draining = false;
   bool is_removed = false;
-  Status error;  // If it did not answer.
+  bool is_stopping = false;  // Its registered process has announced a planned stop.
+  Status error;              // If it did not answer.
   std::vector<DriveReport> drives;
   // Whether another server reached it. Empty unless some were asked and answered.
   std::optional<bool> answers_witness;

@@ -16,6 +16,7 @@ constexpr int kSuspensionResetFactor = 30;  // In multiples of eviction_delay.
 // A drive stays provisional for at least this many times replacement_delay.
 constexpr int kProvisionalFactor = 4;
 constexpr Duration kMaxReportGap = std::chrono::milliseconds(1500);
+constexpr Duration kFaultReportLifetime = std::chrono::minutes(5);
 constexpr std::size_t kSlowNodeDivisor = 16;
 // A latency is high if it exceeds this, and this many times the median.
 constexpr std::uint64_t kMinHighLatencyUs = 500'000;
@@ -39,6 +40,21 @@ bool are_drives_outliers(const FleetView& view, DriveFilter is_slow) {
   return racks.size() <= 1 || nodes.size() <= view.get_node_count() / kSlowNodeDivisor;
 }
 
+bool is_stopped_by_plan(const DriveView& drive) {
+  return drive.server != nullptr && drive.server->is_stopping && !drive.server->error.is_ok();
+}
+
+// True if every group lacks at most one member, since all absent members are on one node.
+bool is_one_node_absent(const FleetView& view) {
+  std::set<std::uint32_t> nodes;
+  for (const DriveView& drive : view.get_drives()) {
+    if (drive.report == nullptr && !drive.is_removed()) {
+      nodes.insert(drive.node_index);
+    }
+  }
+  return nodes.size() == 1;
+}
+
 }  // namespace
 
 void SuspensionMonitor::LatencySeries::add_sample(std::uint64_t latency_us, TimePoint now) {
@@ -57,6 +73,7 @@ void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& 
     return;
   }
   entry->second.is_reported_slow = true;
+  entry->second.new_fault_reporter = reporter;
   std::optional<ReportSeries>& reports = entry->second.reports;
   if (!reports || now - reports->last_time > kMaxReportGap) {
     reports = ReportSeries{.first_reporter = reporter, .first_time = now};
@@ -64,6 +81,27 @@ void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& 
   reports->last_time = now;
   reports->is_confirmed |= reporter != reports->first_reporter ||
                            now - reports->first_time >= options_.eviction_delay / 2;
+}
+
+void SuspensionMonitor::record_failed_request(DriveId drive_id, const std::string& reporter) {
+  if (const auto entry = histories_.find(drive_id); entry != histories_.end()) {
+    entry->second.new_fault_reporter = reporter;
+  }
+}
+
+// Each change is a transaction, so the first reporter stays.
+void SuspensionMonitor::update_fault_reporter(DriveView& drive, History& history, TimePoint now) {
+  const std::string reporter = std::exchange(history.new_fault_reporter, {});
+  if (drive.record.fault_reporter().empty()) {
+    history.fault_report_time.reset();
+    if (drive.report != nullptr && !reporter.empty()) {
+      drive.record.set_fault_reporter(reporter);
+    }
+  } else if (!history.fault_report_time || reporter == drive.record.fault_reporter()) {
+    history.fault_report_time = now;
+  } else if (now - *history.fault_report_time > kFaultReportLifetime) {
+    drive.record.clear_fault_reporter();
+  }
 }
 
 void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, TimePoint now) {
@@ -85,6 +123,7 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
   });
   const bool are_relapses_rare = are_drives_outliers(
       view, [&](const DriveView& drive) { return histories_[drive.get_id()].has_relapsed; });
+  const bool is_deferral_safe = is_one_node_absent(view);
   for (DriveView& drive : view.get_drives()) {
     History& history = histories_[drive.get_id()];
     // After a failed poll or a high latency, this manager is the second observer.
@@ -98,6 +137,10 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
         is_elevated_latency_rare &&
         history.elevated_latencies.sample_count >= kMinElevatedSampleCount &&
         now - history.elevated_latencies.first_time > 2 * options_.eviction_delay;
+    update_fault_reporter(drive, history, now);
+    if (is_stopped_by_plan(drive) && is_deferral_safe) {
+      history.planned_stop_time = now;
+    }
     update_suspension(drive, history,
                       is_report_confirmed || is_latency_confirmed || has_elevated_latency_lasted ||
                           (history.has_relapsed && are_relapses_rare),
@@ -215,7 +258,10 @@ void SuspensionMonitor::update_suspension(DriveView& drive, const History& histo
     const Duration delay = drive.is_absent
                                ? std::min(options_.eviction_delay, options_.replacement_delay)
                                : options_.replacement_delay;
-    drive.is_overdue = std::min(state_duration, now - history.first_failure_time) >= delay;
+    const TimePoint expected_return_time =
+        std::clamp(history.planned_stop_time, history.first_failure_time,
+                   history.first_failure_time + options_.planned_stop_delay);
+    drive.is_overdue = std::min(state_duration, now - expected_return_time) >= delay;
   }
 }
 

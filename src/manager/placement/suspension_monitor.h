@@ -25,6 +25,8 @@ class SuspensionMonitor {
 
   // Ignores a drive that no poll has shown.
   void record_slow_report(DriveId drive_id, const std::string& reporter, TimePoint now);
+  // It only sets Drive.fault_reporter.
+  void record_failed_request(DriveId drive_id, const std::string& reporter);
   // Updates the suspension in each drive's record, and sets is_overdue. The poll of `view` began at
   // `poll_time`.
   void update_drives(FleetView& view, TimePoint poll_time, TimePoint now);
@@ -50,9 +52,14 @@ class SuspensionMonitor {
     std::uint64_t session_id = 0;
     int failed_poll_count = 0;
     TimePoint first_failure_time;
+    // Of the latest poll at which its server's planned stop deferred its replacement.
+    TimePoint planned_stop_time = TimePoint::min();
     std::optional<ReportSeries> reports;
     std::optional<TimePoint> high_latency_time;  // Since when every poll has shown that.
     LatencySeries elevated_latencies;
+    std::string new_fault_reporter;  // Since the previous poll.
+    // Since when the table has had a fault_reporter without a new report to this manager.
+    std::optional<TimePoint> fault_report_time;
     bool has_relapsed = false;
     bool is_reported_slow = false;  // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.
@@ -63,6 +70,7 @@ class SuspensionMonitor {
   };
 
   void record_poll(DriveView& drive, History& history, TimePoint poll_time, TimePoint now) const;
+  static void update_fault_reporter(DriveView& drive, History& history, TimePoint now);
   void record_latencies(const FleetView& view, TimePoint now);
   bool is_down(const DriveView& drive, const History& history, TimePoint now) const;
   void update_suspension(DriveView& drive, const History& history, bool is_slow,

@@ -13,6 +13,7 @@
 #include "manager/nodes/node_commands.h"
 #include "manager/status/certificate_expiry.h"
 #include "manager/status/fleet_survey.h"
+#include "manager/status/link_diagnosis.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
 #include "qos/tuning.h"
@@ -253,7 +254,10 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
                            : Future<std::vector<std::string>>::make_ready();
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
   const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
+  Future<std::vector<std::string>> link_check =
+      diagnose_storage_links(context, survey, services.placement.get_table());
   const RedundancyReport backend = co_await backend_check;
+  const std::vector<std::string> link_faults = co_await link_check;
   const Status visibility =
       co_await verify_visibility(context, list_critical_shards(cache, survey, backend));
   const std::vector<Status> member_errors = co_await member_check;
@@ -276,6 +280,9 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   }
   for (const std::string& description : expiring_certificates) {
     problems.push_back({.description = description});
+  }
+  for (const std::string& description : link_faults) {
+    problems.push_back({.description = description, .is_cause = true});
   }
   for (const std::string& description : lagging_replicas) {
     problems.push_back({.description = description});

@@ -24,6 +24,7 @@ constexpr Duration kMaxRefreshInterval = 500ms;
 constexpr Duration kRefreshDelayPerDrive = 200us;
 constexpr Duration kSpaceDelayPerDrive = 4ms;
 constexpr Duration kSlowReportInterval = 200ms;
+constexpr Duration kFailureReportDelay = 3s;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kMaxPingLatency = 200ms;
 // TCP doubles its retransmission timeout, so a connection can stall for as long again as an outage
@@ -45,6 +46,7 @@ class PolledGroupCache final : public GroupCache {
       }
       co_await loop_.sleep_for(2 * kMinRefreshInterval);
     }
+    has_read_since_poll_ = !table_.get_groups().empty();
     start_polling();
   }
 
@@ -76,9 +78,14 @@ class PolledGroupCache final : public GroupCache {
     }
   }
 
+  void report_failed_request(DriveId drive_id) override {
+    if (!failure_report_.is_pending() && is_in_service(drive_id)) {
+      failure_report_ = send_failure_report(drive_id);
+    }
+  }
+
   void check_connectivity(DriveId drive_id) override {
-    const proto::Drive* drive = find_drive(drive_id);
-    if (drive != nullptr && !drive->is_suspended() && !ping_.is_pending()) {
+    if (is_in_service(drive_id) && !ping_.is_pending()) {
       ping_ = ping_server(get_endpoint(drive_id));
     }
   }
@@ -132,6 +139,22 @@ class PolledGroupCache final : public GroupCache {
  private:
   std::int64_t count_drives() const { return std::ssize(table_.get_drives()); }
 
+  bool is_in_service(DriveId drive_id) const {
+    const proto::Drive* drive = find_drive(drive_id);
+    return drive != nullptr && !drive->is_suspended();
+  }
+
+  // The managers suspend a dead server's drives during the delay, so no host reports those.
+  Future<> send_failure_report(DriveId drive_id) {
+    co_await loop_.sleep_for(kFailureReportDelay);
+    if (is_in_service(drive_id)) {
+      proto::ReportSlowDrivesRequest request;
+      request.set_failed_drive_id(to_integer(drive_id));
+      static_cast<void>(
+          co_await manager_client_.call<proto::EmptyResponse>(request, kFetchTimeout));
+    }
+  }
+
   void start_polling() {
     if (!polling_.is_pending()) {
       polling_ = poll_managers();
@@ -146,6 +169,10 @@ class PolledGroupCache final : public GroupCache {
                               refresh_requested_.wait());
       }
       const bool was_requested = std::exchange(is_refresh_requested_, false);
+      // The answer to a linearizable read serves as this poll's.
+      if (std::exchange(has_read_since_poll_, false) && !was_requested) {
+        continue;
+      }
       const std::uint64_t previous_version = table_.get_version();
       const Status status = co_await fetch_update(std::nullopt, was_requested);
       if (!status.is_ok() && count_drives() > 0) {
@@ -257,6 +284,7 @@ class PolledGroupCache final : public GroupCache {
   std::set<std::uint64_t> slow_drive_ids_;
   TimePoint ping_time_;
   TimePoint recovery_time_;
+  bool has_read_since_poll_ = false;
   bool is_refresh_requested_ = false;
   Condition refresh_requested_;
   Condition changed_;
@@ -264,6 +292,7 @@ class PolledGroupCache final : public GroupCache {
   Future<> server_fetch_;
   Future<> ping_;
   Future<> slow_reports_;
+  Future<> failure_report_;
   Future<> polling_;
 };
 

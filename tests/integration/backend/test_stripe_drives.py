@@ -3,12 +3,14 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from local_cluster import BINARY, MIB, LocalCluster, run_program, wait_until
+from nbd_client import verify_bytes, write_bytes
 
 
 def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> None:
@@ -60,3 +62,47 @@ def test_missing_device_node_is_not_created(cluster: LocalCluster) -> None:
             assert not os.listdir(f"/proc/{host.pid}/root/dev")
         finally:
             host.terminate()
+
+
+def test_drive_is_replaced_while_its_server_runs(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-drives", 2)
+    volume = cluster.create_volume(8 * MIB).attach()
+    data = os.urandom(8 * MIB)
+    write_bytes(volume.nbd_uri, data)
+    volume.destage()
+    volume.detach()
+    node = cluster.get_nodes()["storage0"]
+    pid = cluster.get_pids()["storage0"]
+
+    def get_group_counts() -> dict[str, int]:
+        return {drive["id"]: drive["group_count"]
+                for drive in cluster.run_json("drive", "list")["drives"]
+                if drive["node_name"] == "storage0"}
+
+    old_drive_ids = set(get_group_counts())
+    with Path(node["config_file"]).open("a") as config:
+        config.write("[[drives]]\npath = 'absent.device'\n"
+                     "[[drives]]\npath = 'added.device'\nsize = '8GiB'\n")
+    cluster.signal_nodes(["storage0"], signal.SIGHUP)
+    wait_until(lambda: len(get_group_counts()) == 3, "the added drive is listed")
+    assert re.search(r"cannot add drive \S*absent.device", Path(node["log_file"]).read_text())
+    cluster.signal_nodes(["storage0"], signal.SIGHUP)
+    for drive_id in old_drive_ids:
+        cluster.run("drive", "remove", "storage0", drive_id)
+    group_counts = get_group_counts()
+    assert len(group_counts) == 3
+    assert {drive_id for drive_id, count in group_counts.items() if count == 0} == old_drive_ids
+    cluster.wait_until_healthy()
+    verify_bytes(volume.attach("host1").nbd_uri, data)
+    assert cluster.get_pids()["storage0"] == pid
+
+
+@pytest.mark.parametrize("role", ["host", "storage"])
+def test_larger_device_size_is_refused(cluster: LocalCluster, role: str) -> None:
+    cluster.kill_nodes([f"{role}0"])
+    path = Path(cluster.get_nodes()[f"{role}0"]["config_file"])
+    path.write_text(re.sub(r"(?m)^size = .*", 'size = "500TiB"', path.read_text()))
+    for options in ([], ["--check"]):
+        result = run_program(BINARY, role, "--config", path, *options, expected_exit_code=2)
+        assert "a device cannot grow" in result.stderr

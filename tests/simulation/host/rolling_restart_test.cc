@@ -97,5 +97,55 @@ TEST_F(RollingRestartTest, GuestSeesNoErrorAndOnlyChangedBlocksAreCopied) {
   expect_latencies_below(2s, 2s);
 }
 
+class StorageStopTest : public ScenarioFixture {
+ protected:
+  void SetUp() override {
+    ScenarioFixture::SetUp();
+    options.cluster.storage_count = 16;
+    options.cluster.storage_rack_count = 16;
+    start_scenario();
+    simulator->run_for(5s);
+    volume->get_options().max_think_time = 500ms;
+    volume->reset_statistics();
+  }
+
+  void stop_storage_node(const std::string& name, bool is_announced) {
+    simulator->run_until_ready(cluster->stop_host(cluster->get_node(name), is_announced));
+  }
+
+  std::size_t count_groups_on_first_node() {
+    admin::v1::ListDrivesRequest request;
+    request.set_node_name("storage0");
+    const auto drives =
+        simulator->run_until_ready(cluster->call_manager(&Manager::list_drives, request, 10s));
+    return drives->drives().empty() ? 0 : drives->drives(0).group_count();
+  }
+};
+
+TEST_F(StorageStopTest, RebootStartsNoRebuildAndStallsNoGuestForASecond) {
+  const std::size_t group_count = count_groups_on_first_node();
+  stop_storage_node("storage0", /*is_announced=*/true);
+  simulator->run_for(60s);
+  EXPECT_EQ(count_groups_on_first_node(), group_count);
+  cluster->start_node(cluster->get_node("storage0"));
+  ASSERT_OK(simulator->run_until_ready(cluster->wait_for_health("ok", 30s)));
+  EXPECT_EQ(count_groups_on_first_node(), group_count);
+  expect_latencies_below(1s, 1s);
+}
+
+TEST_F(StorageStopTest, UnannouncedStopStartsARebuild) {
+  stop_storage_node("storage0", /*is_announced=*/false);
+  simulator->run_for(40s);
+  EXPECT_EQ(count_groups_on_first_node(), 0U);
+}
+
+TEST_F(StorageStopTest, SecondAbsentNodeEndsTheDeferral) {
+  stop_storage_node("storage0", /*is_announced=*/true);
+  simulator->run_for(5s);
+  stop_storage_node("storage1", /*is_announced=*/false);
+  simulator->run_for(40s);
+  EXPECT_EQ(count_groups_on_first_node(), 0U);
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -144,6 +144,9 @@ struct NodeProcess final : ExportFactory {
     for (const std::unique_ptr<HostShard>& shard : host_shards) {
       stops.push_back(stop_host_shard(*shard, is_announced));
     }
+    for (const std::unique_ptr<stripe::StripeServer>& server : stripe_servers) {
+      stops.push_back(is_announced ? server->announce_stop() : Future<>::make_ready());
+    }
     for (Future<>& stop : stops) {
       co_await stop;
     }

@@ -271,6 +271,7 @@ ManagerConfig read_manager(const ConfigTable& root) {
     table.add_error("eviction_delay", "expected at least 100ms");
   }
   read_override(table, "replacement_delay", placement.replacement_delay, parse_duration);
+  read_override(table, "planned_stop_delay", placement.planned_stop_delay, parse_duration);
   return config;
 }
 

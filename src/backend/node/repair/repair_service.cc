@@ -23,7 +23,8 @@ constexpr int kMaxRequestedDigestCount = 65536;
 
 class RepairService final : public ServerService {
  public:
-  RepairService(ServerContext& context, ExclusionChecker& exclusions) : context_(context) {
+  RepairService(ServerContext& context, ExclusionChecker& exclusions)
+      : context_(context), exclusions_(exclusions) {
     for (const auto& [drive_id, drive] : context.drives) {
       drives_.try_emplace(drive_id, context, exclusions, listings_, *drive);
     }
@@ -34,6 +35,10 @@ class RepairService final : public ServerService {
               return Future<DigestResult>::make_ready(create_digests(request.body));
             });
     rounds_ = run_rounds();
+  }
+
+  void add_empty_drive(DriveStore& drive) override {
+    drives_.try_emplace(drive.get_drive_id(), context_, exclusions_, listings_, drive);
   }
 
   void describe_drive(proto::DriveStatus& status) const override {
@@ -74,6 +79,7 @@ class RepairService final : public ServerService {
   Future<> run_rounds();
 
   ServerContext& context_;
+  ExclusionChecker& exclusions_;
   Semaphore listings_{kMaxConcurrentListingCount};
   std::map<DriveId, DriveRepair> drives_;
   std::size_t peer_count_ = 0;  // The shards that the latest round asked.
