@@ -8,6 +8,16 @@ using namespace std::chrono_literals;
 constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 2s;
 
+// A link that drops large frames fails no request, because the server still answers pings.
+void report_blocked_connection(GroupDirectory& groups, const Endpoint& endpoint) {
+  for (const DriveId drive_id : groups.list_drives()) {
+    if (groups.find_drive(drive_id)->address() == endpoint.address) {
+      groups.report_failed_request(drive_id);
+      return;
+    }
+  }
+}
+
 }  // namespace
 
 DriveHistory& DriveMonitor::get_history(DriveId drive_id) {
@@ -83,6 +93,9 @@ Future<> DriveMonitor::wait_for_silence(Endpoint endpoint, Channel channel) {
     if (loop_.get_time() >= probe.next_time && !probe.control_ping.is_pending()) {
       probe.next_time = loop_.get_time() + kPingInterval;
       probe.control_ping = notify_if_silent(endpoint, probe);
+      if (probe.channel_pings[channel].is_pending()) {
+        report_blocked_connection(groups_, endpoint);
+      }
     }
     // Only new data makes a restarted machine reset a connection on which the client just waits.
     if (auto& ping = probe.channel_pings[channel]; !ping.is_pending()) {

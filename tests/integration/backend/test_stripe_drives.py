@@ -77,8 +77,8 @@ def test_drive_is_replaced_while_its_server_runs(unstarted_cluster: LocalCluster
 
     def get_group_counts() -> dict[str, int]:
         return {drive["id"]: drive["group_count"]
-                for drive in cluster.run_json("drive", "list")["drives"]
-                if drive["node_name"] == "storage0"}
+                for drive in cluster.run_json("drive", "list")
+                if drive["node"] == "storage0"}
 
     old_drive_ids = set(get_group_counts())
     with Path(node["config_file"]).open("a") as config:
