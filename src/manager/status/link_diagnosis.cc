@@ -80,11 +80,17 @@ Future<std::vector<std::string>> diagnose_storage_links(ManagerContext& context,
                                                         const stripe::GroupTable& table) {
   std::map<std::string, Future<std::string>> diagnoses;
   for (const auto& [drive_id, drive] : table.get_drives()) {
-    if (!drive.fault_reporter().empty() && diagnoses.size() < kMaxSuspectCount &&
-        !diagnoses.contains(drive.node_name()) &&
+    if (drive.fault_reporter().empty()) {
+      continue;
+    }
+    // A lost drive keeps an earlier address of its node.
+    const proto::NodeRecord* node = context.cache.find_node(drive.node_name());
+    const auto shard_index = static_cast<int>(drive.shard_index());
+    if (node != nullptr && shard_index < node->shards_size() &&
+        diagnoses.size() < kMaxSuspectCount && !diagnoses.contains(drive.node_name()) &&
         has_answered(survey, {drive.node_name(), drive.shard_index()})) {
       diagnoses[drive.node_name()] =
-          diagnose_server(context, {drive.node_name(), drive.address()},
+          diagnose_server(context, {drive.node_name(), node->shards(shard_index).address()},
                           choose_probing_hosts(context.cache, survey, drive.fault_reporter()));
     }
   }

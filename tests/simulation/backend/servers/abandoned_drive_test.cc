@@ -129,11 +129,20 @@ TEST_F(AbandonedDriveTest, LostBlocksFailUntilTheyAreWrittenOrDiscarded) {
   std::set<std::string> names;
   for (; names.empty(); lost_block += names.empty() ? 1 : 0) {
     ASSERT_LT(lost_block, kBlockCount);
+    std::vector<std::size_t> indexes;
     for (std::size_t index = 0; index < 9; ++index) {
       if (!find_stamp(index, 100 + lost_block).empty()) {
-        names.insert(get_server(index).record.name());
-        cluster_->stop_server(get_server(index));
+        indexes.push_back(index);
       }
+    }
+    // A moved replica leaves its bytes behind, and no code of 3+3 fits without two servers of a
+    // rack.
+    if (indexes.size() != 3) {
+      continue;
+    }
+    for (const std::size_t index : indexes) {
+      names.insert(get_server(index).record.name());
+      cluster_->stop_server(get_server(index));
     }
     if (read_on_new_host({kBlockCount, 1}).empty()) {
       names.clear();
