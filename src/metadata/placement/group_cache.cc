@@ -46,7 +46,6 @@ class PolledGroupCache final : public GroupCache {
       }
       co_await loop_.sleep_for(2 * kMinRefreshInterval);
     }
-    has_read_since_poll_ = !table_.get_groups().empty();
     start_polling();
   }
 
@@ -169,10 +168,6 @@ class PolledGroupCache final : public GroupCache {
                               refresh_requested_.wait());
       }
       const bool was_requested = std::exchange(is_refresh_requested_, false);
-      // The answer to a linearizable read serves as this poll's.
-      if (std::exchange(has_read_since_poll_, false) && !was_requested) {
-        continue;
-      }
       const std::uint64_t previous_version = table_.get_version();
       const Status status = co_await fetch_update(std::nullopt, was_requested);
       if (!status.is_ok() && count_drives() > 0) {
@@ -284,7 +279,6 @@ class PolledGroupCache final : public GroupCache {
   std::set<std::uint64_t> slow_drive_ids_;
   TimePoint ping_time_;
   TimePoint recovery_time_;
-  bool has_read_since_poll_ = false;
   bool is_refresh_requested_ = false;
   Condition refresh_requested_;
   Condition changed_;
