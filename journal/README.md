@@ -26,6 +26,8 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [revocation](decisions/revocation.md) | Locking out a certificate, on open connections too |
 | [volume-attributes](decisions/volume-attributes.md) | Usage counters that survive moves, and what a rename does to a restore |
 | [operations](decisions/operations.md) | Drains, planned stops, a full backend and the log scrub |
+| [fleet-on-stripes](decisions/fleet-on-stripes.md) | A fleet's restart and a lost rack after the change to stripes |
+| [storage-maintenance](decisions/storage-maintenance.md) | Naming faulty links, planned stops and added drives |
 | [fleet-scale](decisions/fleet-scale.md) | What broke first in a simulated fleet |
 | [partner-selection](decisions/partner-selection.md) | Choosing the hosts to mirror to |
 | [upgrade](decisions/upgrade.md) | The order of restarts across a protocol change, and the fixture of released data |
