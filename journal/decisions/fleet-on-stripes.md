@@ -12,7 +12,7 @@ After the change to stripes, `fleet_test` showed two regressions. All figures ar
 | Together: a mirror defers its takeover for 30 s while the restarted owner answers its ping, and the lease's capability is passed to the back thread | 80 s | 998 |
 | Together: 60 s instead, no read after an acquisition's timeout, and no table poll right after a linearizable read | 65 s | 292 |
 
-Skipping that poll was taken back: `FullStripeClusterTest` failed in that build, and the poll brings the free space.
+Skipping that poll was taken back: `FullStripeClusterTest` failed in that build, and the poll brings the free space. Without it, all serve after 68 s.
 
 A restarted owner renews nothing until it has its lease again, so each of its mirrors asked for a takeover every 4 s. Each refusal
 cost a manager two calls, a ping and two etcd reads, and delayed the owners further. Sharing one refusal among a holder's volumes was

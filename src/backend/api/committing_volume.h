@@ -29,7 +29,7 @@ struct RootState {
   std::optional<proto::LegacyLayer> legacy_layer;
   std::optional<proto::ParentSnapshot> parent;
   std::optional<std::uint64_t> live_bytes;  // See VolumeUsage. Absent until the map is loaded.
-  std::uint32_t key_id = 0;  // Of new writes.
+  std::uint32_t key_id = 0;                 // Of new writes.
 };
 
 struct ChangedRoot {
