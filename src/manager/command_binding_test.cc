@@ -72,26 +72,38 @@ class CommandBindingTest : public ManagerTest {
     return random.choose_element(calls);
   }
 
-  // Omits what the grant of a root lease changes, which the managers do in the background.
-  std::map<std::string, std::string> list_record_states() {
-    std::map<std::string, std::string> states;
-    for (const char* prefix : {"images/", "nodes/"}) {
+  std::map<std::string, Revision> list_record_revisions() {
+    std::map<std::string, Revision> revisions;
+    for (const char* prefix : {"volumes/", "images/", "nodes/"}) {
       for (const KeyValue& entry : server.read_prefix(prefix).entries) {
-        states[entry.key] = std::to_string(entry.revision);
+        KeyValue& known = known_entries[entry.key];
+        if (entry.revision != known.revision && !is_root_lease_grant(known, entry)) {
+          counted_revisions[entry.key] = entry.revision;
+        }
+        known = entry;
+        revisions[entry.key] = counted_revisions[entry.key];
       }
     }
-    for (const KeyValue& entry : server.read_prefix("volumes/").entries) {
-      proto::VolumeRecord record = *parse_record<proto::VolumeRecord>(entry);
-      if (record.attachment().host().empty()) {
-        record.clear_lease();
-        record.clear_epoch();
-        record.clear_needs_root_lease();
-        record.clear_shard_key();
-        record.clear_revision();
-      }
-      states[entry.key] = record.SerializeAsString();
+    return revisions;
+  }
+
+  // The managers grant root leases in the background, so one can coincide with a late call.
+  static bool is_root_lease_grant(const KeyValue& earlier, const KeyValue& later) {
+    if (!earlier.key.starts_with(kVolumeKeyPrefix)) {
+      return false;
     }
-    return states;
+    proto::VolumeRecord expected = *parse_record<proto::VolumeRecord>(earlier);
+    const proto::VolumeRecord actual = *parse_record<proto::VolumeRecord>(later);
+    if (!expected.lease().host().empty() || actual.lease().host().empty()) {
+      return false;
+    }
+    expected.set_epoch(expected.epoch() + 1);
+    expected.mutable_lease()->set_host(actual.lease().host());
+    expected.mutable_lease()->set_epoch(expected.epoch());
+    expected.set_needs_root_lease(true);
+    expected.set_shard_key(actual.shard_key());
+    expected.set_revision(actual.revision());
+    return expected.SerializeAsString() == actual.SerializeAsString();
   }
 
   // An image needs a real snapshot.
@@ -145,9 +157,9 @@ class CommandBindingTest : public ManagerTest {
       finish_root_leases();
       for (const Call& call : completed_calls) {
         if (simulator.get_random().generate_bool(0.2)) {
-          const auto states = list_record_states();
+          const auto revisions = list_record_revisions();
           call.run();
-          if (list_record_states() != states) {
+          if (list_record_revisions() != revisions) {
             method_names.insert(call.method_name);
           }
         }
@@ -157,6 +169,8 @@ class CommandBindingTest : public ManagerTest {
   }
 
   bool uses_bindings = true;
+  std::map<std::string, KeyValue> known_entries;
+  std::map<std::string, Revision> counted_revisions;
   SimulatedEventLoop backend_loop{simulator, "committer"};
   std::shared_ptr<HostBackend> backend =
       connect_to_backend(backend_loop,
@@ -196,9 +210,9 @@ TEST_F(CommandBindingTest, LateCallsOfEndedCommandsChangeNothing) {
     api::BindCommandRequest request;
     request.set_ended_command_id(late_call.command_id);
     ASSERT_TRUE(wait_for(get_manager().bind_command(request, kTestTimeout)).is_ok());
-    const auto states = list_record_states();
+    const auto revisions = list_record_revisions();
     late_call.run();
-    ASSERT_EQ(list_record_states(), states) << late_call.method_name;
+    ASSERT_EQ(list_record_revisions(), revisions) << late_call.method_name;
     choose_call().run();
   }
 }
