@@ -260,11 +260,8 @@ Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRe
 
 Future<Result<admin::v1::AttachVolumeResponse>> try_attach_volume(
     Operation& operation, const admin::v1::AttachVolumeRequest& request) {
-  if (is_staging_name(request.name())) {
-    return Future<Result<admin::v1::AttachVolumeResponse>>::make_ready(make_error(
-        ErrorCode::kFailedPrecondition,
-        "volume {} belongs to an unfinished restore or import; repeat that command, or delete it",
-        request.name()));
+  if (const Status status = refuse_staging_name(request.name()); !status.is_ok()) {
+    return Future<Result<admin::v1::AttachVolumeResponse>>::make_ready(status);
   }
   return try_attach_any_volume(operation, request);
 }
