@@ -1,6 +1,7 @@
 // Corrupt pages, unreadable sectors and power losses during writes.
 
 #include "server_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -179,6 +180,8 @@ TEST_F(DamagedDriveTest, UnreadableSectorOfTheOnlySourceCostsOneBlock) {
   EXPECT_THAT(read_on_new_host({1, 2}), ElementsAre(8, 9));
   EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kCorruption);
   EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
+  expect_at_most("uncopied_readable_block_count", find_stamp(1, 8).empty() ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(DamagedDriveTest, SectorThatNoWriteRepairsIsNotCritical) {
