@@ -19,9 +19,12 @@ from pathlib import Path
 
 from cache_devices import measure_reference_writes
 from failure_scenarios import measure_failure
-from measurement import (WARM_UP_SECONDS, CpuSampler, Figures, Settings, add_pin_option,
+from measurement import (CpuSampler, Figures, Settings, add_pin_option,
                          measure_floor, run_bench, run_fio, run_fio_job, start_cluster, sum_cores)
 from width_scenarios import measure_partners, measure_storage_width
+
+# The collection of stripes starts after about 40 s of this load.
+FULL_HOST_WARM_UP_SECONDS = 60
 
 FIO_JOBS = {
     "depth-1": ["--rw=randwrite", "--bs=4k", "--iodepth=1"],
@@ -37,8 +40,8 @@ def measure_full_host(settings: Settings) -> Figures:
     # With two hosts, each mirrors all of the other's writes.
     with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB",
                        "--storage-nodes", 11, "--storage-shards", 1, "--racks", 6) as cluster:
-        return run_bench(cluster, settings, "--working-set", "6GiB", "--warm-up", WARM_UP_SECONDS,
-                         *options)
+        return run_bench(cluster, settings, "--working-set", "6GiB",
+                         "--warm-up", FULL_HOST_WARM_UP_SECONDS, *options)
 
 
 def measure_full_host_with_fio(settings: Settings) -> Figures:
