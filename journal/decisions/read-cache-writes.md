@@ -4,10 +4,10 @@
 
 The targets are 2.8 cache bytes for a guest byte and 1.5 device writes for a guest write, with unchanged hit rates. **Both are missed.** One shard at its third of
 60,000 paid IOPS, on the emulated drive with a 1 GiB device and a 2 GiB working set, had 3.47 and 2.75. The read cache issued 13,100 of those writes a second, or 1.2 for each
-guest write. A temporary timer around each step of the event loop gave, in ms of each second: 215 for socket sends, 27 for the cache's fills, updates and writers, and (computed) 46 for the
+guest write. In a shorter run, a temporary timer around each step of the event loop gave, in ms of each second: 215 for socket sends, 27 for the cache's fills, updates and writers, and (computed) 46 for the
 modelled cost of their device writes. The cache's slices averaged 3 to 4 µs, and passed 30 µs no more often than other steps did.
 
-The guess was that fills of cold blocks dominate. They do only in a small cache. Here about four fifths of the written blocks are destage updates.
+The guess was that fills of cold blocks dominate. They do only in a small cache. Here an estimated four fifths of the written blocks are destage updates.
 
 ## Options
 
@@ -41,7 +41,7 @@ full host's updates are read. The real figures are single runs of the shard abov
 |---|---|---|---|
 | None of this entry's changes | .255 / 1.39 | 32%, 3.47, 2.75 | 35%, 3.18, 2.04 |
 | Unlimited, with admission and adjacent slots | .253 / 1.39 | 33%, and 13,500 cache writes a second: no gain | |
-| 2 (chosen) | As unlimited | Not run | Not run |
+| 2 (chosen) | As unlimited | 33%, 3.39, 2.61, on a later commit with encryption: within the noise | Not run |
 | 1 (commit 9020a229) | .255 / 1.22 | 39%, 3.06, 1.88 | 42%, 3.12, 1.67 |
 | 0.5 (commit 7924eaec) | .329 / .85 | | 49%, 2.92, 1.59 |
 
