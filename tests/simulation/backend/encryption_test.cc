@@ -205,6 +205,37 @@ TEST_F(EncryptionTest, OnlineEncryptionSurvivesWritesAndAFailoverAndCoversSnapsh
   check_volume("plain");
 }
 
+TEST_F(EncryptionTest, PlaintextVolumeIsSalvagedAndFlattenedWithoutAMasterKey) {
+  create_plaintext_volume();
+  key_source->is_down = true;
+  restart_managers();
+  create_image("image", "plain");
+  write_blocks("plain", {0, 1}, 2);
+  lose_both_copies("plain");
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("plain");
+  request.set_target_name("copy");
+  EXPECT_FALSE(run_command(&Manager::salvage_volume, request)->is_encrypted());
+  apply_command(&Manager::flatten_volume, "copy");
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->start_node(*host);
+  }
+  attach_volume("copy", "host2");
+  EXPECT_EQ(read_blocks("copy", {0, 256}), kMarker);
+}
+
+TEST_F(EncryptionTest, BlocksOfAPlaintextParentAreEncryptedAfterFlattening) {
+  create_plaintext_volume();
+  create_image("image", "plain");
+  attach_new_clone("clone", "image");
+  write_blocks("clone", {0, 8}, 2);
+  EXPECT_EQ(read_blocks("clone", {8, 248}), kMarker);
+  apply_command(&Manager::flatten_volume, "clone");
+  apply_command(&Manager::destage_volume, "clone");
+  apply_command(&Manager::encrypt_volume, "clone");
+  EXPECT_THAT(list_stored_key_ids("clone"), testing::ElementsAre(testing::Ne(0)));
+  EXPECT_EQ(read_blocks("clone", {8, 248}), kMarker);
+}
+
 TEST_F(EncryptionTest, FormerAncestorIsEncryptedUnderAReaderWithAnOldRoot) {
   create_plaintext_volume();
   create_snapshot("plain@base");

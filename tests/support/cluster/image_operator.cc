@@ -4,10 +4,12 @@
 
 #include <utility>
 
+#include "backend/root/root_client.h"
 #include "base/probe.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
 #include "metadata/placement/group_cache.h"
+#include "support/cluster/volume_ciphers.h"
 
 namespace twinblk {
 namespace {
@@ -56,10 +58,23 @@ Future<Result<Buffer>> ImageOperator::read_image(std::string image_name) {
   const BlockRange range{0, divide_rounding_up(record->image().size_bytes(), kBlockSize)};
   const Result<std::vector<Extent>> extents = co_await image->read(range);
   CO_RETURN_IF_ERROR(extents);
+  std::map<std::uint32_t, BlockCipher> ciphers;
+  if (const auto& key_source = cluster_.get_options().key_source) {
+    const auto root_register =
+        stripe::create_root_register(loop_, rpc_client_, *groups_, VolumeId{source->id()},
+                                     stripe::GroupId{source->root_group_id()});
+    const Result<proto::Root> root = co_await root_register->read_root();
+    CO_RETURN_IF_ERROR(root);
+    ciphers = create_ciphers(*key_source, *root);
+  }
   BufferList buffers;
   for (const Extent& extent : *extents) {
     if (extent.is_zero()) {
       append_zeroes(buffers, extent.range.get_size_bytes());
+    } else if (!ciphers.empty()) {
+      // A plaintext block of an encrypted volume throws.
+      buffers.push_back(
+          ciphers.at(extent.data.key_id).decrypt_buffer(extent.range.first, extent.data.bytes));
     } else {
       buffers.push_back(extent.data.bytes);
     }

@@ -13,7 +13,13 @@ namespace {
 using testing::HasSubstr;
 using CloneTest = CloneFixture;
 
-TEST_F(CloneTest, LongestChainReadsEachBlockFromItsNearestLayer) {
+class CloneChainTest : public CloneFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsEncrypted, CloneChainTest, testing::Bool());
+
+TEST_P(CloneChainTest, LongestChainReadsEachBlockFromItsNearestLayer) {
+  if (!GetParam()) {
+    options.key_source.reset();
+  }
   start_cluster();
   std::string name = "source";
   for (std::uint64_t depth = 1; depth <= kMaxParentCount; ++depth) {

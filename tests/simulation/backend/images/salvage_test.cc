@@ -1,4 +1,5 @@
 #include "clone_fixture.h"
+#include "support/cluster/volume_ciphers.h"
 
 namespace twinblk {
 namespace {
@@ -22,6 +23,10 @@ class SalvageTest : public CloneFixture {
     }
     apply_command(&Manager::destage_volume, "source");
     write_blocks("source", kDirtyRange, 200);
+    ScriptedFixture::Observer observer(*cluster);
+    const auto root_register = observer.reader.open_root(read_volume_records(*cluster).front());
+    ciphers =
+        create_ciphers(*options.key_source, *simulator.run_until_ready(root_register->read_root()));
   }
 
   static admin::v1::SalvageVolumeRequest make_salvage(const std::string& target_name = "copy") {
@@ -62,8 +67,8 @@ class SalvageTest : public CloneFixture {
 
   // Changes one sector of the block on every storage node.
   void tear_block(std::uint64_t block) {
-    const std::vector expected(kBlockSize,
-                               static_cast<std::byte>(std::exchange(values.at(block), 0)));
+    std::vector expected(kBlockSize, static_cast<std::byte>(std::exchange(values.at(block), 0)));
+    ciphers.begin()->second.encrypt_blocks(block, expected, expected);
     for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
       SimulatedDevice& device = *node->devices.front();
       for (const std::uint64_t index : device.get_written_blocks()) {
@@ -87,6 +92,7 @@ class SalvageTest : public CloneFixture {
     apply_command(&Manager::destage_volume, "copy");
   }
 
+  std::map<std::uint32_t, BlockCipher> ciphers;
   std::map<std::uint64_t, int> values{{kDirtyRange.first, 0}};  // Expected in the copy, by block.
 };
 
