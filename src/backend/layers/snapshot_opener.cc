@@ -238,6 +238,14 @@ class SnapshotLayers final : public PayerVolume {
         value = co_await query;
       }
     }
+    // The replicas of a layer that was converted since may be gone without saying so.
+    if (value.get_status().get_code() == ErrorCode::kCorruption && lower_layers.front().volume) {
+      const Status status = co_await reload_.request_read();
+      if (status.is_ok() && !reader_->get_root().has_legacy_layer()) {
+        co_return make_error(ErrorCode::kNotFound, "volume_id={} was converted",
+                             address_.volume_id);
+      }
+    }
     if constexpr (std::is_same_v<Value, Extents>) {
       // A former ancestor was encrypted after this volume was flattened, so the root is outdated.
       if (value.is_ok() &&
