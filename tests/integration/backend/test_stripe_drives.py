@@ -103,6 +103,7 @@ def test_larger_device_size_is_refused(cluster: LocalCluster, role: str) -> None
     cluster.kill_nodes([f"{role}0"])
     path = Path(cluster.get_nodes()[f"{role}0"]["config_file"])
     path.write_text(re.sub(r"(?m)^size = .*", 'size = "500TiB"', path.read_text()))
-    for options in [["--check"], []]:
+    option_lists: list[list[str]] = [["--check"], []]
+    for options in option_lists:
         result = run_program(BINARY, role, "--config", path, *options, expected_exit_code=2)
         assert "a device cannot grow" in result.stderr

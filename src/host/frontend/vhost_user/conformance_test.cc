@@ -80,8 +80,8 @@ TEST_F(VhostUserConformanceTest, UsedLengthCountsOnlyAWrittenPrefix) {
 }
 
 TEST_F(VhostUserConformanceTest, ConfigurationIsAlsoReadAtTheMmioOffset) {
-  const auto reply = client.call_server(
-      kGetConfig, encode_payload(ConfigHeader{0x100, 8}) + encode_payload(std::uint64_t{0}));
+  const std::array<ConfigHeader, 2> header_and_space{{{0x100, sizeof(ConfigHeader)}, {}}};
+  const auto reply = client.call_server(kGetConfig, encode_payload(header_and_space));
   ASSERT_TRUE(reply.is_ok());
   const std::uint64_t sector_count = client.read_config()->capacity;
   EXPECT_EQ(*reply->decode_part<std::uint64_t>(sizeof(ConfigHeader)), sector_count);
