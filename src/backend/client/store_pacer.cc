@@ -40,9 +40,13 @@ void StorePacer::update_maintenance_rate() {
   const double cost_per_paid_io =
       (1 + rate_.overhead_ratio) / (kBlocksPerPaidIo * paid_ios_per_block_);
   const double factor = qos::get_tuning().pacing.maintenance_factor;
-  // Reads leave no garbage.
-  const double write_fraction = std::clamp(
-      destage_meter_.get_rate(loop_.get_time()) / options.paid_iops, kMinWriteFraction, 1.0);
+  // Reads leave no garbage. A saturated host has no divisor that slows its writers, so maintenance
+  // needs the whole reservation there, or its backlog outlasts the overload.
+  const bool is_host_saturated = congestion_ != nullptr && congestion_->is_host_saturated();
+  const double write_fraction =
+      is_host_saturated ? 1
+                        : std::clamp(destage_meter_.get_rate(loop_.get_time()) / options.paid_iops,
+                                     kMinWriteFraction, 1.0);
   options.paid_iops *= factor * std::min(cost_per_paid_io, 1.0) * write_fraction;
   // Most of its bytes are read, at half the price of a write or less.
   options.weight *= factor / 2;

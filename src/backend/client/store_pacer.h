@@ -49,7 +49,9 @@ class StorePacer {
     return traffic == Traffic::kBackground ? 4 : 1;
   }
 
-  explicit StorePacer(EventLoop& loop) : loop_(loop), guest_(loop), maintenance_(loop) {}
+  // `congestion` outlives it.
+  explicit StorePacer(EventLoop& loop, const qos::CongestionTable* congestion = nullptr)
+      : loop_(loop), congestion_(congestion), guest_(loop), maintenance_(loop) {}
 
   Flow& get_flow(Traffic traffic) {
     return traffic == Traffic::kBackground ? maintenance_ : guest_;
@@ -83,6 +85,7 @@ class StorePacer {
   Future<qos::VolumePacer::Turn> acquire_maintenance_turn(double cost, qos::Congestion congestion);
 
   EventLoop& loop_;
+  const qos::CongestionTable* congestion_;
   VolumeRate rate_;
   std::uint64_t guest_write_count_ = 0;
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
