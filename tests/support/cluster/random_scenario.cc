@@ -148,9 +148,9 @@ SeedResult run_random_scenario(std::uint64_t seed, bool has_few_drives) {
   if (fills_cluster) {
     shrink_drives(cluster);
   }
-  // Even seeds keep the tuning of the daemons.
+  // Odd seeds are encrypted, so this covers all four combinations.
   std::optional<RandomTuning> tuning;
-  if (seed % 2 == 1) {
+  if (seed / 2 % 2 == 1) {
     tuning.emplace(seed);
   }
   Scenario scenario(seed, options);
