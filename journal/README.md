@@ -86,6 +86,7 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [rate-controller](decisions/rate-controller.md) | Prices against dmClock, and the admission curve |
 | [rate-control-bottlenecks](decisions/rate-control-bottlenecks.md) | Floors on disks with a quota and behind saturated links |
 | [rates-on-stripes](decisions/rates-on-stripes.md) | Units in paced parts, overhead, hedge credit, and lessons for one control law. Also the [earlier figures](decisions/rates-on-chunks.md) and the [tests' successors](decisions/successor-tests-rates.md) |
+| [control-law](decisions/control-law.md) | Why CPUs and links have no divisor or delay target, and the reservation of maintenance |
 | [paid-rate-at-the-guest](decisions/paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
 | [stripe-drive](decisions/stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
 | [chunk-conversion](decisions/chunk-conversion.md) | Converting released chunks in place: regions, when chunks are freed, and which replicas count |

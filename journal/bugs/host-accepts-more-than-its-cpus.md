@@ -6,10 +6,8 @@ Known from earlier testing by a model. A host with the default of one shard acce
 **Cause.** `max_paid_iops` does not follow the shard count. Volumes below their paid rates have no window, so the shard
 serves them by queue depth and not by rate.
 
-**State.** No scheduling reaches 0.9: with all accepted rates in use, 62,000 / 200,000 leaves 0.31 for each. A default of 60,000 for
-each shard would refuse attaches, including failovers, that the documented default accepts. Sharing the shortfall by rate was not tried: it needs a divisor for each shard's windows.
-With rates of 8,000 and 2,000, the worst volume gets 0.66 to 0.83 of its share.
-`status` warns of such a host.
+**State.** The default is now 60,000 for each shard, and a forced attach ignores it. It is a constant, so slower CPUs still accept too much;
+`status` then names the host. [A divisor for each shard](../decisions/control-law.md) shared the shortfall, but left every volume with less.
 
 **Test.** The expected failures `StormTest.HostServesThePaidRatesThatItHasAccepted` and `CpuShortfallIsSharedByPaidRate`, and
 `test_host_refuses_more_paid_iops_than_its_capacity` for the warning.

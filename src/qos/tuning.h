@@ -47,22 +47,15 @@ struct Tuning {
     double growth_acceleration = 0.3;
   } path;
 
-  // ShardController: the event loop of a host shard.
+  // ShardMonitor: the event loop of a host shard.
   struct Shard {
     Duration target_delay = std::chrono::microseconds(500);
     Duration interval = std::chrono::milliseconds(50);
-    // These apply to the logarithm of the divisor, in one interval.
-    double gain = 0.25;
-    double max_step = 0.1;
-    double idle_step = 0.03;
-    double tolerance = 0.01;
     // A volume is starved if, for so many intervals, it misses its reservation with so many pending
     // requests, at a latency of at most this multiple of the loop's delay.
     int min_starved_interval_count = 8;
     double min_request_count = 4;
     double max_latency_factor = 16;
-    // Below this part of the initial throughput, the starved volume does not gain what others lose.
-    double min_throughput_fraction = 0.7;
   } shard;
 };
 

@@ -11,7 +11,7 @@
 #include "host/read_cache/read_cache.h"
 #include "metadata/manager_client.h"
 #include "proto/metadata.pb.h"
-#include "qos/admission/shard_controller.h"
+#include "qos/admission/shard_monitor.h"
 
 namespace twinblk {
 
@@ -47,7 +47,7 @@ struct ShardContext {
   std::uint64_t recent_data_bytes = 0;  // In use; see HostOptions.
   std::uint64_t extra_round_count = 0;  // Destage rounds beyond one for each volume.
   LatencyHistogram<std::uint64_t> recovery_durations;
-  ShardController controller{loop};
+  ShardMonitor cpu_monitor{loop};
 };
 
 }  // namespace twinblk

@@ -147,9 +147,7 @@ void RateLimiter::set_limit(std::uint64_t limit_iops, TimePoint now) {
       limit_iops_ == 0
           ? next_position_
           : std::min(next_position_, base_position_ + static_cast<std::uint64_t>(due_count));
-  // Frequent changes of a low limit must not lose the progress towards the next position.
-  const double remainder = base_position_ < next_position_ ? due_count - std::floor(due_count) : 0;
-  base_time_ = now - qos::to_duration(remainder / std::max(static_cast<double>(limit_iops), 1.0));
+  base_time_ = now;
   limit_iops_ = limit_iops;
 }
 

@@ -21,9 +21,8 @@ RandomTuning::RandomTuning(std::uint64_t seed) {
   scale_values(drive.target_read_delay, drive.target_write_delay, drive.proportional_gain,
                drive.integral_gain, drive.idle_gain, drive.divisor_gain);
   scale_values(path.gain, path.growth, path.growth_acceleration);
-  scale_values(shard.target_delay, shard.interval, shard.gain, shard.max_step, shard.idle_step,
-               shard.tolerance, shard.min_starved_interval_count, shard.min_request_count,
-               shard.max_latency_factor, shard.min_throughput_fraction);
+  scale_values(shard.target_delay, shard.interval, shard.min_starved_interval_count,
+               shard.min_request_count, shard.max_latency_factor);
 }
 
 }  // namespace twinblk
