@@ -151,5 +151,6 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [error-oracle](decisions/error-oracle.md) | Which errors a fault excuses, and the faults that the injector lacked |
 | [random-machine-loss](decisions/random-machine-loss.md) | Losing a machine for good at any step of a recovery |
 | [changed-tests](decisions/changed-tests.md) | Whether the tests that changed after 0.1.0 are as strict as before |
+| [earlier-reproducers](decisions/earlier-reproducers.md) | Whether the bugs of commit 200f777 stay fixed on stripes |
 | [data-path-review](decisions/data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
 | [real-process-faults](decisions/real-process-faults.md) | Power loss, disk faults and partitions on one machine |

@@ -324,3 +324,26 @@ These had no further reader.
 - `replace_failed_drives` waits 3 s, as for a host, instead of a second timeout. It still accepts any injected damage as the cause.
 - `test_other_versions_are_refused_and_kept` gives the write log version 3, because 2 is now supported.
 - The exemption in `RootRandomFaultsTest` is unchanged.
+
+## Review of the changes after 9f0760a5
+
+A model that wrote none of these changes read them up to 79cb69d5. It built and ran none of these tests.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `RandomScenarioTest` | **Weaker** | Odd seeds get both encryption and a random tuning, so no seed runs the default configuration |
+| `scripts/test` | **Weaker** under ASan | It runs 100 of the 300 random seeds there, and no `SeedRepeatsItsEventsExactly`. The release build runs all. The tests were not wrong; this saves time |
+| `CommandBindingTest` | **Slightly weaker** | It ignored every change of a detached volume's lease. After an objection it exempts only the exact grant of a root lease, even one that a late call caused |
+| `CloneFixture`, and `Scenario` with an odd seed | **Narrower** for plaintext | They now encrypt. After an objection, plaintext has a clone chain, a salvage and a flattening again |
+| `LostBlocksFailUntilTheyAreWritten*` | Narrower, accepted | It skips a block whose bytes a moved replica left on a fourth server. The assertions are unchanged |
+| `SilentWitnessStops*`, `LostWitnessRun` | Changed promise | Recovery from two crashes waits for the witness. `RecoveryFromTwoCrashesWaits*` asserts the wait and its end |
+| The lost dirty log in `test_source_restart.py` | Changed promise | The migration may complete, but the guest must never run, under more faults. It no longer checks the volume's `problem` after `--commit` |
+| `WriteThatOnlyALateWitnessSaw*`, `LostWriteOfFirstRelease*`, `LongPaidRateTest`, `CpuShortfallIsShared*`, `RestartCompletesAlthough*` | Stricter | Expected failures became assertions, or got a lower limit. |
+| `FleetTest.Remirroring*` | Stricter limits, on a corrected meter | The meter had counted destage as copying. The better figures are no gain in speed |
+| `WrongChecksumOrRangeStagesNothing`, the volume model | Changed interface | A wrong checksum now fails the commit instead of the staging. The encoder verifies every page, of replicated stripes too. CRC32C input is no longer accepted or tested |
+| The read count of `FakeStorage` | Accepted | Adjacent runs count as one operation, as `read_plan.cc` merges them |
+| Two checkpoint tests of `DeviceSchedulerTest` | Deleted with their code | No storage node reached that pacing |
+| `test_host_refuses_more_paid_iops_*`, `test_monitoring.py`, `DiffAcrossARevert*`, `RootWithUnknownFeatures*`, `test_command_line.py`, and the tests that search devices for data | As strict | They follow new defaults, fields and commands |
+| `bench/performance.py` | Repaired | Deferred collection starts after about 40 s, so a short run paid for none. After an objection, `full-host` warms up for 60 s. The other scenarios still do for 5 s |
+
+The emulated drive's parameters are unchanged. The reader saw no change that weakens a sync or TLS.
