@@ -16,5 +16,5 @@ Three alternating runs of 10 s over vhost-user, on 32 cores. 1e356d5 has 6 stora
 One sequential writer gets 364 / 390 / 360 MB/s, against 802 / 812 / 693. The hypervisor withheld 33 to 183 CPU seconds from each set of
 stripe runs and under 2 from the others, but the quietest one fell behind too.
 
-**Not diagnosed.** The first suspect is the host's one back thread, which now also keeps the maps, encodes and collects for all volumes. The
-comparison measured 44 µs of host CPU time for a random write, against 30. The second is the scenario's dirty budgets, which were not raised for whole stripes.
+**Cause.** The back thread is out of CPU time once collection runs. [back-thread.md](../decisions/back-thread.md) has the roofline and the
+changes so far. With them, one run on a busy machine served 53,300 after 45 s of load, with a write p99 of 3.8 s.

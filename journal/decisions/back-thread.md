@@ -60,6 +60,15 @@ a round now starts only while the thread is under 80% busy, until the garbage re
 A writer above its paid rate does not get it, so it cannot take more space by saturating the thread. The cost is up to 3.4 raw bytes for a live byte
 of such a host's volumes, instead of 2.1.
 
+With that, one run on a busy machine, after 45 s of load, served 53,300. The thread sent 463 MB/s, received 157 and was still saturated.
+The garbage takes about 40 s to reach its limit, so **a run with a shorter warm-up pays for little collection** and is not in steady state.
+
+## Tried and not kept
+
+Writes in transit make the digests of a busy group differ, and the listings that follow took about a quarter of a storage node's CPU time.
+Listing only when a difference repeated, or after four comparisons, cut the user time outside TLS and checksums from 0.13 to 0.07 cores
+for each node. It also changed the simulations' schedules, and two rate tests then missed their limits. Whether it was the cause was not established.
+
 ## Not built
 
 | Idea | Estimate |

@@ -38,7 +38,7 @@ of their own. It also makes coded stripes unprofitable while only replicas can b
 | **1** | 0.27 / 16.9 | 0.21 / 12.3 |
 
 Real traffic is skewed, so the linear age wins, although the target measures the case that it makes worse.
-The age later [became the stripe's own](back-thread.md), which is better for both.
+The age later [became the stripe's own](back-thread.md), which at 8 GiB gives 16.3 KB for uniform writes and leaves 12.8 for skewed ones.
 
 Relocated blocks never share a stripe with the guest's. A round also orders its victims by age, and sorts eight
 stripes' blocks at a time by address. The order by age changed nothing at 1 GiB, where a round is hardly more than
