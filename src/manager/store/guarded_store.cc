@@ -66,8 +66,9 @@ bool is_hidden_volume(const KeyValue& entry) {
 // record.
 bool ends_object(const MetadataReplica& replica, const Transaction::Mutation& mutation) {
   if (mutation.key.starts_with(kVolumeKeyPrefix)) {
-    return !mutation.value || (is_hidden_volume({mutation.key, mutation.value}) &&
-                               !is_hidden_volume(replica.find_entry(mutation.key)));
+    // A hidden volume has already ended, so the removal of its record is no further deletion.
+    return (!mutation.value || is_hidden_volume({mutation.key, mutation.value})) &&
+           !is_hidden_volume(replica.find_entry(mutation.key));
   }
   if (!mutation.key.starts_with(kImageKeyPrefix)) {
     return false;
