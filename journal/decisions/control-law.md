@@ -55,10 +55,12 @@ Maintenance had the reservation of a pure writer, whatever the guest did. Collec
 | Four times the paid rate | 0.85 at 9f0760a5, 0.58 after later changes | |
 | Once the paid rate | 0.99 | A misaligned writer gets 0.02 |
 | Four times the recent writes | 0.93 | `HostCpu` has not recovered 2 s after the overload, with two of four seeds |
-| The same, except on a saturated host (chosen) | 0.93 | |
+| The same, except on a saturated host | 0.93, and 0.79 after collection changed | Maintenance of an idle volume is four times slower |
 | The same, updated only by destage | 0.77 | |
+| Four times the paid rate without the guest's reads, at least half (chosen) | 0.94, against 0.90 for the first row on that build | |
 
-The last row shows that the margin is thin. A maintenance window of 1/64 instead of 1/4 stopped the commits.
+The margins are thin. `OverloadTest/Backend` passes with only one of the seeds 1 to 3, both for the first row (seed 2) and for the
+chosen one (seed 1), and with none at a minimum of a quarter. Its goodput is 0.89 to 0.94, or the latency has not recovered after 2 s. A maintenance window of 1/64 instead of 1/4 stopped the commits.
 
 ## Small dirty budgets (unchanged)
 

@@ -7,8 +7,8 @@ namespace twinblk::stripe {
 namespace {
 
 constexpr double kBlocksPerPaidIo = static_cast<double>(kPaidIoBytes) / kBlockSize;
-// The part of its reservation that maintenance keeps while the guest writes nothing.
-constexpr double kMinWriteFraction = 0.25;
+// The part of its reservation that maintenance keeps while the guest only reads.
+constexpr double kMinWriteFraction = 0.5;
 // About one round of collection.
 constexpr double kMaxUnusedCost = 8192;
 // Destage within the paid rate may be this far ahead of it, as a commit of older writes is.
@@ -40,13 +40,10 @@ void StorePacer::update_maintenance_rate() {
   const double cost_per_paid_io =
       (1 + rate_.overhead_ratio) / (kBlocksPerPaidIo * paid_ios_per_block_);
   const double factor = qos::get_tuning().pacing.maintenance_factor;
-  // Reads leave no garbage. A saturated host has no divisor that slows its writers, so maintenance
-  // needs the whole reservation there, or its backlog outlasts the overload.
-  const bool is_host_saturated = congestion_ != nullptr && congestion_->is_host_saturated();
-  const double write_fraction =
-      is_host_saturated ? 1
-                        : std::clamp(destage_meter_.get_rate(loop_.get_time()) / options.paid_iops,
-                                     kMinWriteFraction, 1.0);
+  // The part of the paid rate that the guest spends on reads leaves no garbage.
+  const double read_fraction =
+      read_meter_.get_rate(loop_.get_time()) / options.paid_iops - rate_.overhead_ratio;
+  const double write_fraction = std::clamp(1 - read_fraction, kMinWriteFraction, 1.0);
   options.paid_iops *= factor * std::min(cost_per_paid_io, 1.0) * write_fraction;
   // Most of its bytes are read, at half the price of a write or less.
   options.weight *= factor / 2;
@@ -79,7 +76,6 @@ void StorePacer::record_destage(std::span<const Extent> extents) {
   if (block_count == 0) {
     return;
   }
-  destage_meter_.record_amount(static_cast<double>(paid_io_count), loop_.get_time());
   const TimePoint now = loop_.get_time();
   const Duration paid_duration =
       Duration(std::chrono::seconds(paid_io_count)) /
@@ -161,6 +157,7 @@ Future<qos::VolumePacer::Turn> StorePacer::acquire_maintenance_turn(double cost,
                                                                     qos::Congestion congestion) {
   // Only the next read pays, so that the overhead follows the present divisor.
   const Semaphore::Permit permit = co_await maintenance_read_order_.acquire();
+  update_maintenance_rate();
   co_await pay_for_overhead(cost, congestion);
   co_return co_await maintenance_.pacer.acquire_turn(qos::Traffic::kRead);
 }
@@ -183,6 +180,7 @@ qos::RequestTag StorePacer::charge_read(Traffic traffic, std::uint64_t cost,
   }
   const std::uint64_t paid_cost = std::min(cost, unused_read_cost_);
   unused_read_cost_ -= paid_cost;
+  read_meter_.record_amount(static_cast<double>(paid_cost), now);
   if (guest_read_cost_ > 0 && paid_cost < cost) {
     guest_.pacer.record_overhead_reads(static_cast<double>(cost - paid_cost), now);
     tag.is_overhead = 2 * paid_cost < cost;

@@ -49,9 +49,7 @@ class StorePacer {
     return traffic == Traffic::kBackground ? 4 : 1;
   }
 
-  // `congestion` outlives it.
-  explicit StorePacer(EventLoop& loop, const qos::CongestionTable* congestion = nullptr)
-      : loop_(loop), congestion_(congestion), guest_(loop), maintenance_(loop) {}
+  explicit StorePacer(EventLoop& loop) : loop_(loop), guest_(loop), maintenance_(loop) {}
 
   Flow& get_flow(Traffic traffic) {
     return traffic == Traffic::kBackground ? maintenance_ : guest_;
@@ -85,12 +83,11 @@ class StorePacer {
   Future<qos::VolumePacer::Turn> acquire_maintenance_turn(double cost, qos::Congestion congestion);
 
   EventLoop& loop_;
-  const qos::CongestionTable* congestion_;
   VolumeRate rate_;
   std::uint64_t guest_write_count_ = 0;
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
   std::uint64_t sampled_block_count_ = 0;
-  qos::RateMeter destage_meter_{std::chrono::seconds(2)};  // In paid I/Os.
+  qos::RateMeter read_meter_{std::chrono::seconds(2)};  // The guest's, in paid I/Os.
   TimePoint destage_paid_time_;  // When the paid rate will have covered the destage so far.
   // A write below 16 KiB leaves a part of its paid I/O unused, which maintenance may spend.
   double unused_cost_ = 0;

@@ -238,7 +238,7 @@ StripeClient::StripeClient(EventLoop& loop, RpcClient& rpc_client, GroupDirector
 StripeClient::~StripeClient() = default;
 
 std::unique_ptr<PacedStripeStore> StripeClient::open_store(VolumeId volume_id, Epoch epoch) {
-  const auto pacer = std::make_shared<StorePacer>(context_->loop, &context_->congestion);
+  const auto pacer = std::make_shared<StorePacer>(context_->loop);
   pacer->set_rate({.paid_iops = kDefaultPaidIops, .weight = kDefaultPaidIops});
   if (epoch != Epoch{0}) {
     register_payer(*context_, volume_id, pacer);
@@ -250,7 +250,7 @@ std::unique_ptr<PacedStripeStore> StripeClient::open_store_for_payer(VolumeId vo
                                                                      ReadPayer payer) {
   std::shared_ptr<StorePacer> pacer = context_->payers[payer.volume_id].lock();
   if (!pacer) {
-    pacer = std::make_shared<StorePacer>(context_->loop, &context_->congestion);
+    pacer = std::make_shared<StorePacer>(context_->loop);
     pacer->set_rate({.paid_iops = payer.paid_iops, .weight = payer.weight});
     register_payer(*context_, payer.volume_id, pacer);
     context_->background_tasks.add_task(retain_pacer(context_->loop, pacer));
