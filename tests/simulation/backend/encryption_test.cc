@@ -260,11 +260,17 @@ TEST_F(EncryptionTest, CloneThatRacesWithItsParentsEncryptionGetsTheKey) {
     ASSERT_LT(index, 40);
     create_plaintext_volume();
     create_snapshot("plain@base");
-    simulator.run_for(1s);
+    apply_command(&Manager::destage_volume, "plain");
+    // The clone's root is created without the key, and both commands then wait for the holder.
+    cluster->set_paused(cluster->get_node("host0"), true);
     auto encryption = cluster->call_manager(
         &Manager::encrypt_volume, make_request<admin::v1::EncryptVolumeRequest>("plain"), kTimeout);
-    simulator.run_for(index * 1ms);
-    attach_new_clone("clone", "plain@base");
+    auto creation = cluster->call_manager(&Manager::create_volume,
+                                          make_clone_request("clone", "plain@base"), kTimeout);
+    simulator.run_for(100ms);
+    cluster->set_paused(cluster->get_node("host0"), false);
+    ASSERT_OK(get_status(simulator.run_until_ready(std::move(creation))));
+    attach_volume("clone", "host1");
     std::ignore = simulator.run_until_ready(std::move(encryption));
     simulator.run_for(2s);
     ASSERT_EQ(read_blocks("clone", {0, 256}), kMarker);
