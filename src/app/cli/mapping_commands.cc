@@ -97,8 +97,11 @@ Status serve_file(const Invocation& invocation, const MappingOptions& options) {
     if (!volume.is_ok()) {
       return volume.get_status().get_code() == ErrorCode::kNotFound;
     }
+    // An open migration has a second export, whose URI the volume does not report.
+    const std::string& phase = volume->migration_phase();
+    const bool has_one_export = phase.empty() || phase == "completed" || phase == "aborted";
     return volume->attached_host().empty() ||
-           (!volume->nbd_uri().empty() && volume->nbd_uri() != options.nbd_uri);
+           (has_one_export && !volume->nbd_uri().empty() && volume->nbd_uri() != options.nbd_uri);
   });
   return serve_export_file(export_client, options.file_path);
 }

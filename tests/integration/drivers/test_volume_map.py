@@ -4,6 +4,7 @@ import fcntl
 import os
 import signal
 import struct
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -68,3 +69,26 @@ def test_broken_mapping_fails_requests_and_is_replaced(mapping: Mapping, event: 
         os.kill(pid, signal.SIGKILL)
     run_program("dd", f"if={device}", "iflag=direct", "count=1", expected_exit_code=1)
     assert Path(mapping.run_command("map", "--host", "host0")).read_bytes()[:MIB] == data
+
+
+def test_mapped_destination_waits_for_its_host_and_fails_after_an_abort(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    volume = cluster.create_volume(16 * MIB).attach("host0")
+    uri = cluster.run_json("volume", "migrate", volume.name, "--to", "host1")["nbd_uri"]
+    mapping = Mapping(volume, tmp_path)
+    with enter_namespace("mnt"):
+        device = mapping.run_command("map", "--nbd-uri", uri)
+        read_command = ["dd", f"if={device}", "of=/dev/null", "iflag=direct", "count=1"]
+        try:
+            cluster.kill_nodes(["host1"])
+            with subprocess.Popen(read_command) as reader:
+                with pytest.raises(subprocess.TimeoutExpired):
+                    reader.wait(timeout=2)
+                cluster.start_node("host1")
+            assert reader.returncode == 0
+            cluster.run("volume", "migrate", volume.name, "--abort")
+            cluster.kill_nodes(["host1"])
+            run_program(*read_command, expected_exit_code=1)
+        finally:
+            mapping.run_command("unmap")
