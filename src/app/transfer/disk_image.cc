@@ -180,6 +180,24 @@ Status format_qcow2_file(const std::string& path, std::uint64_t size_bytes) {
   return {};
 }
 
+Status write_image_file(int descriptor, const std::string& path, std::string_view format,
+                        std::uint64_t size_bytes,
+                        const std::function<Status(DiskImage&)>& write_contents) {
+  if (is_qcow2(path, format)) {
+    const std::string descriptor_path = fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
+    RETURN_IF_ERROR(format_qcow2_file(descriptor_path, size_bytes));
+    Qcow2Image image(descriptor_path);
+    RETURN_IF_ERROR(image.start_server(/*is_writable=*/true));
+    RETURN_IF_ERROR(write_contents(image));
+    return image.flush_and_disconnect();
+  }
+  if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0) {
+    return make_file_error("resize", path);
+  }
+  RawImage image(path, FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)), size_bytes);
+  return write_contents(image);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
@@ -205,23 +223,23 @@ Status create_disk_image(const std::string& path, std::string_view format, std::
     return make_error(ErrorCode::kAlreadyExists,
                       "{} already exists; remove it or choose another file", path);
   }
-  // NFS has no RENAME_NOREPLACE.
-  return create_file_atomically(
-      path, S_IRUSR | S_IWUSR, ExistingFile::kReplace, [&](int descriptor) -> Status {
-        if (is_qcow2(path, format)) {
-          const std::string temporary_path = fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
-          RETURN_IF_ERROR(format_qcow2_file(temporary_path, size_bytes));
-          Qcow2Image image(temporary_path);
-          RETURN_IF_ERROR(image.start_server(/*is_writable=*/true));
-          RETURN_IF_ERROR(write_contents(image));
-          return image.flush_and_disconnect();
-        }
-        if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0) {
-          return make_file_error("resize", path);
-        }
-        RawImage image(path, FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)), size_bytes);
-        return write_contents(image);
-      });
+  // The directory is the user's, so no fixed name is free.
+  std::string temporary_path = path + ".tmp-XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_valid()) {
+    return make_file_error("create", path);
+  }
+  Status status = write_image_file(file.get(), path, format, size_bytes, write_contents);
+  // Unlike rename(), link() replaces no file. NFS has no RENAME_NOREPLACE, and FAT no links.
+  if (status.is_ok() && (fsync(file.get()) != 0 ||
+                         (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(),
+                                    RENAME_NOREPLACE) != 0 &&
+                          (errno != EINVAL || link(temporary_path.c_str(), path.c_str()) != 0)))) {
+    status = make_file_error("create", path);
+  }
+  unlink(temporary_path.c_str());
+  RETURN_IF_ERROR(status);
+  return sync_parent_directory(path);
 }
 
 }  // namespace twinblk

@@ -1,6 +1,9 @@
 """`volume import` and `volume export`, checked with qemu-img."""
 
+import os
 import random
+import shlex
+import shutil
 from pathlib import Path
 
 import pytest
@@ -49,6 +52,25 @@ def test_image_that_names_another_file_is_refused(
     assert "--format" in shared_cluster.run(*command, expected_exit_code=2).stderr
     result = shared_cluster.run(*command, "--format", "qcow2", expected_exit_code=1)
     assert "refers to a backing file" in result.stderr
+
+
+def test_export_keeps_other_files_and_one_that_is_created_meanwhile(
+    volume: Volume, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    output, neighbor, wrapper = (tmp_path / name for name in ("disk", "disk.tmp", "qemu-img"))
+    neighbor.write_text("kept")
+    # The export runs qemu-img after it has checked that the output does not exist.
+    wrapper.write_text(f"#!/bin/sh\nprintf kept >{shlex.quote(str(output))}\n"
+                       f'exec {shutil.which("qemu-img")} "$@"\n')
+    wrapper.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+
+    result = volume.cluster.run(
+        "volume", "export", volume.name, output, "--format", "qcow2", expected_exit_code=1)
+
+    assert "exists" in result.stderr
+    assert output.read_text() == neighbor.read_text() == "kept"
+    assert set(tmp_path.iterdir()) == {output, neighbor, wrapper}
 
 
 def test_failed_import_leaves_no_volume(
