@@ -327,18 +327,19 @@ These had no further reader.
 
 ## Review of the changes after 9f0760a5
 
-A model that wrote none of these changes read them up to 79cb69d5. It built and ran none of these tests.
+A model that wrote none of these changes read them up to 50310ffc. It built and ran none of these tests.
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `RandomScenarioTest` | **Weaker** | Odd seeds get both encryption and a random tuning, so no seed runs the default configuration |
+| `RandomScenarioTest` | Weakened, repaired | Odd seeds got both encryption and a random tuning, so no seed ran the default configuration. Each combination now has a quarter of the seeds |
 | `scripts/test` | **Weaker** under ASan | It runs 100 of the 300 random seeds there, and no `SeedRepeatsItsEventsExactly`. The release build runs all. The tests were not wrong; this saves time |
 | `CommandBindingTest` | **Slightly weaker** | It ignored every change of a detached volume's lease. After an objection it exempts only the exact grant of a root lease, even one that a late call caused |
 | `CloneFixture`, and `Scenario` with an odd seed | **Narrower** for plaintext | They now encrypt. After an objection, plaintext has a clone chain, a salvage and a flattening again |
 | `LostBlocksFailUntilTheyAreWritten*` | Narrower, accepted | It skips a block whose bytes a moved replica left on a fourth server. The assertions are unchanged |
 | `SilentWitnessStops*`, `LostWitnessRun` | Changed promise | Recovery from two crashes waits for the witness. `RecoveryFromTwoCrashesWaits*` asserts the wait and its end |
 | The lost dirty log in `test_source_restart.py` | Changed promise | The migration may complete, but the guest must never run, under more faults. It no longer checks the volume's `problem` after `--commit` |
-| `WriteThatOnlyALateWitnessSaw*`, `LostWriteOfFirstRelease*`, `LongPaidRateTest`, `CpuShortfallIsShared*`, `RestartCompletesAlthough*` | Stricter | Expected failures became assertions, or got a lower limit. |
+| `WriteThatOnlyALateWitnessSaw*`, `LostWriteOfFirstRelease*`, `LongPaidRateTest`, `RestartCompletesAlthough*` | Stricter | Expected failures became assertions, or got a lower limit. |
+| `CpuShortfallIsShared*` | Stricter | Its fix was undone, with the new `DeepQueuesTake*`. It has its old expected failure again, and also checks the report and the recovery |
 | `FleetTest.Remirroring*` | Stricter limits, on a corrected meter | The meter had counted destage as copying. The better figures are no gain in speed |
 | `WrongChecksumOrRangeStagesNothing`, the volume model | Changed interface | A wrong checksum now fails the commit instead of the staging. The encoder verifies every page, of replicated stripes too. CRC32C input is no longer accepted or tested |
 | The read count of `FakeStorage` | Accepted | Adjacent runs count as one operation, as `read_plan.cc` merges them |
