@@ -60,14 +60,15 @@ class FaultScenario:
 
     def start(
         self, *options: object, volume_hosts: Iterable[str] = ("host0",),
-        volume_size_mib: int = VOLUME_SIZE_MIB,
+        volume_size_mib: int = VOLUME_SIZE_MIB, is_encrypted: bool = True,
     ) -> RecordedVolume:
         """Starts a cluster and the load, and returns the first volume."""
         if "--cache-size" not in options:
             options += ("--cache-size", f"{CACHE_SIZE_MIB}MiB")
         self.cluster.start("--storage-size", "8GiB", *options)
         for host in volume_hosts:
-            volume = RecordedVolume(self.cluster, self.directory, volume_size_mib)
+            volume = RecordedVolume(
+                self.cluster, self.directory, volume_size_mib, is_encrypted=is_encrypted)
             self.volumes.append(volume)
             volume.attach(host).start_load()
         self.wait_for_progress()

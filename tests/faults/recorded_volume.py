@@ -87,10 +87,11 @@ class RecordedVolume(Volume):
     """Every host that it was attached to keeps a client, so fenced hosts receive requests too."""
 
     def __init__(
-        self, cluster: LocalCluster, directory: Path, size_mib: int, iops: int = 2000
+        self, cluster: LocalCluster, directory: Path, size_mib: int, iops: int = 2000,
+        is_encrypted: bool = True,
     ) -> None:
         super().__init__(cluster, f"test-{uuid.uuid4().hex[:8]}")
-        cluster.create_volume(f"{size_mib}MiB", self.name, paid_iops=iops)
+        cluster.create_volume(f"{size_mib}MiB", self.name, paid_iops=iops, is_encrypted=is_encrypted)
         self.host = ""
         self.recorders: dict[str, Recorder] = {}
         self._directory = directory

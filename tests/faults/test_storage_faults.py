@@ -74,7 +74,7 @@ def test_returning_node_copies_only_what_changed(scenario: FaultScenario) -> Non
 
 @each_fault
 def test_three_copies_are_restored_on_another_node(scenario: FaultScenario, fault: str) -> None:
-    volume = scenario.start()
+    volume = scenario.start(is_encrypted=False)
     # storage3 is the other node in its rack.
     scenario.fail_nodes(["storage0"], fault)
     volume.wait_for_progress()
@@ -137,7 +137,7 @@ def test_slow_node_does_not_stop_destage(scenario: FaultScenario) -> None:
 def test_corrupt_replicas_are_repaired_and_never_served(
     scenario: FaultScenario, detector: str
 ) -> None:
-    volume = scenario.start(*THREE_NODES)
+    volume = scenario.start(*THREE_NODES, is_encrypted=False)
     if detector == "scrub":
         scenario.configure_node("storage1", 'scrub_interval = "5s"')
     volume.wait_for_progress()

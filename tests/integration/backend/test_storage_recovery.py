@@ -81,7 +81,7 @@ def test_stopped_node_with_only_intact_copy_is_removed_only_with_accepted_risk(
     cluster.start("--storage-nodes", 4, "--racks", 4, "--storage-size", "128MiB")
     cluster.run("node", "drain", "storage3")
     block = os.urandom(4096)
-    volume = cluster.create_volume(MIB).attach()
+    volume = cluster.create_volume(MIB, is_encrypted=False).attach()
     write_bytes(volume.nbd_uri, block)
     volume.destage()
     cluster.wait_until_healthy()
