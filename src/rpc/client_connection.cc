@@ -275,7 +275,8 @@ Future<> ClientConnection::monitor_stream() {
   }
   if (reader_->get_received_bytes() == 0) {
     cause = make_error(cause.get_code(),
-                       "{} before the first response. The peer is starting or stopping, or runs "
+                       "{} before the first response. The peer is starting or stopping, has "
+                       "revoked this certificate (see `twinblk certificate list-revoked`), or runs "
                        "another release; {}",
                        cause, kUpgradeAdvice);
   }

@@ -15,6 +15,8 @@ def test_unreadable_key_and_removed_name_are_logged(cluster: LocalCluster) -> No
     cluster.run("cluster", "start", cluster.directory, "host2", "--timeout", 5,
                 expected_exit_code=None)
     log = directory / "node.log"
+    wait_until(lambda: "certificate list-revoked" in log.read_text(), "the host logs its refusal")
+    cluster.run("certificate", "reinstate", "host2")
     wait_until(lambda: "node undrain host2" in log.read_text(), "the host logs its removal")
 
     cluster.run("node", "undrain", "host2")
