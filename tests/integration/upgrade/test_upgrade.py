@@ -275,3 +275,14 @@ def test_qemu_arguments_of_a_release_still_serve(upgraded: UpgradedCluster) -> N
             model = upgraded.models[name]
             contents = b"".join(map(model.get_segment, range((model.size_bytes - 1) // MIB + 1)))
             assert hashlib.md5(contents).hexdigest() in guest.run_command(f"md5sum {device}"), name
+
+
+@pytest.mark.parametrize("upgraded", ["1e356d5"], indirect=True)
+def test_released_volumes_are_encrypted_while_they_serve(upgraded: UpgradedCluster) -> None:
+    upgraded.cluster.run("cluster", "up", upgraded.cluster.directory)
+    upgraded.open_volumes()
+    for name in ("dirty", "clone"):
+        report = upgraded.cluster.run_json("volume", "encrypt", name)
+        assert (report["is_encrypted"], report["plaintext_bytes"]) == (True, 0)
+    upgraded.crash_and_restart()
+    upgraded.verify_contents()
