@@ -92,6 +92,9 @@ The witness raises their number by half, and adds no step. One case is new: a wi
 `RecoveryFromTwoCrashesWaitsUntilALostWitnessIsRemoved` has two. In `LostWitnessTest` the witness now returns empty: three devices have lost the write,
 and every machine has the bytes of a power loss.
 
+A tester (a model) then drained and removed the witness, which left the open fragment without one while health was `ok`. An owner now opens a new fragment
+when its witness is draining or missing and a partner could take over (`RemovedWitnessIsReplaced`).
+
 ## What remains
 
 Take two runs that are equal until images of both caches are taken. In the first, both hosts lose power at that moment. In the second, one more

@@ -7,6 +7,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -30,6 +31,18 @@ template <typename Copies>
 std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& copies) {
   return std::ranges::count_if(
       copies, [&](const proto::Copy& copy) { return is_draining_mirror(client, copy.host()); });
+}
+
+bool is_usable_witness(const CopyClient& client, const std::string& host) {
+  return !host.empty() && !client.get_directory().is_draining(host);
+}
+
+// True if the fragment's witness is draining or missing, and a partner could take its role.
+bool needs_other_witness(const CopyClient& client, const proto::Fragment* open) {
+  return open != nullptr && !is_usable_witness(client, get_witness_host(*open)) &&
+         std::ranges::any_of(client.get_directory().get_partners(), [&](const std::string& host) {
+           return !has_copy_on_host(*open, host) && is_usable_witness(client, host);
+         });
 }
 
 bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::Copy>& copies) {
@@ -92,9 +105,13 @@ bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
   const auto is_avoided = [&](const proto::Copy& copy) {
     return selection.avoided_hosts.contains(copy.host());
   };
-  return open != nullptr && !copies.empty() && std::ranges::none_of(copies, is_avoided) &&
-         count_draining_mirrors(scope_.copies, copies) <
-             count_draining_mirrors(scope_.copies, open->copies());
+  if (open == nullptr || copies.empty() || std::ranges::any_of(copies, is_avoided)) {
+    return false;
+  }
+  const auto order = count_draining_mirrors(scope_.copies, copies) <=>
+                     count_draining_mirrors(scope_.copies, open->copies());
+  return std::is_lt(order) || (std::is_eq(order) && needs_other_witness(scope_.copies, open) &&
+                               is_usable_witness(scope_.copies, copies.back().witness_host()));
 }
 
 // It runs beside the supervision, so that a search that finds nothing delays no failover.
@@ -115,7 +132,9 @@ Future<> FragmentSupervisor::supervise_fragments() {
   Backoff backoff(kRetryInterval, kMaxRetryInterval);
   while (true) {
     if (!needs_new_fragment() && !std::exchange(has_drain_target_, false)) {
-      if (!drain_search_.is_pending() && has_draining_mirror()) {
+      if (!drain_search_.is_pending() &&
+          (has_draining_mirror() ||
+           needs_other_witness(scope_.copies, find_open_fragment(scope_.metadata.get_record())))) {
         drain_search_ = search_drain_target();
       }
       co_await scope_.metadata.wait_for_change();
@@ -233,8 +252,9 @@ void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   if (is_drain) {
     COUNT_PROBE("host.draining_mirror_replaced");
   }
-  const char* planned_cause =
-      is_drain ? "its mirror is draining" : "the local cache device is usable again";
+  const char* other_cause =
+      is_local_retry_due() ? "the local cache device is usable again" : "it needs another witness";
+  const char* planned_cause = is_drain ? "its mirror is draining" : other_cause;
   spdlog::warn("volume={}: sealing the open fragment: {}", scope_.metadata.get_record().name(),
                problem.empty() ? planned_cause : problem);
   COUNT_PROBE("host.live_fragment_sealed");

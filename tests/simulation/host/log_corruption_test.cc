@@ -324,6 +324,16 @@ TEST_F(JointRollbackTest, WriteThatOnlyALateWitnessSawIsNotServedStale) {
   EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kRefused);
 }
 
+TEST_F(JointRollbackTest, RemovedWitnessIsReplaced) {
+  options.host_count = 6;
+  start_cluster();
+  const std::string removed_host = get_witness_host(read_record().fragments(0));
+  ASSERT_OK(run_operation(cluster->decommission_node(cluster->get_node(removed_host), 20s)));
+  simulator->run_for(3s);
+  EXPECT_THAT(get_witness_host(*read_record().fragments().rbegin()),
+              testing::Not(testing::AnyOf("", removed_host)));
+}
+
 TEST_F(JointRollbackTest, WitnessKeepsCoalescedCommitsThroughItsPowerLoss) {
   should_lose_witness = false;
   start_and_overwrite_after_snapshots();
