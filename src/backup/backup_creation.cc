@@ -43,7 +43,10 @@ class BackupWriter {
     Result<GroupInventory> inventory = read_inventory(repository_, entry_);
     RETURN_IF_ERROR(inventory);
     inventory_ = *std::move(inventory);
-    if (!is_full) {
+    if (is_full) {
+      // It replaces a damaged backup, whose objects other backups may have kept.
+      inventory_.stored_ids.clear();
+    } else {
       RETURN_IF_ERROR(find_parent());
     }
     RETURN_IF_ERROR(load_changes());

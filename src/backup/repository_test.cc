@@ -187,6 +187,18 @@ TEST_F(RepositoryTest, VerificationNamesEachChangedTruncatedOrExchangedObject) {
   EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems, testing::IsEmpty());
 }
 
+TEST_F(RepositoryTest, FullBackupReusesNoDamagedObject) {
+  reset_repository();
+  std::erase_if(store_.objects,
+                [](const auto& object) { return !object.first.starts_with("data/"); });
+  for (auto& [key, contents] : store_.objects) {
+    ++contents.back();
+  }
+  MemorySnapshot snapshot(history_, 0);
+  ASSERT_TRUE(create_backup(repository_, snapshot, /*is_full=*/true, ignore_progress).is_ok());
+  EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+}
+
 TEST_F(RepositoryTest, NameOfAnotherSnapshotsBackupIsRefused) {
   reset_repository();
   proto::BackupManifest other = MemorySnapshot(history_, 1).get_description();
