@@ -11,7 +11,7 @@ A cloud bills by counters that must survive restarts and moves, and must never c
 | **In the volume's record, with every lease update and each 15 minutes** | 170 writes a second (computed). A crash loses up to 15 minutes |
 
 Lease updates are lost, repeated and late, so an increment cannot be sent. A host sends cumulative counters, and the record keeps the last
-two hosts' values. The first draft took a missing entry for zero. A host that mirrors a volume keeps its counters, so after two other hosts it would have been counted again.
+eight hosts' values; with two, a tester (a model) lost counts in three quick moves. The first draft took a missing entry for zero. A host that mirrors a volume keeps its counters, so after two other hosts it would have been counted again.
 The request therefore also has the values of the previous request, which are the base when the entry is gone.
 
 A migration's source sends no lease update, so it reports separately 2 s after the move, outside the guest's pause.

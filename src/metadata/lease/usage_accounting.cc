@@ -6,8 +6,8 @@
 namespace twinblk {
 namespace {
 
-// The source of a migration sends its last report after the destination's first.
-constexpr int kMaxReportCount = 2;
+// A host sends its last report seconds after a move, which other moves may have followed.
+constexpr int kMaxReportCount = 8;
 
 auto find_entry(const proto::UsageRecord& usage, const proto::UsageReport& report) {
   return std::ranges::find_if(usage.reports(), [&](const proto::UsageReport& stored) {

@@ -23,12 +23,12 @@ TEST(UsageAccountingTest, RepeatedLateAndLostReportsCountOnce) {
 
 TEST(UsageAccountingTest, HostThatReturnsAfterItsReportWasEvictedAddsOnlyItsIncrease) {
   proto::UsageRecord usage;
-  for (std::uint64_t counter_id = 1; counter_id <= 3; ++counter_id) {
+  for (std::uint64_t counter_id = 1; counter_id <= 9; ++counter_id) {
     add_usage_report(usage, make_report(counter_id, 100), {});
   }
   ASSERT_EQ(find_usage_report(usage, make_report(1, 0)), nullptr);
   add_usage_report(usage, make_report(1, 105), make_report(1, 100));
-  EXPECT_EQ(usage.write_bytes(), 305U);
+  EXPECT_EQ(usage.write_bytes(), 905U);
 }
 
 }  // namespace

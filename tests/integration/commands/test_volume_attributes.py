@@ -66,6 +66,12 @@ def test_renamed_volume_keeps_its_data_and_snapshots(shared_cluster: LocalCluste
     cluster.run("volume", "rename", "new-name", "a/b", expected_exit_code=2)
 
 
+def test_usage_survives_quick_forced_moves(volume: Volume) -> None:
+    for index in range(1, 7):
+        write_bytes(volume.attach(f"host{index % 3}", "--force").nbd_uri, os.urandom(MIB))
+    wait_until(lambda: volume.get_report()["total_write_bytes"] == 6 * MIB, "all hosts report", 30)
+
+
 def test_usage_survives_a_restart_a_migration_and_a_detach(cluster: LocalCluster) -> None:
     volume = cluster.create_volume(64 * MIB).attach("host0")
 
