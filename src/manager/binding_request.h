@@ -19,6 +19,11 @@ admin::v1::BindCommandRequest make_binding_request(const Request& request) {
     names.set_volume_name(request.volume_name());
   } else if constexpr (std::is_same_v<Request, admin::v1::DeleteImageRequest>) {
     names.set_image_name(request.name());
+  } else if constexpr (std::is_same_v<Request, admin::v1::SetSnapshotScheduleRequest>) {
+    const std::string& name = request.schedule().name();
+    names.set_volume_name(name.substr(0, name.find('@')));
+  } else if constexpr (std::is_same_v<Request, admin::v1::DeleteSnapshotScheduleRequest>) {
+    names.set_volume_name(request.name().substr(0, request.name().find('@')));
   } else if constexpr (std::is_same_v<Request, admin::v1::DeleteSnapshotRequest>) {
     names.set_snapshot_name(request.name());
   } else if constexpr (std::is_same_v<Request, admin::v1::AttachSnapshotRequest> ||

@@ -184,6 +184,20 @@ TEST_F(CommandBindingTest, LateCallsOfCompletedCommandsChangeNothing) {
   EXPECT_THAT(find_effective_late_calls(), ::testing::IsEmpty());
 }
 
+TEST_F(CommandBindingTest, LateCallDoesNotRecreateADeletedSchedule) {
+  create_volume("volume0");
+  api::SetSnapshotScheduleRequest creation;
+  creation.mutable_schedule()->set_name("volume0@hourly");
+  creation.mutable_schedule()->set_interval_seconds(3600);
+  creation.mutable_schedule()->set_keep_count(1);
+  creation = bind_request(creation);
+  ASSERT_TRUE(wait_for(get_manager().set_snapshot_schedule(creation, kTestTimeout)).is_ok());
+  ASSERT_TRUE(make_call(&Manager::delete_snapshot_schedule, "volume0@hourly").run());
+  EXPECT_EQ(get_code(wait_for(get_manager().set_snapshot_schedule(creation, kTestTimeout))),
+            ErrorCode::kFenced);
+  EXPECT_THAT(server.read_prefix("snapshot_schedules/").entries, ::testing::IsEmpty());
+}
+
 TEST_F(CommandBindingTest, LateCallsOfEveryMethodTakeEffectWithoutBindings) {
   uses_bindings = false;
   EXPECT_THAT(find_effective_late_calls(), ::testing::SizeIs(kMethodCount));

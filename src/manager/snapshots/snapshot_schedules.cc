@@ -8,6 +8,7 @@
 
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/snapshots/snapshot_records.h"
+#include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
 #include "proto/snapshot_schedule.pb.h"
 
@@ -46,6 +47,19 @@ Future<Result<Schedule>> read_schedule(Operation& operation, std::string full_na
   schedule->set_volume_id(volume_id);
   schedule->set_name(name->snapshot);
   co_return std::move(schedule);
+}
+
+// A change counts as an update of the volume, so that a late call cannot undo a later one (I26).
+Future<Status> commit_schedule_change(Operation& operation, std::uint64_t volume_id,
+                                      Transaction transaction) {
+  Result<proto::VolumeView> view = co_await operation.context.records.read_view(volume_id);
+  CO_RETURN_IF_ERROR(view);
+  if (view->volume().update_command_id() == operation.get_command_id()) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(check_bound_update(operation, view->volume()));
+  view->mutable_volume()->set_update_command_id(operation.get_command_id());
+  co_return co_await commit_volume(operation, *view, std::move(transaction));
 }
 
 // Oldest first.
@@ -212,8 +226,11 @@ Future<Result<api::SnapshotSchedule>> try_set_snapshot_schedule(
   schedule->set_interval_seconds(requested.interval_seconds());
   schedule->set_keep_count(requested.keep_count());
   const std::string key = make_schedule_key(schedule->volume_id(), schedule->name());
-  schedule = co_await operation.context.records.write_record(key, *schedule);
-  CO_RETURN_IF_ERROR(schedule);
+  Transaction transaction;
+  add_conditional_write(transaction, key, *schedule);
+  const Status status =
+      co_await commit_schedule_change(operation, schedule->volume_id(), std::move(transaction));
+  CO_RETURN_IF_ERROR(status);
   co_return requested;
 }
 
@@ -227,8 +244,9 @@ Future<Result<api::DeleteSnapshotScheduleResponse>> try_delete_snapshot_schedule
     add_conditional_deletion(transaction,
                              make_schedule_key(schedule->volume_id(), schedule->name()),
                              schedule->revision());
-    const auto revision = co_await operation.context.records.commit(std::move(transaction));
-    CO_RETURN_IF_ERROR(revision);
+    const Status status =
+        co_await commit_schedule_change(operation, schedule->volume_id(), std::move(transaction));
+    CO_RETURN_IF_ERROR(status);
     response.set_was_present(true);
   }
   co_return std::move(response);
