@@ -10,7 +10,9 @@ namespace twinblk {
 // it is overwritten before it is read. journal/decisions/read-cache-writes.md has the trade-off.
 class UpdateBudget {
  public:
-  void record_reads(std::uint64_t block_count) { debt_ -= std::min(debt_, kWritesPerRead * block_count); }
+  void record_reads(std::uint64_t block_count) {
+    debt_ -= std::min(debt_, kWritesPerRead * block_count);
+  }
   void record_write() { ++debt_; }
 
   // `entry_count` is the number of the volume's cached blocks. A burst may update each of them

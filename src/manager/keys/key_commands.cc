@@ -192,6 +192,7 @@ Future<Result<api::RotateMasterKeyResponse>> try_rotate_master_key(
   api::RotateMasterKeyResponse response;
   response.set_next_page_token(volume_ids.size() == kRotationPageSize ? volume_ids.back() : 0);
   std::vector<std::pair<std::string, Future<Result<bool>>>> rotations;
+  rotations.reserve(volume_ids.size());
   for (const std::uint64_t volume_id : volume_ids) {
     rotations.emplace_back(
         volumes.at(volume_id).name(),

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
+from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
 from programs import get_program_path
 
