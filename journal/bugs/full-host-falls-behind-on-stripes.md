@@ -18,3 +18,11 @@ stripe runs and under 2 from the others, but the quietest one fell behind too.
 
 **Cause.** The back thread is out of CPU time once collection runs. [back-thread.md](../decisions/back-thread.md) has the roofline and the
 changes so far. With them, one run on a busy machine served 53,300 after 45 s of load, with a write p99 of 3.8 s.
+
+**Still open at 550dee2**, which also encrypts. On the emulated drive after 60 s of load, three runs served 60,245, 52,686 and 60,244, with a write p99
+of 848 µs, 7.8 s and 494 µs. The hypervisor withheld 17, 42 and 55 CPU seconds from their rounds, so its total does not explain the slow one.
+
+There is no margin: offered 120,000, the host serves 51,500 to 59,100, where 1e356d5 serves 66,600 to 87,400. That is below 60,000, so a host that
+has fallen behind may never catch up; this was not tested. In those overloaded runs, two shards were 91 to 98% busy and the third 31 to 38%.
+On tmpfs, 5 s after the prefill, the p99 is 81 ms to 1.2 s even before collection. Neither was diagnosed.
+[performance.md](../../docs/reference/performance.md) has every run. The sequential writer was not measured again, because the machine lacked fio.
