@@ -91,7 +91,8 @@ class RecordedVolume(Volume):
         is_encrypted: bool = True,
     ) -> None:
         super().__init__(cluster, f"test-{uuid.uuid4().hex[:8]}")
-        cluster.create_volume(f"{size_mib}MiB", self.name, paid_iops=iops, is_encrypted=is_encrypted)
+        cluster.create_volume(
+            f"{size_mib}MiB", self.name, paid_iops=iops, is_encrypted=is_encrypted)
         self.host = ""
         self.recorders: dict[str, Recorder] = {}
         self._directory = directory
