@@ -90,3 +90,18 @@ server and the etcd client therefore have no TSan run.
 In a minimal Debian 12 from `debootstrap`, `scripts/build` installed its packages and built, with a
 warm ccache, and `cluster up` reached health `ok`. etcd's service was disabled and not running. That
 chroot has no init system, so stopping a service that systemd has started was not exercised.
+
+## Concurrent stages
+
+With stripes a cold run took 2,378 s. Under ASan the simulations take 6 to 12 times their release time.
+
+| For `stripe_repair_test` (1.2 CPU seconds in release) | CPU seconds |
+|---|---|
+| ASan with `-Og` | 14.9 |
+| With `-O1` | 14.1 |
+| Without allocation stacks | 13.1 |
+| And with a quarantine of 16 MiB | 15.5 |
+
+None was worth its loss. Instead the fault tests run beside the integration tests, and the sanitized simulations and lint beside the sanitized real-process tests.
+ASan runs 100 of the 300 random scenarios and omits the check that a seed repeats; the release build runs all of them.
+At a load average of 130, the managers suspended the FUSE drives of `test_power_loss.py` as slow, and it timed out.

@@ -80,3 +80,11 @@ Single runs of 6 s on 16 cores of a busy 32-core virtual machine, with tmpfs. Th
 | `rate_control.py weights --workload writes`: spare rate over weight | Not run | 0.64 to 1.15 |
 
 In the first two, the back thread and the shard were both over 95% busy, and the large volumes waited for their dirty budgets.
+
+## Maintenance after a stall
+
+Reducing maintenance's reservation by the guest's reads made `WritesRecoverAfterStalledDestage*` fail for 5 of 9 seeds, instead of none: a guest whose
+writes are held only reads, and its commits probably wait for that maintenance. It now keeps at least destage's share, and 0 of the 9 fail.
+
+Four other rules also passed that test's fixed seeds: the whole reservation always, while destage is urgent, or while reads exceed the paid rate, and a minimum of 0.75.
+The first three did not pass `OverloadTest/Backend`, which is marginal, and the last gave 0.834 in `LongPaidRateTest`. Each ran with one seed, so that ranking is weak.

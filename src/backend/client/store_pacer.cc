@@ -43,7 +43,9 @@ void StorePacer::update_maintenance_rate() {
   // The part of the paid rate that the guest spends on reads leaves no garbage.
   const double read_fraction =
       read_meter_.get_rate(loop_.get_time()) / options.paid_iops - rate_.overhead_ratio;
-  const double write_fraction = std::clamp(1 - read_fraction, kMinWriteFraction, 1.0);
+  // Commits wait for maintenance, so it keeps at least the share that a backlog gives to destage.
+  const double write_fraction =
+      std::clamp(std::max(1 - read_fraction, rate_.destage_share), kMinWriteFraction, 1.0);
   options.paid_iops *= factor * std::min(cost_per_paid_io, 1.0) * write_fraction;
   // Most of its bytes are read, at half the price of a write or less.
   options.weight *= factor / 2;
