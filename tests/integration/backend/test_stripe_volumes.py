@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,14 @@ SIZE_BYTES = 128 * MIB
 
 def get_allocated_bytes(cluster: LocalCluster) -> int:
     return sum(cluster.get_storage_figures("allocated_bytes").values())
+
+
+def count_units_by_restart(cluster: LocalCluster) -> list[int]:
+    """Returns the counts that the servers log for their two drives when they start."""
+    cluster.stop()
+    cluster.start()
+    return [int(count) for path in cluster.directory.glob("storage*/node.log")
+            for count in re.findall(r"loaded drive_id.* unit_count=(\d+)", path.read_text())[-2:]]
 
 
 @pytest.mark.sanitize
@@ -38,13 +47,16 @@ def test_volume_is_written_collected_moved_checked_and_deleted(
     assert check["is_consistent"] and check["live_bytes"] == SIZE_BYTES, check
     # Three versions of each block were written. The code is 3+3, and an idle volume keeps 10%.
     assert check["raw_bytes"] < 2.4 * SIZE_BYTES, check
+    assert sum(count_units_by_restart(cluster)) > 0
     volume.attach("host2")
     run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", image, volume.nbd_uri)
 
     volume.detach()
     volume.delete()
-    wait_until(lambda: get_allocated_bytes(cluster) < empty_bytes + SIZE_BYTES // 4,
+    # The drives keep a varying amount without any unit, so the units are counted too.
+    wait_until(lambda: get_allocated_bytes(cluster) < empty_bytes + SIZE_BYTES,
                "the servers have freed the volume's space")
+    wait_until(lambda: count_units_by_restart(cluster) == [0] * 12, "no drive has a unit")
 
 
 def test_check_reports_blocks_that_are_corrupt_on_every_drive(
